@@ -1,0 +1,62 @@
+cmake_minimum_required(VERSION 3.25)
+project(walbd VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+# NDEBUG matches the ABI of Debian's Abseil build. WALBD_CHECK does not depend on it.
+set(CMAKE_CXX_FLAGS_SANITIZE
+    "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+# g++ 12 reports false positives for these inside the standard library.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-restrict>")
+
+include(CTest)
+include(cmake/components.cmake)
+
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+find_package(absl REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(CURL REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tomlplusplus REQUIRED)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+find_library(ROARING_LIBRARY roaring REQUIRED)
+
+# Dependencies point upward in this list.
+walbd_add_component(base fmt::fmt spdlog::spdlog absl::btree absl::flat_hash_map
+                    absl::flat_hash_set absl::inlined_vector absl::strings PkgConfig::isal
+                    PkgConfig::xxhash ${ROARING_LIBRARY})
+
+walbd_add_component(io walbd_base PkgConfig::uring Threads::Threads)
+
+walbd_add_component(protocol walbd_io)
+
+walbd_add_component(store walbd_protocol)
+
+walbd_add_component(metadata walbd_protocol CURL::libcurl nlohmann_json::nlohmann_json)
+
+walbd_add_component(replica walbd_store)
+
+walbd_add_component(writer walbd_protocol)
+
+walbd_add_component(controller walbd_metadata walbd_writer)
+
+walbd_add_component(node walbd_metadata walbd_replica)
+
+walbd_add_component(gateway walbd_metadata walbd_writer)
+
+walbd_add_component(cli walbd_controller walbd_gateway walbd_node CLI11::CLI11
+                    tomlplusplus::tomlplusplus)
+
+if(BUILD_TESTING)
+  add_subdirectory(tests)
+endif()

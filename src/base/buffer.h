@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <utility>
+
+#include "base/check.h"
+
+namespace walbd {
+
+using ByteSpan = std::span<const uint8_t>;
+
+// A reference-counted slice of a heap allocation. Copying shares the bytes. The count is not
+// atomic: all slices of one allocation belong to one thread. Bytes are not modified after a slice
+// of them has been handed to another component.
+class Buffer {
+ public:
+  Buffer() = default;
+  Buffer(const Buffer& other) : storage_(other.storage_), data_(other.data_), size_(other.size_) {
+    if (storage_ != nullptr) ++storage_->reference_count;
+  }
+  Buffer(Buffer&& other) noexcept { Swap(other); }
+  Buffer& operator=(Buffer other) noexcept {
+    Swap(other);
+    return *this;
+  }
+  ~Buffer() {
+    if (storage_ != nullptr && --storage_->reference_count == 0) Free(storage_);
+  }
+
+  // Returns uninitialized bytes, aligned to 4 KiB for direct I/O if `size` is at least 4 KiB.
+  static Buffer Allocate(size_t size);
+  static Buffer AllocateZeroed(size_t size);
+  static Buffer CopyFrom(ByteSpan bytes);
+
+  uint8_t* data() const { return data_; }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  std::span<uint8_t> span() const { return {data_, size_}; }
+
+  // True if no other slice refers to the allocation, so that it may be overwritten.
+  bool IsUnique() const { return storage_ != nullptr && storage_->reference_count == 1; }
+
+  Buffer Slice(size_t offset, size_t size) const {
+    WALBD_CHECK(offset <= size_ && size <= size_ - offset);
+    Buffer slice(*this);
+    slice.data_ += offset;
+    slice.size_ = size;
+    return slice;
+  }
+
+ private:
+  struct Storage {
+    size_t reference_count;
+    size_t capacity;
+    uint8_t* bytes;
+  };
+
+  static void Free(Storage* storage);
+
+  void Swap(Buffer& other) noexcept {
+    std::swap(storage_, other.storage_);
+    std::swap(data_, other.data_);
+    std::swap(size_, other.size_);
+  }
+
+  Storage* storage_ = nullptr;
+  uint8_t* data_ = nullptr;
+  size_t size_ = 0;
+};
+
+// Consecutive bytes in several buffers.
+using BufferList = absl::InlinedVector<Buffer, 1>;
+
+}  // namespace walbd

@@ -1,0 +1,29 @@
+#include "base/checksum.h"
+
+#include <isa-l/crc.h>
+#include <xxhash.h>
+
+#include <climits>
+
+#include "base/units.h"
+
+namespace walbd {
+
+uint32_t ComputeCrc32c(ByteSpan bytes, uint32_t previous) {
+  WALBD_CHECK(bytes.size() <= INT_MAX);
+  // ISA-L declares the input mutable but only reads it.
+  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()),
+                      ~previous);
+}
+
+uint32_t ComputeBlockChecksum(const uint8_t* block) {
+  const uint32_t crc = ComputeCrc32c({block, kBlockSize});
+  return crc == kHoleChecksum ? 1 : crc;
+}
+
+Hash128 ComputeHash128(ByteSpan bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {.low = hash.low64, .high = hash.high64};
+}
+
+}  // namespace walbd

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace walbd {
+
+// A disk. Offsets, sizes and buffer addresses are multiples of 4 KiB.
+//
+// Operations complete in any order, on the owning event loop, never inside the call that starts
+// them and never after the Device is destroyed. A short transfer is continued or is an error. After
+// a power cut, each 512-byte sector that is not durable holds any version written to it since its
+// last durable one. A full file system under a sparse file fails a write with kNoSpace.
+class Device {
+ public:
+  enum class Durability : uint8_t {
+    kAfterSync,     // Durable once a Sync that started after its completion has completed.
+    kOnCompletion,  // Durable when it completes. It implies nothing about other writes.
+  };
+
+  virtual ~Device() = default;
+
+  virtual uint64_t GetSize() const = 0;
+  virtual void Read(uint64_t offset, Buffer destination, Callback<Status> done) = 0;
+  virtual void Write(uint64_t offset, BufferList data, Durability durability,
+                     Callback<Status> done) = 0;
+  virtual void Sync(Callback<Status> done) = 0;
+  // Returns the range's space to the file system or drive. Its content becomes unspecified.
+  virtual void Discard(uint64_t offset, uint64_t size, Callback<Status> done) = 0;
+};
+
+}  // namespace walbd

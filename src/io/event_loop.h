@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "base/units.h"
+#include "io/stream.h"
+
+namespace walbd {
+
+class Timer;
+
+// The clock, randomness, timers and network of one thread. Engine code uses nothing else from the
+// operating system, so it runs unchanged on io_uring and in the simulator. The loop outlives every
+// object created from it.
+class EventLoop {
+ public:
+  using AcceptHandler = std::move_only_function<void(std::unique_ptr<Stream>)>;
+
+  EventLoop() = default;
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  virtual ~EventLoop() = default;
+
+  // Monotonic. It may be cached for the duration of one loop iteration.
+  virtual TimePoint GetTime() const = 0;
+  // Unpredictable outside the simulator: used for ids and salts.
+  virtual uint64_t GenerateRandom() = 0;
+  // Total time spent on work, excluding sleeping and polling that found nothing.
+  virtual Duration GetBusyTime() const = 0;
+  // Counts an infrequent event, such as "store.spill". `name` is a string literal.
+  virtual void CountEvent(std::string_view name) = 0;
+
+  // An address is "HOST:PORT" or "unix:PATH".
+  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                                   AcceptHandler on_accept) = 0;
+  // The stream queues sends until it is connected. A failure is reported through OnClosed.
+  virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
+
+ protected:
+  // Returns when RunTimers next has work. It is in the past if a timer is already due.
+  std::optional<TimePoint> GetNextDeadline() const;
+  // Runs the timers that are due, then deferred timers until none remains. Returns whether any ran.
+  bool RunTimers();
+
+ private:
+  friend class Timer;
+  using TimerKey = std::pair<TimePoint, uint64_t>;
+
+  absl::btree_map<TimerKey, Timer*> timers_;
+  uint64_t next_timer_id_ = 0;
+  std::vector<Timer*> deferred_timers_;  // Null where a timer has run or was stopped.
+};
+
+// A restartable one-shot timer. Destroying it stops it. Its callback may destroy it, and must not
+// use its captures afterwards.
+class Timer {
+ public:
+  Timer(EventLoop& loop, std::move_only_function<void()> callback)
+      : loop_(loop), callback_(std::move(callback)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { Stop(); }
+
+  // Replaces any earlier deadline. A zero delay yields to I/O before the callback runs.
+  void Start(Duration delay);
+  // Like Start, but keeps a deadline that is earlier.
+  void StartOrKeepEarlier(Duration delay);
+  // Runs the callback once the current batch of events has been handled, before queued sends
+  // leave. It costs a few nanoseconds, and is how per-request work is batched. A callback that
+  // always defers itself starves the loop.
+  void Defer() {
+    if (deferred_index_) return;
+    deferred_index_ = loop_.deferred_timers_.size();
+    loop_.deferred_timers_.push_back(this);
+  }
+  void Stop();
+  bool IsPending() const { return key_ || deferred_index_; }
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  std::move_only_function<void()> callback_;
+  std::optional<EventLoop::TimerKey> key_;
+  std::optional<size_t> deferred_index_;
+};
+
+Task<> Sleep(EventLoop& loop, Duration delay);
+
+// Lets tasks wait for a change of state: `while (!predicate) co_await condition.Wait();`.
+class Condition {
+ public:
+  explicit Condition(EventLoop& loop);
+
+  // Resumes after the next NotifyAll, or after `timeout`.
+  Task<> Wait(std::optional<Duration> timeout = std::nullopt);
+  // Waiters resume from the event loop, not inside this call.
+  void NotifyAll() {
+    for (Timer* waiter : *waiters_) waiter->Defer();
+  }
+
+ private:
+  EventLoop& loop_;
+  // Shared with the waiters, which may be destroyed after the condition.
+  std::shared_ptr<std::vector<Timer*>> waiters_;
+};
+
+}  // namespace walbd

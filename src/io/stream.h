@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+namespace walbd {
+
+// Callbacks run from the event loop, never inside a Stream method. Any of them may destroy the
+// stream.
+class StreamHandler {
+ public:
+  struct Consumption {
+    size_t consumed_bytes = 0;
+    // OnReceive is next called when this many unconsumed bytes, and at least one, have arrived.
+    size_t required_bytes = 0;
+  };
+
+  virtual ~StreamHandler() = default;
+
+  // `data` is every unconsumed byte, contiguous. The handler may keep slices of it.
+  virtual Consumption OnReceive(const Buffer& data) = 0;
+  // The send queue has become empty.
+  virtual void OnSendQueueEmpty() {}
+  // The connection failed or the peer closed it. This is the last callback.
+  virtual void OnClosed(const Error& error) = 0;
+};
+
+// A reliable, ordered byte stream. Destroying it closes the connection and drops queued bytes.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Starts receiving, or replaces the handler.
+  virtual void SetHandler(StreamHandler* handler) = 0;
+
+  // Queues `data` without copying it. Everything queued during one iteration of the event loop is
+  // sent together at its end. Bytes queued on a closed stream are dropped.
+  virtual void Send(Buffer data) = 0;
+  // Queues `size` bytes, which the caller fills in before its next call on any stream.
+  virtual uint8_t* AllocateSendBytes(size_t size) = 0;
+  virtual size_t GetQueuedBytes() const = 0;
+
+  // While paused, OnReceive is not called and the peer is eventually blocked.
+  virtual void SetReceivePaused(bool paused) = 0;
+  // True if the peer has closed its end, even if bytes that it sent earlier are still unread.
+  virtual bool HasPeerClosed() const = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+}  // namespace walbd

@@ -1,0 +1,180 @@
+#pragma once
+
+// Requests to a store from the controller, the command line and other stores. Each is answered by
+// its Reply type or by an ErrorReply. An unknown replica id is kNotFound. All are idempotent.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/result.h"
+#include "protocol/layout.h"
+#include "protocol/log_entry.h"
+#include "protocol/status.h"
+
+namespace walbd {
+
+struct ErrorReply {
+  Error error;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.error); }
+};
+
+// The requested change is durable.
+struct DoneReply {
+  static void VisitFields(auto& /*self*/, auto& /*visit*/) {}
+};
+
+// A replica that was created without `needs_resync` votes at once with an empty log. That request
+// may therefore be sent only before the volume can first be attached, never to restore a member.
+struct CreateReplicaRequest {
+  using Reply = DoneReply;
+  uint64_t replica_id = 0;
+  VolumeLayout layout;
+  bool needs_resync = true;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.layout, self.needs_resync);
+  }
+};
+
+// Refused with kConflict if the replica has journaled a generation above `generation`, or if a
+// client owns it and `force` is false. Deleting an unknown replica succeeds.
+struct DeleteReplicaRequest {
+  using Reply = DoneReply;
+  uint64_t replica_id = 0;
+  uint64_t generation = 0;
+  bool force = false;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.generation, self.force);
+  }
+};
+
+// Journals `layout` if it is newer. The replica passes it to its writer, which attaches under it.
+struct SetLayoutRequest {
+  using Reply = DoneReply;
+  uint64_t replica_id = 0;
+  VolumeLayout layout;
+  bool clear_suspect = false;  // For forced recovery only. It applies if `layout` is newer.
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.layout, self.clear_suspect);
+  }
+};
+
+struct GetLayoutReply {
+  VolumeLayout layout;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.layout); }
+};
+
+struct GetLayoutRequest {
+  using Reply = GetLayoutReply;
+  uint64_t replica_id = 0;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.replica_id); }
+};
+
+struct GetStatusReply {
+  StoreStatistics statistics;
+  std::vector<ReplicaStatus> replicas;  // Unknown ids are omitted.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.statistics, self.replicas); }
+};
+
+struct GetStatusRequest {
+  using Reply = GetStatusReply;
+  std::optional<std::vector<uint64_t>> replica_ids;  // Absent for every replica.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.replica_ids); }
+};
+
+struct ListBlocksReply {
+  BlockList blocks;
+  bool is_incremental = false;  // `blocks` holds changed blocks, not allocated ones.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.blocks, self.is_incremental); }
+};
+
+// ListBlocksRequest, ReadBlocksRequest and HashBlocksRequest fail with kUnavailable on a replica
+// that is resyncing or suspect, or that does not reach `min_commit_seq` within a second.
+
+// Lists a superset of the blocks that entries in (changed_after_seq, min_commit_seq] changed, if
+// that is requested and known. Otherwise lists a superset of the blocks that are not holes.
+struct ListBlocksRequest {
+  using Reply = ListBlocksReply;
+  uint64_t replica_id = 0;
+  uint64_t min_commit_seq = 0;
+  uint64_t first_block = 0;
+  std::optional<uint64_t> changed_after_seq;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.min_commit_seq, self.first_block, self.changed_after_seq);
+  }
+};
+
+// The most blocks in one request that reads data or hashes.
+inline constexpr uint32_t kMaxReadBlocks = 256;
+
+// Each block is a committed version from between the request's min_commit_seq and `commit_seq`.
+struct ReadBlocksReply {
+  uint64_t commit_seq = 0;
+  BlockData data;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.data); }
+  static auto& GetPayload(auto& self) { return self.data.payload; }
+};
+
+struct ReadBlocksRequest {
+  using Reply = ReadBlocksReply;
+  uint64_t replica_id = 0;
+  uint64_t min_commit_seq = 0;
+  std::vector<BlockRange> ranges;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.min_commit_seq, self.ranges);
+  }
+};
+
+struct HashBlocksReply {
+  uint64_t commit_seq = 0;                     // As in ReadBlocksReply.
+  std::vector<std::optional<Hash128>> hashes;  // Zero for a hole. Absent for a damaged block.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.hashes); }
+};
+
+struct HashBlocksRequest : ReadBlocksRequest {
+  using Reply = HashBlocksReply;
+};
+
+struct FetchEntriesReply {
+  uint64_t commit_seq = 0;
+  // The entry after `after_seq` is committed but freed or damaged. `epochs` and `can_resync` then
+  // describe a resync from this replica that starts at `commit_seq`.
+  bool is_freed = false;
+  bool can_resync = false;
+  EpochHistory epochs;
+  std::vector<LogEntry> entries;
+  Buffer payload;  // The entries' payloads, in order.
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.commit_seq, self.is_freed, self.can_resync, self.epochs, self.entries);
+  }
+  static auto& GetPayload(auto& self) { return self.payload; }
+};
+
+// Fails with kUnavailable unless the replica's log is matched with the writer of `writer_epoch`.
+struct FetchEntriesRequest {
+  using Reply = FetchEntriesReply;
+  uint64_t replica_id = 0;
+  uint64_t writer_epoch = 0;
+  uint64_t after_seq = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.writer_epoch, self.after_seq);
+  }
+};
+
+}  // namespace walbd

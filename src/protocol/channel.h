@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "io/event_loop.h"
+#include "io/stream.h"
+#include "protocol/frame.h"
+#include "protocol/messages.h"
+
+namespace walbd {
+
+// Exchanges framed messages over a stream, and fails when the peer is silent for too long.
+class Channel : private StreamHandler {
+ public:
+  static constexpr Duration kHeartbeatInterval = 1s;
+  // The channel fails after this many intervals without a received byte. Intervals are counted,
+  // not timed, so a pause of this process does not fail its channels.
+  static constexpr int kMaxSilentIntervals = 5;
+
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // It may call Fail, and must not destroy the channel.
+    virtual void OnMessage(uint64_t tag, Message& message) = 0;
+    // The last callback. It runs from the event loop and may destroy the channel.
+    virtual void OnFailed(const Error& error) = 0;
+  };
+
+  Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handler);
+
+  template <typename T>
+  void Send(uint64_t tag, const T& message) {
+    if (error_) return;
+    const size_t size = GetFramePrefixSize(message);
+    EncodeFramePrefix(tag, message, {stream_->AllocateSendBytes(size), size});
+    if constexpr (MessageWithPayload<T>) {
+      if (!T::GetPayload(message).empty()) stream_->Send(T::GetPayload(message));
+    }
+    has_sent_ = true;
+  }
+  void Send(uint64_t tag, const Message& message);
+
+  size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
+
+  // Stops sending and delivering messages, and schedules OnFailed.
+  void Fail(Error error);
+
+ private:
+  Consumption OnReceive(const Buffer& data) override;
+  void OnClosed(const Error& error) override { Fail(error); }
+  void OnHeartbeatTimer();
+
+  std::unique_ptr<Stream> stream_;
+  Handler& handler_;
+  std::optional<Error> error_;
+  bool has_sent_ = false;
+  int silent_interval_count_ = 0;
+  Timer heartbeat_timer_;
+  Timer failure_timer_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,38 @@
+#include "protocol/layout.h"
+
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+const Member* VolumeLayout::FindMember(uint64_t replica_id) const {
+  const auto member = std::ranges::find(members, replica_id, &Member::replica_id);
+  return member == members.end() ? nullptr : &*member;
+}
+
+Status VolumeLayout::Validate() const {
+  if (size_bytes == 0 || size_bytes % kBlockSize != 0 || size_bytes > kMaxVolumeSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "volume size {} is not a multiple of 4 KiB between 4 KiB and 16 TiB",
+                     size_bytes);
+  }
+  const auto count_role = [this](MemberRole role) {
+    return static_cast<size_t>(std::ranges::count(members, role, &Member::role));
+  };
+  const size_t voter_count = count_role(MemberRole::kVoter);
+  if (members.size() > kMaxMemberCount ||
+      voter_count + count_role(MemberRole::kLeaving) != kReplicaCount ||
+      voter_count + count_role(MemberRole::kJoining) != kReplicaCount) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a layout needs {} voters in each set and at most {} members", kReplicaCount,
+                     kMaxMemberCount);
+  }
+  for (const Member& member : members) {
+    if (member.replica_id == 0 || FindMember(member.replica_id) != &member) {
+      return MakeError(ErrorCode::kInvalidArgument, "replica id {:x} is zero or repeated",
+                       member.replica_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace walbd

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace walbd {
+
+// Identifies a store and says where it listens.
+struct StoreAddress {
+  uint64_t store_id = 0;
+  std::string address;
+
+  auto operator<=>(const StoreAddress&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.store_id, self.address); }
+};
+
+// A configuration is joint if any member is kLeaving or kJoining.
+enum class MemberRole : uint8_t {
+  kVoter,    // Votes in the old set and in the new set.
+  kLearner,  // Receives the log and does not vote.
+  kLeaving,  // Votes in the old set only.
+  kJoining,  // Votes in the new set only.
+  kLast = kJoining,
+};
+
+struct Member {
+  uint64_t replica_id = 0;  // Never zero and never reused.
+  StoreAddress store;
+  MemberRole role = MemberRole::kVoter;
+
+  bool operator==(const Member&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.store, self.role);
+  }
+};
+
+inline constexpr size_t kReplicaCount = 3;
+inline constexpr size_t kQuorumSize = 2;
+inline constexpr size_t kMaxMemberCount = 6;
+
+// A volume's identity, size and membership. Every change increments `generation`.
+struct VolumeLayout {
+  uint64_t volume_id = 0;
+  uint64_t generation = 0;
+  std::string name;
+  uint64_t size_bytes = 0;  // A multiple of kBlockSize. It never decreases.
+  std::vector<Member> members;
+
+  uint64_t GetBlockCount() const { return size_bytes / kBlockSize; }
+  const Member* FindMember(uint64_t replica_id) const;
+
+  // Requires three voters in each set, distinct replica ids and a legal size.
+  Status Validate() const;
+
+  // Returns the highest value that a quorum of each set has reached. `get_value` takes an index
+  // into `members`.
+  uint64_t GetQuorumValue(auto get_value) const {
+    const auto get_set_value = [&](MemberRole exclusive_role) {
+      uint64_t highest = 0;
+      uint64_t second_highest = 0;
+      for (size_t index = 0; index < members.size(); ++index) {
+        const MemberRole role = members[index].role;
+        if (role != MemberRole::kVoter && role != exclusive_role) continue;
+        const uint64_t value = get_value(index);
+        second_highest = std::max(second_highest, std::min(highest, value));
+        highest = std::max(highest, value);
+      }
+      return second_highest;
+    };
+    return std::min(get_set_value(MemberRole::kLeaving), get_set_value(MemberRole::kJoining));
+  }
+
+  bool HasQuorum(auto includes_member) const {
+    return GetQuorumValue([&](size_t index) -> uint64_t { return includes_member(index); }) != 0;
+  }
+
+  bool operator==(const VolumeLayout&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members);
+  }
+};
+
+}  // namespace walbd

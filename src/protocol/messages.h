@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <variant>
+
+#include "protocol/admin_messages.h"
+#include "protocol/writer_messages.h"
+
+namespace walbd {
+
+inline constexpr uint32_t kWireVersion = 1;
+
+// The first message of a client. A store that is not the one named answers with an ErrorReply. The
+// frame header, this message and ErrorReply are the same in every wire version.
+struct Hello {
+  uint32_t wire_version = kWireVersion;
+  uint64_t cluster_id = 0;
+  uint64_t store_id = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.wire_version, self.cluster_id, self.store_id);
+  }
+};
+
+struct Heartbeat {
+  static void VisitFields(auto& /*self*/, auto& /*visit*/) {}
+};
+
+// A message's index in this list is its type on the wire. Add new types at the end.
+using Message =
+    std::variant<Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection,
+                 FollowRequest, AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest,
+                 DataReply, AllocationReply, DetachRequest, CreateReplicaRequest,
+                 DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest, GetLayoutReply,
+                 GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
+                 ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
+                 FetchEntriesRequest, FetchEntriesReply>;
+
+}  // namespace walbd

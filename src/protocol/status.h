@@ -1,0 +1,86 @@
+#pragma once
+
+// What a store reports about itself and its replicas.
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+// Compared with the value last published in etcd to detect a disk restored from an old copy. Both
+// fields only grow over the life of a store.
+struct StoreProgress {
+  uint64_t boot_count = 0;
+  uint64_t durable_position = 0;
+
+  bool operator==(const StoreProgress&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.boot_count, self.durable_position);
+  }
+};
+
+struct StoreStatistics {
+  uint64_t capacity_bytes = 0;   // Of the block region.
+  uint64_t reserved_bytes = 0;   // Promised to replicas, by their full size.
+  uint64_t allocated_bytes = 0;  // In allocated extents.
+  uint64_t journal_size_bytes = 0;
+  uint64_t journal_unflushed_bytes = 0;
+  uint64_t journal_retained_bytes = 0;  // Flushed, and kept for a lagging peer.
+  uint64_t spilled_bytes = 0;
+  // Totals since the store was opened.
+  uint64_t appended_blocks = 0;
+  uint64_t read_blocks = 0;
+  uint64_t journal_batch_count = 0;
+  uint64_t journal_written_bytes = 0;
+  uint64_t flushed_bytes = 0;
+  uint64_t metadata_written_bytes = 0;
+  uint64_t throttle_delay_ns = 0;
+  uint64_t flusher_busy_ns = 0;  // Time during which block-region writes were in flight.
+  uint64_t checksum_error_count = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.capacity_bytes, self.reserved_bytes, self.allocated_bytes, self.journal_size_bytes,
+          self.journal_unflushed_bytes, self.journal_retained_bytes, self.spilled_bytes,
+          self.appended_blocks, self.read_blocks, self.journal_batch_count,
+          self.journal_written_bytes, self.flushed_bytes, self.metadata_written_bytes,
+          self.throttle_delay_ns, self.flusher_busy_ns, self.checksum_error_count);
+  }
+};
+
+enum class ReplicaState : uint8_t {
+  kIdle,       // No writer has matched its log. It is current if its log equals its peers'.
+  kFollowing,  // It receives a writer's log as it is written.
+  kReplaying,  // It fetches missing entries from a peer.
+  kResyncing,  // It is marked for resync: it serves no data and does not count toward commit.
+  kSuspect,    // It may have forgotten something. It never votes again and must be replaced.
+  kLast = kSuspect,
+};
+
+struct ReplicaStatus {
+  uint64_t replica_id = 0;
+  uint64_t volume_id = 0;
+  ReplicaState state = ReplicaState::kIdle;
+  uint64_t generation = 0;            // The highest layout generation that it has journaled.
+  uint64_t committed_generation = 0;  // The generation of its newest committed epoch.
+  uint64_t promised_epoch = 0;
+  LogPosition last_position;      // While resyncing, the position from before the resync.
+  uint64_t commit_seq = 0;        // Likewise.
+  uint64_t owner_session_id = 0;  // Of the connected writer, or 0.
+  bool has_client_owner = false;  // False for a maintenance writer.
+  std::string owner_name;
+  uint64_t resync_total_blocks = 0;
+  uint64_t resync_remaining_blocks = 0;
+  uint64_t damaged_block_count = 0;  // Known checksum failures that are not yet repaired.
+  uint64_t repaired_block_count = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.volume_id, self.state, self.generation, self.committed_generation,
+          self.promised_epoch, self.last_position, self.commit_seq, self.owner_session_id,
+          self.has_client_owner, self.owner_name, self.resync_total_blocks,
+          self.resync_remaining_blocks, self.damaged_block_count, self.repaired_block_count);
+  }
+};
+
+}  // namespace walbd

@@ -1,0 +1,127 @@
+#include "protocol/store_client.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace walbd {
+
+// One connection to one store. It removes itself from the client when it fails or is unused.
+class StoreLink : private Channel::Handler {
+ public:
+  StoreLink(StoreClient& client, StoreAddress store)
+      : client_(client),
+        store_(std::move(store)),
+        channel_(client.loop_, client.loop_.Connect(store_.address), *this),
+        unused_timer_(client.loop_, [this] {
+          if (exchanges_.empty()) RemoveFromClient();
+        }) {
+    channel_.Send(0, Hello{.cluster_id = client.cluster_id_, .store_id = store_.store_id});
+  }
+
+  Channel& GetChannel() { return channel_; }
+
+  void AddExchange(Exchange& exchange) { exchanges_.emplace(exchange.tag_, &exchange); }
+
+  void RemoveExchange(const Exchange& exchange) {
+    exchanges_.erase(exchange.tag_);
+    if (exchanges_.empty()) unused_timer_.Start(kUnusedTimeout);
+  }
+
+ private:
+  static constexpr Duration kUnusedTimeout = 10s;
+
+  std::unique_ptr<StoreLink> RemoveFromClient() {
+    return std::move(client_.links_.extract(store_).mapped());
+  }
+
+  void OnMessage(uint64_t tag, Message& message) override {
+    if (const auto exchange = exchanges_.find(tag); exchange != exchanges_.end()) {
+      exchange->second->handler_.OnMessage(message);
+    } else if (auto* reply = std::get_if<ErrorReply>(&message); reply != nullptr && tag == 0) {
+      channel_.Fail(std::move(reply->error));
+    }
+  }
+
+  void OnFailed(const Error& error) override {
+    const std::unique_ptr<StoreLink> self = RemoveFromClient();
+    const Error described{ErrorCode::kUnavailable,
+                          fmt::format("store at {}: {}", store_.address, error.message)};
+    std::vector<uint64_t> tags;
+    tags.reserve(exchanges_.size());
+    for (const auto& [tag, exchange] : exchanges_) tags.push_back(tag);
+    std::ranges::sort(tags);
+    for (const uint64_t tag : tags) {
+      auto node = exchanges_.extract(tag);
+      if (!node) continue;  // An earlier callback destroyed it.
+      Exchange& exchange = *node.mapped();
+      exchange.link_ = nullptr;
+      exchange.channel_ = nullptr;
+      exchange.handler_.OnBroken(described);
+    }
+  }
+
+  StoreClient& client_;
+  StoreAddress store_;
+  Channel channel_;
+  absl::flat_hash_map<uint64_t, Exchange*> exchanges_;
+  Timer unused_timer_;
+};
+
+namespace {
+
+// Completes with the first event of an exchange.
+class ReplyWaiter : public Exchange::Handler {
+ public:
+  void OnMessage(Message& message) override {
+    if (auto* reply = std::get_if<ErrorReply>(&message)) {
+      OnBroken(reply->error);
+    } else {
+      result.MakeCallback()(std::move(message));
+    }
+  }
+  void OnBroken(const Error& error) override { result.MakeCallback()(std::unexpected(error)); }
+
+  Future<Result<Message>> result;
+};
+
+}  // namespace
+
+StoreClient::StoreClient(EventLoop& loop, uint64_t cluster_id)
+    : loop_(loop), cluster_id_(cluster_id) {}
+
+StoreClient::~StoreClient() = default;
+
+StoreLink& StoreClient::GetLink(const StoreAddress& store) {
+  std::unique_ptr<StoreLink>& link = links_[store];
+  if (!link) link = std::make_unique<StoreLink>(*this, store);
+  return *link;
+}
+
+Task<Result<Message>> StoreClient::CallUntyped(StoreAddress store, Message request,
+                                               Duration timeout) {
+  ReplyWaiter waiter;
+  Exchange exchange(*this, store, waiter);
+  Timer timer(loop_, [&] {
+    waiter.OnBroken({ErrorCode::kTimeout, fmt::format("store at {}: no reply within {} ms",
+                                                      store.address, timeout / 1ms)});
+  });
+  timer.Start(timeout);
+  exchange.Send(request);
+  co_return co_await waiter.result;
+}
+
+Exchange::Exchange(StoreClient& client, const StoreAddress& store, Handler& handler)
+    : handler_(handler),
+      tag_(client.next_tag_++),
+      link_(&client.GetLink(store)),
+      channel_(&link_->GetChannel()) {
+  link_->AddExchange(*this);
+}
+
+Exchange::~Exchange() {
+  if (link_ != nullptr) link_->RemoveExchange(*this);
+}
+
+}  // namespace walbd

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+#include "base/task.h"
+#include "io/event_loop.h"
+#include "protocol/channel.h"
+#include "protocol/layout.h"
+#include "protocol/messages.h"
+
+namespace walbd {
+
+class StoreLink;
+
+// The client side of one thread's connections to stores: one connection per store, shared by all
+// exchanges with it, opened on first use and closed when unused. It outlives its exchanges.
+class StoreClient {
+ public:
+  StoreClient(EventLoop& loop, uint64_t cluster_id);
+  ~StoreClient();
+
+  EventLoop& GetLoop() const { return loop_; }
+
+  // Sends `request` once and returns its reply. A failed connection is kUnavailable. After any
+  // error, the store may still execute the request.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> Call(StoreAddress store, Request request,
+                                             Duration timeout) {
+    Result<Message> reply = co_await CallUntyped(std::move(store), std::move(request), timeout);
+    if (!reply) co_return std::unexpected(std::move(reply.error()));
+    if (auto* typed = std::get_if<typename Request::Reply>(&*reply)) co_return std::move(*typed);
+    co_return MakeError(ErrorCode::kCorruption, "unexpected reply type {}", reply->index());
+  }
+
+ private:
+  friend class Exchange;
+  friend class StoreLink;
+
+  Task<Result<Message>> CallUntyped(StoreAddress store, Message request, Duration timeout);
+  StoreLink& GetLink(const StoreAddress& store);
+
+  EventLoop& loop_;
+  uint64_t cluster_id_;
+  uint64_t next_tag_ = 1;
+  absl::btree_map<StoreAddress, std::unique_ptr<StoreLink>> links_;
+};
+
+// An ordered, two-way sequence of messages with one store, within one connection.
+class Exchange {
+ public:
+  // Callbacks run from the event loop, and may destroy the exchange.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void OnMessage(Message& message) = 0;
+    // The connection failed. The exchange delivers and sends nothing more.
+    virtual void OnBroken(const Error& error) = 0;
+  };
+
+  Exchange(StoreClient& client, const StoreAddress& store, Handler& handler);
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange();
+
+  void Send(const auto& message) {
+    if (channel_ != nullptr) channel_->Send(tag_, message);
+  }
+  // The bytes that the connection has queued, for all its exchanges.
+  size_t GetQueuedBytes() const { return channel_ != nullptr ? channel_->GetQueuedBytes() : 0; }
+
+ private:
+  friend class StoreLink;
+
+  Handler& handler_;
+  uint64_t tag_;
+  StoreLink* link_;  // Null once broken.
+  Channel* channel_;
+};
+
+}  // namespace walbd

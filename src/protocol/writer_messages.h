@@ -1,0 +1,169 @@
+#pragma once
+
+// The exchange between a writer and one replica. It starts with AttachRequest, which binds it to a
+// replica and an epoch, and ends with Rejection, DetachRequest or the loss of the connection.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "protocol/layout.h"
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+enum class AttachMode : uint8_t {
+  kMaintenance,  // Serves no client and yields to any.
+  kClient,
+  kForced,  // A client that takes the volume from its owner.
+  kLast = kForced,
+};
+
+// Asks for a promise. Epoch 0 is always rejected, which probes the replica without changing it.
+struct AttachRequest {
+  uint64_t replica_id = 0;
+  uint64_t epoch = 0;
+  uint64_t session_id = 0;
+  AttachMode mode = AttachMode::kClient;
+  std::string owner_name;
+  VolumeLayout layout;
+  // The last epoch that this replica promised to this writer, and the seq that it acknowledged in
+  // that epoch. A replica that is behind them was restored from an old copy.
+  LogPosition acknowledged;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name, self.layout,
+          self.acknowledged);
+  }
+};
+
+// The promise and the described log are durable.
+struct AttachReply {
+  LogPosition last_position;  // While resyncing, the position from before the resync.
+  EpochHistory epochs;
+  bool is_resyncing = false;
+  // The store restarted uncleanly, and no writer has confirmed this replica's log since.
+  bool is_unconfirmed = false;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed);
+  }
+};
+
+enum class RejectionReason : uint8_t {
+  kStaleEpoch,
+  kStaleLayout,
+  kOwned,
+  kUnknownReplica,
+  kSuspect,
+  kNoSpace,  // The store cannot reserve the size in the writer's layout.
+  kLast = kNoSpace,
+};
+
+struct Rejection {
+  RejectionReason reason = RejectionReason::kStaleEpoch;
+  uint64_t promised_epoch = 0;
+  EpochRecord last_epoch;              // Of the replica's log.
+  std::string owner_name;              // kOwned.
+  std::optional<VolumeLayout> layout;  // kStaleLayout.
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.reason, self.promised_epoch, self.last_epoch, self.owner_name, self.layout);
+  }
+};
+
+// Describes the writer's log. The replica truncates its own to the common prefix and replies with
+// Progress.
+struct FollowRequest {
+  EpochHistory epochs;  // It ends with the writer's epoch.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.epochs); }
+};
+
+// What the writer knows about the whole volume.
+struct LogMarks {
+  uint64_t commit_seq = 0;
+  uint64_t released_seq = 0;  // No member needs the entries up to this seq.
+
+  bool operator==(const LogMarks&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.released_seq); }
+};
+
+// Entries arrive in order. The replica ignores one that it already fetched from a peer.
+struct AppendRequest {
+  LogMarks marks;
+  LogEntry entry;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.marks, self.entry); }
+  static auto& GetPayload(auto& self) { return self.entry.payload; }
+};
+
+// The writer no longer holds the entries up to `through_seq`: the replica fetches them from peers.
+struct CatchUpRequest {
+  uint64_t through_seq = 0;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.through_seq); }
+};
+
+// Carries the marks when no append does. A nonzero `confirmation_round` asks for a Progress at
+// once.
+struct MarkRequest {
+  LogMarks marks;
+  uint64_t confirmation_round = 0;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.marks, self.confirmation_round); }
+};
+
+struct Progress {
+  uint64_t durable_seq = 0;         // Its log is durable, and matches the writer's, up to this seq.
+  uint64_t stable_seq = 0;          // It never needs the entries up to this seq from a peer.
+  uint64_t confirmation_round = 0;  // It had promised no higher epoch when this round arrived.
+  uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
+  uint8_t utilization_percent = 0;  // Of its store.
+  bool is_resyncing = false;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.durable_seq, self.stable_seq, self.confirmation_round, self.window_blocks,
+          self.utilization_percent, self.is_resyncing);
+  }
+};
+
+enum class ReadKind : uint8_t { kData, kAllocation, kLast = kAllocation };
+
+// The replica has acknowledged `commit_seq`. It answers with DataReply or AllocationReply, either
+// of which also confirms the epoch.
+struct ReadRequest {
+  uint64_t read_id = 0;
+  uint64_t commit_seq = 0;
+  ReadKind kind = ReadKind::kData;
+  BlockRange blocks;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.read_id, self.commit_seq, self.kind, self.blocks);
+  }
+};
+
+// `data` is empty if the replica cannot serve the read.
+struct DataReply {
+  uint64_t read_id = 0;
+  BlockData data;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.read_id, self.data); }
+  static auto& GetPayload(auto& self) { return self.data.payload; }
+};
+
+struct AllocationReply {
+  uint64_t read_id = 0;
+  BlockList blocks;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.read_id, self.blocks); }
+};
+
+// Releases the writer's claim.
+struct DetachRequest {
+  LogMarks marks;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.marks); }
+};
+
+}  // namespace walbd

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace walbd {
+
+// Rate limits of one store's background work.
+struct ReplicaOptions {
+  uint64_t resync_bytes_per_second = 400 * kMiB;
+  uint64_t scrub_bytes_per_second = 16 * kMiB;  // 0 disables the scrub.
+  // The least time between the starts of two scrub passes over the store.
+  Duration scrub_interval = std::chrono::hours(24);
+};
+
+}  // namespace walbd

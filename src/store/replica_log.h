@@ -1,0 +1,128 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+// One replica's part of a store: its log, its blocks and an opaque metadata record.
+//
+// A mutation changes what the getters return at once, and becomes durable later. Mutations become
+// durable in call order, so recovery yields the state after some prefix of the calls. Only Append
+// needs admission; no other mutation is refused or waits behind the throttle. Callbacks run from
+// the event loop, never inside a call, and are dropped if the replica is deleted or the store
+// fails.
+//
+//   freed seq <= stable seq <= commit seq <= last seq,  stable seq <= durable seq <= last seq
+class ReplicaLog {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // The durable seq or the stable seq advanced. It is called once per group of journal writes.
+    virtual void OnDurable() = 0;
+    // TryAdmit returned false, and may now succeed.
+    virtual void OnAdmissionReady() = 0;
+    // The newest committed version of `block` was found damaged outside Read.
+    virtual void OnBlockDamaged(uint64_t block) = 0;
+  };
+
+  // Writes committed blocks from a peer straight to the block region, beneath the log. A block is
+  // dropped if an entry that became stable after the copier was created covers it. The caller
+  // therefore supplies versions at least as new as the stable seq at creation or later.
+  // Destroying the copier drops its callbacks; a write in progress may still take effect, before
+  // any later Flush completes.
+  class Copier {
+   public:
+    virtual ~Copier() = default;
+    // True if a write of `block` would be dropped.
+    virtual bool IsOverwritten(uint64_t block) const = 0;
+    // `data` describes the blocks of `ranges`, with verified checksums and no damaged block. A hole
+    // discards its block. `done` runs when the writes are durable and checkpointed. Many calls may
+    // be outstanding.
+    virtual void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) = 0;
+  };
+
+  virtual ~ReplicaLog() = default;
+
+  virtual void SetObserver(Observer* observer) = 0;
+
+  virtual uint64_t GetReplicaId() const = 0;
+  virtual uint64_t GetBlockCount() const = 0;
+  virtual LogPosition GetLastPosition() const = 0;
+  // After Truncate or ResetLog, it counts only entries that are still in the log.
+  virtual uint64_t GetDurableSeq() const = 0;
+  virtual uint64_t GetCommitSeq() const = 0;
+  // The entries up to this seq, and a commit mark that covers them, are durable.
+  virtual uint64_t GetStableSeq() const = 0;
+  // The entries up to this seq are no longer available to ReadEntries.
+  virtual uint64_t GetFreedSeq() const = 0;
+  virtual const EpochHistory& GetEpochs() const = 0;
+  virtual ByteSpan GetMetadata() const = 0;
+  // Set by SetSuspect, and by Store::Open for a rolled-back disk or a lost journal header.
+  virtual bool IsSuspect() const = 0;
+
+  // Returns whether `entry` may be appended now, and charges the throttle if so. It applies the
+  // fair throttle, journal space, block-region space and kMaxUnstableBlocks. An epoch start is
+  // always admitted.
+  virtual bool TryAdmit(const LogEntry& entry) = 0;
+  // `entry` was just admitted, is valid, has verified checksums and has the next seq. Its payload,
+  // which need not be aligned, is copied. Appends of one loop iteration share a journal write.
+  virtual void Append(const LogEntry& entry) = 0;
+  // The cost that this replica's writer may have outstanding: at least kMaxEntryBlocks, and at most
+  // kMaxUnstableBlocks / 2.
+  virtual uint32_t GetWindowBlocks() const = 0;
+
+  // Raises the commit seq to `seq`, at most the last seq. The mark joins the next journal write,
+  // and starts one itself only after 10 ms or when admission or another mutation waits for it.
+  virtual void Commit(uint64_t seq) = 0;
+  // States that no peer needs the entries up to `seq`. Later entries are retained within the
+  // store's budget, and recorded for ListChangedBlocks when they are freed regardless. `seq` may
+  // decrease, and may exceed the last seq. It is persisted lazily and out of order.
+  virtual void Release(uint64_t seq) = 0;
+  // Drops the entries above `last_seq`, which is at least the commit seq.
+  virtual void Truncate(uint64_t last_seq) = 0;
+  // `metadata` has at most 16 KiB.
+  virtual void SetMetadata(ByteSpan metadata) = 0;
+  virtual void SetSuspect(bool is_suspect) = 0;
+  // Fails with kNoSpace if the new size cannot be reserved.
+  virtual Status Grow(uint64_t block_count) = 0;
+  // Runs `done` when every earlier mutation is durable. Callbacks run in call order.
+  virtual void WhenDurable(Callback<> done) = 0;
+
+  // Runs `done` when every entry that is committed now is in the block region and checkpointed.
+  virtual void Flush(Callback<> done) = 0;
+  // Requires that every entry is committed, a Flush has completed since, and no Copier exists.
+  // Atomically sets the metadata and restarts the log, empty and committed, after `base_seq`, which
+  // is above the last seq. `epochs` ends with the epoch of `base_seq`. The blocks are kept.
+  virtual void ResetLog(uint64_t base_seq, EpochHistory epochs, ByteSpan metadata) = 0;
+  // The caller destroys the copier before the replica is deleted.
+  virtual std::unique_ptr<Copier> CreateCopier() = 0;
+
+  // Returns the blocks of `ranges`, each as of a commit seq between the call and the callback, with
+  // checksums verified. A device read error is reported as damage.
+  virtual void Read(std::span<const BlockRange> ranges, Callback<BlockData> done) = 0;
+  // Returns consecutive entries after `after_seq`, up to the durable seq: as many as fit in a total
+  // cost of `max_blocks` (at least kMaxEntryBlocks), and at least one if any exists. The error is
+  // kNotFound if the first one is freed, and kCorruption if it is damaged.
+  virtual void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+                           Callback<Result<std::vector<LogEntry>>> done) = 0;
+  // Lists the blocks in [first_block, end_block) that are not holes as of the commit seq at the
+  // call. It may add blocks with unflushed entries, and omit blocks discarded since. The page may
+  // end early, but after `first_block`.
+  virtual void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
+                                   Callback<BlockList> done) = 0;
+  // Lists, from `first_block` on, a superset of the blocks that the entries in
+  // (after_seq, through_seq] write or discard. Returns nullopt if the store cannot prove that it
+  // knows them all. `through_seq` is at most the commit seq.
+  virtual std::optional<BlockList> ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
+                                                     uint64_t first_block) = 0;
+};
+
+}  // namespace walbd

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "base/units.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "protocol/status.h"
+#include "store/replica_log.h"
+
+namespace walbd {
+
+inline constexpr uint64_t kMinJournalSize = 4 * kMiB;
+
+struct StoreIdentity {
+  uint64_t cluster_id = 0;
+  uint64_t store_id = 0;  // Random, and new with every format.
+};
+
+struct FormatOptions {
+  uint64_t cluster_id = 0;
+  uint64_t journal_size = 2 * kGiB;
+  bool force = false;  // Overwrite a device that holds data.
+};
+
+struct StoreOptions {
+  // The progress last published for this store. If the disk is behind it, every replica is durably
+  // marked suspect, and the store's own progress is raised to at least this value.
+  std::optional<StoreProgress> published_progress;
+  // The most block-region writes in flight.
+  uint32_t flusher_count = 128;
+  // Replicas may reserve this multiple of the capacity.
+  double overcommit_ratio = 1.0;
+};
+
+// Returns kNotFound for a blank device or an interrupted format, kUnsupported for a newer format,
+// and kCorruption for foreign data or when every superblock copy is damaged.
+Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device);
+
+// Refuses, unless forced, any device for which ReadStoreIdentity does not return kNotFound.
+Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatOptions options);
+
+// One disk: a journal and a block region shared by its replicas. It belongs to one event loop.
+// Destroying it without Close is a crash.
+class Store {
+ public:
+  // Recovers the store and increments its boot count.
+  static Task<Result<std::unique_ptr<Store>>> Open(EventLoop& loop, std::unique_ptr<Device> device,
+                                                   StoreOptions options);
+  virtual ~Store() = default;
+
+  // A write or sync failed. The store then completes nothing more. The handler may destroy it.
+  virtual void SetFailureHandler(Callback<Error> on_failure) = 0;
+
+  virtual StoreIdentity GetIdentity() const = 0;
+  virtual StoreProgress GetProgress() const = 0;
+  virtual StoreStatistics GetStatistics() const = 0;
+  // False if the previous boot ended without Close.
+  virtual bool WasClosedCleanly() const = 0;
+
+  // In ascending order of replica id. A pointer is valid until its replica is deleted.
+  virtual std::vector<ReplicaLog*> GetReplicas() = 0;
+  // Reserves space for an empty replica, or fails with kNoSpace or kAlreadyExists. The replica is
+  // durable at its next WhenDurable.
+  virtual Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,
+                                            ByteSpan metadata) = 0;
+  // Invalidates the replica at once. `done` runs when the deletion is durable.
+  virtual void DeleteReplica(uint64_t replica_id, Callback<> done) = 0;
+
+  // Makes every mutation durable and records a clean stop. No mutation may follow the call.
+  virtual Task<Status> Close() = 0;
+};
+
+}  // namespace walbd

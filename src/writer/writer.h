@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "protocol/layout.h"
+#include "protocol/store_client.h"
+#include "protocol/writer_messages.h"
+#include "writer/volume.h"
+
+namespace walbd {
+
+// The callbacks run from the event loop. on_attached and on_stopped may destroy the writer.
+struct WriterOptions {
+  VolumeLayout layout;  // Valid.
+  AttachMode mode = AttachMode::kClient;
+  std::string owner_name;  // Shown to other sessions that are refused.
+
+  // The first attach has committed. Requests may be submitted from now on. Without a quorum the
+  // writer keeps trying, and neither callback runs.
+  Callback<> on_attached;
+  // The writer has stopped for good with kConflict: another client session owns the volume (the
+  // message names it) or has written to it since. Outstanding requests never complete. The owner
+  // closes its client connections and destroys the writer.
+  Callback<Error> on_stopped;
+  // Optional. Members do not know their replicas, so the layout may be outdated or the volume
+  // deleted. It runs at most once a second. The owner looks the volume up and calls UpdateLayout.
+  std::move_only_function<void()> on_layout_doubtful;
+};
+
+// One session of a volume: orders its writes, replicates them and serves its reads. It attaches
+// again by itself after losing its epoch, and follows layout changes. While it is attached, lagging
+// members catch up. Destroying it releases the volume. `client` outlives it.
+class Writer : public Volume {
+ public:
+  static std::unique_ptr<Writer> Create(StoreClient& client, WriterOptions options);
+
+  virtual const VolumeLayout& GetLayout() const = 0;
+  // `layout` is valid. It is ignored unless it is a newer generation of the same volume.
+  virtual void UpdateLayout(const VolumeLayout& layout) = 0;
+  // Describes what outstanding requests are waiting for, for a slow-request log line.
+  virtual std::string DescribeState() const = 0;
+};
+
+}  // namespace walbd

@@ -1,0 +1,25 @@
+find_package(GTest REQUIRED)
+include(GoogleTest)
+
+# Builds the *_test.cc files of `directory` and their support files into the executable `name`.
+# The remaining arguments are its dependencies.
+function(walbd_add_test name directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name} ${sources})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+endfunction()
+
+# Simulated clock, network and devices.
+file(GLOB sim_runtime_sources CONFIGURE_DEPENDS sim/runtime/*.cc)
+add_library(walbd_sim_runtime STATIC ${sim_runtime_sources} ${PROJECT_SOURCE_DIR}/src/base/check.cc)
+target_include_directories(walbd_sim_runtime PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(walbd_sim_runtime PUBLIC walbd_io)
+
+foreach(component base io protocol store metadata replica writer controller node gateway cli)
+  walbd_add_test(${component}_test unit/${component} walbd_${component} walbd_sim_runtime)
+endforeach()
