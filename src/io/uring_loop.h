@@ -1,0 +1,96 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/event_loop.h"
+#include "io/file_descriptor.h"
+
+namespace walbd {
+
+// A connected socket that belongs to no loop. It may move between threads.
+struct DetachedStream {
+  FileDescriptor socket;
+  std::vector<uint8_t> unconsumed_bytes;
+  std::vector<uint8_t> unsent_bytes;
+};
+
+// Watches a file descriptor until it is destroyed.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+};
+
+// The production event loop. It is created, run and destroyed on one thread. Only the methods
+// marked thread-safe may be called from another.
+class UringLoop final : public EventLoop {
+ public:
+  static Result<std::unique_ptr<UringLoop>> Create();
+  ~UringLoop() override;
+
+  // Handles events until Stop is called. It may be called again afterwards, but not recursively.
+  void Run();
+  // Thread-safe. Makes the current or next call of Run return.
+  void Stop();
+  // Thread-safe. Runs `function` on the loop's thread, in the order of the calls.
+  void Post(std::move_only_function<void()> function);
+
+  // Handles events until `task` has finished, and returns its result. Stop does not interrupt it.
+  template <typename T>
+  T RunTask(Task<T> task) {
+    std::optional<std::conditional_t<std::is_void_v<T>, std::monostate, T>> result;
+    TaskGroup group;
+    group.Spawn(StoreResult(std::move(task), result));
+    while (!result) RunIteration();
+    if constexpr (!std::is_void_v<T>) return std::move(*result);
+  }
+
+  // Thread-safe. Returns the totals of CountEvent.
+  std::map<std::string, uint64_t> GetEventCounts() const;
+
+  // Calls `on_readable` in every iteration in which `descriptor` is readable. The descriptor must
+  // stay open until the watch is destroyed, which the callback may do.
+  Result<std::unique_ptr<Watch>> WatchReadable(int descriptor,
+                                               std::move_only_function<void()> on_readable);
+
+  // Takes the socket out of `stream`, which this loop created. It must not be called from the
+  // stream's own OnReceive: pause the stream and call it from a Timer. Fails if it is closed.
+  Result<DetachedStream> DetachStream(std::unique_ptr<Stream> stream);
+  // Continues a detached stream on this loop. Receiving starts with SetHandler.
+  std::unique_ptr<Stream> AdoptStream(DetachedStream detached);
+
+  TimePoint GetTime() const override;
+  uint64_t GenerateRandom() override;
+  // Thread-safe.
+  Duration GetBusyTime() const override;
+  void CountEvent(std::string_view name) override;
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address,
+                                           AcceptHandler on_accept) override;
+  std::unique_ptr<Stream> Connect(const std::string& address) override;
+
+ private:
+  template <typename T, typename Value>
+  static Task<> StoreResult(Task<T> task, std::optional<Value>& result) {
+    if constexpr (std::is_void_v<T>) {
+      co_await std::move(task);
+      result.emplace();
+    } else {
+      result.emplace(co_await std::move(task));
+    }
+  }
+
+  void RunIteration();
+};
+
+}  // namespace walbd
