@@ -102,7 +102,8 @@ class Future {
   // The first call of any returned callback sets the value. Later calls do nothing.
   auto MakeCallback() {
     return [shared_state = state_]<typename... Args>(Args&&... args) {
-      const std::shared_ptr<State> state = shared_state;  // Resuming may destroy this lambda.
+      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): resuming may destroy it.
+      const std::shared_ptr<State> state = shared_state;
       if (state->value) return;
       state->value.emplace(std::forward<Args>(args)...);
       if (state->awaiter) std::exchange(state->awaiter, nullptr).resume();

@@ -1,0 +1,90 @@
+#!/usr/bin/env bash
+# Installs the missing Debian 12 packages, as root or through sudo.
+#   install-dependencies.sh [build]   what building and running walbd needs
+#   install-dependencies.sh test      the same, plus what the tests and linters need
+set -euo pipefail
+
+build_packages=(
+  cmake
+  etcd-server
+  g++
+  libabsl-dev
+  libcli11-dev
+  libcurl4-openssl-dev
+  libfmt-dev
+  libisal-dev
+  libnbd-dev
+  libroaring-dev
+  libspdlog-dev
+  libtomlplusplus-dev
+  liburing-dev
+  libxxhash-dev
+  ninja-build
+  nlohmann-json3-dev
+  pkg-config
+)
+
+test_packages=(
+  clang-format-19
+  clang-tidy-19
+  e2fsprogs
+  fio
+  flake8
+  fuse3
+  git
+  iproute2
+  libfuse3-dev
+  libgmock-dev
+  libgtest-dev
+  libnbd-bin
+  mypy
+  nbdkit
+  nftables
+  python3-libnbd
+  python3-pytest
+  python3-pytest-xdist
+  qemu-utils
+  shellcheck
+)
+
+case "${1:-build}" in
+  build) packages=("${build_packages[@]}") ;;
+  test) packages=("${build_packages[@]}" "${test_packages[@]}") ;;
+  *)
+    echo "usage: $0 [build|test]" >&2
+    exit 2
+    ;;
+esac
+
+if ! command -v dpkg-query >/dev/null; then
+  echo "warning: dpkg is not available; install the equivalents of: ${packages[*]}" >&2
+  exit 0
+fi
+
+mapfile -t missing_packages < <(
+  comm -23 <(printf '%s\n' "${packages[@]}" | sort) \
+    <(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' |
+      awk '$1 == "installed" {print $2}' | sort)
+)
+if ((${#missing_packages[@]} == 0)); then
+  exit 0
+fi
+
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+echo "Installing ${missing_packages[*]}"
+run_as_root apt-get -qq update
+run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 \
+  install --no-install-recommends "${missing_packages[@]}"
+
+# Debian starts these daemons when it installs them. walbd needs only their executables.
+declare -A service_of_package=([etcd-server]=etcd [fio]=fio)
+for package in "${missing_packages[@]}"; do
+  service=${service_of_package[$package]:-}
+  if [[ -n $service && -d /run/systemd/system ]]; then
+    echo "Disabling $service.service, which came with $package and which walbd does not use"
+    run_as_root systemctl disable --now "$service.service"
+  fi
+done

@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Installs the dependencies, builds, and runs the tests and linters. See docs/testing.md.
+#   test.sh [STAGE...]   stages: unit, sanitize, cluster, lint (default: all)
+# Every stage runs even if an earlier one fails. $WALBD_CORES limits the number of cores used.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+source scripts/common.sh
+
+run_ctest() {
+  build_preset "$1" &&
+    ctest --preset "$1" --parallel "$(get_job_count 1 1024)" --no-tests=error --timeout 1200
+}
+
+run_pytest() {
+  /usr/bin/python3 -m pytest tests/cluster --numprocesses "$(get_job_count 3 4096)" "$@"
+}
+
+run_stage() {
+  case $1 in
+    unit) run_ctest release ;;
+    sanitize) run_ctest sanitize ;;
+    cluster)
+      build_preset release && build_preset sanitize &&
+        run_pytest --walbd build-sanitize/walbd -m sanitize && run_pytest --walbd build/walbd
+      ;;
+    lint) scripts/lint.sh ;;
+    *)
+      echo "error: unknown stage '$1'; expected unit, sanitize, cluster or lint" >&2
+      exit 2
+      ;;
+  esac
+}
+
+if (($# == 0)); then set -- unit sanitize cluster lint; fi
+scripts/install-dependencies.sh test
+
+summary=()
+exit_code=0
+for stage in "$@"; do
+  echo "=== $stage"
+  start_seconds=$SECONDS
+  result=passed
+  run_stage "$stage" || { result=FAILED exit_code=1; }
+  summary+=("$stage: $result in $((SECONDS - start_seconds)) s")
+done
+printf '%s\n' "${summary[@]}"
+exit "$exit_code"
