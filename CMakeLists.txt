@@ -57,6 +57,8 @@ walbd_add_component(gateway walbd_metadata walbd_writer)
 walbd_add_component(cli walbd_controller walbd_gateway walbd_node CLI11::CLI11
                     tomlplusplus::tomlplusplus)
 
+target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()

@@ -1,0 +1,87 @@
+#include "cli/command_line.h"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+#include <utility>
+
+#include "cli/size.h"
+
+namespace walbd {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+}  // namespace
+
+CommandLine::CommandLine() : root_("Replicated block storage for virtual machines", "walbd") {
+  root_.set_version_flag("--version", "walbd " WALBD_VERSION);
+  root_.require_subcommand(0, 1);
+  root_.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return fmt::format("walbd: {}\nRun with --help for usage.\n", error.what());
+  });
+  AddConfigOption(root_);
+}
+
+void CommandLine::SetAction(CLI::App& command, std::function<Status()> action) {
+  // A parent's callback runs after that of its selected subcommand.
+  command.callback([this, action = std::move(action)] {
+    if (!selected_action_) selected_action_ = action;
+  });
+}
+
+void CommandLine::SetConfiguredAction(CLI::App& command,
+                                      std::function<Status(const Config&)> action) {
+  AddConfigOption(command);
+  SetAction(command, [this, action = std::move(action)]() -> Status {
+    const Result<Config> config = LoadSelectedConfig();
+    if (!config) return std::unexpected(config.error());
+    return action(*config);
+  });
+}
+
+void CommandLine::AddConfigOption(CLI::App& command) {
+  command.add_option("-c,--config", config_path_, "Configuration file (default: $WALBD_CONFIG)")
+      ->type_name("FILE");
+}
+
+Result<Config> CommandLine::LoadSelectedConfig() const {
+  if (!config_path_.empty()) return LoadConfig(config_path_);
+  const char* path = secure_getenv("WALBD_CONFIG");
+  if (path == nullptr || *path == '\0') {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "no configuration file: pass --config FILE or set WALBD_CONFIG");
+  }
+  return LoadConfig(path);
+}
+
+int CommandLine::Run(int argument_count, const char* const* arguments) {
+  try {
+    root_.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return root_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  if (!selected_action_) {
+    fmt::print(stderr, "walbd: a subcommand is required\n\n{}", root_.help());
+    return kUsageExitCode;
+  }
+  const Status status = selected_action_();
+  if (status) return EXIT_SUCCESS;
+  std::fflush(stdout);
+  fmt::print(stderr, "walbd: {}\n", status.error().message);
+  return EXIT_FAILURE;
+}
+
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& size_bytes,
+                           const std::string& description) {
+  const auto convert = [name, &size_bytes](const std::string& text) {
+    const Result<uint64_t> size = ParseSize(text);
+    if (!size) throw CLI::ValidationError(name, size.error().message);
+    size_bytes = *size;
+  };
+  CLI::Option* option = command.add_option_function<std::string>(name, convert, description);
+  if (size_bytes != 0) option->default_str(FormatSize(size_bytes));
+  return option->type_name("SIZE");
+}
+
+}  // namespace walbd

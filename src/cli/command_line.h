@@ -1,0 +1,53 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/result.h"
+#include "cli/config.h"
+
+namespace walbd {
+
+// The subcommand tree of the executable. Each command registers itself in a function such as
+//
+//   void AddExampleCommand(CommandLine& command_line) {
+//     auto options = std::make_shared<ExampleOptions>();
+//     CLI::App& command = *command_line.GetRoot().add_subcommand("example", "Description");
+//     AddSizeOption(command, "--size", options->size_bytes, "Description");
+//     command_line.SetConfiguredAction(command, [options](const Config& config) { ... });
+//   }
+//
+// which main.cc calls.
+class CommandLine {
+ public:
+  CommandLine();
+
+  CLI::App& GetRoot() { return root_; }
+
+  // `action` runs after parsing if `command` was selected.
+  void SetAction(CLI::App& command, std::function<Status()> action);
+  // Like SetAction. Adds --config to `command` and passes the loaded file to `action`.
+  void SetConfiguredAction(CLI::App& command, std::function<Status(const Config&)> action);
+
+  // For a command that needs the configuration only sometimes.
+  void AddConfigOption(CLI::App& command);
+  // Loads the file named by --config or, without that option, by $WALBD_CONFIG.
+  Result<Config> LoadSelectedConfig() const;
+
+  // Returns the exit code: 0 on success, 1 if the action failed, 2 for a usage error. Errors are
+  // printed to stderr.
+  int Run(int argument_count, const char* const* arguments);
+
+ private:
+  CLI::App root_;
+  std::string config_path_;
+  std::function<Status()> selected_action_;
+};
+
+// Adds an option that ParseSize converts. A nonzero `size_bytes` is shown as the default.
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& size_bytes,
+                           const std::string& description);
+
+}  // namespace walbd
