@@ -29,12 +29,13 @@ std::optional<size_t> GetUnitShift(std::string_view unit) {
 }  // namespace
 
 Result<uint64_t> ParseSize(std::string_view text) {
-  const std::string normalized = absl::AsciiStrToLower(absl::StripAsciiWhitespace(text));
+  const std::string normalized =
+      absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
   const size_t number_size =
       std::min(normalized.find_first_not_of("0123456789."), normalized.size());
   std::string digits = normalized.substr(0, number_size);
   const std::optional<size_t> shift =
-      GetUnitShift(absl::StripAsciiWhitespace(std::string_view(normalized).substr(number_size)));
+      GetUnitShift(std::string(absl::StripAsciiWhitespace(normalized.substr(number_size))));
   size_t decimal_count = 0;
   if (const size_t point = digits.find('.'); point != std::string::npos) {
     digits.erase(point, 1);
