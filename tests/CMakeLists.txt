@@ -16,7 +16,7 @@ endfunction()
 
 # Simulated clock, network and devices.
 file(GLOB sim_runtime_sources CONFIGURE_DEPENDS sim/runtime/*.cc)
-add_library(walbd_sim_runtime STATIC ${sim_runtime_sources} ${PROJECT_SOURCE_DIR}/src/base/check.cc)
+add_library(walbd_sim_runtime STATIC ${sim_runtime_sources})
 target_include_directories(walbd_sim_runtime PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(walbd_sim_runtime PUBLIC walbd_io)
 

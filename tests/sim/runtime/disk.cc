@@ -1,0 +1,335 @@
+#include "tests/sim/runtime/disk.h"
+
+#include <algorithm>
+#include <array>
+#include <list>
+#include <utility>
+
+namespace walbd::sim {
+namespace {
+
+using BlockBytes = std::array<uint8_t, kBlockSize>;
+
+struct Operation {
+  // For a read or a write: the caller's memory for block `index`.
+  uint8_t* GetBlock(uint64_t index) const { return blocks[index - begin_index]; }
+
+  DiskOperation type = DiskOperation::kRead;
+  uint64_t begin_index = 0;
+  uint64_t end_index = 0;
+  BufferList buffers;
+  Callback<Status> done;
+  bool is_durable = false;
+  uint64_t last_write_id = 0;  // For a sync: the writes that it covers.
+  absl::InlinedVector<uint8_t*, 4> blocks;
+  // For a read: a mask, per block, of the sectors that it copied before a write replaced them.
+  absl::btree_map<uint64_t, uint8_t> copied_sector_masks;
+};
+
+void CopySectors(const uint8_t* source, uint8_t* destination, uint8_t sector_mask) {
+  if (sector_mask == 0xff) {
+    std::copy_n(source, kBlockSize, destination);
+    return;
+  }
+  for (uint64_t sector = 0; sector < kSectorsPerBlock; ++sector) {
+    if (((sector_mask >> sector) & 1) == 0) continue;
+    std::copy_n(source + (sector * kSectorSize), kSectorSize, destination + (sector * kSectorSize));
+  }
+}
+
+uint8_t GenerateSectorMask(Random& random) {
+  if (random.GenerateBool()) return static_cast<uint8_t>(random.Generate());
+  return random.GenerateBool() ? 0xff : 0;
+}
+
+}  // namespace
+
+// An operation takes effect on the image when it completes.
+class Disk::SimulatedDevice final : public Device {
+ public:
+  SimulatedDevice(Disk& disk, Process& process)
+      : disk_(disk),
+        process_(process),
+        random_(disk.simulation_.GetRandom()),
+        kill_observer_id_(process.AddKillObserver([this](KillMode mode) {
+          if (mode == KillMode::kPowerCut && is_attached_) disk_.CutPower();
+          Detach();
+        })) {}
+  SimulatedDevice(const SimulatedDevice&) = delete;
+  SimulatedDevice& operator=(const SimulatedDevice&) = delete;
+  ~SimulatedDevice() override {
+    process_.RemoveKillObserver(kill_observer_id_);
+    Detach();
+  }
+
+  uint64_t GetSize() const override { return disk_.size_; }
+
+  void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {
+    const uint64_t size = destination.size();
+    Start(offset, size, {.buffers = {std::move(destination)}, .done = std::move(done)});
+  }
+
+  void Write(uint64_t offset, BufferList data, Durability durability,
+             Callback<Status> done) override {
+    uint64_t size = 0;
+    for (const Buffer& buffer : data) size += buffer.size();
+    Start(offset, size,
+          {.type = DiskOperation::kWrite,
+           .buffers = std::move(data),
+           .done = std::move(done),
+           .is_durable = durability == Durability::kOnCompletion});
+  }
+
+  void Sync(Callback<Status> done) override {
+    Start(0, 0,
+          {.type = DiskOperation::kSync,
+           .done = std::move(done),
+           .last_write_id = disk_.image_.GetLastWriteId()});
+  }
+
+  void Discard(uint64_t offset, uint64_t size, Callback<Status> done) override {
+    Start(offset, size, {.type = DiskOperation::kDiscard, .done = std::move(done)});
+  }
+
+  size_t GetPendingOperationCount() const { return operations_.size(); }
+
+  // Abandons the pending operations. Their callbacks are kept until the device is destroyed.
+  void Detach() {
+    if (!std::exchange(is_attached_, false)) return;
+    lifetime_.reset();
+    disk_.open_device_ = nullptr;
+    ApplyPendingPartially(disk_.image_);
+  }
+
+  void ApplyPendingPartially(DiskImage& image) {
+    for (const Operation& operation : operations_) {
+      if (operation.type == DiskOperation::kWrite) ApplyWritePartially(operation, image);
+      if (operation.type == DiskOperation::kDiscard && random_.GenerateBool()) {
+        ApplyDiscard(operation, image);
+      }
+    }
+  }
+
+ private:
+  using OperationList = std::list<Operation>;
+
+  void Start(uint64_t offset, uint64_t size, Operation operation) {
+    WALBD_CHECK(offset % kBlockSize == 0 && size % kBlockSize == 0);
+    WALBD_CHECK(offset <= disk_.size_ && size <= disk_.size_ - offset);
+    operation.begin_index = offset / kBlockSize;
+    operation.end_index = (offset + size) / kBlockSize;
+    for (const Buffer& buffer : operation.buffers) {
+      WALBD_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
+      WALBD_CHECK(buffer.size() % kBlockSize == 0);
+      for (size_t position = 0; position < buffer.size(); position += kBlockSize) {
+        operation.blocks.push_back(buffer.data() + position);
+      }
+    }
+    const auto position = operations_.insert(operations_.end(), std::move(operation));
+    if (!is_attached_) return;
+    ++disk_.operation_count_;
+    disk_.simulation_.Schedule(GenerateLatency(position->type, offset, size),
+                               [this, position, lifetime = std::weak_ptr(lifetime_)] {
+                                 if (!lifetime.expired()) Complete(position);
+                               });
+  }
+
+  Duration GenerateLatency(DiskOperation type, uint64_t offset, uint64_t size) {
+    const DiskOptions& options = disk_.options_;
+    const TimePoint now = disk_.simulation_.GetTime();
+    const uint64_t transfer_size = type == DiskOperation::kDiscard ? 0 : size;
+    disk_.busy_until_ = std::max(disk_.busy_until_, now) +
+                        Duration(transfer_size * 1'000'000'000 / options.bytes_per_second);
+    Duration latency = disk_.busy_until_ - now +
+                       random_.GenerateDuration(options.min_latency, options.max_latency);
+    if (random_.GenerateBool(options.long_delay_probability)) {
+      latency += random_.GenerateDuration(Duration::zero(), options.max_long_delay);
+    }
+    if (options.get_extra_delay) latency += options.get_extra_delay(type, offset, size);
+    return latency;
+  }
+
+  void Complete(OperationList::iterator position) {
+    Operation operation = std::move(*position);
+    operations_.erase(position);
+    Status status = Apply(operation);
+    process_.Post([done = std::move(operation.done), status = std::move(status),
+                   lifetime = std::weak_ptr(lifetime_)]() mutable {
+      if (!lifetime.expired()) done(std::move(status));
+    });
+  }
+
+  Status Apply(const Operation& operation) {
+    switch (operation.type) {
+      case DiskOperation::kRead:
+        ApplyRead(operation);
+        return {};
+      case DiskOperation::kWrite:
+        CopyToOverlappingReads(operation);
+        return ApplyWrite(operation);
+      case DiskOperation::kDiscard:
+        CopyToOverlappingReads(operation);
+        ApplyDiscard(operation, disk_.image_);
+        return {};
+      case DiskOperation::kSync:
+        break;
+    }
+    if (std::exchange(disk_.fails_next_sync_, false)) {
+      disk_.simulation_.CountEvent("disk.failed_sync");
+      disk_.image_.DropUnsyncedVersions(random_);
+      return MakeError(ErrorCode::kIo, "injected sync failure");
+    }
+    disk_.image_.SyncThrough(operation.last_write_id);
+    return {};
+  }
+
+  void ApplyRead(const Operation& read) {
+    for (uint64_t index = read.begin_index; index < read.end_index; ++index) {
+      const auto copied = read.copied_sector_masks.find(index);
+      const uint8_t mask = copied == read.copied_sector_masks.end() ? 0xff : ~copied->second;
+      CopySectors(disk_.image_.GetBlock(index), read.GetBlock(index), mask);
+    }
+    ForEachOverlap(read, DiskOperation::kWrite, [&](const Operation& write, uint64_t index) {
+      CopySectors(write.GetBlock(index), read.GetBlock(index), GenerateSectorMask(random_));
+    });
+  }
+
+  // Lets pending reads see some of the sectors that `update` is about to replace.
+  void CopyToOverlappingReads(const Operation& update) {
+    ForEachOverlap(update, DiskOperation::kRead, [&](Operation& read, uint64_t index) {
+      const uint8_t mask = GenerateSectorMask(random_);
+      CopySectors(disk_.image_.GetBlock(index), read.GetBlock(index), mask);
+      read.copied_sector_masks[index] |= mask;
+    });
+  }
+
+  // Calls `visit(other, index)` for each block that a pending operation of `type` also covers.
+  void ForEachOverlap(const Operation& operation, DiskOperation type, const auto& visit) {
+    for (Operation& other : operations_) {
+      if (other.type != type) continue;
+      const uint64_t end_index = std::min(operation.end_index, other.end_index);
+      for (uint64_t index = std::max(operation.begin_index, other.begin_index); index < end_index;
+           ++index) {
+        visit(other, index);
+      }
+    }
+  }
+
+  Status ApplyWrite(const Operation& write) {
+    if (std::exchange(disk_.fails_next_write_, false)) {
+      disk_.simulation_.CountEvent("disk.failed_write");
+      ApplyWritePartially(write, disk_.image_);
+      return MakeError(ErrorCode::kIo, "injected write failure");
+    }
+    for (uint64_t index = write.begin_index; index < write.end_index; ++index) {
+      if (HasSpaceFor(index)) continue;
+      disk_.simulation_.CountEvent("disk.no_space");
+      ApplyWritePartially(write, disk_.image_);
+      return MakeError(ErrorCode::kNoSpace, "no space for the block at offset {}",
+                       index * kBlockSize);
+    }
+    for (uint64_t index = write.begin_index; index < write.end_index; ++index) {
+      disk_.image_.WriteBlock(index, write.GetBlock(index), write.is_durable);
+    }
+    return {};
+  }
+
+  void ApplyWritePartially(const Operation& write, DiskImage& image) {
+    const uint64_t outcome = random_.GenerateBelow(4);  // None, all, or some of the sectors.
+    if (outcome == 0) return;
+    for (uint64_t index = write.begin_index; index < write.end_index; ++index) {
+      if (!HasSpaceFor(index)) continue;
+      BlockBytes bytes;
+      CopySectors(image.GetBlock(index), bytes.data(), 0xff);
+      CopySectors(write.GetBlock(index), bytes.data(),
+                  outcome == 1 ? 0xff : GenerateSectorMask(random_));
+      image.WriteBlock(index, bytes.data(), /*is_durable=*/false);
+    }
+  }
+
+  void ApplyDiscard(const Operation& discard, DiskImage& image) {
+    for (const uint64_t index : image.ListAllocatedBlocks(discard.begin_index, discard.end_index)) {
+      image.DiscardBlock(index, random_);
+    }
+  }
+
+  bool HasSpaceFor(uint64_t index) const {
+    return !disk_.is_file_system_full_ || disk_.image_.IsAllocated(index);
+  }
+
+  Disk& disk_;
+  Process& process_;
+  Random& random_;
+  uint64_t kill_observer_id_;
+  bool is_attached_ = true;
+  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  OperationList operations_;
+};
+
+Disk::Disk(Simulation& simulation, uint64_t size, DiskOptions options)
+    : simulation_(simulation), size_(size), options_(std::move(options)) {
+  WALBD_CHECK(size % kBlockSize == 0);
+}
+
+Disk::~Disk() {
+  if (open_device_ != nullptr) open_device_->Detach();
+}
+
+std::unique_ptr<Device> Disk::Open(Process& process) {
+  WALBD_CHECK(open_device_ == nullptr && process.IsAlive());
+  auto device = std::make_unique<SimulatedDevice>(*this, process);
+  open_device_ = device.get();
+  return device;
+}
+
+size_t Disk::GetPendingOperationCount() const {
+  return open_device_ == nullptr ? 0 : open_device_->GetPendingOperationCount();
+}
+
+void Disk::CutPower() {
+  if (open_device_ != nullptr) open_device_->Detach();
+  image_.DropUnsyncedVersions(simulation_.GetRandom());
+}
+
+std::vector<uint8_t> Disk::ReadBytes(uint64_t offset, uint64_t size) const {
+  std::vector<uint8_t> bytes;
+  bytes.reserve(size);
+  while (bytes.size() < size) {
+    const uint64_t position = offset + bytes.size();
+    const uint8_t* source = image_.GetBlock(position / kBlockSize) + (position % kBlockSize);
+    const uint64_t count = std::min(size - bytes.size(), kBlockSize - (position % kBlockSize));
+    bytes.insert(bytes.end(), source, source + count);
+  }
+  return bytes;
+}
+
+void Disk::WriteBytes(uint64_t offset, ByteSpan bytes) {
+  const uint64_t aligned_offset = offset - (offset % kBlockSize);
+  std::vector<uint8_t> blocks =
+      ReadBytes(aligned_offset, RoundUp(offset + bytes.size(), kBlockSize) - aligned_offset);
+  std::ranges::copy(bytes, blocks.data() + (offset - aligned_offset));
+  for (uint64_t position = 0; position < blocks.size(); position += kBlockSize) {
+    image_.WriteBlock((aligned_offset + position) / kBlockSize, blocks.data() + position,
+                      /*is_durable=*/true);
+  }
+}
+
+void Disk::FlipBit(uint64_t offset, unsigned bit_index) {
+  std::vector<uint8_t> byte = ReadBytes(offset, 1);
+  byte[0] ^= 1U << bit_index;
+  WriteBytes(offset, byte);
+}
+
+DiskImage Disk::TakeSnapshot() {
+  DiskImage snapshot = image_;
+  if (open_device_ != nullptr) open_device_->ApplyPendingPartially(snapshot);
+  snapshot.DropUnsyncedVersions(simulation_.GetRandom());
+  return snapshot;
+}
+
+void Disk::RestoreSnapshot(DiskImage snapshot) {
+  WALBD_CHECK(open_device_ == nullptr);
+  image_ = std::move(snapshot);
+}
+
+}  // namespace walbd::sim
