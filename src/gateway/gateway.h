@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/uring_loop.h"
+
+namespace walbd {
+
+class KeyValueStore;
+
+struct GatewayOptions {
+  std::string name;         // Unique in the cluster. Shown as the owner of attached volumes.
+  std::string nbd_address;  // "unix:PATH", or "HOST:PORT" on a loopback interface.
+  size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
+};
+
+// Exports the cluster's volumes to the clients on this host. Connections are accepted and
+// negotiated on the caller's loop, and served on the gateway's own threads.
+class Gateway {
+ public:
+  // Listens on `options.nbd_address` and registers the gateway. `key_value_store` belongs to
+  // `loop`, and both outlive the gateway. It waits for as long as the store is unavailable.
+  static Task<Result<std::unique_ptr<Gateway>>> Start(UringLoop& loop,
+                                                      KeyValueStore& key_value_store,
+                                                      GatewayOptions options);
+
+  // Closes all connections at once, releases all volumes and joins the threads. No acknowledged
+  // write is lost, so Stop is optional.
+  virtual ~Gateway() = default;
+
+  // Stops listening, closes the connections, and releases each volume when its outstanding
+  // requests have completed or a bounded time has passed.
+  virtual Task<> Stop() = 0;
+};
+
+}  // namespace walbd
