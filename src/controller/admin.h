@@ -1,0 +1,93 @@
+#pragma once
+
+// Administrative operations. They talk to etcd and the stores directly, so they need no controller.
+// Any of them may be interrupted, or run concurrently with any other. They fail with kUnavailable
+// or kTimeout when etcd is unreachable, kInvalidArgument for a bad name or size, and kNotFound for
+// an unknown volume. Catalog::ListVolumes lists volumes without contacting a store.
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "controller/cluster_status.h"
+#include "metadata/key_value_store.h"
+#include "protocol/store_client.h"
+
+namespace walbd {
+
+// Both are on one event loop, and outlive the operations.
+struct ClusterAccess {
+  KeyValueStore& metadata;
+  StoreClient& stores;
+};
+
+struct VolumeSpec {
+  std::string name;
+  uint64_t size_bytes = 0;
+};
+
+// Places three replicas on distinct nodes, and on distinct racks where possible. Fails with
+// kAlreadyExists, with kNoSpace if the cluster is full, and with kUnavailable if fewer than three
+// nodes answer.
+Task<Result<VolumeLayout>> CreateVolume(ClusterAccess cluster, VolumeSpec spec);
+// Creates many volumes concurrently, from one survey of the stores. The results match `specs`.
+Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
+                                                      std::vector<VolumeSpec> specs);
+
+// Fails with kConflict if a client has the volume attached. Fails with kUnavailable if too few
+// replicas answer to rule that out, unless `ignore_unreachable` is set. The controller deletes the
+// replicas of stores that are down when they return.
+Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, bool ignore_unreachable = false);
+
+// Grows a volume, attached or not. Every member must answer and have the space.
+Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
+                                        uint64_t size_bytes);
+
+Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name);
+Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster);
+
+struct VerifyOptions {
+  // How long to wait for a replica that is unreachable, resyncing or behind.
+  Duration replica_timeout = 30s;
+  // Optional. Reports that the blocks below `next_block` have been submitted for comparison.
+  std::move_only_function<void(uint64_t next_block, uint64_t block_count)> on_progress;
+};
+
+inline constexpr size_t kMaxReportedBlocks = 100;
+
+struct VerifyReport {
+  uint64_t compared_block_count = 0;   // Blocks that any replica lists as allocated.
+  uint64_t differing_block_count = 0;  // Replicas at the same commit seq disagree.
+  uint64_t damaged_block_count = 0;    // A replica's copy keeps failing its checksum.
+  // Rewritten so often that the replicas were never seen to agree, or to be at one commit seq.
+  uint64_t unsettled_block_count = 0;
+  std::vector<uint64_t> bad_blocks;  // At most kMaxReportedBlocks of those three kinds, ascending.
+
+  bool IsIdentical() const { return bad_blocks.empty(); }
+};
+
+// Compares the content of the voting replicas. Clients may write meanwhile. Fails with kUnavailable
+// if a replica cannot be read.
+Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
+                                        VerifyOptions options = {});
+
+struct RecoveryPlan {
+  VolumeRecord record;  // The record that the plan was made for.
+  Member survivor;      // The replica whose content the volume will have.
+  LogPosition survivor_position;
+  std::vector<StoreAddress> new_stores;  // For the two replicas that will be copied from it.
+  std::string description;               // For the operator: what is kept and what may be lost.
+};
+
+// Changes nothing. Fails with kConflict if the volume is not unavailable, and with kUnavailable if
+// no replica with a complete copy answers.
+Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name);
+// Makes the survivor and two new replicas the volume's voters. The volume serves again once the
+// controller or a client has attached it and one new replica has been copied. Fails with kConflict
+// if the record has changed since the plan. After any other failure, plan and run it again.
+Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan);
+
+}  // namespace walbd

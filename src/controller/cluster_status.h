@@ -1,0 +1,83 @@
+#pragma once
+
+// The health of volumes and of the cluster, as the stores report it at the time of asking.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "metadata/catalog.h"
+#include "metadata/records.h"
+#include "protocol/status.h"
+
+namespace walbd {
+
+// In ascending order of severity.
+enum class Health : uint8_t {
+  kOk,           // Three current replicas.
+  kDegraded,     // It serves, with fewer current replicas or during a replacement.
+  kUnavailable,  // It cannot serve.
+};
+
+enum class MemberCondition : uint8_t {
+  kCurrent,
+  kBehind,  // It lacks entries that a peer has, or is replaying them.
+  kResyncing,
+  kUnreachable,
+  kSuspect,
+  kMissing,      // Its store does not have it.
+  kStoreFailed,  // Its node reports that the store has failed.
+  kStoreLost,    // No node lists its store: the disk was replaced or removed.
+};
+
+// Return "ok", "degraded" or "unavailable", and names such as "current" or "store_lost".
+std::string_view GetHealthName(Health health);
+std::string_view GetMemberConditionName(MemberCondition condition);
+
+struct MemberStatus {
+  Member member;
+  std::string node_name;  // Empty for kStoreLost.
+  MemberCondition condition = MemberCondition::kUnreachable;
+  std::optional<ReplicaStatus> replica;  // Present if its store reported it.
+};
+
+struct VolumeStatus {
+  VolumeRecord record;
+  Health health = Health::kOk;
+  std::string problem;                // What is wrong. Empty for kOk.
+  std::vector<MemberStatus> members;  // In the order of the layout.
+  uint32_t current_replica_count = 0;
+  std::optional<std::string> owner_name;  // Of the client session, if it is attached.
+  // Sums over the members that are resyncing.
+  uint64_t resync_total_blocks = 0;
+  uint64_t resync_remaining_blocks = 0;
+};
+
+struct StoreStatus {
+  StoreRecord record;
+  std::optional<StoreStatistics> statistics;  // Absent if the store did not answer.
+  std::string error;                          // Why it did not answer.
+  size_t replica_count = 0;
+};
+
+struct NodeStatus {
+  std::string name;
+  std::string rack;
+  bool is_live = false;  // It holds a lease, which outlasts a crash by kLeaseTimeToLive.
+  std::vector<StoreStatus> stores;
+};
+
+struct ClusterStatus {
+  Health health = Health::kOk;  // The worst of the volumes.
+  // Stores that do not answer or have failed, and a missing controller. They change `health` only
+  // through their effect on volumes.
+  std::vector<std::string> warnings;
+  std::optional<std::string> controller_name;
+  std::vector<NodeStatus> nodes;
+  std::vector<Registered<GatewayRecord>> gateways;
+  std::vector<VolumeStatus> volumes;  // By name. It omits those being created or deleted.
+};
+
+}  // namespace walbd

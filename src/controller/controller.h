@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "base/units.h"
+#include "controller/admin.h"
+
+namespace walbd {
+
+struct ControllerOptions {
+  std::string name = "controller0";  // Unique among the cluster's controllers.
+  // The replicas of a store that has not answered for this long are replaced.
+  Duration node_down_timeout = std::chrono::minutes(10);
+  // A creation or deletion that has made no progress for this long is cleaned up.
+  Duration abandoned_operation_timeout = 60s;
+  // The time between surveys of the stores. It is longer in a large cluster that is healthy.
+  Duration survey_interval = 1s;
+  // The most volumes with a replica on one node that are repaired at once.
+  uint32_t max_repairs_per_node = 8;
+};
+
+// Competes for leadership and, while it leads, returns every volume to three current replicas.
+// Safety never depends on there being one leader. It survives any outage of etcd or the stores.
+// Destroying it is a crash.
+class Controller {
+ public:
+  static std::unique_ptr<Controller> Start(ClusterAccess cluster, ControllerOptions options);
+  virtual ~Controller() = default;
+
+  virtual bool IsLeader() const = 0;
+  // Stops all work and makes one attempt to resign, so that another controller leads at once.
+  virtual Task<Status> Stop() = 0;
+};
+
+}  // namespace walbd

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+// A record, and whether its process holds a lease.
+template <typename Record>
+struct Registered {
+  Record record;
+  bool is_live = false;
+};
+
+// Typed access to the records. It has no state of its own, and makes each request once:
+// kUnavailable and kTimeout mean that etcd is unreachable. It outlives the tasks that it returns.
+class Catalog {
+ public:
+  explicit Catalog(KeyValueStore& store) : store_(store) {}
+
+  // Creates the cluster record with `cluster_id` unless one exists. Returns the recorded id.
+  Task<Result<uint64_t>> InitializeCluster(uint64_t cluster_id);
+  // Fails with kNotFound before InitializeCluster.
+  Task<Result<uint64_t>> GetClusterId();
+
+  // Returns the layout to attach with. Fails with kInvalidArgument for a bad name, with kNotFound
+  // for a volume that is absent or being created, and with kConflict during a deletion or a forced
+  // recovery.
+  Task<Result<VolumeLayout>> LookUpVolume(std::string name);
+  // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
+  Task<Result<VolumeRecord>> GetVolume(std::string name);
+  // Lists are in ascending order of name. Volumes are listed in every state.
+  Task<Result<std::vector<VolumeRecord>>> ListVolumes();
+  Task<Result<std::vector<Registered<NodeRecord>>>> ListNodes();
+  Task<Result<std::vector<Registered<GatewayRecord>>>> ListGateways();
+  // Returns the name of the elected controller, or nothing if there is none.
+  Task<Result<std::optional<std::string>>> GetLeaderName();
+
+  // The following fail with kConflict unless the key is still at `record.revision`. After a lost
+  // reply they read the key to learn whether the change was applied.
+
+  // Returns `record` with its new revision. A nonzero `discarded_volume_id` gets a tombstone.
+  Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record, uint64_t discarded_volume_id = 0);
+  // Deletes the record and gives its volume id a tombstone.
+  Task<Status> RemoveVolume(VolumeRecord record);
+
+  // A tombstone is the only proof that a volume's replicas may be deleted. An absent record proves
+  // nothing, because etcd may have lost its data.
+  Task<Result<bool>> HasTombstone(uint64_t volume_id);
+
+  // Returns the progress last published for a store by any node, or nothing for a new store.
+  Task<Result<std::optional<StoreProgress>>> GetPublishedProgress(uint64_t store_id);
+
+ private:
+  KeyValueStore& store_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,79 @@
+#pragma once
+
+// The records in etcd. Each is a JSON object with a "version" field, and ids in hexadecimal.
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "metadata/key_value_store.h"
+#include "protocol/layout.h"
+#include "protocol/status.h"
+
+namespace walbd {
+
+inline constexpr size_t kMaxNameLength = 128;
+
+// Accepts 1 to kMaxNameLength ASCII letters, digits, '.', '_' and '-', starting with a letter or a
+// digit. `kind`, such as "volume" or "node", appears in the error.
+Status ValidateName(std::string_view kind, std::string_view name);
+
+struct ClusterRecord {
+  uint64_t cluster_id = 0;
+};
+
+struct StoreRecord {
+  StoreAddress store;
+  uint64_t reservable_bytes = 0;  // The block region's capacity times the overcommit ratio.
+  std::string failure;            // Why the store has failed. Empty while it works.
+
+  bool operator==(const StoreRecord&) const = default;
+};
+
+// It remains while the node is down. A store that no node lists is regarded as lost.
+struct NodeRecord {
+  std::string name;
+  std::string rack;  // May be empty.
+  std::vector<StoreRecord> stores;
+
+  bool operator==(const NodeRecord&) const = default;
+};
+
+// It remains while the gateway is down.
+struct GatewayRecord {
+  std::string name;
+  std::string nbd_address;  // "HOST:PORT" or "unix:PATH".
+
+  bool operator==(const GatewayRecord&) const = default;
+};
+
+// The progress of every store that one node has served, by store id.
+struct ProgressRecord {
+  std::map<uint64_t, StoreProgress> stores;
+};
+
+// Only a kActive volume may be attached.
+enum class VolumeState : uint8_t { kCreating, kActive, kRecovering, kDeleting };
+
+std::string_view GetVolumeStateName(VolumeState state);
+std::string_view GetMemberRoleName(MemberRole role);
+
+struct VolumeRecord {
+  VolumeLayout layout;
+  VolumeState state = VolumeState::kCreating;
+  Revision revision = 0;  // Of its key, for compare-and-swap. It is not encoded.
+
+  bool operator==(const VolumeRecord&) const = default;
+};
+
+// Both are defined for the record types above.
+template <typename Record>
+std::string EncodeRecord(const Record& record);
+// Fails with kUnsupported for a newer version and kCorruption for a malformed or invalid record.
+template <typename Record>
+Result<Record> DecodeRecord(const KeyValue& entry);
+
+}  // namespace walbd

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/event_loop.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+inline constexpr Duration kLeaseTimeToLive = 10s;
+
+// Keeps a process's record in etcd, and its liveness key under a lease. It retries for as long as
+// etcd is unreachable, and registers again when the lease has ended. `store` outlives it.
+class Registration {
+ public:
+  // The record's name is valid.
+  Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record);
+  Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record);
+
+  // Replaces the record that the first constructor was given. The name is the same.
+  void UpdateRecord(const NodeRecord& record);
+  // Resumes when etcd has the current record.
+  Task<> WaitUntilRegistered();
+  // Stops renewing the lease and makes one attempt to revoke it.
+  Task<Status> Stop();
+
+ private:
+  Registration(EventLoop& loop, KeyValueStore& store, std::string record_key, std::string live_key,
+               std::string value);
+
+  Task<> Run();
+  Task<Status> Refresh();
+
+  KeyValueStore& store_;
+  const std::string record_key_;
+  const std::string live_key_;
+  std::string value_;
+  std::string registered_value_;  // Empty unless it was written under `lease_id_`.
+  LeaseId lease_id_ = 0;
+  Condition value_changed_;
+  Condition registered_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,220 @@
+#include "tests/sim/runtime/memory_key_value_store.h"
+
+#include <algorithm>
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxHistorySize = 100'000;
+
+std::unexpected<Error> MakeLeaseError(LeaseId lease_id) {
+  return MakeError(ErrorCode::kNotFound, "etcd: lease {} has ended", lease_id);
+}
+
+}  // namespace
+
+void MemoryKeyValueServer::SetDown(bool is_down) {
+  if (is_down_ == is_down) return;
+  is_down_ = is_down;
+  for (auto& [lease_id, lease] : leases_) {
+    if (is_down) {
+      lease.expiry_timer->Stop();
+    } else {
+      lease.expiry_timer->Start(lease.time_to_live);
+    }
+  }
+  NotifyWatches();
+}
+
+void MemoryKeyValueServer::Compact() {
+  history_.clear();
+  compacted_revision_ = revision_;
+}
+
+void MemoryKeyValueServer::Clear() {
+  entries_.clear();
+  key_leases_.clear();
+  leases_.clear();
+  history_.clear();
+  revision_ = 1;
+  compacted_revision_ = 0;
+  ++incarnation_;
+  NotifyWatches();
+}
+
+Task<> MemoryKeyValueServer::RunAfter(Duration delay, Callback<> action) {
+  co_await Sleep(loop_, delay);
+  ++request_count_;
+  action();
+}
+
+RangePage MemoryKeyValueServer::ReadRange(const RangeRequest& request) const {
+  RangePage page{.revision = revision_};
+  for (auto entry = entries_.lower_bound(request.begin_key);
+       entry != entries_.end() && entry->first < request.end_key && !page.has_more; ++entry) {
+    page.has_more = page.entries.size() == request.max_entry_count;
+    if (!page.has_more) page.entries.push_back(entry->second);
+  }
+  return page;
+}
+
+Result<Revision> MemoryKeyValueServer::Commit(const Transaction& transaction) {
+  for (const Comparison& comparison : transaction.comparisons) {
+    const auto entry = entries_.find(comparison.key);
+    if ((entry == entries_.end() ? 0 : entry->second.revision) != comparison.revision) {
+      return MakeError(ErrorCode::kConflict, "etcd: a compared key has changed");
+    }
+  }
+  for (const Mutation& mutation : transaction.mutations) {
+    if (mutation.lease_id != 0 && !leases_.contains(mutation.lease_id)) {
+      return MakeLeaseError(mutation.lease_id);
+    }
+  }
+  const Revision new_revision = revision_ + 1;
+  for (const Mutation& mutation : transaction.mutations) {
+    if (mutation.value) {
+      entries_[mutation.key] = {mutation.key, *mutation.value, new_revision};
+    } else if (entries_.erase(mutation.key) == 0) {
+      continue;
+    }
+    key_leases_.erase(mutation.key);
+    if (mutation.lease_id != 0) key_leases_[mutation.key] = mutation.lease_id;
+    history_.push_back({mutation.key, mutation.value, new_revision});
+    revision_ = new_revision;
+  }
+  while (history_.size() > kMaxHistorySize) {
+    compacted_revision_ = history_.front().revision;
+    history_.pop_front();
+  }
+  NotifyWatches();
+  return revision_;
+}
+
+LeaseId MemoryKeyValueServer::GrantLease(Duration time_to_live) {
+  const LeaseId lease_id = next_lease_id_++;
+  auto timer = std::make_unique<Timer>(
+      loop_, [this, lease_id] { WALBD_CHECK(RevokeLease(lease_id).has_value()); });
+  timer->Start(time_to_live);
+  leases_.emplace(lease_id, Lease{time_to_live, std::move(timer)});
+  return lease_id;
+}
+
+Status MemoryKeyValueServer::RenewLease(LeaseId lease_id) {
+  const auto lease = leases_.find(lease_id);
+  if (lease == leases_.end()) return MakeLeaseError(lease_id);
+  lease->second.expiry_timer->Start(lease->second.time_to_live);
+  return {};
+}
+
+Status MemoryKeyValueServer::RevokeLease(LeaseId lease_id) {
+  if (leases_.erase(lease_id) == 0) return MakeLeaseError(lease_id);
+  Transaction deletion;
+  for (const auto& [key, key_lease_id] : key_leases_) {
+    if (key_lease_id == lease_id) deletion.mutations.push_back({.key = key});
+  }
+  WALBD_CHECK(Commit(deletion).has_value());
+  return {};
+}
+
+void MemoryKeyValueServer::NotifyWatches() {
+  for (Condition* condition : watch_conditions_) condition->NotifyAll();
+}
+
+MemoryKeyValueStore::MemoryKeyValueStore(EventLoop& loop, MemoryKeyValueServer& server)
+    : loop_(loop), server_(server), watch_condition_(loop) {
+  server_.watch_conditions_.push_back(&watch_condition_);
+}
+
+MemoryKeyValueStore::~MemoryKeyValueStore() {
+  std::erase(server_.watch_conditions_, &watch_condition_);
+}
+
+void MemoryKeyValueStore::SetFaults(const KeyValueFaults& faults) {
+  faults_ = faults;
+  watch_condition_.NotifyAll();
+}
+
+Duration MemoryKeyValueStore::DrawDelay() {
+  return Duration(loop_.GenerateRandom() % (static_cast<uint64_t>(faults_.max_delay.count()) + 1));
+}
+
+bool MemoryKeyValueStore::DrawPercent(uint32_t percent) {
+  return loop_.GenerateRandom() % 100 < percent;
+}
+
+template <typename T>
+Task<Result<T>> MemoryKeyValueStore::Call(
+    std::function<Result<T>(MemoryKeyValueServer&)> operation) {
+  Future<Result<T>> reply;
+  Timer timeout_timer(loop_, [&reply] {
+    reply.MakeCallback()(MakeError(ErrorCode::kTimeout, "etcd: no reply within the timeout"));
+  });
+  timeout_timer.Start(kRequestTimeout);
+  if (!faults_.is_partitioned && !DrawPercent(faults_.lost_request_percent)) {
+    Callback<> deliver = [server = &server_, operation = std::move(operation),
+                          send_reply = reply.MakeCallback(),
+                          is_reply_lost = DrawPercent(faults_.lost_reply_percent)] {
+      Result<T> result = server->is_down_
+                             ? MakeError(ErrorCode::kUnavailable, "etcd: connection refused")
+                             : operation(*server);
+      if (!is_reply_lost) send_reply(std::move(result));
+    };
+    server_.deliveries_.Spawn(server_.RunAfter(DrawDelay(), std::move(deliver)));
+  }
+  Result<T> result = co_await reply;
+  // The reply arrived on the server's loop. This returns to the client's, which may be paused.
+  co_await Sleep(loop_, DrawDelay());
+  co_return result;
+}
+
+Task<Result<RangePage>> MemoryKeyValueStore::ReadRange(RangeRequest request) {
+  return Call<RangePage>([request = std::move(request)](MemoryKeyValueServer& server) {
+    return server.ReadRange(request);
+  });
+}
+
+Task<Result<Revision>> MemoryKeyValueStore::Commit(Transaction transaction) {
+  WALBD_CHECK(transaction.comparisons.size() <= kMaxTransactionSize);
+  WALBD_CHECK(transaction.mutations.size() <= kMaxTransactionSize);
+  return Call<Revision>([transaction = std::move(transaction)](MemoryKeyValueServer& server) {
+    return server.Commit(transaction);
+  });
+}
+
+Task<Result<LeaseId>> MemoryKeyValueStore::GrantLease(Duration time_to_live) {
+  return Call<LeaseId>(
+      [time_to_live](MemoryKeyValueServer& server) { return server.GrantLease(time_to_live); });
+}
+
+Task<Status> MemoryKeyValueStore::RenewLease(LeaseId lease_id) {
+  return Call<void>(
+      [lease_id](MemoryKeyValueServer& server) { return server.RenewLease(lease_id); });
+}
+
+Task<Status> MemoryKeyValueStore::RevokeLease(LeaseId lease_id) {
+  return Call<void>(
+      [lease_id](MemoryKeyValueServer& server) { return server.RevokeLease(lease_id); });
+}
+
+Task<Error> MemoryKeyValueStore::Watch(std::string prefix, Revision after_revision,
+                                       WatchHandler on_event) {
+  const uint64_t incarnation = server_.incarnation_;
+  while (true) {
+    co_await Sleep(loop_, DrawDelay());
+    if (server_.is_down_ || faults_.is_partitioned || incarnation != server_.incarnation_) {
+      co_return Error{ErrorCode::kUnavailable, "etcd: the watch lost its connection"};
+    }
+    if (after_revision < server_.compacted_revision_) {
+      co_return Error{ErrorCode::kUnavailable, "etcd: the watched revision is compacted"};
+    }
+    const auto first_event =
+        std::ranges::upper_bound(server_.history_, after_revision, {}, &WatchEvent::revision);
+    for (auto event = first_event; event != server_.history_.end(); ++event) {
+      if (event->key.starts_with(prefix)) on_event(*event);
+    }
+    after_revision = std::max(after_revision, server_.revision_);
+    co_await watch_condition_.Wait();
+  }
+}
+
+}  // namespace walbd
