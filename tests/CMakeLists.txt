@@ -23,3 +23,5 @@ target_link_libraries(walbd_sim_runtime PUBLIC walbd_metadata)
 foreach(component base io protocol store metadata replica writer controller node gateway cli)
   walbd_add_test(${component}_test unit/${component} walbd_${component} walbd_sim_runtime)
 endforeach()
+
+add_subdirectory(sim)

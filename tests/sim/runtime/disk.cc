@@ -321,7 +321,8 @@ void Disk::FlipBit(uint64_t offset, unsigned bit_index) {
 }
 
 DiskImage Disk::TakeSnapshot() {
-  DiskImage snapshot = image_;
+  DiskImage snapshot;
+  snapshot.AssignContent(image_);
   if (open_device_ != nullptr) open_device_->ApplyPendingPartially(snapshot);
   snapshot.DropUnsyncedVersions(simulation_.GetRandom());
   return snapshot;
@@ -329,7 +330,7 @@ DiskImage Disk::TakeSnapshot() {
 
 void Disk::RestoreSnapshot(DiskImage snapshot) {
   WALBD_CHECK(open_device_ == nullptr);
-  image_ = std::move(snapshot);
+  image_.AssignContent(std::move(snapshot));
 }
 
 }  // namespace walbd::sim

@@ -43,6 +43,9 @@ class Disk {
   uint64_t GetSize() const { return size_; }
   DiskOptions& GetOptions() { return options_; }
   const DiskImage& GetImage() const { return image_; }
+  void SetDurabilityObserver(DiskImage::DurabilityObserver observer) {
+    image_.SetDurabilityObserver(std::move(observer));
+  }
   // Counts the operations started since construction.
   uint64_t GetOperationCount() const { return operation_count_; }
   size_t GetPendingOperationCount() const;

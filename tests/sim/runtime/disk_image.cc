@@ -15,6 +15,11 @@ const uint8_t* GetBytes(const Buffer& version) {
 
 }  // namespace
 
+void DiskImage::AssignContent(DiskImage other) {
+  other.observer_ = std::move(observer_);
+  *this = std::move(other);
+}
+
 const uint8_t* DiskImage::GetBlock(uint64_t index) const {
   const auto found = blocks_.find(index);
   if (found == blocks_.end()) return kZeroBlock.data();
@@ -44,7 +49,7 @@ void DiskImage::WriteBlock(uint64_t index, const uint8_t* bytes, bool is_durable
   Block& block = blocks_[index];
   block.is_allocated = true;
   if (is_durable) {
-    block.durable_bytes = std::move(copy);
+    SetDurableBytes(block, std::move(copy));
     if (!block.unsynced_versions.empty()) unsynced_indexes_.erase(index);
     block.unsynced_versions.clear();
   } else {
@@ -68,7 +73,9 @@ void DiskImage::SyncThrough(uint64_t write_id) {
     Block& block = blocks_[index];
     auto& versions = block.unsynced_versions;
     const auto end = std::ranges::upper_bound(versions, write_id, {}, &Version::write_id);
-    if (end != versions.begin()) block.durable_bytes = std::prev(end)->bytes;
+    for (auto version = versions.begin(); version != end; ++version) {
+      SetDurableBytes(block, std::move(version->bytes));
+    }
     versions.erase(versions.begin(), end);
     return versions.empty();
   });
@@ -82,13 +89,18 @@ void DiskImage::DropUnsyncedVersions(Random& random) {
   for (const uint64_t index : unsynced_indexes_) {
     Block& block = blocks_[index];
     if (random.GenerateBool(mix_probability)) {
-      block.durable_bytes = MixVersions(block, random);
+      SetDurableBytes(block, MixVersions(block, random));
     } else if (random.GenerateBool(keep_probability)) {
-      block.durable_bytes = block.unsynced_versions.back().bytes;
+      SetDurableBytes(block, block.unsynced_versions.back().bytes);
     }
     block.unsynced_versions.clear();
   }
   unsynced_indexes_.clear();
+}
+
+void DiskImage::SetDurableBytes(Block& block, Buffer bytes) {
+  if (observer_ && !bytes.empty()) observer_(bytes.data());
+  block.durable_bytes = std::move(bytes);
 }
 
 Buffer DiskImage::MixVersions(const Block& block, Random& random) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -19,6 +20,13 @@ inline constexpr uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
 // written since. Versions are immutable, so a copy of the image shares them.
 class DiskImage {
  public:
+  // Receives the content of each block that is not all zero, as it becomes durable.
+  using DurabilityObserver = std::function<void(const uint8_t* bytes)>;
+
+  void SetDurabilityObserver(DurabilityObserver observer) { observer_ = std::move(observer); }
+  // Replaces the content and keeps the observer.
+  void AssignContent(DiskImage other);
+
   // Returns the newest version. The pointer is valid until the image next changes.
   const uint8_t* GetBlock(uint64_t index) const;
   bool IsAllocated(uint64_t index) const;
@@ -49,7 +57,9 @@ class DiskImage {
   };
 
   static Buffer MixVersions(const Block& block, Random& random);
+  void SetDurableBytes(Block& block, Buffer bytes);
 
+  DurabilityObserver observer_;
   absl::btree_map<uint64_t, Block> blocks_;
   absl::btree_set<uint64_t> unsynced_indexes_;
   uint64_t last_write_id_ = 0;

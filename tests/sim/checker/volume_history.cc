@@ -1,0 +1,123 @@
+#include "tests/sim/checker/volume_history.h"
+
+#include <array>
+
+namespace walbd::sim {
+
+size_t VolumeHistory::BeginSession() {
+  sessions_.push_back({.begin_time = ++now_});
+  return sessions_.size() - 1;
+}
+
+void VolumeHistory::RecordAttach(size_t session_index) {
+  sessions_[session_index].attach_time = ++now_;
+  for (Session& session : sessions_) {
+    if (session.attach_time && *session.attach_time < sessions_[session_index].begin_time) {
+      session.is_fenced = true;
+    }
+  }
+  for (const auto& [write_id, write] : pending_writes_) {
+    if (!sessions_[write.session_index].is_fenced) continue;
+    for (uint64_t block = write.cells.GetFirstBlock(); block < write.cells.GetEndBlock(); ++block) {
+      GetBlock(block).FenceWrite(write_id, now_);
+    }
+  }
+}
+
+void VolumeHistory::BeginWrite(size_t session_index, uint64_t write_id, CellRange cells,
+                               bool is_zero) {
+  ++now_;
+  if (sessions_[session_index].is_fenced) return;
+  pending_writes_[write_id] = {session_index, cells};
+  for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
+    GetBlock(block).BeginWrite(write_id, cells.ClipToBlock(block), is_zero, now_);
+  }
+}
+
+Status VolumeHistory::AcknowledgeWrite(uint64_t write_id) {
+  ++now_;
+  const auto pending = pending_writes_.extract(write_id);
+  if (!pending) {
+    return MakeError(ErrorCode::kConflict,
+                     "P1: write {} was acknowledged twice, or began after its session was fenced",
+                     write_id);
+  }
+  const CellRange cells = pending.mapped().cells;
+  for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
+    GetBlock(block).AcknowledgeWrite(write_id, now_);
+  }
+  return {};
+}
+
+VolumeHistory::Read VolumeHistory::BeginRead(CellRange cells) {
+  ++now_;
+  for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
+    GetBlock(block).BeginRead(now_);
+  }
+  return {cells, now_};
+}
+
+Status VolumeHistory::CompleteRead(const Read& read, ByteSpan data) {
+  ++now_;
+  if (data.size() != read.cells.GetSize()) {
+    return MakeError(ErrorCode::kCorruption, "a read of {} bytes returned {} bytes",
+                     read.cells.GetSize(), data.size());
+  }
+  Status status = CheckData(read, read.cells, data);
+  AbandonRead(read);
+  return status;
+}
+
+Status VolumeHistory::CompleteAllocationQuery(const Read& read,
+                                              std::span<const AllocationExtent> extents) {
+  ++now_;
+  if (extents.empty()) return MakeError(ErrorCode::kCorruption, "an allocation reply is empty");
+  CellRange cells{read.cells.begin, read.cells.begin};
+  for (const AllocationExtent& extent : extents) {
+    cells.begin = cells.end;
+    while (cells.end < read.cells.end && cells.GetSize() < extent.size) ++cells.end;
+    if (extent.size == 0 || cells.GetSize() != extent.size) {
+      return MakeError(ErrorCode::kCorruption,
+                       "the extent of {} bytes at offset {} is empty, misaligned or too long",
+                       extent.size, cells.GetOffset());
+    }
+    if (!extent.is_hole) continue;
+    const std::vector<uint8_t> zeros(extent.size);
+    if (Status status = CheckData(read, cells, zeros); !status) {
+      return MakeError(ErrorCode::kCorruption, "wrong hole: {}", status.error().message);
+    }
+  }
+  AbandonRead(read);
+  return {};
+}
+
+void VolumeHistory::AbandonRead(const Read& read) {
+  for (uint64_t block = read.cells.GetFirstBlock(); block < read.cells.GetEndBlock(); ++block) {
+    GetBlock(block).EndRead(read.start_time);
+  }
+}
+
+Status VolumeHistory::CheckData(const Read& read, CellRange cells, ByteSpan data) {
+  for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
+    const CellRange block_cells = cells.ClipToBlock(block);
+    std::array<uint64_t, kCellsPerBlock> contents{};
+    size_t count = 0;
+    for (uint64_t cell = block_cells.begin; cell < block_cells.end; ++cell) {
+      const ByteSpan bytes =
+          data.subspan(CellRange{cells.begin, cell}.GetSize(), CellRange{cell, cell + 1}.GetSize());
+      const std::optional<uint64_t> content = IdentifyContent(cell, bytes);
+      if (!content) {
+        return MakeError(ErrorCode::kCorruption,
+                         "P2: cell {} of block {} holds bytes that nobody wrote there (tag {:#x})",
+                         cell % kCellsPerBlock, block, ReadContentTag(bytes.data()));
+      }
+      contents[count++] = *content;
+    }
+    Status status =
+        GetBlock(block).CheckRead(block_cells, {contents.data(), count}, read.start_time, now_);
+    if (!status) return status;
+  }
+  return {};
+}
+
+}  // namespace walbd::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "tests/sim/checker/block_history.h"
+#include "writer/volume.h"
+
+namespace walbd::sim {
+
+// Checks what the clients of one volume send and receive, as it happens. It knows nothing of logs,
+// epochs or replicas. A returned error describes a broken promise.
+//
+// A session that attaches fences every session that had attached before it began. The writes of a
+// fenced session have taken effect by then or never do, so a delayed write that lands later is an
+// error.
+class VolumeHistory {
+ public:
+  struct Read {
+    CellRange cells;
+    LogicalTime start_time = 0;
+  };
+
+  // Returns the session's index.
+  size_t BeginSession();
+  void RecordAttach(size_t session_index);
+
+  // `write_id` is above every earlier one, and is never used for another volume.
+  void BeginWrite(size_t session_index, uint64_t write_id, CellRange cells, bool is_zero);
+  Status AcknowledgeWrite(uint64_t write_id);
+
+  // Each read is passed to one of the three functions that follow.
+  Read BeginRead(CellRange cells);
+  Status CompleteRead(const Read& read, ByteSpan data);
+  // A hole counts as a read of zeros.
+  Status CompleteAllocationQuery(const Read& read, std::span<const AllocationExtent> extents);
+  void AbandonRead(const Read& read);
+
+ private:
+  struct Session {
+    LogicalTime begin_time = 0;
+    std::optional<LogicalTime> attach_time;
+    bool is_fenced = false;
+  };
+
+  struct PendingWrite {
+    size_t session_index = 0;
+    CellRange cells;
+  };
+
+  BlockHistory& GetBlock(uint64_t block) { return blocks_.try_emplace(block, block).first->second; }
+  // `data` is the content of `cells`, which are part of `read`.
+  Status CheckData(const Read& read, CellRange cells, ByteSpan data);
+
+  LogicalTime now_ = 0;
+  std::vector<Session> sessions_;
+  absl::btree_map<uint64_t, PendingWrite> pending_writes_;
+  absl::btree_map<uint64_t, BlockHistory> blocks_;
+};
+
+}  // namespace walbd::sim
