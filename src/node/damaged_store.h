@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/task.h"
+#include "io/event_loop.h"
+#include "metadata/key_value_store.h"
+
+namespace walbd {
+
+// Resumes when the store can be erased without loss: every volume with a member on it has a quorum
+// of other replicas that answer and are neither resyncing nor suspect. Such a quorum holds every
+// acknowledged write. It never resumes while etcd has no record of the store, because a missing
+// volume record then proves nothing.
+Task<> WaitUntilStoreIsRedundant(EventLoop& loop, KeyValueStore& metadata, uint64_t cluster_id,
+                                 uint64_t store_id);
+
+}  // namespace walbd

@@ -1,0 +1,131 @@
+#include "node/node_coordinator.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace walbd {
+
+NodeCoordinator::NodeCoordinator(EventLoop& loop, KeyValueStore& metadata, std::string name,
+                                 std::string rack, size_t store_count, CommandSender send_command)
+    : loop_(loop),
+      metadata_(metadata),
+      send_command_(std::move(send_command)),
+      reports_(store_count),
+      record_{.name = std::move(name), .rack = std::move(rack)},
+      changed_(loop) {
+  tasks_.Spawn(Run());
+}
+
+void NodeCoordinator::HandleReport(size_t store_index, const StoreReport& report) {
+  reports_.at(store_index) = report;
+  if (agent_ && report.progress && record_.stores[store_index].store == report.record.store) {
+    agent_->UpdateProgress(report.record.store.store_id, *report.progress);
+  }
+  changed_.NotifyAll();
+}
+
+Task<Status> NodeCoordinator::WaitUntilStarted() {
+  while (!start_status_) co_await changed_.Wait();
+  co_return *start_status_;
+}
+
+Task<Status> NodeCoordinator::Stop() {
+  tasks_.CancelAll();
+  const std::vector<StoreReport> earlier_reports = reports_;
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    send_command_(index, StoreCommand::kStop);
+  }
+  Status status;
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    while (reports_[index].phase != StorePhase::kStopped) co_await changed_.Wait();
+    const std::string& failure = reports_[index].record.failure;
+    if (!failure.empty() && earlier_reports[index].phase == StorePhase::kServing) {
+      status = MakeError(ErrorCode::kIo, "{}", failure);
+    }
+  }
+  if (agent_) {
+    const Status published = co_await agent_->Stop();
+    if (!published) spdlog::warn("final progress not published: {}", published.error().message);
+  }
+  co_return status;
+}
+
+Task<> NodeCoordinator::Run() {
+  while (HasStoreInPhase(StorePhase::kOpening)) co_await changed_.Wait();
+  // Checked before registering, so that a second process does not replace the first one's record.
+  Status status = CheckStoresAreUsable();
+  if (status) {
+    co_await PublishAndServe();
+    status = CheckStoresAreUsable();
+  }
+  start_status_ = status;
+  changed_.NotifyAll();
+  while (status) {
+    if (HasStoreInPhase(StorePhase::kOpened)) {
+      co_await PublishAndServe();
+    } else {
+      UpdateAgent();
+      co_await changed_.Wait();
+    }
+  }
+}
+
+Task<> NodeCoordinator::PublishAndServe() {
+  UpdateAgent();
+  std::vector<size_t> opened_indexes;
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    if (reports_[index].phase == StorePhase::kOpened) opened_indexes.push_back(index);
+  }
+  co_await agent_->WaitUntilPublished();
+  for (const size_t index : opened_indexes) send_command_(index, StoreCommand::kServe);
+  for (const size_t index : opened_indexes) {
+    while (reports_[index].phase == StorePhase::kOpened) co_await changed_.Wait();
+  }
+}
+
+Status NodeCoordinator::CheckStoresAreUsable() const {
+  std::vector<std::string> refusals;
+  std::set<uint64_t> store_ids;
+  for (const StoreReport& report : reports_) {
+    const uint64_t store_id = report.record.store.store_id;
+    if (report.phase == StorePhase::kConflict) {
+      return MakeError(ErrorCode::kConflict, "{}", report.record.failure);
+    }
+    if (store_id != 0 && !store_ids.insert(store_id).second) {
+      return MakeError(ErrorCode::kConflict, "two devices hold copies of store {:016x}", store_id);
+    }
+    if (report.phase == StorePhase::kFailed) refusals.push_back(report.record.failure);
+  }
+  if (refusals.size() < reports_.size()) return {};
+  return MakeError(ErrorCode::kIo, "{}", fmt::join(refusals, "; "));
+}
+
+void NodeCoordinator::UpdateAgent() {
+  NodeRecord record = {.name = record_.name, .rack = record_.rack};
+  for (const StoreReport& report : reports_) record.stores.push_back(report.record);
+  const bool has_same_stores = std::ranges::equal(record.stores, record_.stores, {},
+                                                  &StoreRecord::store, &StoreRecord::store);
+  if (has_same_stores) {
+    for (size_t index = 0; index < reports_.size(); ++index) {
+      const StoreRecord& store = record.stores[index];
+      if (store.failure == record_.stores[index].failure) continue;
+      agent_->ReportStoreFailure(store.store.store_id, {.message = store.failure});
+    }
+  } else {
+    agent_ = std::make_unique<NodeAgent>(loop_, metadata_, record);
+    for (const StoreReport& report : reports_) {
+      if (report.progress) agent_->UpdateProgress(report.record.store.store_id, *report.progress);
+    }
+  }
+  record_ = std::move(record);
+}
+
+bool NodeCoordinator::HasStoreInPhase(StorePhase phase) const {
+  return std::ranges::find(reports_, phase, &StoreReport::phase) != reports_.end();
+}
+
+}  // namespace walbd

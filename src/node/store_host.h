@@ -1,0 +1,90 @@
+#pragma once
+
+// The life of one store in a node. It uses only EventLoop, Device and KeyValueStore, so the
+// simulator runs it too. NodeCoordinator shows how the two are connected.
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+#include "node/node_options.h"
+#include "replica/store_server.h"
+#include "store/store.h"
+
+namespace walbd {
+
+enum class StorePhase : uint8_t {
+  kOpening,
+  kOpened,  // It waits for kServe, which follows the publication of its new boot count.
+  kServing,
+  kDamaged,   // It cannot be opened. It is formatted once no volume can need its content.
+  kFailed,    // The device was refused, or an I/O error occurred. It waits for a restart.
+  kConflict,  // Another process has its device or its address.
+  kStopped,
+};
+
+enum class StoreCommand : uint8_t { kServe, kStop };
+
+struct StoreReport {
+  StorePhase phase = StorePhase::kOpening;
+  StoreRecord record;  // The store id is 0 if the device holds no store of this cluster.
+  std::optional<StoreProgress> progress;
+
+  bool operator==(const StoreReport&) const = default;
+};
+
+struct StoreHostOptions {
+  uint64_t cluster_id = 0;
+  NodeStoreOptions disk;
+  StoreOptions store;
+  ReplicaOptions replica;
+  // It is called again only after the previous device has been destroyed.
+  std::move_only_function<Result<std::unique_ptr<Device>>()> open_device;
+  // Called from the event loop after each change. It may call Execute.
+  std::move_only_function<void(const StoreReport&)> on_report;
+};
+
+// Formats a blank device, compares the store with its published progress, opens it and serves it.
+// Destroying it before it has reported kStopped is a crash. `metadata` outlives it.
+class StoreHost {
+ public:
+  StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions options);
+
+  // kServe applies in phase kOpened only. kStop closes the store and reports kStopped.
+  void Execute(StoreCommand command);
+
+ private:
+  Task<> OpenOrRebuild();
+  Task<Status> Open(bool forces_format);
+  Task<Result<std::unique_ptr<Device>>> OpenDevice();
+  Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
+  Task<> Serve();
+  Task<> Close();
+  void OnStoreFailure();
+  void SampleProgress();
+  void SetPhase(StorePhase phase);
+  void SetFailure(StorePhase phase, const Error& error);
+
+  EventLoop& loop_;
+  KeyValueStore& metadata_;
+  StoreHostOptions options_;
+  StoreReport report_;
+  bool is_damaged_ = false;  // The last Open found this cluster's store, and could not recover it.
+  bool is_stopping_ = false;
+  std::optional<Error> store_failure_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<StoreServer> server_;
+  Timer report_timer_;
+  Timer progress_timer_;
+  Timer failure_timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd
