@@ -26,7 +26,7 @@ struct ClusterRecord {
 };
 
 struct StoreRecord {
-  StoreAddress store;
+  StoreAddress store;  // The id is 0 for a failed store whose id is unreadable.
   uint64_t reservable_bytes = 0;  // The block region's capacity times the overcommit ratio.
   std::string failure;            // Why the store has failed. Empty while it works.
 
@@ -45,7 +45,7 @@ struct NodeRecord {
 // It remains while the gateway is down.
 struct GatewayRecord {
   std::string name;
-  std::string nbd_address;  // "HOST:PORT" or "unix:PATH".
+  std::vector<std::string> nbd_addresses;  // Each is "HOST:PORT" or "unix:PATH".
 
   bool operator==(const GatewayRecord&) const = default;
 };
