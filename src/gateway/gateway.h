@@ -3,18 +3,19 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
 #include "io/uring_loop.h"
+#include "metadata/key_value_store.h"
 
 namespace walbd {
 
-class KeyValueStore;
-
 struct GatewayOptions {
-  std::string name;         // Unique in the cluster. Shown as the owner of attached volumes.
-  std::string nbd_address;  // "unix:PATH", or "HOST:PORT" on a loopback interface.
+  std::string name;  // Unique in the cluster. Shown as the owner of attached volumes.
+  // At least one. Each is "unix:PATH", or "HOST:PORT" on a loopback interface.
+  std::vector<std::string> nbd_addresses;
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
 };
 
@@ -22,7 +23,7 @@ struct GatewayOptions {
 // negotiated on the caller's loop, and served on the gateway's own threads.
 class Gateway {
  public:
-  // Listens on `options.nbd_address` and registers the gateway. `key_value_store` belongs to
+  // Listens on `options.nbd_addresses` and registers the gateway. `key_value_store` belongs to
   // `loop`, and both outlive the gateway. It waits for as long as the store is unavailable.
   static Task<Result<std::unique_ptr<Gateway>>> Start(UringLoop& loop,
                                                       KeyValueStore& key_value_store,
