@@ -33,7 +33,8 @@ bool EventLoop::RunTimers() {
 
 void Timer::Start(Duration delay) {
   if (key_) loop_.timers_.erase(*key_);
-  key_.emplace(loop_.GetTime() + std::max(delay, Duration::zero()), loop_.next_timer_id_++);
+  // The minimum delay keeps the timer out of the current iteration, whose time does not advance.
+  key_.emplace(loop_.GetTime() + std::max(delay, Duration(1)), loop_.next_timer_id_++);
   loop_.timers_.emplace(*key_, this);
 }
 
