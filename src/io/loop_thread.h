@@ -14,9 +14,9 @@
 
 namespace walbd {
 
-// A named thread that runs a UringLoop and owns objects created on it. All signals are blocked in
-// the thread. The destructor stops the loop, destroys the objects on the thread in the reverse
-// order of their creation, and joins it.
+// A named thread that runs a UringLoop and owns objects created on it. Asynchronous signals are
+// blocked in the thread. The destructor stops the loop, destroys the objects on the thread in the
+// reverse order of their creation, and joins it.
 class LoopThread {
  public:
   // The kernel keeps the first 15 bytes of `name`.
@@ -52,7 +52,7 @@ class LoopThread {
 
   std::unique_ptr<UringLoop> loop_;
   std::vector<std::shared_ptr<void>> objects_;
-  std::promise<void> stop_returned_;
+  bool is_stopping_ = false;
   std::thread thread_;
 };
 

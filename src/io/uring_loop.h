@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -8,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -16,8 +18,13 @@
 #include "base/task.h"
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
+#include "io/spin_policy.h"
 
 namespace walbd {
+
+class Poller;
+class Ring;
+struct SocketContext;
 
 // A connected socket that belongs to no loop. It may move between threads.
 struct DetachedStream {
@@ -34,6 +41,10 @@ class Watch {
 
 // The production event loop. It is created, run and destroyed on one thread. Only the methods
 // marked thread-safe may be called from another.
+//
+// Disk I/O goes through io_uring. Sockets use epoll and non-blocking system calls
+// (journal/socket-io.md). An iteration handles ready descriptors, disk completions and timers, then
+// submits disk I/O and sends, with one clock reading for all of it.
 class UringLoop final : public EventLoop {
  public:
   static Result<std::unique_ptr<UringLoop>> Create();
@@ -70,6 +81,9 @@ class UringLoop final : public EventLoop {
   // Continues a detached stream on this loop. Receiving starts with SetHandler.
   std::unique_ptr<Stream> AdoptStream(DetachedStream detached);
 
+  // For devices. The first call creates the ring, so a loop without devices locks no memory.
+  Result<Ring*> GetRing();
+
   TimePoint GetTime() const override;
   uint64_t GenerateRandom() override;
   // Thread-safe.
@@ -90,7 +104,31 @@ class UringLoop final : public EventLoop {
     }
   }
 
+  UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event);
+
   void RunIteration();
+  // Collects events without blocking. Returns whether there is anything to handle.
+  bool PollEvents(TimePoint deadline);
+  // Polls and then sleeps until there is an event or `deadline` has passed.
+  void WaitForEvents(TimePoint deadline);
+  void RunPostedFunctions();
+
+  std::unique_ptr<Poller> poller_;
+  std::unique_ptr<SocketContext> socket_context_;
+  std::unique_ptr<Ring> ring_;
+  std::unique_ptr<Watch> ring_watch_;
+  FileDescriptor wakeup_event_;
+  std::unique_ptr<Watch> wakeup_watch_;
+  SpinPolicy spin_policy_;
+  std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
+  std::atomic<Duration> busy_time_{};
+  std::atomic<bool> is_stop_requested_ = false;
+  std::array<uint64_t, 32> random_values_{};
+  size_t random_value_count_ = 0;
+
+  mutable std::mutex mutex_;  // Guards the members below, and writes to wakeup_event_.
+  std::vector<std::move_only_function<void()>> posted_functions_;
+  std::map<std::string_view, uint64_t> event_counts_;
 };
 
 }  // namespace walbd

@@ -1,0 +1,77 @@
+#include "io/endpoint.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/un.h>
+
+#include <cstring>
+#include <string>
+
+#include "base/units.h"
+
+namespace walbd {
+namespace {
+
+// The default of 208 KiB splits a batch of writes. The kernel caps this at net.core.wmem_max.
+constexpr int kUnixSendBufferBytes = 1 * kMiB;
+
+// A TCP peer that disappears without closing, such as an NBD client, is dropped after a minute.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbeCount = 3;
+
+Endpoint MakeEndpoint(const void* address, socklen_t size) {
+  Endpoint endpoint{.size = size};
+  std::memcpy(&endpoint.storage, address, size);
+  return endpoint;
+}
+
+}  // namespace
+
+FileDescriptor Endpoint::CreateSocket() const {
+  return FileDescriptor(::socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+void Endpoint::ConfigureConnection(const FileDescriptor& socket) const {
+  if (storage.ss_family == AF_UNIX) {
+    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
+    return;
+  }
+  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+}
+
+Result<std::vector<Endpoint>> ResolveAddress(const Address& address, NameLookup name_lookup) {
+  if (address.IsUnix()) {
+    sockaddr_un unix_address{.sun_family = AF_UNIX};
+    address.unix_path.copy(unix_address.sun_path, sizeof(unix_address.sun_path) - 1);
+    return std::vector{MakeEndpoint(&unix_address, sizeof(unix_address))};
+  }
+  const addrinfo hints{
+      .ai_flags = AI_NUMERICSERV | (name_lookup == NameLookup::kForbidden ? AI_NUMERICHOST : 0),
+      .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  const int error =
+      ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &results);
+  if (error != 0) {
+    return MakeError(ErrorCode::kUnavailable, "cannot resolve the host '{}': {}", address.host,
+                     ::gai_strerror(error));
+  }
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    endpoints.push_back(MakeEndpoint(result->ai_addr, result->ai_addrlen));
+  }
+  ::freeaddrinfo(results);
+  return endpoints;
+}
+
+void SetSocketOption(const FileDescriptor& socket, int level, int name, int value) {
+  // It fails only on a socket that has already failed, which the next transfer reports.
+  ::setsockopt(socket.Get(), level, name, &value, sizeof(value));
+}
+
+}  // namespace walbd

@@ -1,0 +1,120 @@
+#include "io/file_device.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <thread>
+#include <utility>
+
+#include "base/units.h"
+#include "io/ring_device.h"
+#include "io/system_error.h"
+#include "io/tmpfs_device.h"
+
+namespace walbd {
+namespace {
+
+// The kernel keeps a killed process's lock until its last disk operation has completed. Waiting for
+// that also keeps such a write from landing after recovery has read the disk.
+constexpr Duration kLockTimeout = 2s;
+constexpr Duration kLockRetryInterval = 10ms;
+
+Result<FileDescriptor> OpenAndLock(const std::string& path, bool may_create) {
+  struct stat status{};
+  const bool is_block_device = ::stat(path.c_str(), &status) == 0 && S_ISBLK(status.st_mode);
+  // On a block device, O_EXCL fails if it is mounted or otherwise claimed.
+  int flags = O_RDWR | O_CLOEXEC | O_NOCTTY;
+  if (is_block_device || may_create) flags |= is_block_device ? O_EXCL : O_CREAT;
+  for (Duration waited{}; waited < kLockTimeout; waited += kLockRetryInterval) {
+    FileDescriptor descriptor(::open(path.c_str(), flags, S_IRUSR | S_IWUSR));
+    if (descriptor.IsValid() && ::flock(descriptor.Get(), LOCK_EX | LOCK_NB) == 0) {
+      return descriptor;
+    }
+    if (errno != EBUSY && errno != EWOULDBLOCK)
+      return MakeSystemError(errno, "cannot open " + path);
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  return MakeError(ErrorCode::kConflict, "cannot open {}: it is in use by another {}", path,
+                   is_block_device ? "process or is mounted" : "process or store");
+}
+
+Status InitializeFile(const DeviceFile& file, uint64_t size) {
+  const std::string action = fmt::format("cannot create {} with {} bytes", file.path, size);
+  if (::ftruncate(file.descriptor.Get(), static_cast<off_t>(size)) != 0 ||
+      ::fsync(file.descriptor.Get()) != 0) {
+    return MakeSystemError(errno, action);
+  }
+  const std::filesystem::path parent = std::filesystem::path(file.path).parent_path() / ".";
+  const FileDescriptor directory(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.IsValid() || ::fsync(directory.Get()) != 0) return MakeSystemError(errno, action);
+  return {};
+}
+
+Result<uint64_t> GetBlockDeviceSize(const DeviceFile& file) {
+  uint64_t size = 0;
+  int sector_size = 0;
+  if (::ioctl(file.descriptor.Get(), BLKGETSIZE64, &size) != 0 ||
+      ::ioctl(file.descriptor.Get(), BLKSSZGET, &sector_size) != 0) {
+    return MakeSystemError(errno, "cannot get the size of " + file.path);
+  }
+  if (std::cmp_greater(sector_size, kBlockSize)) {
+    return MakeError(ErrorCode::kUnsupported, "{} has sectors of {} bytes; the maximum is {}",
+                     file.path, sector_size, kBlockSize);
+  }
+  return size;
+}
+
+Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
+                              std::optional<uint64_t> create_size) {
+  if (S_ISBLK(status.st_mode)) return GetBlockDeviceSize(file);
+  if (!S_ISREG(status.st_mode)) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} is not a regular file or a block device",
+                     file.path);
+  }
+  if (status.st_size != 0 || !create_size) return status.st_size;
+  if (Status created = InitializeFile(file, *create_size); !created) {
+    return std::unexpected(std::move(created.error()));
+  }
+  return *create_size;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::string& path,
+                                               std::optional<uint64_t> create_size) {
+  Result<FileDescriptor> opened = OpenAndLock(path, create_size.has_value());
+  if (!opened) return std::unexpected(std::move(opened.error()));
+  const int descriptor = opened->Get();
+  DeviceFile file{.descriptor = std::move(*opened), .path = path};
+
+  struct stat status{};
+  struct statfs file_system{};
+  if (::fstat(descriptor, &status) != 0 || ::fstatfs(descriptor, &file_system) != 0) {
+    return MakeSystemError(errno, "cannot get the status of " + path);
+  }
+  const Result<uint64_t> size = GetOrSetSize(file, status, create_size);
+  if (!size) return std::unexpected(size.error());
+  file.size = *size - *size % kBlockSize;
+  // What a killed process left in the drive's cache must not be read as if it were durable.
+  if (::fdatasync(descriptor) != 0) return MakeSystemError(errno, "cannot sync " + path);
+
+  // The nodes of block devices are on a tmpfs too. Before Linux 6.6, tmpfs refuses O_DIRECT.
+  if (S_ISREG(status.st_mode) && file_system.f_type == TMPFS_MAGIC) {
+    return std::make_unique<TmpfsDevice>(loop, std::move(file));
+  }
+  if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
+    return MakeSystemError(errno, "cannot enable direct I/O (O_DIRECT) on " + path);
+  }
+  const Result<Ring*> ring = loop.GetRing();
+  if (!ring) return std::unexpected(ring.error());
+  return std::make_unique<RingDevice>(loop, **ring, std::move(file));
+}
+
+}  // namespace walbd

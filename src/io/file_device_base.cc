@@ -1,0 +1,105 @@
+#include "io/file_device_base.h"
+
+#include <cerrno>
+#include <climits>
+#include <string_view>
+
+#include "base/units.h"
+#include "io/system_error.h"
+
+namespace walbd {
+
+using Type = FileOperation::Type;
+
+FileOperation::Vectors FileOperation::GetVectors() const {
+  Vectors vectors;
+  uint64_t skipped_size = transferred_size;
+  for (const Buffer& buffer : buffers) {
+    if (skipped_size >= buffer.size()) {
+      skipped_size -= buffer.size();
+      continue;
+    }
+    const std::span<uint8_t> bytes = buffer.span().subspan(std::exchange(skipped_size, 0));
+    if (!vectors.empty() &&
+        static_cast<uint8_t*>(vectors.back().iov_base) + vectors.back().iov_len == bytes.data()) {
+      vectors.back().iov_len += bytes.size();
+    } else if (vectors.size() < IOV_MAX) {
+      vectors.push_back({.iov_base = bytes.data(), .iov_len = bytes.size()});
+    } else {
+      break;
+    }
+  }
+  return vectors;
+}
+
+void FileDeviceBase::Read(uint64_t offset, Buffer destination, Callback<Status> done) {
+  FileOperation operation{.type = Type::kRead, .offset = offset, .done = std::move(done)};
+  operation.buffers.push_back(std::move(destination));
+  ValidateAndExecute(std::move(operation));
+}
+
+void FileDeviceBase::Write(uint64_t offset, BufferList data, Durability durability,
+                           Callback<Status> done) {
+  const Type type = durability == Durability::kOnCompletion ? Type::kDurableWrite : Type::kWrite;
+  ValidateAndExecute(
+      {.type = type, .offset = offset, .buffers = std::move(data), .done = std::move(done)});
+}
+
+void FileDeviceBase::Sync(Callback<Status> done) {
+  Execute({.type = Type::kSync, .done = std::move(done)});
+}
+
+void FileDeviceBase::Discard(uint64_t offset, uint64_t size, Callback<Status> done) {
+  ValidateAndExecute(
+      {.type = Type::kDiscard, .offset = offset, .size = size, .done = std::move(done)});
+}
+
+void FileDeviceBase::ValidateAndExecute(FileOperation operation) {
+  // tmpfs accepts misaligned requests that a disk rejects, so the kernel cannot be left to check.
+  for (const Buffer& buffer : operation.buffers) {
+    WALBD_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
+    WALBD_CHECK(buffer.size() % kBlockSize == 0);
+    operation.size += buffer.size();
+  }
+  WALBD_CHECK(operation.offset % kBlockSize == 0 && operation.size % kBlockSize == 0);
+  if (operation.offset > file_.size || operation.size > file_.size - operation.offset) {
+    completions_.Push(
+        std::move(operation.done),
+        MakeError(ErrorCode::kInvalidArgument, "{} bytes at offset {} exceed the {} bytes of {}",
+                  operation.size, operation.offset, file_.size, file_.path));
+  } else if (operation.size == 0) {
+    completions_.Push(std::move(operation.done), {});
+  } else {
+    Execute(std::move(operation));
+  }
+}
+
+bool FileDeviceBase::ApplyResult(FileOperation& operation, int64_t result) {
+  if (result == -EINTR || result == -EAGAIN) return false;
+  if (operation.type == Type::kDiscard && result == -EOPNOTSUPP) result = 0;
+  if (!operation.buffers.empty() && result >= 0) {
+    operation.transferred_size += result;
+    if (result == 0) {
+      result = -ENODATA;  // The file has been truncated.
+    } else if (operation.transferred_size < operation.size) {
+      return false;
+    }
+  }
+  operation.buffers.clear();
+  completions_.Push(std::move(operation.done),
+                    result < 0 ? MakeFailure(operation, static_cast<int>(-result)) : Status());
+  return true;
+}
+
+Status FileDeviceBase::MakeFailure(const FileOperation& operation, int error_number) const {
+  if (operation.type == Type::kSync) {
+    return MakeSystemError(error_number, "cannot sync " + file_.path);
+  }
+  std::string_view verb = "write";
+  if (operation.type == Type::kRead) verb = "read";
+  if (operation.type == Type::kDiscard) verb = "discard";
+  return MakeSystemError(error_number, fmt::format("cannot {} {} bytes at offset {} of {}", verb,
+                                                   operation.size, operation.offset, file_.path));
+}
+
+}  // namespace walbd

@@ -1,0 +1,55 @@
+#include "io/poller.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <span>
+
+#include "base/check.h"
+#include "io/system_error.h"
+
+namespace walbd {
+
+Status Poller::Registration::SetEvents(int descriptor, uint32_t events) {
+  if (events == events_) return {};
+  if (events == 0) {
+    Remove();
+    return {};
+  }
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  const int operation = events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
+  if (::epoll_ctl(poller_.epoll_.Get(), operation, descriptor, &event) != 0) {
+    return MakeSystemError(errno, "cannot watch the file descriptor with epoll");
+  }
+  descriptor_ = descriptor;
+  events_ = events;
+  return {};
+}
+
+void Poller::Registration::Remove() {
+  if (events_ == 0) return;
+  ::epoll_ctl(poller_.epoll_.Get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  events_ = 0;
+  for (epoll_event& event : std::span(poller_.events_).first(poller_.event_count_)) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+bool Poller::Wait(std::optional<Duration> timeout) {
+  const Duration limit = std::max(timeout.value_or(Duration::zero()), Duration::zero());
+  const timespec time{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
+  const int count = ::epoll_pwait2(epoll_.Get(), events_.data(), static_cast<int>(events_.size()),
+                                   timeout ? &time : nullptr, nullptr);
+  WALBD_CHECK(count >= 0 || errno == EINTR);
+  event_count_ = std::max(count, 0);
+  return event_count_ > 0;
+}
+
+void Poller::DispatchEvents() {
+  for (const epoll_event& event : std::span(events_).first(event_count_)) {
+    auto* registration = static_cast<Registration*>(event.data.ptr);
+    if (registration != nullptr) registration->callback_(uint32_t{event.events});
+  }
+  event_count_ = 0;
+}
+
+}  // namespace walbd

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <utility>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "io/file_descriptor.h"
+
+namespace walbd {
+
+// Level-triggered readiness. A handler that leaves a descriptor ready is called again after every
+// other ready descriptor has had its turn.
+class Poller {
+ public:
+  // The interest of one handler in one descriptor, which stays open while any event is requested.
+  // Its callback may destroy it or any other registration.
+  class Registration {
+   public:
+    Registration(Poller& poller, std::move_only_function<void(uint32_t events)> callback)
+        : poller_(poller), callback_(std::move(callback)) {}
+    Registration(const Registration&) = delete;
+    Registration& operator=(const Registration&) = delete;
+    ~Registration() { Remove(); }
+
+    // Requests the EPOLL* bits in `events`. With none, errors and hang-ups are not reported either.
+    Status SetEvents(int descriptor, uint32_t events);
+    void Remove();
+
+   private:
+    friend class Poller;
+
+    Poller& poller_;
+    std::move_only_function<void(uint32_t)> callback_;
+    int descriptor_ = -1;
+    uint32_t events_ = 0;
+  };
+
+  explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+
+  // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
+  // A signal or an io_uring completion may end the wait early.
+  bool Wait(std::optional<Duration> timeout);
+  // Runs the callbacks for the last Wait.
+  void DispatchEvents();
+
+ private:
+  FileDescriptor epoll_;
+  std::array<epoll_event, 256> events_{};
+  size_t event_count_ = 0;
+};
+
+}  // namespace walbd

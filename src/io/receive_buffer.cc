@@ -1,0 +1,86 @@
+#include "io/receive_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxSmallMessageSize = 96 * kKiB;
+// The least space that is offered beyond a small message.
+constexpr size_t kMinReadAheadSize = 32 * kKiB;
+// Space after a large message for the next header, so that the next large one is received in place.
+constexpr size_t kLargeMessageSlack = 4 * kKiB;
+// Bounds the time that one stream takes from an iteration.
+constexpr size_t kMaxReceiveSize = 2 * kMiB;
+// A remainder up to this size is copied, so that a stalled stream does not pin a large allocation.
+constexpr size_t kMaxCopiedRemainderSize = 8 * kKiB;
+
+}  // namespace
+
+Buffer ReceiveArena::GetFreeSpace(size_t min_size) {
+  if (chunks_.empty() || chunks_[current_index_].IsUnique() || kChunkSize - used_size_ < min_size) {
+    current_index_ = FindUnusedChunk();
+    used_size_ = 0;
+  }
+  return chunks_[current_index_].Slice(used_size_, kChunkSize - used_size_);
+}
+
+size_t ReceiveArena::FindUnusedChunk() {
+  // The lowest index keeps the set of chunks in use small, and so in the cache.
+  const auto unused = std::ranges::find_if(chunks_, &Buffer::IsUnique);
+  if (unused != chunks_.end()) return unused - chunks_.begin();
+  if (chunks_.size() < kMaxChunkCount) {
+    chunks_.push_back(Buffer::Allocate(kChunkSize));
+    return chunks_.size() - 1;
+  }
+  // The replaced chunk is freed with its last slice.
+  const size_t index = (current_index_ + 1) % kMaxChunkCount;
+  chunks_[index] = Buffer::Allocate(kChunkSize);
+  return index;
+}
+
+std::span<uint8_t> ReceiveBuffer::PrepareSpace(size_t required_size) {
+  required_size = std::max(required_size, size_ + 1);
+  if (storage_.size() < required_size) {
+    Buffer space;
+    if (required_size <= kMaxSmallMessageSize) {
+      space = arena_.GetFreeSpace(required_size + kMinReadAheadSize);
+      is_arena_space_prepared_ = true;
+    } else {
+      // Doubling keeps the copying linear for a handler that asks for a little more each time.
+      const size_t capacity = std::max(required_size + kLargeMessageSlack, 2 * size_);
+      // A message ends with its payload. Aligning the end aligns a payload of whole blocks.
+      const size_t padding = RoundUp(required_size, kBlockSize) - required_size;
+      space = Buffer::Allocate(padding + capacity).Slice(padding, capacity);
+    }
+    std::copy_n(storage_.data(), size_, space.data());
+    storage_ = std::move(space);
+  }
+  return storage_.span().subspan(size_, std::min(storage_.size() - size_, kMaxReceiveSize));
+}
+
+void ReceiveBuffer::Commit(size_t received_size) {
+  size_ += received_size;
+  if (std::exchange(is_arena_space_prepared_, false)) {
+    arena_.Commit(size_);
+    storage_ = size_ == 0 ? Buffer() : GetBytes();
+  }
+}
+
+void ReceiveBuffer::Consume(size_t size) {
+  WALBD_CHECK(size <= size_);
+  size_ -= size;
+  if (size_ <= kMaxCopiedRemainderSize) {
+    Assign(storage_.span().subspan(size, size_));
+  } else {
+    storage_ = storage_.Slice(size, storage_.size() - size);
+  }
+}
+
+void ReceiveBuffer::Assign(ByteSpan bytes) {
+  storage_ = Buffer::CopyFrom(bytes);
+  size_ = bytes.size();
+}
+
+}  // namespace walbd

@@ -1,0 +1,61 @@
+#include "io/ring.h"
+
+#include <cerrno>
+
+#include "base/check.h"
+#include "io/system_error.h"
+
+namespace walbd {
+namespace {
+
+constexpr unsigned kSubmissionQueueSize = 256;
+
+bool IsTransientError(int result) {
+  return result == -EINTR || result == -EAGAIN || result == -EBUSY || result == -ENOMEM;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Ring>> Ring::Create() {
+  // Completions are posted at the thread's next system call, without an inter-processor interrupt.
+  constexpr unsigned kFlags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_SUBMIT_ALL;
+  io_uring ring{};
+  if (const int result = io_uring_queue_init(kSubmissionQueueSize, &ring, kFlags); result < 0) {
+    return MakeSystemError(-result,
+                           "cannot create an io_uring (it needs Linux 5.19, permission to use "
+                           "io_uring, and 32 KiB below the locked-memory limit)");
+  }
+  return std::unique_ptr<Ring>(new Ring(ring));
+}
+
+void Ring::Enqueue(const io_uring_sqe& submission, Request& request) {
+  if (io_uring_sq_space_left(&ring_) == 0) Submit();
+  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+  *entry = submission;
+  io_uring_sqe_set_data(entry, &request);
+}
+
+void Ring::Submit() {
+  while (io_uring_sq_ready(&ring_) != 0) {
+    const int result = io_uring_submit(&ring_);
+    WALBD_CHECK(result >= 0 || IsTransientError(result));
+  }
+}
+
+void Ring::DispatchCompletions() {
+  io_uring_cqe* completion = nullptr;
+  while (io_uring_peek_cqe(&ring_, &completion) == 0) {
+    auto* request = static_cast<Request*>(io_uring_cqe_get_data(completion));
+    const int result = completion->res;
+    io_uring_cqe_seen(&ring_, completion);
+    request->OnCompletion(result);
+  }
+}
+
+void Ring::WaitForCompletion() {
+  const int result = io_uring_submit_and_wait(&ring_, 1);
+  WALBD_CHECK(result >= 0 || IsTransientError(result));
+  DispatchCompletions();
+}
+
+}  // namespace walbd

@@ -1,0 +1,209 @@
+#include "io/socket_stream.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <climits>
+#include <utility>
+
+#include "io/connect.h"
+#include "io/system_error.h"
+
+namespace walbd {
+namespace {
+
+Error MakeConnectionError(int error_number) {
+  return {ErrorCode::kUnavailable,
+          MakeSystemError(error_number, "the connection failed").error().message};
+}
+
+}  // namespace
+
+void SocketContext::FlushStreams() {
+  const size_t count = streams_to_flush.size();
+  for (size_t index = 0; index < count; ++index) {
+    SocketStream* stream = streams_to_flush[index];
+    if (stream == nullptr) continue;
+    stream->flush_index_.reset();
+    stream->Flush();
+  }
+  streams_to_flush.erase(streams_to_flush.begin(), streams_to_flush.begin() + count);
+  for (SocketStream* stream : streams_to_flush) {
+    if (stream != nullptr) *stream->flush_index_ -= count;
+  }
+}
+
+SocketStream::SocketStream(SocketContext& context)
+    : context_(context),
+      registration_(context.poller, [this](uint32_t events) { OnEvents(events); }),
+      send_queue_(context.free_send_chunks),
+      receive_buffer_(context.receive_arena),
+      notification_timer_(context.loop, [this] { NotifyHandler(); }) {}
+
+SocketStream::~SocketStream() {
+  if (flush_index_) context_.streams_to_flush[*flush_index_] = nullptr;
+}
+
+void SocketStream::Adopt(DetachedStream detached) {
+  socket_ = std::move(detached.socket);
+  receive_buffer_.Assign(detached.unconsumed_bytes);
+  Send(Buffer::CopyFrom(detached.unsent_bytes));
+}
+
+void SocketStream::Connect(const std::string& address) { connect_task_.Spawn(RunConnect(address)); }
+
+Task<> SocketStream::RunConnect(std::string address) {
+  Result<FileDescriptor> socket = co_await ConnectSocket(context_.poller, std::move(address));
+  if (socket) {
+    socket_ = std::move(*socket);
+    ScheduleFlush();
+    notification_timer_.Defer();
+  } else {
+    Close(std::move(socket.error()));
+  }
+}
+
+Result<DetachedStream> SocketStream::Detach() {
+  WALBD_CHECK(!is_in_receive_callback_);
+  if (error_) return std::unexpected(*error_);
+  if (!socket_.IsValid()) return MakeError(ErrorCode::kUnavailable, "the stream is not connected");
+  registration_.Remove();
+  const Buffer unconsumed = receive_buffer_.GetBytes();
+  return DetachedStream{.socket = std::move(socket_),
+                        .unconsumed_bytes = {unconsumed.span().begin(), unconsumed.span().end()},
+                        .unsent_bytes = send_queue_.CopyBytes()};
+}
+
+void SocketStream::SetHandler(StreamHandler* handler) {
+  handler_ = handler;
+  required_size_ = 1;
+  notification_timer_.Defer();
+}
+
+void SocketStream::Send(Buffer data) {
+  send_queue_.Append(std::move(data));
+  ScheduleFlush();
+}
+
+uint8_t* SocketStream::AllocateSendBytes(size_t size) {
+  ScheduleFlush();
+  return send_queue_.Allocate(size);
+}
+
+void SocketStream::SetReceivePaused(bool paused) {
+  // The poller is told of a pause when the socket is next ready.
+  if (std::exchange(is_receive_paused_, paused) != paused && (!paused || error_)) {
+    notification_timer_.Defer();
+  }
+}
+
+bool SocketStream::HasPeerClosed() const {
+  if (error_) return true;
+  pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
+  int ready_count = 0;
+  do {
+    ready_count = ::poll(&request, 1, 0);
+  } while (ready_count < 0 && errno == EINTR);
+  return ready_count > 0;
+}
+
+void SocketStream::OnEvents(uint32_t events) {
+  if (is_waiting_for_space_ && (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0) {
+    is_waiting_for_space_ = false;
+    ScheduleFlush();
+  }
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return;
+  // Bytes that the handler can already use go first, which bounds the receive buffer.
+  if (CanReceive() && receive_buffer_.GetSize() < required_size_) Receive();
+  NotifyHandler();
+}
+
+void SocketStream::UpdateEvents() {
+  if (!socket_.IsValid()) return;
+  uint32_t events = 0;
+  if (CanReceive()) events |= EPOLLIN;
+  if (is_waiting_for_space_) events |= EPOLLOUT;
+  if (Status status = registration_.SetEvents(socket_.Get(), events); !status) {
+    Close(std::move(status.error()));
+  }
+}
+
+void SocketStream::ScheduleFlush() {
+  if (flush_index_ || is_waiting_for_space_) return;
+  flush_index_ = context_.streams_to_flush.size();
+  context_.streams_to_flush.push_back(this);
+}
+
+void SocketStream::Flush() {
+  if (!CanSend()) send_queue_.Consume(send_queue_.GetSize());
+  if (!socket_.IsValid() || send_queue_.GetSize() == 0) return;
+
+  std::array<iovec, IOV_MAX> vector_storage;
+  const std::span<iovec> vectors = send_queue_.FillVectors(vector_storage);
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t sent_size = ::sendmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (sent_size < 0 && errno != EAGAIN && errno != EINTR) {
+    // The peer's last bytes may explain the failure. The shutdown puts an end after them.
+    error_ = MakeConnectionError(errno);
+    ::shutdown(socket_.Get(), SHUT_RDWR);
+    send_queue_.Consume(send_queue_.GetSize());
+    notification_timer_.Defer();
+    return;
+  }
+  if (sent_size > 0) send_queue_.Consume(sent_size);
+  is_waiting_for_space_ = send_queue_.GetSize() != 0;
+  UpdateEvents();
+  if (CanSend() && !is_waiting_for_space_ && handler_ != nullptr) handler_->OnSendQueueEmpty();
+}
+
+void SocketStream::Receive() {
+  const std::span<uint8_t> space = receive_buffer_.PrepareSpace(required_size_);
+  const ssize_t received_size = ::recv(socket_.Get(), space.data(), space.size(), MSG_DONTWAIT);
+  const int error_number = errno;
+  receive_buffer_.Commit(std::max<ssize_t>(received_size, 0));
+  if (received_size == 0) {
+    Close({ErrorCode::kUnavailable, "the peer closed the connection"});
+  } else if (received_size < 0 && error_number != EAGAIN && error_number != EINTR) {
+    Close(MakeConnectionError(error_number));
+  }
+}
+
+void SocketStream::NotifyHandler() {
+  const Lifetime::Observer observer = lifetime_.Observe();
+  while (CanReceive() && !has_reported_error_ && receive_buffer_.GetSize() >= required_size_) {
+    const StreamHandler* handler = handler_;
+    const Buffer data = receive_buffer_.GetBytes();
+    is_in_receive_callback_ = true;
+    const auto [consumed_size, required_size] = handler_->OnReceive(data);
+    if (observer.expired()) return;
+    is_in_receive_callback_ = false;
+    if (consumed_size != 0) receive_buffer_.Consume(consumed_size);
+    if (handler_ != handler) continue;
+    // A handler that consumed nothing is not called again with the same bytes, unless it paused.
+    const bool needs_more_bytes = consumed_size == 0 && !is_receive_paused_;
+    required_size_ = std::max(required_size, needs_more_bytes ? data.size() + 1 : 1);
+  }
+  UpdateEvents();
+
+  // A paused handler may be waiting for the send queue to drain, so it learns of a failure too.
+  if (!error_ || handler_ == nullptr || has_reported_error_) return;
+  if (socket_.IsValid() && !is_receive_paused_) return;
+  const Error error = *error_;
+  Close(error);
+  has_reported_error_ = true;
+  handler_->OnClosed(error);
+}
+
+void SocketStream::Close(Error error) {
+  if (!error_) error_ = std::move(error);
+  registration_.Remove();
+  socket_ = FileDescriptor();
+  is_waiting_for_space_ = false;
+  send_queue_.Consume(send_queue_.GetSize());
+  notification_timer_.Defer();
+}
+
+}  // namespace walbd

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/task.h"
+#include "io/event_loop.h"
+#include "io/file_descriptor.h"
+#include "io/lifetime.h"
+#include "io/poller.h"
+#include "io/receive_buffer.h"
+#include "io/send_queue.h"
+#include "io/stream.h"
+#include "io/uring_loop.h"
+
+namespace walbd {
+
+class SocketStream;
+
+// What the sockets of one loop share.
+struct SocketContext {
+  SocketContext(EventLoop& event_loop, Poller& event_poller)
+      : loop(event_loop), poller(event_poller) {}
+
+  // Gives each stream with queued bytes one sendmsg. Streams that the callbacks write to wait for
+  // the next call.
+  void FlushStreams();
+
+  EventLoop& loop;
+  Poller& poller;
+  ReceiveArena receive_arena;
+  std::vector<Buffer> free_send_chunks;
+  std::vector<SocketStream*> streams_to_flush;  // Null where a stream was destroyed.
+};
+
+// A Stream on a non-blocking socket. It makes at most one recv per iteration. The kernel holds no
+// reference to its memory or its socket between system calls.
+class SocketStream final : public Stream {
+ public:
+  // The stream starts with one call of Adopt or Connect.
+  explicit SocketStream(SocketContext& context);
+  ~SocketStream() override;
+
+  void Adopt(DetachedStream detached);
+  void Connect(const std::string& address);
+  // The stream can only be destroyed afterwards.
+  Result<DetachedStream> Detach();
+
+  void SetHandler(StreamHandler* handler) override;
+  void Send(Buffer data) override;
+  uint8_t* AllocateSendBytes(size_t size) override;
+  size_t GetQueuedBytes() const override { return CanSend() ? send_queue_.GetSize() : 0; }
+  void SetReceivePaused(bool paused) override;
+  bool HasPeerClosed() const override;
+
+ private:
+  friend struct SocketContext;
+
+  bool CanSend() const { return !error_; }
+  bool CanReceive() const { return handler_ != nullptr && !is_receive_paused_; }
+
+  Task<> RunConnect(std::string address);
+  void OnEvents(uint32_t events);
+  void UpdateEvents();
+  void ScheduleFlush();
+  void Flush();
+  void Receive();
+  // Brings the handler and the poller up to date with the state. It may destroy the stream.
+  void NotifyHandler();
+  // Closes the socket. OnClosed follows once the handler has seen the bytes already received.
+  void Close(Error error);
+
+  SocketContext& context_;
+  FileDescriptor socket_;  // Invalid while connecting and after Close.
+  Poller::Registration registration_;
+  StreamHandler* handler_ = nullptr;
+  // Set by the first failure. After a failed send the socket stays open until it has been read.
+  std::optional<Error> error_;
+  bool has_reported_error_ = false;
+
+  SendQueue send_queue_;
+  std::optional<size_t> flush_index_;
+  bool is_waiting_for_space_ = false;
+
+  ReceiveBuffer receive_buffer_;
+  size_t required_size_ = 1;
+  bool is_receive_paused_ = false;
+  bool is_in_receive_callback_ = false;
+
+  Timer notification_timer_;
+  Lifetime lifetime_;
+  TaskGroup connect_task_;
+};
+
+}  // namespace walbd

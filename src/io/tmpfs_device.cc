@@ -1,0 +1,90 @@
+#include "io/tmpfs_device.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+#include "base/units.h"
+
+namespace walbd {
+namespace {
+
+using Type = FileOperation::Type;
+
+// Ends a chain of completions that start further operations, so that sockets get their turn.
+constexpr uint64_t kForegroundBytesPerIteration = 2 * kMiB;
+// About 30 us of 4 KiB writes. The budget grows with the durable writes, so that a flusher can
+// always keep up with its journal.
+constexpr uint64_t kMinBackgroundBytesPerIteration = 64 * kKiB;
+constexpr uint64_t kBackgroundBytesPerDurableByte = 2;
+
+}  // namespace
+
+TmpfsDevice::TmpfsDevice(EventLoop& loop, DeviceFile file)
+    : FileDeviceBase(loop, std::move(file)),
+      loop_(loop),
+      foreground_timer_(loop, [this] { RunForegroundOperations(); }),
+      background_timer_(loop, [this] { RunBackgroundOperations(); }) {}
+
+void TmpfsDevice::Execute(FileOperation operation) {
+  if (operation.type == Type::kRead || operation.type == Type::kDurableWrite) {
+    if (operation.type == Type::kDurableWrite && !background_queue_.empty()) {
+      recent_durable_bytes_ += operation.size;
+    }
+    foreground_queue_.push_back(std::move(operation));
+    if (!foreground_timer_.IsPending()) foreground_timer_.Defer();
+  } else {
+    background_queue_.push_back(std::move(operation));
+    if (!background_timer_.IsPending()) background_timer_.Start(Duration::zero());
+  }
+}
+
+void TmpfsDevice::RunForegroundOperations() {
+  if (std::exchange(iteration_time_, loop_.GetTime()) != loop_.GetTime()) {
+    iteration_foreground_bytes_ = 0;
+  }
+  if (iteration_foreground_bytes_ < kForegroundBytesPerIteration) {
+    iteration_foreground_bytes_ += RunOperations(
+        foreground_queue_, kForegroundBytesPerIteration - iteration_foreground_bytes_);
+  }
+  if (!foreground_queue_.empty()) foreground_timer_.Start(Duration::zero());
+}
+
+void TmpfsDevice::RunBackgroundOperations() {
+  const uint64_t durable_bytes = std::exchange(recent_durable_bytes_, 0);
+  RunOperations(background_queue_,
+                kMinBackgroundBytesPerIteration + kBackgroundBytesPerDurableByte * durable_bytes);
+  if (!background_queue_.empty()) background_timer_.Start(Duration::zero());
+}
+
+uint64_t TmpfsDevice::RunOperations(std::deque<FileOperation>& queue, uint64_t budget_bytes) {
+  uint64_t total_bytes = 0;
+  while (!queue.empty() && total_bytes < budget_bytes) {
+    FileOperation& operation = queue.front();
+    const int64_t result = MakeSystemCall(operation);
+    if (!ApplyResult(operation, result < 0 ? -errno : result)) continue;
+    total_bytes += operation.size;
+    queue.pop_front();
+  }
+  return total_bytes;
+}
+
+int64_t TmpfsDevice::MakeSystemCall(const FileOperation& operation) const {
+  const auto offset = static_cast<off_t>(operation.offset + operation.transferred_size);
+  if (operation.type == Type::kSync) return ::fdatasync(GetDescriptor());
+  if (operation.type == Type::kDiscard) {
+    return ::fallocate(GetDescriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                       static_cast<off_t>(operation.size));
+  }
+  const FileOperation::Vectors vectors = operation.GetVectors();
+  const auto vector_count = static_cast<int>(vectors.size());
+  if (operation.type == Type::kRead) {
+    return ::preadv(GetDescriptor(), vectors.data(), vector_count, offset);
+  }
+  return ::pwritev2(GetDescriptor(), vectors.data(), vector_count, offset,
+                    operation.type == Type::kDurableWrite ? RWF_DSYNC : 0);
+}
+
+}  // namespace walbd

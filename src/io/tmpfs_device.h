@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "io/file_device_base.h"
+
+namespace walbd {
+
+// A file on tmpfs, whose operations are system calls on the loop's thread. They never wait for
+// hardware, and io_uring would hand each one to a worker thread (journal/device-io.md).
+//
+// Reads and durable writes, which clients wait for, run in the iteration that starts them. Other
+// operations run in later iterations, after the replies have left, in bounded portions.
+class TmpfsDevice final : public FileDeviceBase {
+ public:
+  TmpfsDevice(EventLoop& loop, DeviceFile file);
+
+ private:
+  void Execute(FileOperation operation) override;
+  void RunForegroundOperations();
+  void RunBackgroundOperations();
+  // Runs operations from `queue` until their sizes reach `budget_bytes`, and returns their total.
+  uint64_t RunOperations(std::deque<FileOperation>& queue, uint64_t budget_bytes);
+  int64_t MakeSystemCall(const FileOperation& operation) const;
+
+  EventLoop& loop_;
+  std::deque<FileOperation> foreground_queue_;
+  std::deque<FileOperation> background_queue_;
+  TimePoint iteration_time_;
+  uint64_t iteration_foreground_bytes_ = 0;  // Transferred in the iteration at iteration_time_.
+  uint64_t recent_durable_bytes_ = 0;        // Started since background operations last ran.
+  Timer foreground_timer_;
+  Timer background_timer_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,193 @@
+#include "io/uring_loop.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "io/poller.h"
+#include "io/ring.h"
+#include "io/socket_listener.h"
+#include "io/socket_stream.h"
+#include "io/system_error.h"
+
+namespace walbd {
+namespace {
+
+TimePoint ReadClock() { return std::chrono::steady_clock::now(); }
+
+struct ReadableWatch final : Watch {
+  ReadableWatch(Poller& poller, std::move_only_function<void()> on_readable)
+      : registration(poller, [callback = std::move(on_readable)](uint32_t /*events*/) mutable {
+          callback();
+        }) {}
+
+  Poller::Registration registration;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UringLoop>> UringLoop::Create() {
+  FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
+  if (!epoll.IsValid()) return MakeSystemError(errno, "cannot create an epoll instance");
+  FileDescriptor wakeup_event(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!wakeup_event.IsValid()) return MakeSystemError(errno, "cannot create an eventfd");
+
+  std::unique_ptr<UringLoop> loop(new UringLoop(std::move(epoll), std::move(wakeup_event)));
+  auto watch = loop->WatchReadable(loop->wakeup_event_.Get(),
+                                   [self = loop.get()] { self->RunPostedFunctions(); });
+  if (!watch) return std::unexpected(std::move(watch.error()));
+  loop->wakeup_watch_ = std::move(*watch);
+  return loop;
+}
+
+UringLoop::UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event)
+    : poller_(std::make_unique<Poller>(std::move(epoll))),
+      socket_context_(std::make_unique<SocketContext>(*this, *poller_)),
+      wakeup_event_(std::move(wakeup_event)) {}
+
+UringLoop::~UringLoop() {
+  // Waits for a Stop or Post that has taken effect and is still returning on another thread.
+  const std::scoped_lock lock(mutex_);
+}
+
+void UringLoop::Run() {
+  while (!is_stop_requested_) RunIteration();
+  is_stop_requested_ = false;
+}
+
+void UringLoop::Stop() {
+  const std::scoped_lock lock(mutex_);
+  is_stop_requested_ = true;
+  ::eventfd_write(wakeup_event_.Get(), 1);
+}
+
+void UringLoop::Post(std::move_only_function<void()> function) {
+  const std::scoped_lock lock(mutex_);
+  if (posted_functions_.empty()) ::eventfd_write(wakeup_event_.Get(), 1);
+  posted_functions_.push_back(std::move(function));
+}
+
+void UringLoop::RunPostedFunctions() {
+  std::vector<std::move_only_function<void()>> functions;
+  {
+    const std::scoped_lock lock(mutex_);
+    eventfd_t wakeup_count = 0;
+    ::eventfd_read(wakeup_event_.Get(), &wakeup_count);
+    functions.swap(posted_functions_);
+  }
+  for (auto& function : functions) function();
+}
+
+void UringLoop::RunIteration() {
+  WALBD_CHECK(!iteration_time_);
+  // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
+  const bool has_output =
+      !socket_context_->streams_to_flush.empty() || (ring_ && ring_->HasSubmissions());
+  const TimePoint deadline =
+      has_output ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
+  if (!PollEvents(deadline)) WaitForEvents(deadline);
+
+  iteration_time_ = ReadClock();
+  poller_->DispatchEvents();
+  if (ring_) ring_->DispatchCompletions();
+  RunTimers();
+  if (ring_) ring_->Submit();
+  socket_context_->FlushStreams();
+  busy_time_.store(GetBusyTime() + (ReadClock() - *iteration_time_), std::memory_order_relaxed);
+  iteration_time_.reset();
+}
+
+bool UringLoop::PollEvents(TimePoint deadline) {
+  return poller_->Wait(Duration::zero()) || (ring_ && ring_->HasCompletions()) ||
+         ReadClock() >= deadline;
+}
+
+void UringLoop::WaitForEvents(TimePoint deadline) {
+  const TimePoint start = ReadClock();
+  TimePoint now = start;
+  bool is_ready = false;
+  if (spin_policy_.ShouldSpin(start)) {
+    while (!is_ready && now - start <= SpinPolicy::kSpinLimit) {
+      ::sched_yield();  // The thread that will produce the event may be waiting for this core.
+      is_ready = PollEvents(deadline);
+      now = ReadClock();
+    }
+    spin_policy_.RecordSpin(start, now);
+  }
+  if (!is_ready) {
+    poller_->Wait(deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - now));
+    now = ReadClock();
+  }
+  spin_policy_.RecordWait(now - start);
+}
+
+std::map<std::string, uint64_t> UringLoop::GetEventCounts() const {
+  const std::scoped_lock lock(mutex_);
+  return {event_counts_.begin(), event_counts_.end()};
+}
+
+Result<std::unique_ptr<Watch>> UringLoop::WatchReadable(
+    int descriptor, std::move_only_function<void()> on_readable) {
+  auto watch = std::make_unique<ReadableWatch>(*poller_, std::move(on_readable));
+  if (Status status = watch->registration.SetEvents(descriptor, EPOLLIN); !status) {
+    return std::unexpected(std::move(status.error()));
+  }
+  return watch;
+}
+
+Result<DetachedStream> UringLoop::DetachStream(std::unique_ptr<Stream> stream) {
+  auto* socket_stream = dynamic_cast<SocketStream*>(stream.get());
+  WALBD_CHECK(socket_stream != nullptr);
+  return socket_stream->Detach();
+}
+
+std::unique_ptr<Stream> UringLoop::AdoptStream(DetachedStream detached) {
+  auto stream = std::make_unique<SocketStream>(*socket_context_);
+  stream->Adopt(std::move(detached));
+  return stream;
+}
+
+Result<Ring*> UringLoop::GetRing() {
+  if (ring_) return ring_.get();
+  Result<std::unique_ptr<Ring>> ring = Ring::Create();
+  if (!ring) return std::unexpected(std::move(ring.error()));
+  // The watch only ends a sleep: every iteration dispatches completions.
+  auto watch = WatchReadable((*ring)->GetDescriptor(), [] {});
+  if (!watch) return std::unexpected(std::move(watch.error()));
+  ring_ = std::move(*ring);
+  ring_watch_ = std::move(*watch);
+  return ring_.get();
+}
+
+TimePoint UringLoop::GetTime() const { return iteration_time_ ? *iteration_time_ : ReadClock(); }
+
+uint64_t UringLoop::GenerateRandom() {
+  if (random_value_count_ == 0) {
+    WALBD_CHECK(::getentropy(random_values_.data(), sizeof(random_values_)) == 0);
+    random_value_count_ = random_values_.size();
+  }
+  return random_values_[--random_value_count_];
+}
+
+Duration UringLoop::GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
+
+void UringLoop::CountEvent(std::string_view name) {
+  const std::scoped_lock lock(mutex_);
+  ++event_counts_[name];
+}
+
+Result<std::unique_ptr<Listener>> UringLoop::Listen(const std::string& address,
+                                                    AcceptHandler on_accept) {
+  return CreateSocketListener(*socket_context_, address, std::move(on_accept));
+}
+
+std::unique_ptr<Stream> UringLoop::Connect(const std::string& address) {
+  auto stream = std::make_unique<SocketStream>(*socket_context_);
+  stream->Connect(address);
+  return stream;
+}
+
+}  // namespace walbd
