@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/export_connection.h"
+#include "gateway/export_provider.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+// Completes the options with the gateway's identity and creates the writer.
+using WriterFactory = std::function<std::unique_ptr<Writer>(WriterOptions)>;
+
+// One session of a volume on one thread: a writer and the client connections that share it. The
+// session lasts while it has a handle or an open connection, and then for up to kDrainTimeout
+// while closed connections have outstanding requests.
+//
+// Invariant (R11): a connection starts only when no closed connection has an outstanding request,
+// and every connection that its client closed before the new one arrived is closed. So a write of
+// an old connection cannot land over a write of its replacement.
+class Export : private ExportConnection::Owner {
+ public:
+  struct Callbacks {
+    // The session has ended. The callback destroys the export.
+    Callback<> on_finished;
+    // See WriterOptions::on_layout_doubtful.
+    std::move_only_function<void()> on_layout_doubtful;
+  };
+
+  // How long a refused attach is retried: the previous owner's release may still be in transit.
+  static constexpr Duration kAttachRetryTimeout = 2s;
+  static constexpr Duration kDrainTimeout = 10s;
+
+  // `create_writer` outlives the export. The caller adds a handle next.
+  Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
+         Callbacks callbacks);
+
+  // `on_attached` runs from the event loop. If it reports an error, the handle has been removed.
+  void AddHandle(uint64_t handle_id, Callback<Result<ExportInfo>> on_attached);
+  // Both ignore an unknown `handle_id`. AddConnection also removes the handle.
+  void RemoveHandle(uint64_t handle_id);
+  void AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
+                     ConnectionFactory create_connection);
+
+  // Ignores a layout that is not newer.
+  void UpdateLayout(const VolumeLayout& layout);
+  // Closes every connection. Their outstanding requests may still complete.
+  void CloseConnections();
+  // Destroys the writer, closes every connection without replies and fails the waiting handles.
+  void Abort(const Error& error);
+
+ private:
+  struct Handle {
+    Callback<Result<ExportInfo>> on_attached;  // Null once it has run.
+    TimePoint retry_deadline;
+  };
+
+  struct Connection {
+    std::unique_ptr<ExportConnection> connection;
+    bool is_started = false;
+  };
+
+  void OnConnectionStateChanged() override { update_timer_.Defer(); }
+  void OnSlowRequest(const std::string& description) override;
+
+  void CreateWriter();
+  void OnAttachRefused(const Error& error);
+  // Removes the handles whose retry deadline is at most `deadline`.
+  void FailHandles(const Error& error, TimePoint deadline);
+  void Update();
+  // Starts the waiting connections if the invariant permits it.
+  void StartConnections();
+
+  EventLoop& loop_;
+  const WriterFactory& create_writer_;
+  VolumeLayout layout_;
+  Callbacks callbacks_;
+  absl::btree_map<uint64_t, Handle> handles_;
+  std::vector<Connection> connections_;
+  std::unique_ptr<Writer> writer_;  // Destroyed before the connections. Null between attempts.
+  bool is_attached_ = false;
+  Duration retry_delay_ = 2ms;
+  Timer attach_timer_;
+  Timer update_timer_;
+  Timer drain_timer_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "writer/volume.h"
+
+namespace walbd {
+
+// One client connection of a front end to a volume. This base class tracks the requests that the
+// connection has submitted to the volume. Their callbacks refer to the connection, so its owner
+// destroys it only when it has no outstanding request, or after destroying the volume.
+class ExportConnection {
+ public:
+  // The callbacks must not destroy the connection.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The connection has closed, or the last request of a closed connection has completed.
+    virtual void OnConnectionStateChanged() = 0;
+    virtual void OnSlowRequest(const std::string& description) = 0;
+  };
+
+  struct Context {
+    EventLoop& loop;
+    Volume& volume;
+    Owner& owner;
+  };
+
+  static constexpr Duration kSlowRequestThreshold = 1s;
+
+  explicit ExportConnection(const Context& context);
+  virtual ~ExportConnection() = default;
+
+  // Begins to read requests. It is called at most once, on an open connection.
+  virtual void Start() = 0;
+  // Closes the connection if its client has closed it, even if requests are still unread.
+  virtual void CloseIfPeerClosed() = 0;
+  // Another connection to the volume has arrived, and may be this client's replacement.
+  virtual void OnConnectionAdded() = 0;
+
+  // Drops the unread requests and all replies. Outstanding requests continue.
+  void Close();
+  bool IsClosed() const { return is_closed_; }
+  size_t GetOutstandingCount() const { return requests_.size() - free_indexes_.size(); }
+
+ protected:
+  struct Request {
+    std::string_view operation;  // A string literal. Empty in an unused element of `requests_`.
+    uint64_t tag = 0;            // Identifies the request to the client.
+    uint64_t offset = 0;
+    uint32_t size = 0;
+    uint32_t memory_bytes = 0;  // The payload that the request holds or will return.
+    TimePoint start_time;       // Set by AddRequest.
+  };
+
+  virtual void CloseTransport() = 0;
+
+  Volume& GetVolume() const { return context_.volume; }
+  EventLoop& GetLoop() const { return context_.loop; }
+  uint64_t GetOutstandingMemoryBytes() const { return outstanding_memory_bytes_; }
+
+  // Returns the index to pass to RemoveRequest when the request completes.
+  size_t AddRequest(const Request& request);
+  Request RemoveRequest(size_t index);
+
+ private:
+  void ReportSlowRequest();
+
+  Context context_;
+  bool is_closed_ = false;
+  std::vector<Request> requests_;
+  std::vector<size_t> free_indexes_;
+  uint64_t outstanding_memory_bytes_ = 0;
+  Timer slow_request_timer_;  // Runs only while the connection is in use.
+};
+
+using ConnectionFactory = std::move_only_function<std::unique_ptr<ExportConnection>(
+    const ExportConnection::Context&, std::unique_ptr<Stream>)>;
+
+}  // namespace walbd

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/export_provider.h"
+#include "gateway/export_table.h"
+#include "metadata/catalog.h"
+
+namespace walbd {
+
+// A thread that has an ExportTable. Callbacks run from an event loop, in the order of the calls.
+class ExportWorker {
+ public:
+  virtual ~ExportWorker() = default;
+
+  // Both are called on the router's thread, and run `function` on the worker's.
+  virtual void Post(Callback<ExportTable&> function) = 0;
+  // `function` gets a null stream if `stream` failed before it could be moved.
+  virtual void PostWithStream(std::unique_ptr<Stream> stream,
+                              Callback<ExportTable&, std::unique_ptr<Stream>> function) = 0;
+  // Called on the worker's thread. Runs `function` on the router's.
+  virtual void PostToRouter(Callback<> function) = 0;
+};
+
+// Resolves volume names in the catalog and assigns each volume to the worker that has the fewest.
+// A volume stays with its worker while it has an export there. Only that worker's thread touches
+// the export, and only the router's thread touches the router.
+class ExportRouter final : public ExportProvider {
+ public:
+  // How long a lookup of an attached volume waits for the catalog before it uses the known layout.
+  static constexpr Duration kCachedLookupTimeout = 250ms;
+
+  // `store` and `workers` outlive the router.
+  ExportRouter(EventLoop& loop, KeyValueStore& store, std::vector<ExportWorker*> workers);
+
+  Task<Result<std::vector<std::string>>> ListNames() override;
+  Task<Result<ExportInfo>> GetInfo(std::string name) override;
+  Task<Result<std::unique_ptr<ExportHandle>>> Open(std::string name) override;
+
+  // Closes every connection, and resumes when every session has ended. No handle may exist.
+  Task<> CloseExports();
+
+ private:
+  class Handle;
+
+  struct Route {
+    VolumeLayout layout;  // As of the last Open.
+    size_t worker_index = 0;
+    // An export that ended before it received this handle is about to be created again.
+    uint64_t last_handle_id = 0;
+  };
+
+  Task<Result<VolumeLayout>> LookUpLayout(std::string name);
+  Route& AddRoute(const VolumeLayout& layout);
+  void OnExportRemoved(const std::string& name, uint64_t handle_id);
+  Task<> RefreshLayout(ExportWorker& worker, std::string name, uint64_t volume_id);
+  // Returns a function for `worker`'s thread that runs `function` on the router's, unless the
+  // router has been destroyed.
+  std::move_only_function<void()> BindToRouter(ExportWorker& worker,
+                                               std::function<void()> function);
+
+  EventLoop& loop_;
+  Catalog catalog_;
+  std::vector<ExportWorker*> workers_;
+  std::vector<size_t> route_counts_;  // By worker index.
+  absl::btree_map<std::string, Route> routes_;
+  absl::btree_set<uint64_t> refreshing_volume_ids_;
+  uint64_t last_handle_id_ = 0;
+  Condition route_removed_;
+  std::shared_ptr<const bool> lifetime_token_ = std::make_shared<bool>();
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

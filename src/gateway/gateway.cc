@@ -1,0 +1,123 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include "gateway/export_router.h"
+#include "gateway/nbd/server.h"
+#include "gateway/worker_thread.h"
+#include "metadata/catalog.h"
+#include "metadata/registration.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxThreadCount = 256;
+constexpr Duration kClusterIdRetryDelay = 200ms;
+
+// A gateway shares its host with the VMs that it serves, and fewer threads batch better.
+size_t GetDefaultThreadCount() {
+  constexpr size_t kCoresPerThread = 8;
+  constexpr size_t kMaxDefaultThreadCount = 8;
+  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
+                            kMaxDefaultThreadCount);
+}
+
+Status ValidateOptions(const GatewayOptions& options) {
+  if (Status valid = ValidateName("gateway", options.name); !valid) return valid;
+  if (options.thread_count > kMaxThreadCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "thread count {} exceeds the maximum of {}",
+                     options.thread_count, kMaxThreadCount);
+  }
+  if (options.nbd_addresses.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "gateway '{}' has no NBD address", options.name);
+  }
+  for (const std::string& address : options.nbd_addresses) {
+    if (Status valid = nbd::ValidateListenAddress(address); !valid) return valid;
+  }
+  return {};
+}
+
+Task<Result<uint64_t>> WaitForClusterId(EventLoop& loop, KeyValueStore& store) {
+  Catalog catalog(store);
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
+    if (cluster_id) co_return cluster_id;
+    const ErrorCode code = cluster_id.error().code;
+    if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout &&
+        code != ErrorCode::kNotFound) {
+      co_return cluster_id;
+    }
+    if (is_first_attempt) spdlog::warn("waiting for the cluster: {}", cluster_id.error().message);
+    co_await Sleep(loop, kClusterIdRetryDelay);
+  }
+}
+
+class ThreadedGateway final : public Gateway {
+ public:
+  Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options) {
+    const Result<uint64_t> cluster_id = co_await WaitForClusterId(loop, store);
+    if (!cluster_id) co_return std::unexpected(cluster_id.error());
+    if (Status started = StartWorkers(loop, options, *cluster_id); !started) co_return started;
+    std::vector<ExportWorker*> workers;
+    workers.reserve(workers_.size());
+    for (const auto& worker : workers_) workers.push_back(worker.get());
+    router_.emplace(loop, store, std::move(workers));
+
+    nbd_server_.emplace(loop, *router_);
+    for (const std::string& address : options.nbd_addresses) {
+      if (Status listening = nbd_server_->Listen(address); !listening) co_return listening;
+      spdlog::info("gateway {}: serving NBD on {}", options.name, address);
+    }
+    const GatewayRecord record{.name = options.name, .nbd_addresses = options.nbd_addresses};
+    registration_.emplace(loop, store, record);
+    co_await registration_->WaitUntilRegistered();
+    co_return Status();
+  }
+
+  Task<> Stop() override {
+    nbd_server_.reset();
+    co_await router_->CloseExports();
+    if (const Status stopped = co_await registration_->Stop(); !stopped) {
+      spdlog::warn("cannot revoke the gateway's lease: {}", stopped.error().message);
+    }
+  }
+
+ private:
+  Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
+    const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
+    while (workers_.size() < count) {
+      Result<std::unique_ptr<WorkerThread>> worker =
+          WorkerThread::Start(loop, {.thread_name = fmt::format("gateway-io{}", workers_.size()),
+                                     .cluster_id = cluster_id,
+                                     .owner_name = options.name});
+      if (!worker) return std::unexpected(std::move(worker.error()));
+      workers_.push_back(std::move(*worker));
+    }
+    return {};
+  }
+
+  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::optional<ExportRouter> router_;
+  std::optional<nbd::Server> nbd_server_;
+  std::optional<Registration> registration_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Gateway>>> Gateway::Start(UringLoop& loop,
+                                                      KeyValueStore& key_value_store,
+                                                      GatewayOptions options) {
+  Status status = ValidateOptions(options);
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  auto gateway = std::make_unique<ThreadedGateway>();
+  status = co_await gateway->Initialize(loop, key_value_store, std::move(options));
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  co_return std::move(gateway);
+}
+
+}  // namespace walbd

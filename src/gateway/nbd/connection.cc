@@ -1,0 +1,306 @@
+#include "gateway/nbd/connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd::nbd {
+namespace {
+
+// TCP delivers a close only after the bytes before it, or in answer to a reply. This is more than
+// the socket buffers of both ends and the stream can hold.
+constexpr int64_t kMaxBacklogBytes = 128 * kMiB;
+constexpr Duration kPausedPollInterval = 1s;
+constexpr size_t kMaxExtentCount = 8192;
+constexpr uint32_t kExtentSize = 8;
+
+bool IsWriteCommand(Command command) {
+  return command == Command::kWrite || command == Command::kWriteZeroes ||
+         command == Command::kTrim;
+}
+
+// Returns nothing for an unknown command. Every write is durable when it completes, so FUA has no
+// effect. NO_HOLE has none because the cluster, not the block, holds the space reservation.
+std::optional<uint16_t> GetPermittedFlags(Command command, Features features) {
+  switch (command) {
+    case Command::kRead:
+      return kCommandFua | (features.has_structured_replies ? kCommandDontFragment : 0);
+    case Command::kWriteZeroes:
+      return kCommandFua | kCommandNoHole | kCommandFastZero;
+    case Command::kBlockStatus:
+      return kCommandFua | kCommandRequestOne;
+    case Command::kWrite:
+    case Command::kDisconnect:
+    case Command::kFlush:
+    case Command::kTrim:
+    case Command::kCache:
+      return kCommandFua;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Connection::Connection(const Context& context, std::unique_ptr<Stream> stream, Features features)
+    : ExportConnection(context),
+      stream_(std::move(stream)),
+      features_(features),
+      pause_timer_(context.loop, [this] { OnPauseTimer(); }) {
+  stream_->SetReceivePaused(true);
+  stream_->SetHandler(this);
+}
+
+void Connection::Start() { stream_->SetReceivePaused(false); }
+
+void Connection::CloseIfPeerClosed() {
+  if (IsClosed() || !stream_->HasPeerClosed()) return;
+  GetLoop().CountEvent("nbd.unread_requests_dropped");
+  Close();
+}
+
+void Connection::OnConnectionAdded() { possibly_stale_bytes_ = kMaxBacklogBytes; }
+
+StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
+  bool must_check_peer = possibly_stale_bytes_ > 0;
+  size_t position = 0;
+  size_t required_bytes = kRequestHeaderSize;
+  while (state_ == State::kReceiving && data.size() - position >= kRequestHeaderSize) {
+    if (IsAtLimit()) {
+      PauseReceive(State::kThrottled);
+      break;
+    }
+    const std::optional<Header> header =
+        ParseHeader(data.span().subspan(position, kRequestHeaderSize));
+    if (!header) return {};
+    const size_t payload_size = header->command == Command::kWrite ? header->size : 0;
+    if (data.size() - position < kRequestHeaderSize + payload_size) {
+      required_bytes += payload_size;
+      break;
+    }
+    if (must_check_peer && IsWriteCommand(header->command)) {
+      must_check_peer = false;
+      CloseIfPeerClosed();
+      if (IsClosed()) return {};
+    }
+    HandleRequest(*header, data.Slice(position + kRequestHeaderSize, payload_size));
+    position += kRequestHeaderSize + payload_size;
+  }
+  if (possibly_stale_bytes_ > 0) possibly_stale_bytes_ -= static_cast<int64_t>(position);
+  return {position, required_bytes};
+}
+
+void Connection::OnSendQueueEmpty() {
+  if (state_ != State::kReceiving) pause_timer_.StartOrKeepEarlier(Duration::zero());
+}
+
+void Connection::OnClosed(const Error& /*error*/) { Close(); }
+
+void Connection::CloseTransport() {
+  stream_.reset();
+  pause_timer_.Stop();
+}
+
+std::optional<Connection::Header> Connection::ParseHeader(ByteSpan bytes) {
+  FieldReader reader(bytes);
+  const auto magic = reader.Read<uint32_t>();
+  const Header header{reader.Read<uint16_t>(), reader.Read<Command>(), reader.Read<uint64_t>(),
+                      reader.Read<uint64_t>(), reader.Read<uint32_t>()};
+  if (magic != kRequestMagic) {
+    spdlog::warn("closing an NBD connection: request magic is {:#x}, expected {:#x}", magic,
+                 kRequestMagic);
+  } else if (header.command == Command::kWrite && header.size > kMaxRequestSize) {
+    spdlog::warn("closing an NBD connection: a write of {} bytes exceeds the maximum of {}",
+                 header.size, kMaxRequestSize);
+  } else {
+    return header;
+  }
+  GetLoop().CountEvent("nbd.malformed_request");
+  Close();
+  return std::nullopt;
+}
+
+void Connection::HandleRequest(const Header& header, Buffer payload) {
+  if (const std::optional<Rejection> rejection = Validate(header)) {
+    SendError(header.cookie, rejection->error, rejection->message);
+    return;
+  }
+  switch (header.command) {
+    case Command::kRead:
+      GetVolume().Read(header.offset, header.size,
+                       [this, index = TrackRequest(header, "read", header.size)](
+                           Result<BufferList> data) { OnReadDone(index, std::move(data)); });
+      break;
+    case Command::kWrite:
+      GetVolume().Write(header.offset, std::move(payload),
+                        [this, index = TrackRequest(header, "write", header.size)](
+                            const Status& status) { OnWriteDone(index, status); });
+      break;
+    case Command::kTrim:
+    case Command::kWriteZeroes:
+      GetVolume().WriteZeroes(header.offset, header.size,
+                              [this, index = TrackRequest(header, "zeroing", 0)](
+                                  const Status& status) { OnWriteDone(index, status); });
+      break;
+    case Command::kBlockStatus: {
+      const size_t max_count = (header.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
+      const size_t index = TrackRequest(header, "block status", max_count * kExtentSize);
+      GetVolume().GetAllocation(header.offset, header.size,
+                                [this, index, max_count](const auto& extents) {
+                                  OnAllocationDone(index, max_count, extents);
+                                });
+      break;
+    }
+    case Command::kFlush:  // Every completed write is already durable.
+    case Command::kCache:
+      SendSimpleReply(header.cookie, ReplyError::kNone);
+      break;
+    case Command::kDisconnect:
+      PauseReceive(State::kDisconnecting);
+      break;
+  }
+}
+
+std::optional<Connection::Rejection> Connection::Validate(const Header& header) const {
+  const auto reject = [](std::string message) {
+    return Rejection{ReplyError::kInvalid, std::move(message)};
+  };
+  if (header.command == Command::kDisconnect) return std::nullopt;  // It never has a reply.
+  const std::optional<uint16_t> permitted_flags = GetPermittedFlags(header.command, features_);
+  if (!permitted_flags) {
+    return reject(fmt::format("unknown command {}", std::to_underlying(header.command)));
+  }
+  if ((header.flags & ~*permitted_flags) != 0) {
+    return reject(fmt::format("flags {:#x} are not valid for command {}", header.flags,
+                              std::to_underlying(header.command)));
+  }
+  if (header.command == Command::kFlush) return std::nullopt;
+  if (header.size == 0) return reject("the request length is zero");
+  if (const uint64_t volume_size = GetVolume().GetSize();
+      header.offset > volume_size || header.size > volume_size - header.offset) {
+    const bool stores_data = IsWriteCommand(header.command) && header.command != Command::kTrim;
+    return Rejection{stores_data ? ReplyError::kNoSpace : ReplyError::kInvalid,
+                     fmt::format("{} bytes at offset {} exceed the volume size of {} bytes",
+                                 header.size, header.offset, volume_size)};
+  }
+  if (header.command == Command::kRead && header.size > kMaxRequestSize) {
+    return reject(
+        fmt::format("a read of {} bytes exceeds the maximum of {}", header.size, kMaxRequestSize));
+  }
+  if (header.command == Command::kBlockStatus && !features_.has_allocation_context) {
+    return reject("no metadata context was negotiated for this export");
+  }
+  return std::nullopt;
+}
+
+size_t Connection::TrackRequest(const Header& header, std::string_view operation,
+                                uint32_t memory_bytes) {
+  return AddRequest({.operation = operation,
+                     .tag = header.cookie,
+                     .offset = header.offset,
+                     .size = header.size,
+                     .memory_bytes = memory_bytes});
+}
+
+std::optional<Connection::Request> Connection::FinishRequest(size_t index) {
+  const Request request = RemoveRequest(index);
+  if (IsClosed()) return std::nullopt;
+  // The zero delay lets the reply leave first. A client that has closed answers it with a reset.
+  if (state_ != State::kReceiving) pause_timer_.StartOrKeepEarlier(Duration::zero());
+  return request;
+}
+
+void Connection::OnReadDone(size_t index, Result<BufferList> data) {
+  const std::optional<Request> request = FinishRequest(index);
+  if (!request) return;
+  if (!data) {
+    SendError(request->tag, ReplyError::kIo, data.error().message);
+    return;
+  }
+  if (features_.has_structured_replies) {
+    SendChunk(request->tag, ChunkType::kOffsetData, request->size, request->offset);
+  } else {
+    SendSimpleReply(request->tag, ReplyError::kNone);
+  }
+  size_t total_size = 0;
+  for (Buffer& buffer : *data) {
+    total_size += buffer.size();
+    stream_->Send(std::move(buffer));
+  }
+  WALBD_CHECK(total_size == request->size);
+}
+
+void Connection::OnWriteDone(size_t index, const Status& status) {
+  const std::optional<Request> request = FinishRequest(index);
+  if (!request) return;
+  if (status) {
+    SendSimpleReply(request->tag, ReplyError::kNone);
+  } else {
+    SendError(request->tag, ReplyError::kIo, status.error().message);
+  }
+}
+
+void Connection::OnAllocationDone(size_t index, size_t max_extent_count,
+                                  const std::vector<AllocationExtent>& extents) {
+  const std::optional<Request> request = FinishRequest(index);
+  if (!request) return;
+  WALBD_CHECK(!extents.empty());
+  const auto reported = std::span(extents).first(std::min(extents.size(), max_extent_count));
+  SendChunk(request->tag, ChunkType::kBlockStatus, reported.size() * kExtentSize,
+            kAllocationContextId);
+  for (const AllocationExtent& extent : reported) {
+    SendFields(*stream_, static_cast<uint32_t>(extent.size),
+               extent.is_hole ? kStateHole | kStateZero : 0U);
+  }
+}
+
+void Connection::SendSimpleReply(uint64_t cookie, ReplyError error) {
+  SendFields(*stream_, kSimpleReplyMagic, error, cookie);
+}
+
+void Connection::SendChunk(uint64_t cookie, ChunkType type, uint32_t trailing_size,
+                           const auto&... fields) {
+  SendFields(*stream_, kStructuredReplyMagic, kChunkDone, type, cookie,
+             GetFieldsSize(fields...) + trailing_size, fields...);
+}
+
+void Connection::SendError(uint64_t cookie, ReplyError error, std::string_view message) {
+  GetLoop().CountEvent("nbd.error_reply");
+  if (!features_.has_structured_replies) {
+    SendSimpleReply(cookie, error);
+    return;
+  }
+  const std::string text = SanitizeMessage(message);
+  SendChunk(cookie, ChunkType::kError, 0, error, static_cast<uint16_t>(text.size()), text);
+}
+
+bool Connection::IsAtLimit() const {
+  return GetOutstandingCount() >= kMaxOutstandingCount ||
+         GetOutstandingMemoryBytes() + stream_->GetQueuedBytes() >= kMaxBufferedBytes;
+}
+
+void Connection::PauseReceive(State state) {
+  state_ = state;
+  last_queued_bytes_ = 0;
+  stream_->SetReceivePaused(true);
+  pause_timer_.Start(Duration::zero());
+}
+
+void Connection::OnPauseTimer() {
+  if (state_ == State::kThrottled && !IsAtLimit()) {
+    state_ = State::kReceiving;
+    stream_->SetReceivePaused(false);
+    return;
+  }
+  if (GetOutstandingCount() > 0) return;  // A completion starts the timer again.
+  // A paused stream need not report a close, so poll for a client that no longer reads replies.
+  const size_t queued_bytes = stream_->GetQueuedBytes();
+  const bool is_send_stalled = std::exchange(last_queued_bytes_, queued_bytes) == queued_bytes;
+  if (queued_bytes == 0 || (is_send_stalled && stream_->HasPeerClosed())) {
+    Close();
+  } else {
+    pause_timer_.Start(kPausedPollInterval);
+  }
+}
+
+}  // namespace walbd::nbd

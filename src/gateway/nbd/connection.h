@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "gateway/export_connection.h"
+#include "gateway/nbd/protocol.h"
+
+namespace walbd::nbd {
+
+// The transmission phase of one connection. Payloads pass between the stream and the volume as
+// slices, and a request allocates nothing.
+class Connection final : public ExportConnection, private StreamHandler {
+ public:
+  // Receiving pauses at either limit. The bytes are those of outstanding requests and of the send
+  // queue, and may exceed the limit by one request.
+  static constexpr size_t kMaxOutstandingCount = 1024;
+  static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
+
+  // Receiving on `stream` is paused or has not started.
+  Connection(const Context& context, std::unique_ptr<Stream> stream, Features features);
+
+  void Start() override;
+  void CloseIfPeerClosed() override;
+  void OnConnectionAdded() override;
+
+ private:
+  struct Header {
+    uint16_t flags;
+    Command command;
+    uint64_t cookie;
+    uint64_t offset;
+    uint32_t size;
+  };
+
+  struct Rejection {
+    ReplyError error;
+    std::string message;
+  };
+
+  enum class State : uint8_t { kReceiving, kThrottled, kDisconnecting };
+
+  Consumption OnReceive(const Buffer& data) override;
+  void OnSendQueueEmpty() override;
+  void OnClosed(const Error& error) override;
+  void CloseTransport() override;
+
+  // Closes the connection and returns nothing if the header is malformed.
+  std::optional<Header> ParseHeader(ByteSpan bytes);
+  void HandleRequest(const Header& header, Buffer payload);
+  std::optional<Rejection> Validate(const Header& header) const;
+  size_t TrackRequest(const Header& header, std::string_view operation, uint32_t memory_bytes);
+  // Removes the request. Returns nothing if the connection is closed.
+  std::optional<Request> FinishRequest(size_t index);
+  void OnReadDone(size_t index, Result<BufferList> data);
+  void OnWriteDone(size_t index, const Status& status);
+  void OnAllocationDone(size_t index, size_t max_extent_count,
+                        const std::vector<AllocationExtent>& extents);
+
+  void SendSimpleReply(uint64_t cookie, ReplyError error);
+  // Queues the header of a reply's only chunk and `fields`. `trailing_size` bytes follow.
+  void SendChunk(uint64_t cookie, ChunkType type, uint32_t trailing_size, const auto&... fields);
+  void SendError(uint64_t cookie, ReplyError error, std::string_view message);
+
+  bool IsAtLimit() const;
+  void PauseReceive(State state);
+  void OnPauseTimer();
+
+  std::unique_ptr<Stream> stream_;  // Null once closed.
+  const Features features_;
+  State state_ = State::kReceiving;
+  // While this is positive, received writes may be the backlog of a connection that its client has
+  // closed and replaced.
+  int64_t possibly_stale_bytes_ = 0;
+  size_t last_queued_bytes_ = 0;
+  Timer pause_timer_;
+};
+
+}  // namespace walbd::nbd

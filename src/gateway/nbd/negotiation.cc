@@ -1,0 +1,266 @@
+#include "gateway/nbd/negotiation.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+#include <vector>
+
+#include "gateway/nbd/connection.h"
+
+namespace walbd::nbd {
+namespace {
+
+constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroes;
+constexpr size_t kExportNamePaddingSize = 124;
+
+}  // namespace
+
+Negotiation::Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
+                         Callback<> on_finished)
+    : loop_(loop),
+      stream_(std::move(stream)),
+      provider_(provider),
+      on_finished_(std::move(on_finished)),
+      timeout_timer_(loop, [this] { OnTimeout(); }),
+      finish_timer_(loop, [this] { Finish(); }) {
+  stream_->SetHandler(this);
+  SendFields(*stream_, kGreetingMagic, kOptionMagic, kHandshakeFlags);
+  timeout_timer_.Start(kClientTimeout);
+}
+
+StreamHandler::Consumption Negotiation::OnReceive(const Buffer& data) {
+  if (state_ != State::kReceiving) {
+    // Pausing only now lets the stream report a client that closes while it waits for a reply.
+    stream_->SetReceivePaused(true);
+    return {};
+  }
+  return client_flags_ ? ReceiveOption(data) : ReceiveClientFlags(data);
+}
+
+void Negotiation::OnSendQueueEmpty() {
+  if (state_ != State::kSendingReplies) return;
+  if (option_ == Option::kAbort) {
+    ScheduleFinish();
+    return;
+  }
+  state_ = State::kReceiving;
+  stream_->SetReceivePaused(false);
+}
+
+void Negotiation::OnClosed(const Error& /*error*/) {
+  handle_.reset();
+  tasks_.CancelAll();
+  ScheduleFinish();
+}
+
+StreamHandler::Consumption Negotiation::ReceiveClientFlags(const Buffer& data) {
+  if (data.size() < sizeof(uint32_t)) return {0, sizeof(uint32_t)};
+  client_flags_ = FieldReader(data.span()).Read<uint32_t>();
+  if ((*client_flags_ & ~uint32_t{kHandshakeFlags}) != 0) {
+    Fail(fmt::format("unknown client flags {:#x}", *client_flags_));
+  }
+  return {sizeof(uint32_t), kOptionHeaderSize};
+}
+
+StreamHandler::Consumption Negotiation::ReceiveOption(const Buffer& data) {
+  if (data.size() < kOptionHeaderSize) return {0, kOptionHeaderSize};
+  FieldReader reader(data.span());
+  const auto magic = reader.Read<uint64_t>();
+  option_ = reader.Read<Option>();
+  const auto size = reader.Read<uint32_t>();
+  if (magic != kOptionMagic) {
+    Fail(fmt::format("option magic is {:#x}, expected {:#x}", magic, kOptionMagic));
+    return {};
+  }
+  if (size > kMaxOptionSize) {
+    Fail(fmt::format("an option of {} bytes exceeds the maximum of {}", size, kMaxOptionSize));
+    return {};
+  }
+  if (data.size() < kOptionHeaderSize + size) return {0, kOptionHeaderSize + size};
+  state_ = State::kHandlingOption;
+  tasks_.Spawn(HandleOption(data.Slice(kOptionHeaderSize, size)));
+  return {kOptionHeaderSize + size, 0};
+}
+
+Task<> Negotiation::HandleOption(Buffer data) {
+  switch (option_) {
+    case Option::kExportName:
+      co_await HandleExportName(data);
+      break;
+    case Option::kAbort:
+      SendReply(OptionReply::kAck);
+      break;
+    case Option::kList:
+      co_await HandleList(data);
+      break;
+    case Option::kInfo:
+    case Option::kGo:
+      co_await HandleInfoOrGo(data);
+      break;
+    case Option::kStructuredReply:
+      HandleStructuredReply(data);
+      break;
+    case Option::kListMetaContext:
+    case Option::kSetMetaContext:
+      HandleMetaContext(data);
+      break;
+    default:
+      SendError(OptionReply::kErrorUnsupported,
+                fmt::format("option {} is not supported", std::to_underlying(option_)));
+  }
+  if (handle_) ScheduleFinish();
+  if (state_ == State::kFinished) co_return;
+  state_ = State::kSendingReplies;
+  timeout_timer_.Start(kClientTimeout);
+}
+
+Task<> Negotiation::HandleExportName(Buffer data) {
+  std::string name(FieldReader(data.span()).ReadBytes(data.size()));
+  const Result<ExportInfo> info = co_await OpenExport(std::move(name));
+  if (!info) {
+    Fail(info.error().message);  // This option has no error reply.
+    co_return;
+  }
+  const bool has_padding = (*client_flags_ & kHandshakeNoZeroes) == 0;
+  SendFields(*stream_, info->size_bytes, GetTransmissionFlags(),
+             std::string(has_padding ? kExportNamePaddingSize : 0, '\0'));
+}
+
+Task<> Negotiation::HandleList(Buffer data) {
+  if (!data.empty()) {
+    SendError(OptionReply::kErrorInvalid, "NBD_OPT_LIST takes no data");
+    co_return;
+  }
+  const Result<std::vector<std::string>> names = co_await provider_.ListNames();
+  if (!names) {
+    SendProviderError(names.error());
+    co_return;
+  }
+  for (const std::string& name : *names) {
+    SendReply(OptionReply::kServer, static_cast<uint32_t>(name.size()), name);
+  }
+  SendReply(OptionReply::kAck);
+}
+
+Task<> Negotiation::HandleInfoOrGo(Buffer data) {
+  FieldReader reader(data.span());
+  const std::string name(reader.ReadString());
+  // The reply is the same whatever information the client requests.
+  reader.ReadBytes(reader.Read<uint16_t>() * sizeof(InfoType));
+  if (!reader.IsComplete()) {
+    SendError(OptionReply::kErrorInvalid, "the option's fields do not match its length");
+    co_return;
+  }
+  Task<Result<ExportInfo>> get_info =
+      option_ == Option::kGo ? OpenExport(name) : provider_.GetInfo(name);
+  const Result<ExportInfo> info = co_await get_info;
+  if (!info) {
+    SendProviderError(info.error());
+    co_return;
+  }
+  SendReply(OptionReply::kInfo, InfoType::kExport, info->size_bytes, GetTransmissionFlags());
+  SendReply(OptionReply::kInfo, InfoType::kBlockSizes, uint32_t{1}, uint32_t{kBlockSize},
+            uint32_t{kMaxRequestSize});
+  SendReply(OptionReply::kAck);
+}
+
+void Negotiation::HandleStructuredReply(const Buffer& data) {
+  if (!data.empty()) {
+    SendError(OptionReply::kErrorInvalid, "NBD_OPT_STRUCTURED_REPLY takes no data");
+    return;
+  }
+  features_.has_structured_replies = true;
+  SendReply(OptionReply::kAck);
+}
+
+void Negotiation::HandleMetaContext(const Buffer& data) {
+  const bool is_list = option_ == Option::kListMetaContext;
+  if (!is_list) allocation_context_export_name_.reset();
+  FieldReader reader(data.span());
+  const std::string_view name = reader.ReadString();
+  const auto query_count = reader.Read<uint32_t>();
+  bool has_match = is_list && query_count == 0;
+  for (uint32_t index = 0; index < query_count && !reader.HasOverrun(); ++index) {
+    const std::string_view query = reader.ReadString();
+    has_match = has_match || query == kAllocationContextName || (is_list && query == "base:");
+  }
+  if (!reader.IsComplete()) {
+    SendError(OptionReply::kErrorInvalid, "the option's fields do not match its length");
+    return;
+  }
+  if (!is_list && !features_.has_structured_replies) {
+    SendError(OptionReply::kErrorInvalid, "metadata contexts require structured replies");
+    return;
+  }
+  if (has_match) {
+    if (!is_list) allocation_context_export_name_ = name;
+    SendReply(OptionReply::kMetaContext, is_list ? 0U : kAllocationContextId,
+              kAllocationContextName);
+  }
+  SendReply(OptionReply::kAck);
+}
+
+Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
+  Result<std::unique_ptr<ExportHandle>> handle = co_await provider_.Open(name);
+  if (!handle) co_return std::unexpected(std::move(handle.error()));
+  features_.has_allocation_context = allocation_context_export_name_ == name;
+  handle_ = std::move(*handle);
+  co_return handle_->GetInfo();
+}
+
+uint16_t Negotiation::GetTransmissionFlags() const {
+  return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
+         kExportSendWriteZeroes | kExportCanMultiConn | kExportSendCache | kExportSendFastZero |
+         (features_.has_structured_replies ? kExportSendDontFragment : 0);
+}
+
+void Negotiation::SendReply(OptionReply type, const auto&... fields) {
+  SendFields(*stream_, kOptionReplyMagic, option_, type, GetFieldsSize(fields...), fields...);
+}
+
+void Negotiation::SendError(OptionReply type, std::string_view message) {
+  SendReply(type, SanitizeMessage(message));
+}
+
+void Negotiation::SendProviderError(const Error& error) {
+  // Some clients do not show the message of an error reply.
+  spdlog::info("refusing an NBD client: {}", SanitizeMessage(error.message));
+  SendError(
+      error.code == ErrorCode::kConflict ? OptionReply::kErrorPolicy : OptionReply::kErrorUnknown,
+      error.message);
+}
+
+void Negotiation::OnTimeout() {
+  if (state_ == State::kHandlingOption && !stream_->HasPeerClosed()) {
+    timeout_timer_.Start(kClientTimeout);
+    return;
+  }
+  tasks_.CancelAll();
+  Fail(fmt::format("no progress in negotiation for {} s", kClientTimeout / 1s));
+}
+
+void Negotiation::Fail(std::string_view reason) {
+  loop_.CountEvent("nbd.negotiation_failed");
+  spdlog::warn("closing an NBD connection: {}", SanitizeMessage(reason));
+  ScheduleFinish();
+}
+
+void Negotiation::ScheduleFinish() {
+  state_ = State::kFinished;
+  stream_->SetReceivePaused(true);
+  timeout_timer_.Stop();
+  finish_timer_.Defer();
+}
+
+void Negotiation::Finish() {
+  if (handle_) {
+    handle_->Serve(std::move(stream_),
+                   [features = features_](const ExportConnection::Context& context,
+                                          std::unique_ptr<Stream> stream) {
+                     return std::make_unique<Connection>(context, std::move(stream), features);
+                   });
+  }
+  std::exchange(on_finished_, nullptr)();
+}
+
+}  // namespace walbd::nbd

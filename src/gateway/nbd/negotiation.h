@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/task.h"
+#include "gateway/export_provider.h"
+#include "gateway/nbd/protocol.h"
+#include "io/event_loop.h"
+
+namespace walbd::nbd {
+
+// The fixed newstyle handshake of one connection. It handles one option at a time, and reads the
+// next when the replies have been sent. On success it passes the stream to the chosen export.
+class Negotiation : private StreamHandler {
+ public:
+  // How long the client may take to send an option or to read its replies. Time spent waiting for
+  // the provider does not count.
+  static constexpr Duration kClientTimeout = 30s;
+  static constexpr size_t kMaxOptionSize = 64 * kKiB;
+
+  // `on_finished` runs from the event loop, and destroys the negotiation.
+  Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
+              Callback<> on_finished);
+
+ private:
+  enum class State : uint8_t { kReceiving, kHandlingOption, kSendingReplies, kFinished };
+
+  Consumption OnReceive(const Buffer& data) override;
+  void OnSendQueueEmpty() override;
+  void OnClosed(const Error& error) override;
+
+  Consumption ReceiveClientFlags(const Buffer& data);
+  Consumption ReceiveOption(const Buffer& data);
+  Task<> HandleOption(Buffer data);
+  Task<> HandleExportName(Buffer data);
+  Task<> HandleList(Buffer data);
+  Task<> HandleInfoOrGo(Buffer data);
+  void HandleStructuredReply(const Buffer& data);
+  void HandleMetaContext(const Buffer& data);
+  // On success, the stream goes to the export when the current option has been handled.
+  Task<Result<ExportInfo>> OpenExport(std::string name);
+
+  uint16_t GetTransmissionFlags() const;
+  void SendReply(OptionReply type, const auto&... fields);
+  void SendError(OptionReply type, std::string_view message);
+  void SendProviderError(const Error& error);
+
+  void OnTimeout();
+  // Ends the connection without a reply.
+  void Fail(std::string_view reason);
+  void ScheduleFinish();
+  void Finish();
+
+  EventLoop& loop_;
+  std::unique_ptr<Stream> stream_;
+  ExportProvider& provider_;
+  Callback<> on_finished_;
+  State state_ = State::kReceiving;
+  std::optional<uint32_t> client_flags_;
+  Option option_{};  // The last one received.
+  Features features_;
+  std::optional<std::string> allocation_context_export_name_;
+  std::unique_ptr<ExportHandle> handle_;
+  Timer timeout_timer_;
+  Timer finish_timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd::nbd

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/export_provider.h"
+#include "gateway/nbd/negotiation.h"
+#include "io/event_loop.h"
+
+namespace walbd::nbd {
+
+// Accepts NBD connections and negotiates with them. A connection that has chosen an export belongs
+// to that export, and is unaffected by the destruction of the server.
+class Server {
+ public:
+  // `provider` outlives the server.
+  Server(EventLoop& loop, ExportProvider& provider) : loop_(loop), provider_(provider) {}
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+
+  // Fails unless `address` passes ValidateListenAddress and is free.
+  Status Listen(const std::string& address);
+
+ private:
+  void Accept(std::unique_ptr<Stream> stream);
+
+  EventLoop& loop_;
+  ExportProvider& provider_;
+  uint64_t next_negotiation_id_ = 0;
+  absl::btree_map<uint64_t, std::unique_ptr<Negotiation>> negotiations_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+};
+
+// Accepts only a Unix socket or a loopback address, because clients are not authenticated.
+Status ValidateListenAddress(const std::string& address);
+
+}  // namespace walbd::nbd
