@@ -27,6 +27,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 find_library(ROARING_LIBRARY roaring REQUIRED)
@@ -55,9 +56,12 @@ walbd_add_component(node walbd_metadata walbd_replica)
 walbd_add_component(gateway walbd_metadata walbd_writer)
 
 walbd_add_component(cli walbd_controller walbd_gateway walbd_node CLI11::CLI11
-                    tomlplusplus::tomlplusplus)
+                    tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
+
+add_executable(walbd EXCLUDE_FROM_ALL src/cli/main.cc)
+target_link_libraries(walbd PRIVATE walbd_cli)
 
 if(BUILD_TESTING)
   add_subdirectory(tests)

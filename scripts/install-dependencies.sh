@@ -16,6 +16,7 @@ build_packages=(
   libnbd-dev
   libroaring-dev
   libspdlog-dev
+  libsystemd-dev
   libtomlplusplus-dev
   liburing-dev
   libxxhash-dev

@@ -3,22 +3,61 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "base/result.h"
+#include "base/task.h"
 #include "cli/config.h"
+#include "controller/admin.h"
+#include "io/uring_loop.h"
+#include "metadata/key_value_store.h"
+#include "protocol/store_client.h"
 
 namespace walbd {
 
-// A command's connection to a cluster. Methods block, and belong to the thread that called Connect.
+// A process's event loop with its clients of etcd and the stores. Methods block, and belong to the
+// thread that created the object.
 class ClusterClient {
  public:
+  // Contacts nothing.
+  static Result<std::unique_ptr<ClusterClient>> Create(const Config& config);
+  // Like Create, and checks that etcd answers and holds the configured cluster.
   static Result<std::unique_ptr<ClusterClient>> Connect(const Config& config);
+
+  UringLoop& GetLoop() const { return *loop_; }
+  ClusterAccess GetAccess() { return {*metadata_, stores_}; }
+
+  // Runs an operation of controller/admin.h.
+  template <typename Operation, typename... Arguments>
+  auto Run(Operation operation, Arguments&&... arguments) {
+    return loop_->RunTask(operation(GetAccess(), std::forward<Arguments>(arguments)...));
+  }
+
+  // For servers: waits for as long as etcd is unreachable, records the cluster id in an empty etcd,
+  // and fails if it holds another cluster.
+  Task<Status> JoinCluster();
 
   // Fails with kAlreadyExists if the name is taken.
   Status CreateVolume(const std::string& name, uint64_t size_bytes);
   Status DeleteVolume(const std::string& name);
-  // Returns the NBD URI of an existing volume. An empty `gateway_name` selects the first gateway.
-  Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "");
+  // Returns the NBD URI of an existing volume. An empty `gateway_name` selects the first gateway
+  // that is running.
+  Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
+                                   bool requires_tcp = false);
+
+ private:
+  ClusterClient(Config config, std::unique_ptr<UringLoop> loop,
+                std::unique_ptr<KeyValueStore> metadata);
+
+  Status CheckClusterId(const Result<uint64_t>& recorded_id) const;
+
+  const Config config_;
+  std::unique_ptr<UringLoop> loop_;
+  std::unique_ptr<KeyValueStore> metadata_;
+  StoreClient stores_;
 };
+
+// `address` is a valid NBD listen address, and `volume_name` a valid name.
+std::string FormatNbdUri(const std::string& address, const std::string& volume_name);
 
 }  // namespace walbd

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "cli/size.h"
+#include "cli/files.h"
 
 namespace walbd {
 namespace {
@@ -65,23 +65,17 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     fmt::print(stderr, "walbd: a subcommand is required\n\n{}", root_.help());
     return kUsageExitCode;
   }
-  const Status status = selected_action_();
+  Status status;
+  try {
+    status = selected_action_();
+  } catch (const std::filesystem::filesystem_error& error) {
+    status = MakeError(ErrorCode::kIo, "'{}': {}", error.path1().string(), error.code().message());
+  }
+  if (status && std::fflush(stdout) != 0) status = MakeFileError("write", "stdout");
   if (status) return EXIT_SUCCESS;
   std::fflush(stdout);
   fmt::print(stderr, "walbd: {}\n", status.error().message);
   return EXIT_FAILURE;
-}
-
-CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& size_bytes,
-                           const std::string& description) {
-  const auto convert = [name, &size_bytes](const std::string& text) {
-    const Result<uint64_t> size = ParseSize(text);
-    if (!size) throw CLI::ValidationError(name, size.error().message);
-    size_bytes = *size;
-  };
-  CLI::Option* option = command.add_option_function<std::string>(name, convert, description);
-  if (size_bytes != 0) option->default_str(FormatSize(size_bytes));
-  return option->type_name("SIZE");
 }
 
 }  // namespace walbd

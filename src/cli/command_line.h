@@ -3,10 +3,12 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
 #include "cli/config.h"
+#include "cli/size.h"
 
 namespace walbd {
 
@@ -46,8 +48,20 @@ class CommandLine {
   std::function<Status()> selected_action_;
 };
 
-// Adds an option that ParseSize converts. A nonzero `size_bytes` is shown as the default.
-CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, uint64_t& size_bytes,
-                           const std::string& description);
+// Adds an option that ParseSize converts. `size_bytes` is a uint64_t, whose value is shown as the
+// default unless it is zero, or an optional one.
+template <typename Size>
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, Size& size_bytes,
+                           const std::string& description) {
+  const auto convert = [name, &size_bytes](const std::string& text) {
+    const Result<uint64_t> size = ParseSize(text);
+    if (!size) throw CLI::ValidationError(name, size.error().message);
+    size_bytes = *size;
+  };
+  CLI::Option* option = command.add_option_function<std::string>(name, convert, description);
+  const uint64_t default_bytes = std::optional<uint64_t>(size_bytes).value_or(0);
+  if (default_bytes != 0) option->default_str(FormatSize(default_bytes));
+  return option->type_name("SIZE");
+}
 
 }  // namespace walbd

@@ -6,33 +6,30 @@
 #include <filesystem>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
+#include "controller/controller.h"
+#include "gateway/gateway.h"
+#include "metadata/etcd_client.h"
 #include "node/node_options.h"
 
 namespace walbd {
 
-struct ClusterConfig {
-  uint64_t id = 0;
-  std::vector<std::string> etcd_endpoints;
-};
-
-struct GatewayConfig {
-  std::string name;
-  std::vector<std::string> listen_addresses;
-  uint32_t thread_count = 4;
-};
-
 struct Config {
   std::filesystem::path path;  // Of the file that was loaded.
-  ClusterConfig cluster;
+  uint64_t cluster_id = 0;
+  EtcdOptions etcd;
+  ControllerOptions controller;
   std::optional<NodeOptions> node;
-  std::optional<GatewayConfig> gateway;
+  std::optional<GatewayOptions> gateway;
 };
 
 // An error names the file, and the line and key where there is one. Relative paths in the file are
 // resolved against its directory.
 Result<Config> LoadConfig(const std::filesystem::path& path);
+
+// Ids are written as 16 hexadecimal digits.
+std::string FormatId(uint64_t id);
+Result<uint64_t> ParseClusterId(const std::string& text);
 
 }  // namespace walbd

@@ -1,0 +1,119 @@
+#include "cli/cluster_client.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/address.h"
+#include "metadata/catalog.h"
+#include "metadata/etcd_client.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kFirstJoinRetryDelay = 20ms;
+constexpr Duration kMaxJoinRetryDelay = 500ms;
+
+Result<GatewayRecord> SelectGateway(const std::vector<Registered<GatewayRecord>>& gateways,
+                                    const std::string& name) {
+  if (gateways.empty()) return MakeError(ErrorCode::kNotFound, "no gateway is registered");
+  const auto selected = std::ranges::find_if(gateways, [&](const auto& gateway) {
+    return name.empty() ? gateway.is_live : gateway.record.name == name;
+  });
+  if (selected != gateways.end()) return selected->record;
+  if (name.empty()) return gateways.front().record;
+  return MakeError(ErrorCode::kNotFound, "gateway '{}' is not registered", name);
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(Config config, std::unique_ptr<UringLoop> loop,
+                             std::unique_ptr<KeyValueStore> metadata)
+    : config_(std::move(config)),
+      loop_(std::move(loop)),
+      metadata_(std::move(metadata)),
+      stores_(*loop_, config_.cluster_id) {}
+
+Result<std::unique_ptr<ClusterClient>> ClusterClient::Create(const Config& config) {
+  Result<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
+  if (!loop) return std::unexpected(loop.error());
+  Result<std::unique_ptr<KeyValueStore>> metadata = CreateEtcdClient(**loop, config.etcd);
+  if (!metadata) return std::unexpected(metadata.error());
+  return std::unique_ptr<ClusterClient>(
+      new ClusterClient(config, std::move(*loop), std::move(*metadata)));
+}
+
+Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& config) {
+  Result<std::unique_ptr<ClusterClient>> client = Create(config);
+  if (!client) return client;
+  Catalog catalog(*(*client)->metadata_);
+  const Status status = (*client)->CheckClusterId((*client)->loop_->RunTask(catalog.GetClusterId()));
+  if (!status) return std::unexpected(status.error());
+  return client;
+}
+
+Task<Status> ClusterClient::JoinCluster() {
+  Catalog catalog(*metadata_);
+  for (Duration delay = kFirstJoinRetryDelay;; delay = std::min(2 * delay, kMaxJoinRetryDelay)) {
+    const Result<uint64_t> recorded_id = co_await catalog.InitializeCluster(config_.cluster_id);
+    if (recorded_id || (recorded_id.error().code != ErrorCode::kUnavailable &&
+                        recorded_id.error().code != ErrorCode::kTimeout)) {
+      co_return CheckClusterId(recorded_id);
+    }
+    if (delay == kFirstJoinRetryDelay) {
+      spdlog::warn("waiting for etcd: {}", recorded_id.error().message);
+    }
+    co_await Sleep(*loop_, delay);
+  }
+}
+
+Status ClusterClient::CreateVolume(const std::string& name, uint64_t size_bytes) {
+  const Result<VolumeLayout> layout = Run(walbd::CreateVolume, VolumeSpec{name, size_bytes});
+  if (!layout) return std::unexpected(layout.error());
+  return {};
+}
+
+Status ClusterClient::DeleteVolume(const std::string& name) {
+  return Run(walbd::DeleteVolume, name, /*ignore_unreachable=*/false);
+}
+
+Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
+                                                const std::string& gateway_name,
+                                                bool requires_tcp) {
+  Catalog catalog(*metadata_);
+  const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
+  if (!layout) return std::unexpected(layout.error());
+  const auto gateways = loop_->RunTask(catalog.ListGateways());
+  if (!gateways) return std::unexpected(gateways.error());
+  const Result<GatewayRecord> gateway = SelectGateway(*gateways, gateway_name);
+  if (!gateway) return std::unexpected(gateway.error());
+  for (const std::string& text : gateway->nbd_addresses) {
+    const Result<Address> address = ParseAddress(text);
+    if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, name);
+  }
+  return MakeError(ErrorCode::kNotFound, "gateway '{}' has no TCP address", gateway->name);
+}
+
+Status ClusterClient::CheckClusterId(const Result<uint64_t>& recorded_id) const {
+  if (!recorded_id) return std::unexpected(recorded_id.error());
+  if (*recorded_id == config_.cluster_id) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "etcd holds cluster {}, but {} has cluster.id {}",
+                   FormatId(*recorded_id), config_.path.string(), FormatId(config_.cluster_id));
+}
+
+std::string FormatNbdUri(const std::string& address, const std::string& volume_name) {
+  const std::string socket_path = ParseAddress(address).value_or(Address()).unix_path;
+  if (socket_path.empty()) return fmt::format("nbd://{}/{}", address, volume_name);
+  std::string uri = fmt::format("nbd+unix:///{}?socket=", volume_name);
+  for (const char character : socket_path) {
+    if (absl::ascii_isalnum(character) || std::string_view("/-._~").contains(character)) {
+      uri += character;
+    } else {
+      uri += fmt::format("%{:02X}", static_cast<uint8_t>(character));
+    }
+  }
+  return uri;
+}
+
+}  // namespace walbd

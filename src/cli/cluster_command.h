@@ -1,0 +1,42 @@
+#pragma once
+
+// Shared by the commands that act on a running cluster.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "cli/cluster_client.h"
+#include "cli/command_line.h"
+#include "cli/status_json.h"
+
+namespace walbd {
+
+// Like CommandLine::SetAction. `action` gets a connected client and the command's `arguments`.
+template <typename Arguments>
+void SetClusterAction(CommandLine& command_line, CLI::App& command,
+                      std::shared_ptr<Arguments> arguments,
+                      Status (*action)(ClusterClient&, const Arguments&)) {
+  command_line.SetConfiguredAction(
+      command, [arguments = std::move(arguments), action](const Config& config) -> Status {
+        const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+        if (!client) return std::unexpected(client.error());
+        return action(**client, *arguments);
+      });
+}
+
+inline void AddJsonFlag(CLI::App& command, bool& prints_json) {
+  command.add_flag("--json", prints_json, "Print JSON");
+}
+
+// Prints `value` as JSON, or as the text that `format_text(value)` returns.
+void PrintValue(const auto& value, bool prints_json, auto format_text) {
+  if (prints_json) {
+    PrintJson(ToJson(value));
+  } else {
+    fmt::print("{}", format_text(value));
+  }
+}
+
+}  // namespace walbd

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/command_line.h"
+
+namespace walbd {
+
+// `walbd node`, `walbd gateway` and `walbd controller`.
+void AddServerCommands(CommandLine& command_line);
+// `walbd status` and `walbd node list`. It follows AddServerCommands.
+void AddStatusCommands(CommandLine& command_line);
+// `walbd volume ...`.
+void AddVolumeCommands(CommandLine& command_line);
+
+}  // namespace walbd

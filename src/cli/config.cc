@@ -1,0 +1,162 @@
+#include "cli/config.h"
+
+#include <algorithm>
+#include <charconv>
+#include <functional>
+
+#include "cli/toml_reader.h"
+#include "io/address.h"
+#include "metadata/records.h"
+
+namespace walbd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kDefaultStorePort = 7400;
+constexpr std::string_view kDefaultNbdAddress = "127.0.0.1:10809";
+
+TomlReader::StringVisitor StoreName(std::string_view kind, std::string& name) {
+  return [kind, &name](const std::string& text) {
+    name = text;
+    return ValidateName(kind, text);
+  };
+}
+
+void ReadSeconds(TomlReader& table, std::string_view key, Duration& duration) {
+  int64_t seconds = std::chrono::ceil<std::chrono::seconds>(duration).count();
+  table.ReadInteger(key, seconds, 1);
+  duration = std::chrono::seconds(seconds);
+}
+
+// Reads the sections of a file in `directory`.
+class SectionReader {
+ public:
+  SectionReader(fs::path directory, Config& config)
+      : directory_(std::move(directory)), config_(config) {}
+
+  void ReadRoot(TomlReader& table) {
+    table.RequireKeys({"cluster"});
+    table.ReadTable("cluster", std::bind_front(&SectionReader::ReadCluster, this));
+    table.ReadTable("controller", std::bind_front(&SectionReader::ReadController, this));
+    table.ReadTable("node", std::bind_front(&SectionReader::ReadNode, this));
+    table.ReadTable("gateway", std::bind_front(&SectionReader::ReadGateway, this));
+  }
+
+ private:
+  void ReadCluster(TomlReader& table) {
+    table.RequireKeys({"id", "etcd_endpoints"});
+    table.ReadString("id", StoreParsed(ParseClusterId, config_.cluster_id));
+    table.ReadStringArray("etcd_endpoints", [this](const std::string& url) -> Status {
+      config_.etcd.endpoints.push_back(url);
+      if (url.starts_with("http://") || url.starts_with("https://")) return {};
+      return MakeError(ErrorCode::kInvalidArgument, "'{}' must start with http:// or https://", url);
+    });
+    table.ReadString("etcd_ca_file", StorePath(config_.etcd.ca_file));
+    table.ReadString("etcd_certificate_file", StorePath(config_.etcd.certificate_file));
+    table.ReadString("etcd_key_file", StorePath(config_.etcd.key_file));
+  }
+
+  void ReadController(TomlReader& table) {
+    ControllerOptions& controller = config_.controller;
+    table.ReadString("name", StoreName("controller", controller.name));
+    ReadSeconds(table, "node_down_timeout_seconds", controller.node_down_timeout);
+    table.ReadInteger("max_repairs_per_node", controller.max_repairs_per_node, 1);
+  }
+
+  void ReadNode(TomlReader& table) {
+    NodeOptions& node = config_.node.emplace();
+    table.RequireKeys({"name", "stores"});
+    table.ReadString("name", StoreName("node", node.name));
+    table.ReadString("rack", StoreName("rack", node.rack));
+    table.ReadInteger("flusher_count", node.store.flusher_count, 1, 4096);
+    table.ReadNumber("overcommit_ratio", node.store.overcommit_ratio, 1, 1000);
+    table.ReadSize("resync_bytes_per_second", node.replica.resync_bytes_per_second, kMiB);
+    table.ReadSize("scrub_bytes_per_second", node.replica.scrub_bytes_per_second, 0);
+    ReadSeconds(table, "scrub_interval_seconds", node.replica.scrub_interval);
+    table.ReadTableArray("stores", std::bind_front(&SectionReader::ReadStore, this));
+  }
+
+  void ReadStore(TomlReader& table) {
+    std::vector<NodeStoreOptions>& stores = config_.node->stores;
+    NodeStoreOptions store;
+    table.RequireKeys({"path"});
+    table.ReadString("path", StorePath(store.path));
+    uint64_t create_size = 0;
+    table.ReadSize("size", create_size, kMinJournalSize);
+    if (create_size != 0) store.create_size = create_size;
+    table.ReadSize("journal_size", store.journal_size, kMinJournalSize);
+    store.listen_address = fmt::format("127.0.0.1:{}", kDefaultStorePort + stores.size());
+    table.ReadString("listen", StoreAddressText(store.listen_address));
+    store.advertised_address = store.listen_address;
+    table.ReadString("advertise", StoreAddressText(store.advertised_address));
+
+    const std::string host = ParseAddress(store.advertised_address).value_or(Address()).host;
+    if (host == "0.0.0.0" || host == "::") {
+      table.RejectKey("advertise",
+                      fmt::format("must be set to an address that peers can reach, not {}", host));
+    }
+    for (const NodeStoreOptions& other : stores) {
+      if (table.HasKey("path") && other.path == store.path) {
+        table.RejectKey("path", "another store has the same path");
+      }
+      if (other.listen_address == store.listen_address) {
+        table.RejectKey("listen", "another store has the same address");
+      }
+    }
+    stores.push_back(std::move(store));
+  }
+
+  void ReadGateway(TomlReader& table) {
+    GatewayOptions& gateway = config_.gateway.emplace();
+    table.RequireKeys({"name"});
+    table.ReadString("name", StoreName("gateway", gateway.name));
+    table.ReadStringArray("listen", [&](const std::string& text) {
+      return StoreAddressText(gateway.nbd_addresses.emplace_back())(text);
+    });
+    if (gateway.nbd_addresses.empty()) gateway.nbd_addresses.emplace_back(kDefaultNbdAddress);
+    table.ReadInteger("threads", gateway.thread_count, 1, 256);
+  }
+
+  TomlReader::StringVisitor StorePath(std::string& path) const {
+    return [this, &path](const std::string& text) {
+      path = directory_ / text;
+      return Status();
+    };
+  }
+
+  TomlReader::StringVisitor StoreAddressText(std::string& output) const {
+    return [this, &output](const std::string& text) -> Status {
+      Result<Address> address = ParseAddress(text);
+      if (!address) return std::unexpected(address.error());
+      output = address->IsUnix() ? "unix:" + (directory_ / address->unix_path).string() : text;
+      return {};
+    };
+  }
+
+  fs::path directory_;
+  Config& config_;
+};
+
+}  // namespace
+
+Result<Config> LoadConfig(const fs::path& path) {
+  Config config{.path = path};
+  SectionReader reader(fs::absolute(path).parent_path(), config);
+  const Status status = TomlReader::ReadFile(path, std::bind_front(&SectionReader::ReadRoot, &reader));
+  if (!status) return std::unexpected(status.error());
+  return config;
+}
+
+std::string FormatId(uint64_t id) { return fmt::format("{:016x}", id); }
+
+Result<uint64_t> ParseClusterId(const std::string& text) {
+  uint64_t id = 0;
+  const char* end = text.data() + text.size();
+  const std::from_chars_result parsed = std::from_chars(text.data(), end, id, 16);
+  if (parsed.ec == std::errc() && parsed.ptr == end && id != 0) return id;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "'{}' is not a nonzero number of 1 to 16 hexadecimal digits", text);
+}
+
+}  // namespace walbd

@@ -1,0 +1,88 @@
+#include "cli/dev/dev_command.h"
+
+#include <memory>
+#include <string>
+
+#include "cli/dev/local_cluster.h"
+#include "protocol/layout.h"
+
+namespace walbd {
+namespace {
+
+struct DevArguments {
+  std::string directory;
+  std::string process_name;
+  bool skips_start = false;
+  bool skips_wait = false;
+  DevUpOptions up;
+};
+
+CLI::App& AddDevSubcommand(CLI::App& dev, const std::string& name, const std::string& description,
+                           DevArguments& arguments) {
+  CLI::App& command = *dev.add_subcommand(name, description);
+  command.add_option("--dir", arguments.directory, "Directory of the cluster's data and logs")
+      ->type_name("DIRECTORY")
+      ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; })
+      ->required();
+  return command;
+}
+
+void AddProcessName(CLI::App& command, DevArguments& arguments) {
+  command.add_option("NAME", arguments.process_name, "etcd0, controller0, nodeN or gatewayN")
+      ->required();
+}
+
+void AddUpOptions(CLI::App& command, DevArguments& arguments) {
+  const DevLayout defaults;
+  DevUpOptions& options = arguments.up;
+  command.add_option("--nodes", options.node_count, "Number of storage nodes")
+      ->check(CLI::Range(uint32_t{kReplicaCount}, kMaxDevNodeCount))
+      ->default_str(std::to_string(defaults.node_count));
+  command.add_option("--stores-per-node", options.stores_per_node, "Number of stores on each node")
+      ->check(CLI::Range(1U, kMaxDevStoresPerNode))
+      ->default_str(std::to_string(defaults.stores_per_node));
+  command.add_option("--gateways", options.gateway_count, "Number of gateways")
+      ->check(CLI::Range(0U, kMaxDevGatewayCount))
+      ->default_str(std::to_string(defaults.gateway_count));
+  AddSizeOption(command, "--journal-size", options.journal_size, "Journal size of each store")
+      ->default_str(FormatSize(defaults.journal_size));
+  AddSizeOption(command, "--store-size", options.store_size, "Size of each sparse store file")
+      ->default_str(FormatSize(defaults.store_size));
+  command.add_option("--base-port", options.base_port, "First port (default: a free range)")
+      ->check(CLI::Range(1, UINT16_MAX));
+  command.add_flag("--volatile-cache,!--no-volatile-cache", options.volatile_cache,
+                   "Keep unsynced writes in process memory, so that SIGKILL is a power cut");
+  command.add_flag("--no-start", arguments.skips_start, "Only write the configuration files");
+}
+
+}  // namespace
+
+void AddDevCommand(CommandLine& command_line) {
+  auto arguments = std::make_shared<DevArguments>();
+  CLI::App& dev = *command_line.GetRoot().add_subcommand("dev", "Run a cluster on this machine");
+
+  CLI::App& up = AddDevSubcommand(dev, "up", "Start the cluster, reusing its data", *arguments);
+  AddUpOptions(up, *arguments);
+  command_line.SetAction(up, [arguments] {
+    return StartLocalCluster(arguments->directory, arguments->up, !arguments->skips_start);
+  });
+
+  CLI::App& start = AddDevSubcommand(dev, "start", "Start one stopped process", *arguments);
+  AddProcessName(start, *arguments);
+  start.add_flag("--no-wait", arguments->skips_wait, "Do not wait until the process is ready");
+  command_line.SetAction(start, [arguments] {
+    return StartLocalProcess(arguments->directory, arguments->process_name, !arguments->skips_wait);
+  });
+
+  CLI::App& stop = AddDevSubcommand(dev, "stop", "Stop one process", *arguments);
+  AddProcessName(stop, *arguments);
+  command_line.SetAction(stop, [arguments] {
+    return StopLocalProcess(arguments->directory, arguments->process_name);
+  });
+
+  CLI::App& down =
+      AddDevSubcommand(dev, "down", "Stop every process and keep the data", *arguments);
+  command_line.SetAction(down, [arguments] { return StopLocalCluster(arguments->directory); });
+}
+
+}  // namespace walbd

@@ -1,0 +1,58 @@
+#pragma once
+
+// The files, ports and processes of a local cluster. docs/cli.md describes the directory.
+
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "cli/dev/process.h"
+
+namespace walbd {
+
+inline constexpr uint32_t kMaxDevNodeCount = 1000;
+inline constexpr uint32_t kMaxDevStoresPerNode = 64;
+inline constexpr uint32_t kMaxDevGatewayCount = 256;
+
+struct DevLayout {
+  std::filesystem::path directory;  // Absolute.
+  uint64_t cluster_id = 0;
+  uint32_t node_count = 3;
+  uint32_t stores_per_node = 1;
+  uint32_t gateway_count = 1;
+  uint32_t base_port = 0;
+  uint64_t journal_size = 2 * kGiB;
+  uint64_t store_size = kTiB;
+  bool volatile_cache = false;
+
+  uint32_t GetPortCount() const;
+  std::filesystem::path GetLayoutPath() const { return directory / "dev.toml"; }
+  std::filesystem::path GetClientConfigPath() const { return directory / "walbd.toml"; }
+};
+
+// A process may start once those of the earlier stages are ready, and stops before them.
+struct DevProcesses {
+  std::vector<ProcessSpec> etcd;
+  std::vector<ProcessSpec> nodes;
+  std::vector<ProcessSpec> clients;  // The controller and the gateways.
+
+  std::vector<ProcessSpec> ListAll() const;
+};
+
+// Fails with kNotFound if `directory` holds no local cluster.
+Result<DevLayout> LoadDevLayout(const std::filesystem::path& directory);
+Status SaveDevLayout(const DevLayout& layout);
+
+DevProcesses ListDevProcesses(const DevLayout& layout);
+
+// Creates the directories and configuration files that are missing, and appends each to
+// `created_paths`, also on failure.
+Status CreateMissingDevFiles(const DevLayout& layout,
+                             std::vector<std::filesystem::path>& created_paths);
+
+// Returns the disk space that the journals of stores that do not exist yet will take.
+uint64_t GetUnformattedJournalBytes(const DevLayout& layout);
+
+}  // namespace walbd

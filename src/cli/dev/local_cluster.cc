@@ -1,0 +1,228 @@
+#include "cli/dev/local_cluster.h"
+
+#include <absl/strings/str_replace.h>
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/file.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <random>
+#include <ranges>
+
+#include "cli/files.h"
+#include "cli/size.h"
+#include "store/store.h"
+
+namespace walbd {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The longest time in which no process becomes ready. A new store writes its whole journal.
+constexpr Duration kReadyTimeout = 300s;
+// Below the ephemeral range, so that no outgoing connection takes the port of a stopped process.
+constexpr uint32_t kFirstAutomaticPort = 10000;
+constexpr uint32_t kAutomaticPortCount = 10000;
+
+bool IsPortFree(uint32_t port) {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = {.sin_family = AF_INET,
+                               .sin_port = htons(port),
+                               .sin_addr = {.s_addr = htonl(INADDR_LOOPBACK)}};
+  return bind(probe.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+// Starts at a random port, so that clusters that are created concurrently or are stopped rarely
+// get the same range.
+Result<uint32_t> FindFreePorts(uint32_t port_count, uint64_t random) {
+  uint32_t free_count = 0;
+  for (uint32_t step = 0; step < 2 * kAutomaticPortCount; ++step) {
+    const uint32_t port = kFirstAutomaticPort + (random + step) % kAutomaticPortCount;
+    if (port == kFirstAutomaticPort) free_count = 0;
+    free_count = IsPortFree(port) ? free_count + 1 : 0;
+    if (free_count == port_count) return port + 1 - port_count;
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "no {} consecutive ports are free from {} to {}; pass --base-port", port_count,
+                   kFirstAutomaticPort, kFirstAutomaticPort + kAutomaticPortCount - 1);
+}
+
+Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout) {
+  Status status;
+  const auto apply = [&](std::string_view name, const auto& requested, auto& value, bool may_set) {
+    if (!requested || *requested == value) return;
+    if (!may_set) {
+      status = MakeError(ErrorCode::kInvalidArgument,
+                         "the cluster in '{}' has {} {}, which cannot change to {}; omit the "
+                         "option or use another --dir",
+                         layout.directory.string(), name, value, *requested);
+    }
+    value = *requested;
+  };
+  apply("--nodes", options.node_count, layout.node_count,
+        is_new || options.node_count > layout.node_count);
+  apply("--stores-per-node", options.stores_per_node, layout.stores_per_node, is_new);
+  apply("--gateways", options.gateway_count, layout.gateway_count, is_new);
+  apply("--base-port", options.base_port, layout.base_port, is_new);
+  apply("--journal-size", options.journal_size, layout.journal_size, is_new);
+  apply("--store-size", options.store_size, layout.store_size, is_new);
+  apply("--volatile-cache", options.volatile_cache, layout.volatile_cache, true);
+  return status;
+}
+
+Status ValidateLayout(const DevLayout& layout) {
+  if (layout.base_port + layout.GetPortCount() - 1 > UINT16_MAX) {
+    return MakeError(ErrorCode::kInvalidArgument, "{} ports from --base-port {} exceed port {}",
+                     layout.GetPortCount(), layout.base_port, UINT16_MAX);
+  }
+  if (layout.journal_size < kMinJournalSize || layout.journal_size >= layout.store_size) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--journal-size {} must be at least {} and less than --store-size {}",
+                     FormatSize(layout.journal_size), FormatSize(kMinJournalSize),
+                     FormatSize(layout.store_size));
+  }
+  const uint64_t required_bytes = GetUnformattedJournalBytes(layout);
+  const uint64_t available_bytes = fs::space(layout.directory).available;
+  if (required_bytes > available_bytes) {
+    return MakeError(ErrorCode::kNoSpace,
+                     "the journals need {}, but '{}' has {} available; pass a smaller "
+                     "--journal-size",
+                     FormatSize(required_bytes), layout.directory.string(),
+                     FormatSize(available_bytes));
+  }
+  return {};
+}
+
+Result<DevLayout> MakeNewLayout(const fs::path& directory, const DevUpOptions& options) {
+  std::random_device random;
+  DevLayout layout{.directory = directory,
+                   .cluster_id = std::uniform_int_distribution<uint64_t>(1)(random)};
+  if (fs::exists(layout.GetClientConfigPath())) {
+    return MakeError(ErrorCode::kAlreadyExists, "'{}' exists, but '{}' does not; use another --dir",
+                     layout.GetClientConfigPath().string(), layout.GetLayoutPath().string());
+  }
+  WALBD_CHECK(ApplyOptions(options, /*is_new=*/true, layout));
+  if (options.base_port) return layout;
+  const Result<uint32_t> base_port = FindFreePorts(layout.GetPortCount(), random());
+  if (!base_port) return std::unexpected(base_port.error());
+  layout.base_port = *base_port;
+  return layout;
+}
+
+// etcd is ready before the others start, so they never reach another etcd that has its port.
+Status StartAllProcesses(const DevLayout& layout) {
+  const DevProcesses processes = ListDevProcesses(layout);
+  const std::vector<ProcessSpec> specs = processes.ListAll();
+  std::vector<StartedProcess> started;
+  Status status = StartProcesses(processes.etcd, started);
+  if (status) status = WaitUntilReady(started, kReadyTimeout);
+  const size_t ready_count = started.size();
+  if (status) status = StartProcesses(std::span(specs).subspan(processes.etcd.size()), started);
+  if (status) status = WaitUntilReady(std::span(started).subspan(ready_count), kReadyTimeout);
+  if (status) return status;
+
+  std::vector<ProcessSpec> started_specs;
+  for (const StartedProcess& process : started | std::views::reverse) {
+    started_specs.push_back(process.spec);
+  }
+  if (const Status stopped = StopProcesses(started_specs); !stopped) {
+    status.error().message += "\n" + stopped.error().message;
+  }
+  return status;
+}
+
+std::string QuoteForShell(const std::string& text) {
+  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "'\\''"}}));
+}
+
+void PrintUsageHint(const DevLayout& layout) {
+  fmt::print(
+      "The cluster is ready on ports {} to {}. To use it:\n"
+      "  export WALBD_CONFIG={}\n"
+      "  walbd volume create vm1 --size 100G\n"
+      "  walbd volume uri vm1\n",
+      layout.base_port, layout.base_port + layout.GetPortCount() - 1,
+      QuoteForShell(layout.GetClientConfigPath()));
+}
+
+Result<ProcessSpec> FindProcess(const DevLayout& layout, const std::string& name) {
+  const std::vector<ProcessSpec> specs = ListDevProcesses(layout).ListAll();
+  const auto spec = std::ranges::find(specs, name, &ProcessSpec::name);
+  if (spec != specs.end()) return *spec;
+  return MakeError(ErrorCode::kNotFound,
+                   "'{}' has no process '{}'; it has etcd0, controller0, {} nodes from node0 and "
+                   "{} gateways from gateway0",
+                   layout.directory.string(), name, layout.node_count, layout.gateway_count);
+}
+
+}  // namespace
+
+Status StartLocalCluster(const fs::path& directory, const DevUpOptions& options,
+                         bool starts_processes) {
+  fs::create_directories(directory);
+  const FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock.IsValid() || flock(lock.Get(), LOCK_EX) != 0) return MakeFileError("lock", directory);
+
+  Result<DevLayout> layout = LoadDevLayout(fs::canonical(directory));
+  const bool is_new = !layout && layout.error().code == ErrorCode::kNotFound;
+  if (is_new) layout = MakeNewLayout(fs::canonical(directory), options);
+  if (!layout) return std::unexpected(layout.error());
+
+  std::vector<fs::path> created_paths = {layout->GetLayoutPath()};
+  Status status = ApplyOptions(options, is_new, *layout);
+  if (status) status = ValidateLayout(*layout);
+  if (status) status = SaveDevLayout(*layout);
+  if (status) status = CreateMissingDevFiles(*layout, created_paths);
+  if (status && starts_processes) status = StartAllProcesses(*layout);
+  if (status && starts_processes) PrintUsageHint(*layout);
+  // The next attempt may then choose other ports or sizes.
+  if (!status && is_new) {
+    for (const fs::path& path : created_paths) fs::remove_all(path);
+  }
+  return status;
+}
+
+Status StopLocalCluster(const fs::path& directory) {
+  const Result<DevLayout> layout = LoadDevLayout(directory);
+  if (!layout) return std::unexpected(layout.error());
+  const DevProcesses processes = ListDevProcesses(*layout);
+  Status status;
+  for (const auto* stage : {&processes.clients, &processes.nodes, &processes.etcd}) {
+    if (const Status stopped = StopProcesses(*stage); !stopped) status = stopped;
+  }
+  return status;
+}
+
+Status StartLocalProcess(const fs::path& directory, const std::string& name,
+                         bool waits_until_ready) {
+  const Result<DevLayout> layout = LoadDevLayout(fs::weakly_canonical(fs::absolute(directory)));
+  if (!layout) return std::unexpected(layout.error());
+  const Result<ProcessSpec> spec = FindProcess(*layout, name);
+  if (!spec) return std::unexpected(spec.error());
+
+  std::vector<fs::path> created_paths;
+  std::vector<StartedProcess> started;
+  Status status = CreateMissingDevFiles(*layout, created_paths);
+  if (status) status = StartProcesses(std::span(&*spec, 1), started);
+  if (!status) return status;
+  if (started.empty()) {
+    fmt::print("{} is already running\n", name);
+    return {};
+  }
+  if (!IsProcessRunning(ListDevProcesses(*layout).etcd.front()) && name != "etcd0") {
+    fmt::print("{} has started and waits for etcd0, which is stopped\n", name);
+    return {};
+  }
+  return waits_until_ready ? WaitUntilReady(started, kReadyTimeout) : Status();
+}
+
+Status StopLocalProcess(const fs::path& directory, const std::string& name) {
+  const Result<DevLayout> layout = LoadDevLayout(directory);
+  if (!layout) return std::unexpected(layout.error());
+  const Result<ProcessSpec> spec = FindProcess(*layout, name);
+  if (!spec) return std::unexpected(spec.error());
+  return StopProcesses(std::span(&*spec, 1));
+}
+
+}  // namespace walbd

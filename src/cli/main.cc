@@ -1,0 +1,34 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "cli/dev/dev_command.h"
+
+namespace {
+
+// A process has one connection per store or gateway of the cluster.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("walbd"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$ %v");
+  spdlog::cfg::load_env_levels();
+  RaiseOpenFileLimit();
+
+  walbd::CommandLine command_line;
+  walbd::AddDevCommand(command_line);
+  walbd::AddVolumeCommands(command_line);
+  walbd::AddServerCommands(command_line);
+  walbd::AddStatusCommands(command_line);
+  return command_line.Run(argument_count, arguments);
+}

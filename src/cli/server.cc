@@ -1,0 +1,66 @@
+#include "cli/server.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+
+#include "cli/files.h"
+#include "io/file_descriptor.h"
+
+namespace walbd {
+namespace {
+
+Result<FileDescriptor> OpenStopSignals() {
+  // A closed connection or a file size limit is an error of one operation.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor.IsValid()) return MakeFileError("create", "signalfd");
+  return descriptor;
+}
+
+Task<> StartService(std::string_view name, ClusterClient& client, Service& service,
+                    Status& status) {
+  status = co_await client.JoinCluster();
+  if (status) status = co_await service.Start();
+  if (!status) {
+    client.GetLoop().Stop();
+    co_return;
+  }
+  spdlog::info("{} is ready", name);
+  sd_notify(/*unset_environment=*/0, "READY=1");
+}
+
+}  // namespace
+
+Status RunServer(std::string_view name, const Config& config, const ServiceFactory& make_service) {
+  const Result<FileDescriptor> signals = OpenStopSignals();
+  if (!signals) return std::unexpected(signals.error());
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
+  if (!client) return std::unexpected(client.error());
+  UringLoop& loop = (*client)->GetLoop();
+  Result<std::unique_ptr<Watch>> watch = loop.WatchReadable(signals->Get(), [&] { loop.Stop(); });
+  if (!watch) return std::unexpected(watch.error());
+
+  const std::unique_ptr<Service> service = make_service(**client);
+  Status start_status;
+  TaskGroup startup;
+  startup.Spawn(StartService(name, **client, *service, start_status));
+  loop.Run();
+  watch->reset();
+  startup.CancelAll();
+
+  Status stop_status = loop.RunTask(service->Stop());
+  if (!start_status) return start_status;
+  spdlog::info("{} has stopped", name);
+  return stop_status;
+}
+
+}  // namespace walbd

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "cli/cluster_client.h"
+#include "cli/config.h"
+
+namespace walbd {
+
+// The work of a long-running process.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Resumes when the service is ready.
+  virtual Task<Status> Start() = 0;
+  // It may also follow a Start that failed, was cancelled or never ran.
+  virtual Task<Status> Stop() = 0;
+};
+
+using ServiceFactory = std::function<std::unique_ptr<Service>(ClusterClient&)>;
+
+// Joins the cluster, starts the service, reports readiness to $NOTIFY_SOCKET, and stops the service
+// on SIGTERM or SIGINT. It must be called before the process has a second thread.
+Status RunServer(std::string_view name, const Config& config, const ServiceFactory& make_service);
+
+}  // namespace walbd

@@ -1,0 +1,160 @@
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/server.h"
+#include "io/file_device.h"
+#include "node/node.h"
+
+namespace walbd {
+namespace {
+
+class NodeService final : public Service {
+ public:
+  NodeService(ClusterClient& client, const Config& config, NodeOptions options)
+      : node_(client.GetLoop(), client.GetAccess().metadata, config.cluster_id, config.etcd,
+              std::move(options)) {}
+
+  Task<Status> Start() override { return node_.Start(); }
+  Task<Status> Stop() override { return node_.Stop(); }
+
+ private:
+  Node node_;
+};
+
+class GatewayService final : public Service {
+ public:
+  GatewayService(ClusterClient& client, GatewayOptions options)
+      : client_(client), options_(std::move(options)) {}
+
+  Task<Status> Start() override {
+    Task<Result<std::unique_ptr<Gateway>>> starting =
+        Gateway::Start(client_.GetLoop(), client_.GetAccess().metadata, options_);
+    Result<std::unique_ptr<Gateway>> gateway = co_await std::move(starting);
+    if (!gateway) co_return std::unexpected(gateway.error());
+    gateway_ = std::move(*gateway);
+    co_return Status();
+  }
+
+  Task<Status> Stop() override {
+    if (gateway_) co_await gateway_->Stop();
+    co_return Status();
+  }
+
+ private:
+  ClusterClient& client_;
+  GatewayOptions options_;
+  std::unique_ptr<Gateway> gateway_;
+};
+
+class ControllerService final : public Service {
+ public:
+  ControllerService(ClusterClient& client, ControllerOptions options)
+      : client_(client), options_(std::move(options)) {}
+
+  Task<Status> Start() override {
+    controller_ = Controller::Start(client_.GetAccess(), options_);
+    co_return Status();
+  }
+
+  Task<Status> Stop() override {
+    if (!controller_) co_return Status();
+    const Status resigned = co_await controller_->Stop();
+    if (!resigned) spdlog::warn("leadership not resigned: {}", resigned.error().message);
+    co_return Status();
+  }
+
+ private:
+  ClusterClient& client_;
+  ControllerOptions options_;
+  std::unique_ptr<Controller> controller_;
+};
+
+struct NodeArguments {
+  bool volatile_cache = false;
+  std::string store_path;
+  bool force = false;
+};
+
+std::unexpected<Error> MakeMissingSectionError(const Config& config, std::string_view section) {
+  return MakeError(ErrorCode::kInvalidArgument, "{} has no [{}] section", config.path.string(),
+                   section);
+}
+
+Status RunNode(const Config& config, const NodeArguments& arguments) {
+  if (!config.node) return MakeMissingSectionError(config, "node");
+  NodeOptions options = *config.node;
+  options.volatile_cache = arguments.volatile_cache;
+  return RunServer(options.name, config, [&](ClusterClient& client) {
+    return std::make_unique<NodeService>(client, config, options);
+  });
+}
+
+Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
+  if (!config.node) return MakeMissingSectionError(config, "node");
+  const auto path = std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.store_path));
+  const auto store = std::ranges::find(config.node->stores, path, [](const auto& candidate) {
+    return std::filesystem::weakly_canonical(candidate.path);
+  });
+  if (store == config.node->stores.end()) {
+    return MakeError(ErrorCode::kNotFound, "'{}' is not the path of a store in {}", path.string(),
+                     config.path.string());
+  }
+  const Result<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
+  if (!loop) return std::unexpected(loop.error());
+  const Result<std::unique_ptr<Device>> device =
+      OpenFileDevice(**loop, store->path, store->create_size);
+  if (!device) return std::unexpected(device.error());
+  const FormatOptions options = {
+      .cluster_id = config.cluster_id, .journal_size = store->journal_size, .force = arguments.force};
+  const Result<StoreIdentity> identity = (*loop)->RunTask(FormatStore(**loop, **device, options));
+  if (!identity) {
+    return MakeError(identity.error().code, "cannot format '{}': {}", store->path,
+                     identity.error().message);
+  }
+  fmt::print("Formatted {} as store {}\n", store->path, FormatId(identity->store_id));
+  return {};
+}
+
+Status RunGateway(const Config& config) {
+  if (!config.gateway) return MakeMissingSectionError(config, "gateway");
+  return RunServer(config.gateway->name, config, [&](ClusterClient& client) {
+    return std::make_unique<GatewayService>(client, *config.gateway);
+  });
+}
+
+Status RunController(const Config& config) {
+  return RunServer(config.controller.name, config, [&](ClusterClient& client) {
+    return std::make_unique<ControllerService>(client, config.controller);
+  });
+}
+
+}  // namespace
+
+void AddServerCommands(CommandLine& command_line) {
+  CLI::App& root = command_line.GetRoot();
+  auto arguments = std::make_shared<NodeArguments>();
+
+  CLI::App& node = *root.add_subcommand("node", "Run a storage node, or manage nodes");
+  node.add_flag("--volatile-cache", arguments->volatile_cache,
+                "For fault tests: keep unsynced writes in memory, so that SIGKILL is a power cut");
+  command_line.SetConfiguredAction(
+      node, [arguments](const Config& config) { return RunNode(config, *arguments); });
+
+  CLI::App& format = *node.add_subcommand("format", "Format one configured store");
+  format.add_option("PATH", arguments->store_path, "Path of the store")->required();
+  format.add_flag("--force", arguments->force, "Erase whatever the device holds");
+  command_line.SetConfiguredAction(
+      format, [arguments](const Config& config) { return FormatNodeStore(config, *arguments); });
+
+  command_line.SetConfiguredAction(*root.add_subcommand("gateway", "Export the volumes over NBD"),
+                                   RunGateway);
+  command_line.SetConfiguredAction(
+      *root.add_subcommand("controller", "Keep every volume at three current replicas"),
+      RunController);
+}
+
+}  // namespace walbd

@@ -1,0 +1,44 @@
+#include "cli/cluster_command.h"
+#include "cli/commands.h"
+#include "cli/status_text.h"
+
+namespace walbd {
+namespace {
+
+struct StatusArguments {
+  bool prints_json = false;
+  bool checks_health = false;
+};
+
+Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
+  const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
+  if (!cluster) return std::unexpected(cluster.error());
+  PrintValue(*cluster, arguments.prints_json, FormatClusterStatus);
+  if (!arguments.checks_health || cluster->health == Health::kOk) return {};
+  return MakeError(ErrorCode::kUnavailable, "health is {}", GetHealthName(cluster->health));
+}
+
+Status ListNodes(ClusterClient& client, const StatusArguments& arguments) {
+  const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
+  if (!cluster) return std::unexpected(cluster.error());
+  PrintValue(cluster->nodes, arguments.prints_json, FormatNodeList);
+  return {};
+}
+
+}  // namespace
+
+void AddStatusCommands(CommandLine& command_line) {
+  auto arguments = std::make_shared<StatusArguments>();
+  CLI::App& root = command_line.GetRoot();
+
+  CLI::App& status = *root.add_subcommand("status", "Show the health of the cluster");
+  AddJsonFlag(status, arguments->prints_json);
+  status.add_flag("--check", arguments->checks_health, "Exit with 1 unless the health is ok");
+  SetClusterAction(command_line, status, arguments, ShowStatus);
+
+  CLI::App& list = *root.get_subcommand("node")->add_subcommand("list", "List nodes and stores");
+  AddJsonFlag(list, arguments->prints_json);
+  SetClusterAction(command_line, list, arguments, ListNodes);
+}
+
+}  // namespace walbd

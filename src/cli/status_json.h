@@ -1,0 +1,39 @@
+#pragma once
+
+// The --json output. docs/cli.md describes its fields.
+
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "controller/admin.h"
+#include "controller/cluster_status.h"
+
+namespace walbd {
+
+using Json = nlohmann::ordered_json;
+
+Json ToJson(const StoreStatistics& statistics);
+Json ToJson(const StoreStatus& store);
+Json ToJson(const NodeStatus& node);
+Json ToJson(const Registered<GatewayRecord>& gateway);
+Json ToJson(const MemberStatus& member);
+Json ToJson(const VolumeStatus& volume);
+Json ToJson(const ClusterStatus& cluster);
+Json ToJson(const VolumeLayout& layout);
+Json ToJson(const VerifyReport& report);
+
+template <typename Element>
+Json ToJson(const std::vector<Element>& elements) {
+  Json array = Json::array();
+  for (const Element& element : elements) array.push_back(ToJson(element));
+  return array;
+}
+
+void PrintJson(const Json& json);
+
+// The names that the JSON and the text output share.
+std::string_view GetNodeStateName(const NodeStatus& node);
+std::string_view GetStoreStateName(const StoreStatus& store);
+std::string_view GetReplicaStateName(const MemberStatus& member);
+
+}  // namespace walbd

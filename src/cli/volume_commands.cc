@@ -1,0 +1,203 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "cli/cluster_command.h"
+#include "cli/commands.h"
+#include "cli/status_text.h"
+
+namespace walbd {
+namespace {
+
+constexpr uint32_t kMaxCreateCount = 100'000;
+
+struct VolumeArguments {
+  std::string name;
+  uint64_t size_bytes = 0;
+  uint32_t count = 0;
+  std::string gateway_name;
+  bool requires_tcp = false;
+  bool prints_json = false;
+  bool is_confirmed = false;
+  bool ignores_unreachable = false;
+};
+
+Status Confirm(const VolumeArguments& arguments, std::string_view action) {
+  if (arguments.is_confirmed) return {};
+  if (isatty(STDIN_FILENO) == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "stdin is not a terminal: pass --yes to {}",
+                     action);
+  }
+  fmt::print(stderr, "Really {}? [y/N] ", action);
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
+  if (answer == "y" || answer == "yes") return {};
+  return MakeError(ErrorCode::kInvalidArgument, "cancelled; nothing was changed");
+}
+
+Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments) {
+  std::vector<VolumeSpec> specs(arguments.count);
+  for (size_t index = 0; index < specs.size(); ++index) {
+    specs[index] = {fmt::format("{}-{}", arguments.name, index), arguments.size_bytes};
+  }
+  std::vector<VolumeLayout> layouts;
+  std::optional<Error> first_error;
+  for (Result<VolumeLayout>& layout : client.Run(CreateVolumes, std::move(specs))) {
+    if (layout) {
+      layouts.push_back(std::move(*layout));
+    } else if (!first_error) {
+      first_error = layout.error();
+    }
+  }
+  PrintValue(layouts, arguments.prints_json, [&](const auto& created) {
+    return fmt::format("Created {} volumes of {}\n", created.size(),
+                       FormatSize(arguments.size_bytes));
+  });
+  if (!first_error) return {};
+  return MakeError(first_error->code, "{} of {} volumes were not created; first error: {}",
+                   arguments.count - layouts.size(), arguments.count, first_error->message);
+}
+
+Status PrintChangedLayout(const Result<VolumeLayout>& layout, const VolumeArguments& arguments,
+                          std::string_view verb) {
+  if (!layout) return std::unexpected(layout.error());
+  PrintValue(*layout, arguments.prints_json, [&](const VolumeLayout& changed) {
+    return fmt::format("{} volume {} ({})\n", verb, changed.name, FormatSize(changed.size_bytes));
+  });
+  return {};
+}
+
+Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
+  if (arguments.count != 0) return CreateManyVolumes(client, arguments);
+  const VolumeSpec spec = {arguments.name, arguments.size_bytes};
+  return PrintChangedLayout(client.Run(CreateVolume, spec), arguments, "Created");
+}
+
+Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
+  return PrintChangedLayout(client.Run(ResizeVolume, arguments.name, arguments.size_bytes),
+                            arguments, "Resized");
+}
+
+Status RunList(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
+  if (!cluster) return std::unexpected(cluster.error());
+  PrintValue(cluster->volumes, arguments.prints_json, FormatVolumeList);
+  return {};
+}
+
+Status RunInfo(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  if (!volume) return std::unexpected(volume.error());
+  PrintValue(*volume, arguments.prints_json, FormatVolumeDetails);
+  return {};
+}
+
+Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
+  Catalog catalog(client.GetAccess().metadata);
+  const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(arguments.name));
+  if (!record) return std::unexpected(record.error());
+  Status status = Confirm(arguments, fmt::format("delete volume '{}' ({}) and its data",
+                                                 arguments.name,
+                                                 FormatSize(record->layout.size_bytes)));
+  if (status) status = client.Run(DeleteVolume, arguments.name, arguments.ignores_unreachable);
+  if (status) fmt::print("Deleted volume {}\n", arguments.name);
+  return status;
+}
+
+Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<std::string> uri =
+      client.GetVolumeUri(arguments.name, arguments.gateway_name, arguments.requires_tcp);
+  if (!uri) return std::unexpected(uri.error());
+  fmt::print("{}\n", *uri);
+  return {};
+}
+
+std::string FormatVerifyReport(const VerifyReport& report) {
+  const std::string compared =
+      fmt::format("Compared {} blocks ({})", report.compared_block_count,
+                  FormatSize(report.compared_block_count * kBlockSize));
+  if (report.IsIdentical()) return compared + ": the replicas are identical\n";
+  return fmt::format("{}: {} differ, {} are damaged, {} changed too often to compare\n"
+                     "First affected blocks: {}\n",
+                     compared, report.differing_block_count, report.damaged_block_count,
+                     report.unsettled_block_count, fmt::join(report.bad_blocks, " "));
+}
+
+Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
+  VerifyOptions options;
+  const bool shows_progress = isatty(STDERR_FILENO) != 0;
+  if (shows_progress) {
+    options.on_progress = [shown = uint64_t{0}](uint64_t next_block, uint64_t block_count) mutable {
+      const uint64_t percentage = 100 * next_block / block_count;
+      if (std::exchange(shown, percentage) != percentage) {
+        fmt::print(stderr, "\rComparing: {}%", percentage);
+      }
+    };
+  }
+  const Result<VerifyReport> report = client.Run(VerifyVolume, arguments.name, std::move(options));
+  if (shows_progress) fmt::print(stderr, "\r\x1b[K");  // Erases the progress line.
+  if (!report) return std::unexpected(report.error());
+  PrintValue(*report, arguments.prints_json, FormatVerifyReport);
+  if (report->IsIdentical()) return {};
+  return MakeError(ErrorCode::kCorruption, "the replicas of volume '{}' are not identical",
+                   arguments.name);
+}
+
+Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<RecoveryPlan> plan = client.Run(PlanForcedRecovery, arguments.name);
+  if (!plan) return std::unexpected(plan.error());
+  fmt::print("{}\n", plan->description);
+  std::fflush(stdout);
+  Status status =
+      Confirm(arguments, fmt::format("recover volume '{}' with this loss", arguments.name));
+  if (!status) return status;
+  return PrintChangedLayout(client.Run(ForceRecovery, *plan), arguments, "Started recovery of");
+}
+
+}  // namespace
+
+void AddVolumeCommands(CommandLine& command_line) {
+  auto arguments = std::make_shared<VolumeArguments>();
+  CLI::App& volume = *command_line.GetRoot().add_subcommand("volume", "Manage volumes");
+  command_line.AddConfigOption(volume);
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto action) -> CLI::App& {
+    CLI::App& command = *volume.add_subcommand(name, description);
+    SetClusterAction(command_line, command, arguments, action);
+    if (action != RunList) command.add_option("NAME", arguments->name, "Volume name")->required();
+    return command;
+  };
+
+  CLI::App& create = add_command("create", "Create a thin volume with three replicas", RunCreate);
+  CLI::App& list = add_command("list", "List the volumes", RunList);
+  CLI::App& info = add_command("info", "Show a volume and its replicas", RunInfo);
+  CLI::App& remove = add_command("delete", "Delete a volume that is not attached", RunDelete);
+  CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
+  CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
+  CLI::App& verify = add_command("verify", "Check that the replicas are identical", RunVerify);
+  CLI::App& recover = add_command(
+      "force-recover", "Recover a volume from its last replica, losing what it lacks",
+      RunForceRecover);
+
+  for (CLI::App* command : {&create, &resize}) {
+    AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")
+        ->required();
+  }
+  for (CLI::App* command : {&create, &list, &info, &resize, &verify}) {
+    AddJsonFlag(*command, arguments->prints_json);
+  }
+  for (CLI::App* command : {&remove, &recover}) {
+    command->add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
+  }
+  create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
+      ->check(CLI::Range(1U, kMaxCreateCount));
+  remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
+                  "Delete even if too few replicas answer to show that it is not attached");
+  uri.add_option("--gateway", arguments->gateway_name, "Gateway name (default: the first running)");
+  uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
+}
+
+}  // namespace walbd
