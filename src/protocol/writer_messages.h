@@ -1,11 +1,13 @@
 #pragma once
 
-// The exchange between a writer and one replica. It starts with AttachRequest, which binds it to a
-// replica and an epoch, and ends with Rejection, DetachRequest or the loss of the connection.
+// The exchange between a writer and one replica. An accepted AttachRequest claims the replica for
+// the writer's session and binds the exchange to an epoch. The claim ends with DetachRequest, with
+// the connection, or when another AttachRequest is accepted.
 
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
@@ -21,6 +23,7 @@ enum class AttachMode : uint8_t {
 
 // Asks for a promise. Epoch 0 is always rejected, which probes the replica without changing it.
 struct AttachRequest {
+  uint64_t request_id = 0;  // Echoed by AttachReply, and by a Rejection at once or later.
   uint64_t replica_id = 0;
   uint64_t epoch = 0;
   uint64_t session_id = 0;
@@ -32,13 +35,14 @@ struct AttachRequest {
   LogPosition acknowledged;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name, self.layout,
-          self.acknowledged);
+    visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,
+          self.layout, self.acknowledged);
   }
 };
 
 // The promise and the described log are durable.
 struct AttachReply {
+  uint64_t request_id = 0;
   LogPosition last_position;  // While resyncing, the position from before the resync.
   EpochHistory epochs;
   bool is_resyncing = false;
@@ -46,7 +50,7 @@ struct AttachReply {
   bool is_unconfirmed = false;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed);
+    visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed);
   }
 };
 
@@ -56,28 +60,24 @@ enum class RejectionReason : uint8_t {
   kOwned,
   kUnknownReplica,
   kSuspect,
-  kNoSpace,  // The store cannot reserve the size in the writer's layout.
-  kLast = kNoSpace,
+  kNoSpace,   // The store cannot reserve the size in the writer's layout.
+  kDiverged,  // The writer's log conflicts with an entry that the replica has committed.
+  kLast = kDiverged,
 };
 
 struct Rejection {
+  uint64_t request_id = 0;
   RejectionReason reason = RejectionReason::kStaleEpoch;
   uint64_t promised_epoch = 0;
   EpochRecord last_epoch;              // Of the replica's log.
   std::string owner_name;              // kOwned.
+  bool is_owner_established = false;   // kOwned: the owner has won its attach.
   std::optional<VolumeLayout> layout;  // kStaleLayout.
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.reason, self.promised_epoch, self.last_epoch, self.owner_name, self.layout);
+    visit(self.request_id, self.reason, self.promised_epoch, self.last_epoch, self.owner_name,
+          self.is_owner_established, self.layout);
   }
-};
-
-// Describes the writer's log. The replica truncates its own to the common prefix and replies with
-// Progress.
-struct FollowRequest {
-  EpochHistory epochs;  // It ends with the writer's epoch.
-
-  static void VisitFields(auto& self, auto& visit) { visit(self.epochs); }
 };
 
 // What the writer knows about the whole volume.
@@ -87,6 +87,15 @@ struct LogMarks {
 
   bool operator==(const LogMarks&) const = default;
   static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.released_seq); }
+};
+
+// Describes the writer's log. The replica truncates its own to the common prefix and replies with
+// Progress.
+struct FollowRequest {
+  LogMarks marks;
+  EpochHistory epochs;  // It ends with the writer's epoch.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.marks, self.epochs); }
 };
 
 // Entries arrive in order. The replica ignores one that it already fetched from a peer.
@@ -100,9 +109,13 @@ struct AppendRequest {
 
 // The writer no longer holds the entries up to `through_seq`: the replica fetches them from peers.
 struct CatchUpRequest {
+  LogMarks marks;
   uint64_t through_seq = 0;
+  std::vector<uint64_t> source_replica_ids;  // In order of preference.
 
-  static void VisitFields(auto& self, auto& visit) { visit(self.through_seq); }
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.marks, self.through_seq, self.source_replica_ids);
+  }
 };
 
 // Carries the marks when no append does. A nonzero `confirmation_round` asks for a Progress at

@@ -1,0 +1,301 @@
+#include "writer/attacher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+using State = MemberSession::State;
+
+// How long a new session waits for the last member's promise. A store that restarted uncleanly may
+// have been rolled back unnoticed, which only the remaining member can reveal.
+constexpr Duration kPromiseGrace = 50ms;
+constexpr Duration kUnconfirmedPromiseGrace = 10s;
+// How long a new session keeps probing while it can reach only part of an established owner's
+// quorum.
+constexpr Duration kOwnedTimeout = 2s;
+constexpr Duration kMinContentionTimeout = 20ms;
+constexpr Duration kMaxContentionTimeout = 2s;
+constexpr Duration kMinStartTimeout = 300ms;
+constexpr Duration kMaxStartTimeout = 20s;
+constexpr Duration kMinLayoutCheckDelay = 1s;
+constexpr Duration kMaxLayoutCheckDelay = 8s;
+
+bool IsRejectedFor(const MemberSession& member, RejectionReason reason) {
+  return member.GetRejection() != nullptr && member.GetRejection()->reason == reason;
+}
+
+bool IsHeldByEstablishedOwner(const MemberSession& member) {
+  return IsRejectedFor(member, RejectionReason::kOwned) &&
+         member.GetRejection()->is_owner_established;
+}
+
+bool HasPromised(const MemberSession& member) { return member.GetState() >= State::kPromised; }
+
+}  // namespace
+
+Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& members,
+                   Handler& handler)
+    : loop_(loop),
+      options_(options),
+      members_(members),
+      handler_(handler),
+      session_id_(loop.GenerateRandom() | 1),
+      contention_timeout_(kMinContentionTimeout),
+      start_timeout_(kMinStartTimeout),
+      layout_check_delay_(kMinLayoutCheckDelay),
+      evaluation_timer_(loop, [this] { Evaluate(); }),
+      phase_timer_(loop, [this] { OnPhaseTimer(); }),
+      layout_timer_(loop, [this] { CheckLayout(); }),
+      attached_timer_(loop, [this] { std::exchange(options_.on_attached, nullptr)(); }),
+      stopped_timer_(loop, [this] {
+        std::exchange(options_.on_stopped, nullptr)(stop_error_.value_or(Error()));
+      }) {}
+
+void Attacher::Restart() {
+  if (phase_ == Phase::kStopped) return;
+  if (committed_epoch_ != 0) loop_.CountEvent("writer.reattach");
+  handler_.OnAttachStarted();
+  SendRequests(Phase::kProbing, 0);
+}
+
+void Attacher::SendRequests(Phase phase, uint64_t epoch) {
+  phase_ = phase;
+  requested_epoch_ = epoch;
+  phase_timer_.Stop();
+  phase_event_time_.reset();
+  quorum_time_.reset();
+  for (const auto& member : members_) {
+    member->Attach({.epoch = epoch,
+                    .session_id = session_id_,
+                    .mode = options_.mode,
+                    .owner_name = options_.owner_name,
+                    .layout = options_.layout});
+  }
+}
+
+void Attacher::OnStartCommitted() {
+  phase_ = Phase::kActive;
+  phase_timer_.Stop();
+  if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
+  committed_epoch_ = GetEpoch().epoch;
+  avoided_replica_id_ = 0;
+  contention_timeout_ = kMinContentionTimeout;
+  start_timeout_ = kMinStartTimeout;
+  if (options_.mode != AttachMode::kForced) return;
+  // Only the first attach takes the volume by force. A member that rejoins must not take it back.
+  options_.mode = AttachMode::kClient;
+  for (const auto& member : members_) member->SetAttachMode(options_.mode);
+}
+
+void Attacher::Evaluate() {
+  if (phase_ == Phase::kBackoff || phase_ == Phase::kStopped) return;
+  for (const auto& member : members_) {
+    if (member->GetRejection() != nullptr && HandleRejection(*member->GetRejection())) return;
+  }
+  if (!layout_timer_.IsPending()) layout_timer_.Start(layout_check_delay_);
+  if (phase_ == Phase::kProbing) {
+    EvaluateProbes();
+  } else if (phase_ == Phase::kPromising) {
+    EvaluatePromises();
+  } else {
+    FollowPromisedMembers();
+    const auto is_lost_source = [this](const auto& member) {
+      return member->GetMember().replica_id == source_replica_id_ && !HasPromised(*member);
+    };
+    if (phase_ == Phase::kStarting && std::ranges::any_of(members_, is_lost_source)) Restart();
+  }
+}
+
+bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
+  return options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
+         last_epoch.epoch > committed_epoch_ && last_epoch.session_id != session_id_;
+}
+
+bool Attacher::HandleRejection(const Rejection& rejection) {
+  highest_epoch_ = std::max(highest_epoch_, rejection.promised_epoch);
+  const bool is_owned = rejection.reason == RejectionReason::kOwned;
+  if (IsSuperseded(rejection.last_epoch) ||
+      (is_owned && options_.mode == AttachMode::kMaintenance)) {
+    Stop({ErrorCode::kConflict, fmt::format("volume {} was taken over by {}", options_.layout.name,
+                                            is_owned ? rejection.owner_name : "another session")});
+    return true;
+  }
+  if (rejection.layout && rejection.layout->Validate() &&
+      rejection.layout->volume_id == options_.layout.volume_id &&
+      rejection.layout->generation > options_.layout.generation) {
+    const VolumeLayout layout = *rejection.layout;  // The change may destroy `rejection`.
+    handler_.OnNewerLayout(layout);
+    return true;
+  }
+  if (rejection.reason == RejectionReason::kStaleEpoch && phase_ != Phase::kProbing) {
+    Restart();
+    return true;
+  }
+  return false;
+}
+
+void Attacher::EvaluateProbes() {
+  if (HasQuorum([](auto& member) { return IsRejectedFor(member, RejectionReason::kStaleEpoch); })) {
+    SendRequests(Phase::kPromising, ++highest_epoch_);
+    return;
+  }
+  const auto owned = std::ranges::find_if(
+      members_, [](const auto& member) { return IsHeldByEstablishedOwner(*member); });
+  // A session that has attached before waits: the other one is established only if it committed
+  // an epoch, which IsSuperseded reports.
+  if (owned == members_.end() || committed_epoch_ != 0) return;
+  const TimePoint first_refusal_time = phase_event_time_.value_or(loop_.GetTime());
+  phase_event_time_ = first_refusal_time;
+  if (!HasQuorum([](auto& member) { return !IsHeldByEstablishedOwner(member); }) ||
+      loop_.GetTime() - first_refusal_time >= kOwnedTimeout) {
+    Stop({ErrorCode::kConflict, fmt::format("volume {} is attached by {}", options_.layout.name,
+                                            (*owned)->GetRejection()->owner_name)});
+  }
+}
+
+void Attacher::EvaluatePromises() {
+  const TimePoint now = loop_.GetTime();
+  if (!HasQuorum(HasPromised)) {
+    // Two sessions may each hold part of a quorum.
+    const auto is_owned = [](const auto& member) {
+      return IsRejectedFor(*member, RejectionReason::kOwned);
+    };
+    if (!phase_event_time_ && std::ranges::any_of(members_, is_owned)) phase_event_time_ = now;
+    if (!phase_event_time_) return;
+    const Duration remaining = *phase_event_time_ + contention_timeout_ - now;
+    remaining > Duration::zero() ? phase_timer_.Start(remaining) : BackOff();
+    return;
+  }
+  bool is_any_unconfirmed = false;
+  bool is_any_pending = false;
+  bool is_any_unreachable = false;
+  for (const auto& member : members_) {
+    if (member->GetMember().role == MemberRole::kLearner) continue;
+    is_any_unconfirmed |= HasPromised(*member) && member->GetPromise().is_unconfirmed;
+    is_any_pending |= member->GetState() == State::kRequested;
+    is_any_unreachable |= member->GetState() == State::kUnreachable;
+  }
+  Duration grace = Duration::zero();
+  if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0)) grace = kPromiseGrace;
+  if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
+    grace = kUnconfirmedPromiseGrace;
+  }
+  const TimePoint quorum_time = quorum_time_.value_or(now);
+  quorum_time_ = quorum_time;
+  const Duration remaining = quorum_time + grace - now;
+  remaining > Duration::zero() ? phase_timer_.Start(remaining) : AdoptHighestLog();
+}
+
+void Attacher::AdoptHighestLog() {
+  const auto is_preferred = [this](const MemberSession& member) {
+    return HasPromised(member) && member.GetMember().replica_id != avoided_replica_id_;
+  };
+  const bool can_avoid = HasQuorum(is_preferred);
+  const auto get_rank = [](const MemberSession* member) {
+    return std::tuple(member->GetPromise().last_position, !member->GetPromise().is_resyncing);
+  };
+  const MemberSession* source = nullptr;
+  for (const auto& member : members_) {
+    if (!(can_avoid ? is_preferred(*member) : HasPromised(*member))) continue;
+    if (source == nullptr || get_rank(member.get()) > get_rank(source)) source = member.get();
+  }
+  WALBD_CHECK(source != nullptr);
+  const AttachReply& promise = source->GetPromise();
+  if (promise.is_resyncing || promise.last_position.epoch >= requested_epoch_) {
+    // No current replica is among the promises. Ask again, since a resync may be about to end.
+    loop_.CountEvent("writer.no_adoptable_log");
+    avoided_replica_id_ = 0;
+    BackOff();
+    return;
+  }
+  const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
+  if (IsSuperseded(last_epoch)) {
+    Stop({ErrorCode::kConflict,
+          fmt::format("volume {} was written by another session", options_.layout.name)});
+    return;
+  }
+  if (promise.last_position < LogPosition{committed_epoch_, 0} ||
+      promise.last_position.seq < handler_.GetMarks().commit_seq) {
+    Stop({ErrorCode::kConflict,
+          fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
+    return;
+  }
+  const bool is_client = options_.mode != AttachMode::kMaintenance;
+  source_replica_id_ = source->GetMember().replica_id;
+  epochs_ = promise.epochs;
+  epochs_.push_back({.epoch = requested_epoch_,
+                     .first_seq = promise.last_position.seq + 1,
+                     .session_id = is_client ? session_id_ : last_epoch.session_id,
+                     .generation = options_.layout.generation});
+  phase_ = Phase::kStarting;
+  phase_timer_.Start(start_timeout_);
+  handler_.OnLogAdopted(epochs_);
+  FollowPromisedMembers();
+}
+
+void Attacher::FollowPromisedMembers() {
+  for (const auto& member : members_) {
+    if (member->GetState() == State::kPromised) member->Follow(epochs_, handler_.GetMarks());
+  }
+}
+
+void Attacher::OnPhaseTimer() {
+  if (phase_ == Phase::kBackoff) {
+    Restart();
+  } else if (phase_ == Phase::kPromising) {
+    Evaluate();
+  } else if (phase_ == Phase::kStarting) {
+    const auto has_start_entry = [this](const MemberSession& member) {
+      return member.IsFollowing() && member.GetProgress().durable_seq >= GetEpoch().first_seq;
+    };
+    if (HasQuorum(has_start_entry)) {
+      phase_timer_.Start(start_timeout_);  // Only the end of a resync is missing.
+      return;
+    }
+    loop_.CountEvent("writer.start_timeout");
+    avoided_replica_id_ = source_replica_id_;
+    start_timeout_ = std::min(2 * start_timeout_, kMaxStartTimeout);
+    Restart();
+  }
+}
+
+void Attacher::CheckLayout() {
+  const auto is_unknown = [](const auto& member) {
+    return IsRejectedFor(*member, RejectionReason::kUnknownReplica);
+  };
+  const bool is_doubtful = phase_ != Phase::kStopped &&
+                           (!HasQuorum(HasPromised) || std::ranges::any_of(members_, is_unknown));
+  if (!is_doubtful) {
+    layout_check_delay_ = kMinLayoutCheckDelay;
+    return;
+  }
+  layout_check_delay_ = std::min(2 * layout_check_delay_, kMaxLayoutCheckDelay);
+  layout_timer_.Start(layout_check_delay_);
+  if (options_.on_layout_doubtful) options_.on_layout_doubtful();
+}
+
+void Attacher::BackOff() {
+  loop_.CountEvent("writer.attach_backoff");
+  phase_ = Phase::kBackoff;
+  for (const auto& member : members_) member->Detach(handler_.GetMarks());
+  phase_timer_.Start(Duration(loop_.GenerateRandom() % (4 * contention_timeout_).count()));
+  contention_timeout_ = std::min(2 * contention_timeout_, kMaxContentionTimeout);
+}
+
+void Attacher::Stop(Error error) {
+  spdlog::debug("writer stops: {}", error.message);
+  loop_.CountEvent(committed_epoch_ != 0 ? "writer.fenced" : "writer.refused");
+  phase_ = Phase::kStopped;
+  stop_error_ = std::move(error);
+  phase_timer_.Stop();
+  attached_timer_.Stop();
+  for (const auto& member : members_) member->Detach(handler_.GetMarks());
+  if (options_.on_stopped) stopped_timer_.Defer();
+}
+
+}  // namespace walbd

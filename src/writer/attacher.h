@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "io/event_loop.h"
+#include "writer/member_session.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+// Wins an epoch for the writer, and a new one whenever it is lost.
+//
+//   kProbing    learns the promised epochs, and that no other session owns a quorum
+//   kPromising  collects a quorum of promises, and adopts the highest log among them
+//   kStarting   waits until the epoch-start entry is committed
+//   kActive     members that rejoin are asked for the same promise again
+//
+// Safety rests on the promises alone. The timers only decide when to try again.
+class Attacher {
+ public:
+  enum class Phase : uint8_t { kBackoff, kProbing, kPromising, kStarting, kActive, kStopped };
+
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // The writer has no epoch until the next OnLogAdopted.
+    virtual void OnAttachStarted() = 0;
+    // The writer's log now ends with `epochs.back()`, whose epoch-start entry it must append.
+    virtual void OnLogAdopted(const EpochHistory& epochs) = 0;
+    virtual void OnNewerLayout(const VolumeLayout& layout) = 0;
+    virtual const LogMarks& GetMarks() const = 0;
+  };
+
+  // `options` and `members` belong to the writer, which calls Restart after it changes the layout.
+  Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& members, Handler& handler);
+
+  Phase GetPhase() const { return phase_; }
+  // True while the writer has a log that members can follow.
+  bool HasLog() const { return phase_ == Phase::kStarting || phase_ == Phase::kActive; }
+  // The writer's own epoch. Requires HasLog().
+  const EpochRecord& GetEpoch() const { return epochs_.back(); }
+  uint64_t GetSourceReplicaId() const { return source_replica_id_; }
+
+  void Restart();
+  // A member's attach state changed.
+  void ScheduleEvaluation() { evaluation_timer_.Defer(); }
+  // A member's log grew while the phase was kStarting.
+  void OnStartProgress() { phase_timer_.Start(start_timeout_); }
+  void OnStartCommitted();
+
+ private:
+  void Evaluate();
+  // Returns true if the rejection ended the current phase.
+  bool HandleRejection(const Rejection& rejection);
+  void EvaluateProbes();
+  void EvaluatePromises();
+  void AdoptHighestLog();
+  void FollowPromisedMembers();
+  void OnPhaseTimer();
+  void CheckLayout();
+  void SendRequests(Phase phase, uint64_t epoch);
+  void BackOff();
+  void Stop(Error error);
+  bool IsSuperseded(const EpochRecord& last_epoch) const;
+  bool HasQuorum(auto includes_member) const {
+    return options_.layout.HasQuorum(
+        [&](size_t index) { return includes_member(*members_[index]); });
+  }
+
+  EventLoop& loop_;
+  WriterOptions& options_;
+  MemberSessions& members_;
+  Handler& handler_;
+  const uint64_t session_id_;
+  Phase phase_ = Phase::kBackoff;
+  uint64_t highest_epoch_ = 0;  // That any member has promised, as far as the writer knows.
+  uint64_t requested_epoch_ = 0;
+  uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
+  EpochHistory epochs_;
+  uint64_t source_replica_id_ = 0;   // Whose log was adopted.
+  uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
+  std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.
+  std::optional<TimePoint> quorum_time_;
+  Duration contention_timeout_;
+  Duration start_timeout_;
+  Duration layout_check_delay_;
+  std::optional<Error> stop_error_;
+  Timer evaluation_timer_;
+  Timer phase_timer_;
+  Timer layout_timer_;
+  Timer attached_timer_;
+  Timer stopped_timer_;
+};
+
+}  // namespace walbd

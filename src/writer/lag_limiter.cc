@@ -1,0 +1,47 @@
+#include "writer/lag_limiter.h"
+
+#include <algorithm>
+
+namespace walbd {
+namespace {
+
+constexpr uint64_t kCreditPerEntry = 2;
+constexpr uint64_t kMaxCredit = 512;
+constexpr Duration kSilenceTimeout = 40ms;
+constexpr Duration kSamplePeriod = 250ms;
+// A member that is catching up at its peers' speed keeps them at least half utilized.
+constexpr uint8_t kIdlePeerPercent = 40;
+constexpr Duration kMinIgnorePeriod = 1s;
+constexpr Duration kMaxIgnorePeriod = 16s;
+
+}  // namespace
+
+void LagLimiter::OnAcknowledged(uint64_t entry_count, TimePoint now) {
+  credit_ = std::min(credit_ + entry_count, kMaxCredit);
+  silent_time_ = now + kSilenceTimeout;
+}
+
+void LagLimiter::OnEntryNumbered() { credit_ -= std::min(credit_, kCreditPerEntry); }
+
+bool LagLimiter::ShouldHold(TimePoint now) const {
+  return credit_ < kCreditPerEntry && now < silent_time_ && now >= ignored_until_;
+}
+
+bool LagLimiter::RecordHold(Duration duration, uint8_t peer_utilization_percent, TimePoint now) {
+  sample_hold_time_ += duration;
+  const Duration elapsed = now - sample_start_;
+  if (elapsed < kSamplePeriod) return false;
+  const bool is_far_slower =
+      sample_hold_time_ > elapsed / 2 && peer_utilization_percent < kIdlePeerPercent;
+  sample_hold_time_ = {};
+  sample_start_ = now;
+  if (!is_far_slower) return false;
+  const bool is_repeated = now - ignored_until_ < kMaxIgnorePeriod;
+  ignore_period_ = std::clamp(is_repeated ? 2 * ignore_period_ : Duration::zero(), kMinIgnorePeriod,
+                              kMaxIgnorePeriod);
+  ignored_until_ = now + ignore_period_;
+  sample_start_ = ignored_until_;
+  return true;
+}
+
+}  // namespace walbd

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace walbd {
+
+// Decides when one member that lags behind the quorum holds back new writes. Without this, the
+// slowest replica of a saturated cluster drifts until it needs a resync.
+//
+// While the member lags and makes progress, the writer numbers one entry for every two that the
+// member acknowledges. A silent member holds nothing. One that keeps the writer waiting while its
+// peers are mostly idle is far slower than they are, and is ignored for a period that doubles.
+class LagLimiter {
+ public:
+  // A streaming member lags when a committed entry has waited this long for it, or when this much
+  // cost waits. The lag becomes the stall if another member fails.
+  static constexpr Duration kMaxLagTime = 15ms;
+  static constexpr uint64_t kMaxLagBlocks = 2048;
+  // The floor of the write rate: one entry is numbered after this long, whatever the lag.
+  static constexpr Duration kMaxHoldTime = 20ms;
+
+  void OnAcknowledged(uint64_t entry_count, TimePoint now);
+  void OnEntryNumbered();
+
+  // Returns whether the next entry must wait, given that the member lags.
+  bool ShouldHold(TimePoint now) const;
+
+  // Accounts for `duration` during which this member held writes. Returns true if that starts a
+  // period of ignoring the member.
+  bool RecordHold(Duration duration, uint8_t peer_utilization_percent, TimePoint now);
+
+ private:
+  uint64_t credit_ = 0;  // In acknowledged entries.
+  TimePoint silent_time_;
+  TimePoint sample_start_;
+  Duration sample_hold_time_{};
+  TimePoint ignored_until_;
+  Duration ignore_period_{};
+};
+
+}  // namespace walbd

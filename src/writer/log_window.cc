@@ -1,0 +1,65 @@
+#include "writer/log_window.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+
+void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done) {
+  Slot& slot = slots_.emplace_back();
+  slot.cost_before = total_cost_;
+  total_cost_ += entry.GetCost();
+  slot.request.entry = std::move(entry);
+  slot.done = std::move(done);
+}
+
+void LogWindow::NumberNext(uint64_t epoch) {
+  ++last_seq_;
+  GetRequest(last_seq_).entry.position = {.epoch = epoch, .seq = last_seq_};
+}
+
+void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
+  WALBD_CHECK(seq <= last_seq_);
+  while (completed_seq_ < seq) {
+    Slot& slot = GetSlot(++completed_seq_);
+    slot.completion_time = now;
+    if (slot.done) std::exchange(slot.done, nullptr)(Status());
+  }
+}
+
+void LogWindow::TrimThrough(uint64_t seq) {
+  for (; first_seq_ <= std::min(seq, completed_seq_); ++first_seq_) slots_.pop_front();
+}
+
+void LogWindow::StartEpoch(LogEntry epoch_start) {
+  TrimThrough(completed_seq_);
+  uint64_t resend_count = last_seq_ - completed_seq_;
+  if (resend_count > 0 && slots_.front().request.entry.kind == EntryKind::kEpochStart) {
+    slots_.pop_front();
+    --resend_count;
+  }
+  const LogPosition start = epoch_start.position;
+  const uint64_t cost_before = GetCostBefore(first_seq_);
+  Slot& slot = slots_.emplace_front();
+  slot.request.entry = std::move(epoch_start);
+  slot.cost_before = cost_before;
+  first_seq_ = start.seq;
+  completed_seq_ = start.seq - 1;
+  last_seq_ = start.seq;
+  for (; resend_count > 0; --resend_count) NumberNext(start.epoch);
+}
+
+std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {
+  for (auto slot = slots_.rbegin(); slot != slots_.rend(); ++slot) {
+    const LogEntry& entry = slot->request.entry;
+    if (entry.blocks.Contains(block)) return GetBlockContent(entry, block);
+  }
+  return std::nullopt;
+}
+
+Buffer GetBlockContent(const LogEntry& entry, uint64_t block) {
+  if (entry.kind == EntryKind::kZero) return Buffer::AllocateZeroed(kBlockSize);
+  return entry.payload.Slice((block - entry.blocks.first) * kBlockSize, kBlockSize);
+}
+
+}  // namespace walbd

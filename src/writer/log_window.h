@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "protocol/writer_messages.h"
+
+namespace walbd {
+
+// The end of a volume's log, in the writer's memory. In order, it holds completed entries that a
+// member has yet to acknowledge, numbered entries that wait for a quorum, and unnumbered writes.
+//
+//   first seq - 1 <= completed seq <= last seq
+class LogWindow {
+ public:
+  uint64_t GetFirstSeq() const { return first_seq_; }
+  uint64_t GetCompletedSeq() const { return completed_seq_; }
+  // The highest seq that has been assigned.
+  uint64_t GetLastSeq() const { return last_seq_; }
+  size_t CountUnnumbered() const { return slots_.size() - (last_seq_ + 1 - first_seq_); }
+
+  AppendRequest& GetRequest(uint64_t seq) { return GetSlot(seq).request; }
+  TimePoint GetCompletionTime(uint64_t seq) { return GetSlot(seq).completion_time; }
+  // Returns the cost of the entries in (after_seq, through_seq].
+  uint64_t GetCost(uint64_t after_seq, uint64_t through_seq) const {
+    return GetCostBefore(through_seq + 1) - GetCostBefore(after_seq + 1);
+  }
+
+  // Queues an unnumbered write or zero entry. `done` may be empty.
+  void Push(LogEntry&& entry, Callback<Status>&& done);
+  void NumberNext(uint64_t epoch);
+  // Runs the callbacks of the entries up to `seq`.
+  void CompleteThrough(uint64_t seq, TimePoint now);
+  // Drops the completed entries up to `seq`.
+  void TrimThrough(uint64_t seq);
+  // Continues after an adopted log: drops the completed entries, puts `epoch_start` first, and
+  // numbers the entries that were waiting for a quorum again, in the same order.
+  void StartEpoch(LogEntry epoch_start);
+
+  // Returns the content that the newest entry for `block` gives it, if there is such an entry.
+  std::optional<Buffer> FindBlock(uint64_t block) const;
+
+ private:
+  struct Slot {
+    AppendRequest request;
+    Callback<Status> done;
+    uint64_t cost_before = 0;  // Of all entries that were pushed earlier.
+    TimePoint completion_time;
+  };
+
+  Slot& GetSlot(uint64_t seq) {
+    WALBD_CHECK(seq - first_seq_ < slots_.size());
+    return slots_[seq - first_seq_];
+  }
+  uint64_t GetCostBefore(uint64_t seq) const {
+    WALBD_CHECK(seq - first_seq_ <= slots_.size());
+    return seq - first_seq_ < slots_.size() ? slots_[seq - first_seq_].cost_before : total_cost_;
+  }
+
+  std::deque<Slot> slots_;
+  uint64_t first_seq_ = 1;
+  uint64_t completed_seq_ = 0;
+  uint64_t last_seq_ = 0;
+  uint64_t total_cost_ = 0;
+};
+
+// Returns the content that the write or zero `entry` gives `block`, which it covers.
+Buffer GetBlockContent(const LogEntry& entry, uint64_t block);
+
+}  // namespace walbd

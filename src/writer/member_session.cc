@@ -1,0 +1,207 @@
+#include "writer/member_session.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "protocol/validation.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+
+bool IsValidPromise(const AttachReply& reply, uint64_t epoch) {
+  if (!IsValidHistory(reply.epochs) || reply.last_position.seq > kMaxLogCounter ||
+      reply.last_position.epoch > epoch) {
+    return false;
+  }
+  if (reply.is_resyncing) return true;
+  if (reply.epochs.empty()) return reply.last_position == LogPosition();
+  return reply.epochs.back().epoch == reply.last_position.epoch &&
+         reply.epochs.back().first_seq <= reply.last_position.seq;
+}
+
+}  // namespace
+
+MemberSession::MemberSession(StoreClient& client, Member member, size_t index, Handler& handler)
+    : client_(client),
+      member_(std::move(member)),
+      index_(index),
+      handler_(handler),
+      retry_timer_(client.GetLoop(), [this] { SendAttach(); }) {}
+
+MemberSession::~MemberSession() { Detach(sent_marks_); }
+
+std::string MemberSession::Describe() const {
+  static constexpr std::array kStateNames = {"idle",        "unreachable", "asked to promise",
+                                             "rejected",    "promised",    "matching its log",
+                                             "catching up", "streaming"};
+  static constexpr std::array kReasonNames = {
+      "stale epoch", "stale layout", "owned", "unknown replica", "suspect", "no space", "diverged"};
+  std::string text =
+      fmt::format("{} {}", member_.store.address, kStateNames.at(std::to_underlying(state_)));
+  if (state_ == State::kUnreachable) text += fmt::format(" ({})", connection_error_);
+  if (state_ == State::kRejected) {
+    text += fmt::format(" ({})", kReasonNames.at(std::to_underlying(rejection_.reason)));
+  }
+  if (IsFollowing()) {
+    text += fmt::format(" at seq {}{}", progress_.durable_seq,
+                        progress_.is_resyncing ? " (resyncing)" : "");
+  }
+  return text;
+}
+
+void MemberSession::ChangeLayout(const Member& member, size_t index) {
+  member_ = member;
+  index_ = index;
+  acknowledged_ = {};  // Forced recovery may have accepted this replica's older state.
+}
+
+void MemberSession::Attach(AttachRequest request) {
+  request.request_id = request_.request_id;
+  request.replica_id = member_.replica_id;
+  request_ = std::move(request);
+  retry_delay_ = {};
+  SendAttach();
+}
+
+void MemberSession::SendAttach() {
+  retry_timer_.Stop();
+  if (!exchange_) {
+    exchange_ =
+        std::make_unique<Exchange>(client_, member_.store, static_cast<Exchange::Handler&>(*this));
+  }
+  ++request_.request_id;
+  request_.acknowledged = acknowledged_;
+  state_ = State::kRequested;
+  exchange_->Send(request_);
+}
+
+void MemberSession::ScheduleRetry() {
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  retry_timer_.Start(retry_delay_);
+}
+
+void MemberSession::Detach(const LogMarks& marks) {
+  // The marks apply only to a log that is matched with this writer's current one.
+  if (exchange_) exchange_->Send(DetachRequest{.marks = IsFollowing() ? marks : sent_marks_});
+  exchange_.reset();
+  retry_timer_.Stop();
+  state_ = State::kIdle;
+}
+
+void MemberSession::Follow(const EpochHistory& epochs, const LogMarks& marks) {
+  WALBD_CHECK(state_ == State::kPromised);
+  state_ = State::kMatching;
+  sent_marks_ = marks;
+  exchange_->Send(FollowRequest{.marks = marks, .epochs = epochs});
+}
+
+bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
+  if (!IsFollowing()) return false;
+  const uint64_t durable_seq = progress_.durable_seq;
+  if (durable_seq + 1 < window.GetFirstSeq()) {
+    if (state_ == State::kStreaming) {
+      client_.GetLoop().CountEvent("writer.member_left_window");
+      state_ = State::kCatchingUp;
+      is_catch_up_current_ = false;
+    }
+    return !is_catch_up_current_;
+  }
+  if (state_ == State::kCatchingUp) sent_seq_ = durable_seq;
+  state_ = State::kStreaming;
+  sent_seq_ = std::max(sent_seq_, durable_seq);
+  if (sent_seq_ >= window.GetLastSeq()) return false;
+  uint64_t in_flight_cost = window.GetCost(durable_seq, sent_seq_);
+  while (sent_seq_ < window.GetLastSeq() && in_flight_cost < progress_.window_blocks) {
+    AppendRequest& request = window.GetRequest(++sent_seq_);
+    request.marks = sent_marks_ = marks;
+    exchange_->Send(request);
+    in_flight_cost += request.entry.GetCost();
+  }
+  return false;
+}
+
+void MemberSession::SendCatchUp(const CatchUpRequest& request) {
+  is_catch_up_current_ = true;
+  sent_marks_ = request.marks;
+  exchange_->Send(request);
+}
+
+void MemberSession::SendMarks(const LogMarks& marks, uint64_t confirmation_round) {
+  sent_marks_ = marks;
+  exchange_->Send(MarkRequest{.marks = marks, .confirmation_round = confirmation_round});
+}
+
+// Replies arrive in order, so whatever follows the AttachReply to the current request belongs to
+// the current epoch. Anything before it is left over from an earlier one.
+void MemberSession::OnMessage(Message& message) {
+  if (const auto* progress = std::get_if<Progress>(&message)) {
+    if (state_ >= State::kMatching) OnProgress(*progress);
+  } else if (std::holds_alternative<DataReply>(message) ||
+             std::holds_alternative<AllocationReply>(message)) {
+    if (IsFollowing()) handler_.OnReadReply(*this, message);
+  } else if (auto* promise = std::get_if<AttachReply>(&message)) {
+    if (promise->request_id == request_.request_id && state_ == State::kRequested) {
+      OnPromise(*promise);
+    }
+  } else if (auto* rejection = std::get_if<Rejection>(&message)) {
+    if (rejection->request_id == request_.request_id) OnRejection(*rejection);
+  } else {
+    const auto* reply = std::get_if<ErrorReply>(&message);
+    Disconnect(reply != nullptr ? reply->error : Error{ErrorCode::kCorruption, "unexpected reply"});
+  }
+}
+
+void MemberSession::OnProgress(const Progress& progress) {
+  if (progress.durable_seq > kMaxLogCounter) {
+    Disconnect({ErrorCode::kCorruption, "malformed progress report"});
+    return;
+  }
+  if (state_ == State::kMatching) {
+    state_ = State::kCatchingUp;
+    retry_delay_ = {};
+    is_catch_up_current_ = false;
+  } else if (progress.durable_seq > progress_.durable_seq) {
+    lag_limiter_.OnAcknowledged(progress.durable_seq - progress_.durable_seq,
+                                client_.GetLoop().GetTime());
+    is_catch_up_current_ = false;
+  }
+  progress_ = progress;
+  if (!progress.is_resyncing) acknowledged_.seq = progress.durable_seq;
+  handler_.OnProgress(*this);
+}
+
+void MemberSession::OnPromise(AttachReply& reply) {
+  if (request_.epoch == 0 || !IsValidPromise(reply, request_.epoch)) {
+    Disconnect({ErrorCode::kCorruption, "malformed promise"});
+    return;
+  }
+  if (acknowledged_.epoch != request_.epoch) acknowledged_ = {.epoch = request_.epoch, .seq = 0};
+  promise_ = std::move(reply);
+  state_ = State::kPromised;
+  handler_.OnAttachEvent(*this);
+}
+
+void MemberSession::OnRejection(Rejection& rejection) {
+  if (rejection.promised_epoch >= kMaxLogCounter) {
+    Disconnect({ErrorCode::kCorruption, "malformed rejection"});
+    return;
+  }
+  rejection_ = std::move(rejection);
+  state_ = State::kRejected;
+  if (rejection_.reason != RejectionReason::kStaleEpoch) ScheduleRetry();
+  handler_.OnAttachEvent(*this);
+}
+
+void MemberSession::Disconnect(const Error& error) {
+  connection_error_ = error.message;
+  Detach(sent_marks_);
+  state_ = State::kUnreachable;
+  ScheduleRetry();
+  handler_.OnAttachEvent(*this);
+}
+
+}  // namespace walbd

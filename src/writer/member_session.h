@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "protocol/store_client.h"
+#include "writer/lag_limiter.h"
+#include "writer/log_window.h"
+
+namespace walbd {
+
+// The writer's exchange with one member: repeats the attach request until it is accepted, then
+// keeps the member supplied with the log, from the window or by sending it to its peers.
+class MemberSession : private Exchange::Handler {
+ public:
+  enum class State : uint8_t {
+    kIdle,         // No attach is in progress.
+    kUnreachable,  // The connection failed. It will ask again.
+    kRequested,
+    kRejected,  // It will ask again, unless the answer to a probe was that it is available.
+    kPromised,
+    kMatching,
+    kCatchingUp,  // Its log is matched, and ends before the window.
+    kStreaming,
+  };
+
+  // The callbacks must not destroy the session.
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // The state became kUnreachable, kRejected or kPromised.
+    virtual void OnAttachEvent(MemberSession& member) = 0;
+    virtual void OnProgress(MemberSession& member) = 0;
+    virtual void OnReadReply(MemberSession& member, Message& reply) = 0;
+  };
+
+  MemberSession(StoreClient& client, Member member, size_t index, Handler& handler);
+  ~MemberSession() override;
+
+  const Member& GetMember() const { return member_; }
+  size_t GetIndex() const { return index_; }
+  State GetState() const { return state_; }
+  bool IsFollowing() const { return state_ >= State::kCatchingUp; }
+  // Null unless the state is kRejected.
+  const Rejection* GetRejection() const {
+    return state_ == State::kRejected ? &rejection_ : nullptr;
+  }
+  // Valid from kPromised on.
+  const AttachReply& GetPromise() const { return promise_; }
+  // The last report. Only its stable_seq is meaningful unless the member is following.
+  const Progress& GetProgress() const { return progress_; }
+  // The seq up to which this member counts toward commit and can serve reads.
+  uint64_t GetCountedSeq() const {
+    return IsFollowing() && !progress_.is_resyncing ? progress_.durable_seq : 0;
+  }
+  LagLimiter& GetLagLimiter() { return lag_limiter_; }
+  std::string Describe() const;
+
+  // Applies a new layout in which this replica has the same store address.
+  void ChangeLayout(const Member& member, size_t index);
+
+  // Sends `request`, completed for this member, now and after every failure. A claim that the
+  // session already has stays in place meanwhile.
+  void Attach(AttachRequest request);
+  void SetAttachMode(AttachMode mode) { request_.mode = mode; }
+  // Gives up the claim and stops asking.
+  void Detach(const LogMarks& marks);
+  // Treats the member as unreachable, because of `error`.
+  void Disconnect(const Error& error);
+  // Requires kPromised.
+  void Follow(const EpochHistory& epochs, const LogMarks& marks);
+
+  // Sends the entries that the member's window allows. Returns true if the member needs a
+  // SendCatchUp instead.
+  bool SendEntries(LogWindow& window, const LogMarks& marks);
+  void SendCatchUp(const CatchUpRequest& request);
+  bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
+  // The next two require that the member is following.
+  void SendMarks(const LogMarks& marks, uint64_t confirmation_round = 0);
+  void SendRead(const ReadRequest& request) { exchange_->Send(request); }
+
+  // Makes the next SendEntries renew the catch-up request.
+  void InvalidateCatchUp() { is_catch_up_current_ = false; }
+
+ private:
+  void OnMessage(Message& message) override;
+  void OnBroken(const Error& error) override { Disconnect(error); }
+  void OnProgress(const Progress& progress);
+  void OnPromise(AttachReply& reply);
+  void OnRejection(Rejection& rejection);
+  void SendAttach();
+  void ScheduleRetry();
+
+  StoreClient& client_;
+  Member member_;
+  size_t index_;
+  Handler& handler_;
+  std::unique_ptr<Exchange> exchange_;
+  State state_ = State::kIdle;
+  AttachRequest request_;
+  Rejection rejection_;
+  AttachReply promise_;
+  Progress progress_;
+  LogPosition acknowledged_;
+  std::string connection_error_;
+  uint64_t sent_seq_ = 0;
+  LogMarks sent_marks_;
+  bool is_catch_up_current_ = false;
+  LagLimiter lag_limiter_;
+  Duration retry_delay_{};
+  Timer retry_timer_;
+};
+
+// Ordered like the members of the writer's layout.
+using MemberSessions = std::vector<std::unique_ptr<MemberSession>>;
+
+}  // namespace walbd

@@ -1,0 +1,244 @@
+#include "writer/replicator.h"
+
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+using Phase = Attacher::Phase;
+
+// Half of the replicas' spill reserve, so that the other half covers commit marks in flight.
+constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
+// Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
+constexpr uint64_t kMaxRetainedBlocks = 4096;
+constexpr Duration kMarksDelay = 10ms;
+
+}  // namespace
+
+Replicator::Replicator(StoreClient& client, WriterOptions options)
+    : client_(client),
+      loop_(client.GetLoop()),
+      options_(std::move(options)),
+      reads_(loop_, options_.layout, members_, marks_),
+      attacher_(loop_, options_, members_, *this),
+      send_timer_(loop_, [this] { SendEntries(); }),
+      marks_timer_(loop_, [this] { SendStaleMarks(); }) {
+  WALBD_CHECK(options_.layout.Validate().has_value());
+  CreateSessions();
+  attacher_.Restart();
+}
+
+Replicator::~Replicator() {
+  // A member that gets the final commit mark with its DetachRequest needs nothing more, so the
+  // others need not retain the last entries for it.
+  LogMarks final_marks{.commit_seq = marks_.commit_seq, .released_seq = marks_.commit_seq};
+  for (const auto& member : members_) {
+    final_marks.released_seq =
+        std::min(final_marks.released_seq,
+                 std::max(member->GetCountedSeq(), member->GetProgress().stable_seq));
+  }
+  for (const auto& member : members_) member->Detach(final_marks);
+}
+
+void Replicator::CreateSessions() {
+  MemberSessions previous = std::exchange(members_, {});
+  for (const Member& member : options_.layout.members) {
+    const auto kept = std::ranges::find_if(previous, [&member](const auto& session) {
+      return session && session->GetMember().replica_id == member.replica_id &&
+             session->GetMember().store == member.store;
+    });
+    if (kept != previous.end()) {
+      (*kept)->ChangeLayout(member, members_.size());
+      members_.push_back(std::move(*kept));
+    } else {
+      members_.push_back(std::make_unique<MemberSession>(
+          client_, member, members_.size(), static_cast<MemberSession::Handler&>(*this)));
+    }
+  }
+}
+
+void Replicator::UpdateLayout(const VolumeLayout& layout) {
+  if (layout.volume_id != options_.layout.volume_id ||
+      layout.generation <= options_.layout.generation ||
+      layout.size_bytes < options_.layout.size_bytes) {
+    return;
+  }
+  loop_.CountEvent("writer.layout_changed");
+  options_.layout = layout;
+  holding_member_ = nullptr;
+  CreateSessions();
+  attacher_.Restart();
+}
+
+std::string Replicator::DescribeState() const {
+  static constexpr std::array kPhaseNames = {"backing off",       "probing",  "collecting promises",
+                                             "starting an epoch", "attached", "stopped"};
+  std::string text = fmt::format(
+      "{}, commit seq {}, {} entries await a quorum, {} are queued, {} reads are pending",
+      kPhaseNames.at(std::to_underlying(attacher_.GetPhase())), marks_.commit_seq,
+      window_.GetLastSeq() - window_.GetCompletedSeq(), window_.CountUnnumbered(),
+      reads_.CountPendingReads());
+  for (const auto& member : members_) text += "; " + member->Describe();
+  return text;
+}
+
+void Replicator::OnAttachEvent(MemberSession& member) {
+  reads_.OnMemberLost(member);
+  for (const auto& other : members_) other->InvalidateCatchUp();  // Their sources changed.
+  attacher_.ScheduleEvaluation();  // It runs first, so a member that promised is already a source.
+  send_timer_.Defer();
+}
+
+void Replicator::OnLogAdopted(const EpochHistory& epochs) {
+  const EpochRecord& epoch = epochs.back();
+  window_.StartEpoch({.position = {.epoch = epoch.epoch, .seq = epoch.first_seq},
+                      .kind = EntryKind::kEpochStart,
+                      .session_id = epoch.session_id,
+                      .generation = epoch.generation});
+  last_resent_seq_ = window_.GetLastSeq();
+  if (last_resent_seq_ > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
+  holding_member_ = nullptr;
+}
+
+void Replicator::OnProgress(MemberSession& member) {
+  if (member.GetProgress().durable_seq > window_.GetLastSeq()) {
+    member.Disconnect({ErrorCode::kCorruption, "it acknowledged an entry that was never sent"});
+    return;
+  }
+  if (attacher_.GetPhase() == Phase::kStarting) attacher_.OnStartProgress();
+  AdvanceCommit();
+  reads_.OnProgress(member);
+  send_timer_.Defer();
+}
+
+void Replicator::AdvanceCommit() {
+  marks_.released_seq = UINT64_MAX;
+  for (const auto& member : members_) {
+    marks_.released_seq = std::min(marks_.released_seq, member->GetProgress().stable_seq);
+  }
+  const uint64_t quorum_seq = options_.layout.GetQuorumValue(
+      [this](size_t index) { return members_[index]->GetCountedSeq(); });
+  // The window starts at the epoch-start entry, so this also excludes entries of earlier epochs.
+  if (quorum_seq <= window_.GetCompletedSeq()) return;
+  marks_.commit_seq = quorum_seq;
+  if (attacher_.GetPhase() == Phase::kStarting) {
+    attacher_.OnStartCommitted();
+    marks_timer_.Defer();  // The adopted entries may fill the members' spill reserves.
+  }
+  if (quorum_seq >= last_resent_seq_) reads_.SetEnabled(true);
+  window_.CompleteThrough(quorum_seq, loop_.GetTime());
+}
+
+void Replicator::SendEntries() {
+  if (!attacher_.HasLog()) return;
+  TrimWindow();
+  if (attacher_.GetPhase() == Phase::kActive) NumberEntries();
+  bool has_stale_marks = false;
+  for (const auto& member : members_) {
+    if (member->SendEntries(window_, marks_)) SendCatchUp(*member);
+    has_stale_marks |= member->HasStaleMarks(marks_);
+  }
+  if (has_stale_marks && !marks_timer_.IsPending()) marks_timer_.Start(kMarksDelay);
+}
+
+void Replicator::TrimWindow() {
+  uint64_t acknowledged_seq = window_.GetCompletedSeq();
+  for (const auto& member : members_) {
+    if (member->GetState() < MemberSession::State::kMatching) continue;
+    const uint64_t durable_seq = member->IsFollowing() ? member->GetProgress().durable_seq : 0;
+    acknowledged_seq = std::min(acknowledged_seq, durable_seq);
+  }
+  window_.TrimThrough(acknowledged_seq);
+  while (window_.GetCost(window_.GetFirstSeq() - 1, window_.GetCompletedSeq()) >
+         kMaxRetainedBlocks) {
+    window_.TrimThrough(window_.GetFirstSeq());
+  }
+}
+
+bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
+  const uint64_t durable_seq = member.GetProgress().durable_seq;
+  if (!member.IsFollowing() || durable_seq >= window_.GetCompletedSeq()) return false;
+  return durable_seq + 1 < window_.GetFirstSeq() ||
+         now - window_.GetCompletionTime(durable_seq + 1) > LagLimiter::kMaxLagTime ||
+         window_.GetCost(durable_seq, window_.GetCompletedSeq()) > LagLimiter::kMaxLagBlocks;
+}
+
+void Replicator::NumberEntries() {
+  if (window_.CountUnnumbered() == 0) return;
+  const TimePoint now = loop_.GetTime();
+  if (holding_member_ != nullptr) RecordHold(now);
+  bool was_held = std::exchange(holding_member_, nullptr) != nullptr;
+  absl::InlinedVector<MemberSession*, kMaxMemberCount> lagging_members;
+  for (const auto& member : members_) {
+    if (IsLagging(*member, now)) lagging_members.push_back(member.get());
+  }
+  while (window_.CountUnnumbered() > 0 &&
+         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
+    const auto holder = std::ranges::find_if(lagging_members, [now](MemberSession* member) {
+      return member->GetLagLimiter().ShouldHold(now);
+    });
+    if (holder != lagging_members.end()) {
+      if (!was_held) hold_start_time_ = now;
+      const Duration remaining = hold_start_time_ + LagLimiter::kMaxHoldTime - now;
+      if (remaining > Duration::zero()) {
+        holding_member_ = *holder;
+        hold_recorded_time_ = now;
+        send_timer_.StartOrKeepEarlier(remaining);
+        return;
+      }
+    }
+    was_held = false;
+    window_.NumberNext(attacher_.GetEpoch().epoch);
+    for (MemberSession* member : lagging_members) member->GetLagLimiter().OnEntryNumbered();
+  }
+}
+
+void Replicator::RecordHold(TimePoint now) {
+  uint8_t peer_utilization_percent = 0;
+  for (const auto& member : members_) {
+    if (member.get() == holding_member_ || !member->IsFollowing()) continue;
+    peer_utilization_percent =
+        std::max(peer_utilization_percent, member->GetProgress().utilization_percent);
+  }
+  if (holding_member_->GetLagLimiter().RecordHold(now - hold_recorded_time_,
+                                                  peer_utilization_percent, now)) {
+    loop_.CountEvent("writer.slow_member_ignored");
+    spdlog::warn("volume {}: the replica at {} is far slower than its peers and is left behind",
+                 options_.layout.name, holding_member_->GetMember().store.address);
+  }
+}
+
+void Replicator::SendCatchUp(MemberSession& member) {
+  const auto get_known_seq = [this](const MemberSession* source) {
+    if (source->GetMember().replica_id == attacher_.GetSourceReplicaId() &&
+        !source->IsFollowing()) {
+      return source->GetPromise().last_position.seq;
+    }
+    return source->IsFollowing() ? source->GetProgress().durable_seq : 0;
+  };
+  absl::InlinedVector<const MemberSession*, kMaxMemberCount> sources;
+  for (const auto& source : members_) {
+    if (source.get() != &member && source->GetState() >= MemberSession::State::kMatching) {
+      sources.push_back(source.get());
+    }
+  }
+  std::ranges::stable_sort(sources, std::greater(), get_known_seq);
+  CatchUpRequest request{.marks = marks_, .through_seq = window_.GetFirstSeq() - 1};
+  for (const MemberSession* source : sources) {
+    request.source_replica_ids.push_back(source->GetMember().replica_id);
+  }
+  member.SendCatchUp(request);
+}
+
+void Replicator::SendStaleMarks() {
+  for (const auto& member : members_) {
+    if (member->HasStaleMarks(marks_)) member->SendMarks(marks_);
+  }
+}
+
+}  // namespace walbd

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "io/event_loop.h"
+#include "writer/attacher.h"
+#include "writer/log_window.h"
+#include "writer/member_session.h"
+#include "writer/read_dispatcher.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+// A volume of whole blocks: numbers entries, sends them to every member and commits them by quorum.
+//
+// Entries take effect in the order of the Append calls. Only an entry of the writer's own epoch
+// commits by counting. After attaching again, the entries that were waiting for a quorum are sent
+// again in order, and reads wait until those commit: the adopted log may already hold some of them,
+// so the blocks pass through older values meanwhile.
+class Replicator : private MemberSession::Handler, private Attacher::Handler {
+ public:
+  Replicator(StoreClient& client, WriterOptions options);
+  ~Replicator() override;
+
+  const VolumeLayout& GetLayout() const { return options_.layout; }
+  void UpdateLayout(const VolumeLayout& layout);
+  std::string DescribeState() const;
+
+  // `entry` is a write or zero entry without a position. `done` may be empty.
+  void Append(LogEntry&& entry, Callback<Status>&& done) {
+    window_.Push(std::move(entry), std::move(done));
+    send_timer_.Defer();
+  }
+  // Returns the content of `block` after every Append so far, if that is known without a read.
+  std::optional<Buffer> FindBlock(uint64_t block) const { return window_.FindBlock(block); }
+  ReadDispatcher& GetReads() { return reads_; }
+
+ private:
+  void OnAttachEvent(MemberSession& member) override;
+  void OnProgress(MemberSession& member) override;
+  void OnReadReply(MemberSession& member, Message& reply) override {
+    reads_.OnReply(member, reply);
+  }
+  void OnAttachStarted() override { reads_.SetEnabled(false); }
+  void OnLogAdopted(const EpochHistory& epochs) override;
+  void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
+  const LogMarks& GetMarks() const override { return marks_; }
+
+  void CreateSessions();
+  void AdvanceCommit();
+  void SendEntries();
+  void NumberEntries();
+  bool IsLagging(const MemberSession& member, TimePoint now);
+  void RecordHold(TimePoint now);
+  void TrimWindow();
+  void SendCatchUp(MemberSession& member);
+  void SendStaleMarks();
+
+  StoreClient& client_;
+  EventLoop& loop_;
+  WriterOptions options_;
+  LogWindow window_;
+  LogMarks marks_;
+  uint64_t last_resent_seq_ = 0;
+  MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
+  TimePoint hold_start_time_;
+  TimePoint hold_recorded_time_;
+  MemberSessions members_;
+  ReadDispatcher reads_;
+  Attacher attacher_;
+  Timer send_timer_;
+  Timer marks_timer_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,187 @@
+#include "writer/writer.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "writer/partial_writer.h"
+#include "writer/replicator.h"
+
+namespace walbd {
+namespace {
+
+// Bounds the work that one entry or one allocation query causes in a store.
+constexpr uint64_t kMaxRangeBlocks = kGiB / kBlockSize;
+
+// Runs `done` with the first error, or with success, after every callback that it made has run.
+class StatusJoiner {
+ public:
+  explicit StatusJoiner(Callback<Status> done) : state_(std::make_shared<State>()) {
+    state_->done = std::move(done);
+  }
+
+  Callback<Status> MakeCallback() {
+    ++state_->pending_count;
+    return [state = state_](Status status) {
+      if (state->status) state->status = std::move(status);
+      if (--state->pending_count == 0) state->done(std::move(state->status));
+    };
+  }
+
+ private:
+  struct State {
+    size_t pending_count = 0;
+    Status status;
+    Callback<Status> done;
+  };
+
+  std::shared_ptr<State> state_;
+};
+
+// Returns `size` bytes of `pieces`, starting at `offset`.
+BufferList SliceBuffers(const std::vector<BufferList>& pieces, uint64_t offset, uint64_t size) {
+  BufferList result;
+  for (const BufferList& piece : pieces) {
+    for (const Buffer& buffer : piece) {
+      const uint64_t skipped_size = std::min<uint64_t>(offset, buffer.size());
+      const uint64_t taken_size = std::min(size, buffer.size() - skipped_size);
+      if (taken_size > 0) result.push_back(buffer.Slice(skipped_size, taken_size));
+      offset -= skipped_size;
+      size -= taken_size;
+    }
+  }
+  return result;
+}
+
+std::vector<AllocationExtent> ConvertToExtents(const BlockList& blocks, uint64_t offset,
+                                               uint64_t end_offset) {
+  std::vector<AllocationExtent> extents;
+  const auto extend_to = [&](uint64_t block, bool is_hole) {
+    const uint64_t next_offset = std::min(block * kBlockSize, end_offset);
+    if (next_offset <= offset) return;
+    if (extents.empty() || extents.back().is_hole != is_hole) extents.push_back({0, is_hole});
+    extents.back().size += next_offset - std::exchange(offset, next_offset);
+  };
+  for (const BlockRange& range : blocks.ranges) {
+    extend_to(range.first, true);
+    extend_to(range.GetEnd(), false);
+  }
+  extend_to(blocks.end_block, true);
+  return extents;
+}
+
+// Splits byte requests into the whole-block operations of a Replicator.
+class ByteWriter final : public Writer {
+ public:
+  ByteWriter(StoreClient& client, WriterOptions options)
+      : replicator_(client, std::move(options)), partial_writer_(replicator_) {}
+
+  const VolumeLayout& GetLayout() const override { return replicator_.GetLayout(); }
+  void UpdateLayout(const VolumeLayout& layout) override { replicator_.UpdateLayout(layout); }
+  std::string DescribeState() const override { return replicator_.DescribeState(); }
+  uint64_t GetSize() const override { return GetLayout().size_bytes; }
+
+  void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
+    CheckRange(offset, size);
+    const uint64_t first_block = offset / kBlockSize;
+    const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
+    if (size == block_count * kBlockSize && block_count <= kMaxReadBlocks) {
+      replicator_.GetReads().ReadData({first_block, static_cast<uint32_t>(block_count)},
+                                      std::move(done));
+      return;
+    }
+    const auto pieces =
+        std::make_shared<std::vector<BufferList>>(DivideRoundingUp(block_count, kMaxReadBlocks));
+    StatusJoiner joiner([pieces, offset, size, done = std::move(done)](Status status) mutable {
+      status ? done(SliceBuffers(*pieces, offset % kBlockSize, size))
+             : done(std::unexpected(std::move(status.error())));
+    });
+    for (size_t index = 0; index < pieces->size(); ++index) {
+      const uint64_t skipped_count = index * kMaxReadBlocks;
+      const auto count = std::min<uint32_t>(kMaxReadBlocks, block_count - skipped_count);
+      replicator_.GetReads().ReadData(
+          {first_block + skipped_count, count},
+          [pieces, index, piece_done = joiner.MakeCallback()](Result<BufferList> data) mutable {
+            if (data) (*pieces)[index] = std::move(*data);
+            piece_done(data ? Status() : std::unexpected(std::move(data.error())));
+          });
+    }
+  }
+
+  void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
+    const auto slice = [&](uint64_t start, uint64_t size) {
+      return data.Slice(start - offset, size);
+    };
+    const auto make_entry = [&](BlockRange blocks) {
+      return MakeWriteEntry(blocks.first,
+                            slice(blocks.first * kBlockSize, blocks.count * kBlockSize));
+    };
+    SplitWrite(offset, data.size(), kMaxEntryBlocks, slice, make_entry, std::move(done));
+  }
+
+  void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override {
+    const auto make_zeros = [](uint64_t, uint64_t length) {
+      return Buffer::AllocateZeroed(length);
+    };
+    const auto make_entry = [](BlockRange blocks) {
+      return LogEntry{.kind = EntryKind::kZero, .blocks = blocks};
+    };
+    SplitWrite(offset, size, kMaxRangeBlocks, make_zeros, make_entry, std::move(done));
+  }
+
+  void GetAllocation(uint64_t offset, uint64_t size,
+                     Callback<std::vector<AllocationExtent>> done) override {
+    CheckRange(offset, size);
+    const uint64_t first_block = offset / kBlockSize;
+    const uint64_t block_count =
+        std::min(DivideRoundingUp(offset + size, kBlockSize) - first_block, kMaxRangeBlocks);
+    replicator_.GetReads().ReadAllocation(
+        {first_block, static_cast<uint32_t>(block_count)},
+        [offset, size, done = std::move(done)](const BlockList& blocks) mutable {
+          done(ConvertToExtents(blocks, offset, offset + size));
+        });
+  }
+
+ private:
+  void CheckRange(uint64_t offset, uint64_t size) const {
+    WALBD_CHECK(size > 0 && offset <= GetSize() && size <= GetSize() - offset);
+  }
+
+  // Appends `make_entry(blocks)` for the whole blocks, at most `max_entry_blocks` each, and patches
+  // a partial first and last block with `make_patch(offset, size)`.
+  void SplitWrite(uint64_t offset, uint64_t size, uint64_t max_entry_blocks, auto make_patch,
+                  auto make_entry, Callback<Status>&& done) {
+    CheckRange(offset, size);
+    const uint64_t end_offset = offset + size;
+    const uint64_t head_end = std::min(RoundUp(offset, kBlockSize), end_offset);
+    const uint64_t tail_offset = std::max(end_offset / kBlockSize * kBlockSize, head_end);
+    if (offset < head_end || tail_offset < end_offset) {
+      StatusJoiner joiner(std::move(done));
+      done = head_end < tail_offset ? joiner.MakeCallback() : nullptr;
+      for (const auto& [start, end] :
+           {std::pair(offset, head_end), std::pair(tail_offset, end_offset)}) {
+        if (start < end)
+          partial_writer_.Write(start, make_patch(start, end - start), joiner.MakeCallback());
+      }
+    }
+    // Entries commit in order, so the last one completes them all.
+    const uint64_t end_block = tail_offset / kBlockSize;
+    for (uint64_t block = head_end / kBlockSize; block < end_block; block += max_entry_blocks) {
+      const BlockRange blocks{block,
+                              static_cast<uint32_t>(std::min(max_entry_blocks, end_block - block))};
+      partial_writer_.Append(make_entry(blocks),
+                             blocks.GetEnd() == end_block ? std::exchange(done, nullptr) : nullptr);
+    }
+  }
+
+  Replicator replicator_;
+  PartialWriter partial_writer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Writer> Writer::Create(StoreClient& client, WriterOptions options) {
+  return std::make_unique<ByteWriter>(client, std::move(options));
+}
+
+}  // namespace walbd
