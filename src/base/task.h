@@ -110,6 +110,8 @@ class Future {
     };
   }
 
+  bool IsReady() const { return state_->value.has_value(); }
+
   auto operator co_await() { return Awaiter{state_.get()}; }
 
  private:

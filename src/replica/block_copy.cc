@@ -1,0 +1,182 @@
+#include "replica/block_copy.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "protocol/validation.h"
+#include "replica/block_data.h"
+
+namespace walbd {
+namespace {
+
+// Small enough that serving one batch delays the source's clients by a fraction of a millisecond.
+constexpr uint64_t kBatchBlocks = 128;
+constexpr size_t kMaxPendingBatches = 64;
+constexpr uint64_t kMaxScannedBlocks = 16384;  // For one batch, including the skipped ones.
+constexpr Duration kCursorSaveInterval = 100ms;
+
+void AddRanges(Roaring& blocks, const BlockList& list) {
+  for (const BlockRange& range : list.ranges) blocks.addRange(range.first, range.GetEnd());
+}
+
+}  // namespace
+
+BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
+                     CopyProgress& progress)
+    : core_(core),
+      repairer_(repairer),
+      source_(std::move(source)),
+      record_(record),
+      progress_(progress),
+      copier_(core.log.CreateCopier()),
+      min_commit_seq_(core.log.GetCommitSeq()) {}
+
+Task<Result<uint64_t>> BlockCopy::Run() {
+  Status status;
+  if (record_.start_seq > record_.base.seq) status = co_await ListBlocks();
+  if (status) status = co_await CopyBlocks();
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  std::vector<BlockRange> no_blocks;
+  const Result<ReadBlocksReply> reply =
+      co_await core_.ReadFromPeer(source_, std::move(no_blocks), min_commit_seq_);
+  if (!reply) co_return std::unexpected(reply.error());
+  co_return reply->commit_seq;
+}
+
+// The whole set is fetched first, because the source's record of changes keeps growing with
+// entries that this replica gets from the log.
+Task<Status> BlockCopy::ListBlocks() {
+  bool is_incremental = true;
+  for (uint64_t block = record_.cursor_block; block < core_.log.GetBlockCount();) {
+    ListBlocksRequest request{.replica_id = source_.replica_id,
+                              .min_commit_seq = record_.start_seq,
+                              .first_block = block,
+                              .changed_after_seq = record_.base.seq};
+    const Result<ListBlocksReply> reply =
+        co_await core_.context.GetPeers().Call(source_.store, std::move(request), kPeerTimeout);
+    if (!reply) co_return std::unexpected(reply.error());
+    if (!IsValidBlockList(reply->blocks, block, core_.log.GetBlockCount())) {
+      co_return MakeError(ErrorCode::kCorruption, "block list from {} is out of range",
+                          source_.store.address);
+    }
+    AddRanges(blocks_to_copy_, reply->blocks);
+    is_incremental = is_incremental && reply->is_incremental;
+    block = reply->blocks.end_block;
+  }
+  core_.loop.CountEvent(is_incremental ? "replica.resync_incremental" : "replica.resync_full");
+  for (uint64_t block = record_.cursor_block;
+       !is_incremental && block < core_.log.GetBlockCount();) {
+    const BlockList list = co_await core_.ListAllocatedBlocks(block);
+    AddRanges(own_blocks_, list);
+    block = list.end_block;
+  }
+  blocks_to_copy_ |= own_blocks_;
+  progress_.remaining_blocks = blocks_to_copy_.cardinality();
+  progress_.total_blocks = std::max(progress_.total_blocks, progress_.remaining_blocks);
+  co_return Status();
+}
+
+Task<Status> BlockCopy::CopyBlocks() {
+  struct PendingBatch {
+    Future<Status> result;
+    uint64_t end_block = 0;
+    uint64_t scanned_count = 0;
+  };
+  std::deque<PendingBatch> pending;
+  TaskGroup batches;
+  auto position = blocks_to_copy_.begin();
+  const auto end = blocks_to_copy_.end();
+  while (position != end || !pending.empty()) {
+    if (position == end || pending.size() == kMaxPendingBatches ||
+        (!pending.empty() && pending.front().result.IsReady())) {
+      Status status = co_await pending.front().result;
+      co_await Sleep(core_.loop, Duration::zero());  // Lets the batch's task finish.
+      if (!status) co_return status;
+      progress_.remaining_blocks -= pending.front().scanned_count;
+      SaveCursor(pending.front().end_block);
+      pending.pop_front();
+      continue;
+    }
+    PendingBatch& batch = pending.emplace_back();
+    std::vector<BlockRange> ranges;
+    uint64_t block_count = 0;
+    for (; position != end && block_count < kBatchBlocks && batch.scanned_count < kMaxScannedBlocks;
+         ++position, ++batch.scanned_count) {
+      batch.end_block = uint64_t{*position} + 1;
+      if (copier_->IsOverwritten(*position)) continue;
+      AppendBlock(ranges, *position);
+      ++block_count;
+    }
+    BandwidthLimiter::Permit permit =
+        co_await core_.context.GetResyncLimiter().Acquire(block_count * kBlockSize);
+    batches.Spawn(CopyBatch(std::move(ranges), std::move(permit), batch.result.MakeCallback()));
+  }
+  co_return Status();
+}
+
+Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit /*permit*/,
+                            Callback<Status> done) {
+  if (HoldsAnyBlock(ranges)) {
+    Result<std::vector<BlockRange>> differing = co_await FindDifferingBlocks(std::move(ranges));
+    if (!differing) co_return done(std::unexpected(std::move(differing.error())));
+    ranges = std::move(*differing);
+  }
+  BlockData data;
+  if (!ranges.empty()) {
+    Result<ReadBlocksReply> reply = co_await core_.ReadFromPeer(source_, ranges, min_commit_seq_);
+    if (!reply) co_return done(std::unexpected(std::move(reply.error())));
+    data = std::move(reply->data);
+  }
+  if (!data.damaged_indexes.empty()) {
+    core_.loop.CountEvent("replica.resync_source_damaged");
+    repairer_.AddDamagedBlocks(ranges, data);
+    data = MaterializeDamage(data);
+  }
+  // Even an empty write waits for a checkpoint: a block that compared equal may have been copied by
+  // an earlier attempt that did not wait for one.
+  Future<> written;
+  copier_->Write(std::move(ranges), std::move(data), written.MakeCallback());
+  co_await written;
+  done(Status());
+}
+
+bool BlockCopy::HoldsAnyBlock(const std::vector<BlockRange>& ranges) const {
+  return std::ranges::any_of(ExpandRanges(ranges), [this](uint64_t block) {
+    return own_blocks_.contains(static_cast<uint32_t>(block));
+  });
+}
+
+Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
+    std::vector<BlockRange> ranges) {
+  HashBlocksRequest request;
+  request.replica_id = source_.replica_id;
+  request.min_commit_seq = min_commit_seq_;
+  request.ranges = ranges;
+  const Result<HashBlocksReply> reply =
+      co_await core_.context.GetPeers().Call(source_.store, std::move(request), kPeerTimeout);
+  if (!reply) co_return std::unexpected(reply.error());
+  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
+  if (reply->hashes.size() != blocks.size()) {
+    co_return MakeError(ErrorCode::kCorruption, "malformed hashes from {}", source_.store.address);
+  }
+  const BlockData own_data = co_await core_.ReadBlocks(std::move(ranges));
+  const std::vector<std::optional<Hash128>> own_hashes = HashBlocks(own_data);
+  std::vector<BlockRange> differing;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (!own_hashes[index] || own_hashes[index] != reply->hashes[index]) {
+      AppendBlock(differing, blocks[index]);
+    }
+  }
+  if (CountBlocks(differing) < blocks.size()) core_.loop.CountEvent("replica.resync_hash_matched");
+  co_return differing;
+}
+
+void BlockCopy::SaveCursor(uint64_t cursor_block) {
+  record_.cursor_block = cursor_block;
+  if (core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
+  cursor_save_time_ = core_.loop.GetTime();
+  core_.SaveMetadata();
+}
+
+}  // namespace walbd

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <roaring/roaring.hh>
+#include <vector>
+
+#include "base/task.h"
+#include "replica/repairer.h"
+#include "replica/replica_core.h"
+
+namespace walbd {
+
+struct CopyProgress {
+  uint64_t total_blocks = 0;
+  uint64_t remaining_blocks = 0;
+};
+
+// One attempt to copy the blocks that a resyncing replica lacks from one source, starting at the
+// cursor of its ResyncRecord. The replica follows the log meanwhile, and skips the blocks that the
+// log overwrites.
+class BlockCopy {
+ public:
+  BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
+            CopyProgress& progress);
+
+  // Returns a seq that no copied block is newer than. The copies are durable.
+  Task<Result<uint64_t>> Run();
+
+ private:
+  Task<Status> ListBlocks();
+  Task<Status> CopyBlocks();
+  Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
+                   Callback<Status> done);
+  // Returns the blocks of `ranges` whose hashes differ between this replica and the source.
+  Task<Result<std::vector<BlockRange>>> FindDifferingBlocks(std::vector<BlockRange> ranges);
+  bool HoldsAnyBlock(const std::vector<BlockRange>& ranges) const;
+  void SaveCursor(uint64_t cursor_block);
+
+  ReplicaCore& core_;
+  Repairer& repairer_;
+  const Member source_;
+  ResyncRecord& record_;
+  CopyProgress& progress_;
+  const std::unique_ptr<ReplicaLog::Copier> copier_;
+  const uint64_t min_commit_seq_;
+  Roaring blocks_to_copy_;
+  Roaring own_blocks_;  // Compared by hash first. Empty if the source listed exactly what changed.
+  TimePoint cursor_save_time_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,51 @@
+#include "replica/block_data.h"
+
+#include <algorithm>
+
+namespace walbd {
+
+void AppendBlock(std::vector<BlockRange>& ranges, uint64_t block) {
+  if (ranges.empty() || ranges.back().GetEnd() != block) ranges.push_back({.first = block});
+  ++ranges.back().count;
+}
+
+std::vector<uint64_t> ExpandRanges(std::span<const BlockRange> ranges) {
+  std::vector<uint64_t> blocks;
+  for (const BlockRange& range : ranges) {
+    for (uint64_t block = range.first; block < range.GetEnd(); ++block) blocks.push_back(block);
+  }
+  return blocks;
+}
+
+std::vector<std::optional<Hash128>> HashBlocks(const BlockData& data) {
+  std::vector<std::optional<Hash128>> hashes(data.checksums.size(), Hash128());
+  size_t offset = 0;
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (data.checksums[index] == kHoleChecksum) continue;
+    hashes[index] = ComputeHash128(data.payload.span().subspan(offset, kBlockSize));
+    offset += kBlockSize;
+  }
+  for (const uint32_t index : data.damaged_indexes) hashes[index].reset();
+  return hashes;
+}
+
+BlockData MaterializeDamage(const BlockData& data) {
+  constexpr uint32_t kWrongChecksumOfZeros = 1;
+  BlockData result{.checksums = data.checksums,
+                   .payload = Buffer::AllocateZeroed(data.payload.size() +
+                                                     data.damaged_indexes.size() * kBlockSize)};
+  const uint8_t* input = data.payload.data();
+  uint8_t* output = result.payload.data();
+  for (uint32_t index = 0; index < data.checksums.size(); ++index) {
+    if (std::ranges::binary_search(data.damaged_indexes, index)) {
+      result.checksums[index] = kWrongChecksumOfZeros;
+      output += kBlockSize;
+    } else if (data.checksums[index] != kHoleChecksum) {
+      output = std::copy_n(input, kBlockSize, output);
+      input += kBlockSize;
+    }
+  }
+  return result;
+}
+
+}  // namespace walbd

@@ -1,0 +1,27 @@
+#pragma once
+
+// Operations on lists of blocks and their content.
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/checksum.h"
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+// Appends `block` to `ranges`, extending the last range if it is adjacent.
+void AppendBlock(std::vector<BlockRange>& ranges, uint64_t block);
+
+std::vector<uint64_t> ExpandRanges(std::span<const BlockRange> ranges);
+
+// Returns the hash of each block of `data`, as HashBlocksReply defines them.
+std::vector<std::optional<Hash128>> HashBlocks(const BlockData& data);
+
+// Gives each damaged block of `data` content that fails its checksum, so that it stays detectably
+// damaged where it is written.
+BlockData MaterializeDamage(const BlockData& data);
+
+}  // namespace walbd

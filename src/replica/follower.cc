@@ -1,0 +1,64 @@
+#include "replica/follower.h"
+
+#include <utility>
+
+namespace walbd {
+
+Follower::Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer,
+                   const LogMarks& marks)
+    : core_(core),
+      writer_(std::move(writer)),
+      queue_(core, core.metadata.promised_epoch),
+      replayer_(core, queue_, resyncer, core.metadata.promised_epoch),
+      progress_timer_(core.loop, [this] { SendProgress(); }) {
+  core_.log.Release(
+      released_seq_);  // What an earlier writer released may not hold for new members.
+  ApplyMarks(marks);
+  ScheduleProgress();
+}
+
+void Follower::ApplyMarks(const LogMarks& marks) {
+  queue_.Commit(marks.commit_seq);
+  if (std::exchange(released_seq_, marks.released_seq) != marks.released_seq) {
+    core_.log.Release(released_seq_);
+  }
+}
+
+void Follower::OnAppend(AppendRequest& request) {
+  ApplyMarks(request.marks);
+  is_streaming_ = true;
+  if (Status pushed = queue_.Push(std::move(request.entry)); !pushed) {
+    writer_.Fail(std::move(pushed.error()));
+  }
+}
+
+void Follower::OnCatchUp(CatchUpRequest& request) {
+  ApplyMarks(request.marks);
+  is_streaming_ = false;
+  replayer_.CatchUp(request.through_seq, std::move(request.source_replica_ids));
+}
+
+void Follower::OnMark(const MarkRequest& request) {
+  ApplyMarks(request.marks);
+  if (request.confirmation_round == 0) return;
+  confirmation_round_ = request.confirmation_round;
+  ScheduleProgress();
+}
+
+bool Follower::IsCurrent() const {
+  const LogPosition last_position = queue_.GetLastPosition();
+  return last_position.epoch == core_.metadata.promised_epoch &&
+         (is_streaming_ || last_position.seq >= queue_.GetKnownCommitSeq());
+}
+
+void Follower::SendProgress() {
+  writer_.Send(
+      Progress{.durable_seq = core_.log.GetDurableSeq(),
+               .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
+               .confirmation_round = confirmation_round_,
+               .window_blocks = core_.log.GetWindowBlocks(),
+               .utilization_percent = core_.context.GetUtilizationPercent(),
+               .is_resyncing = core_.IsResyncing()});
+}
+
+}  // namespace walbd

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replica/append_queue.h"
+#include "replica/replayer.h"
+#include "replica/replica_core.h"
+#include "replica/reply_address.h"
+
+namespace walbd {
+
+// A replica's side of one epoch, from the moment its log is matched with the writer's until it
+// promises again or loses the writer. Destroying it drops the entries that were not yet appended.
+class Follower {
+ public:
+  Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer, const LogMarks& marks);
+
+  void OnAppend(AppendRequest& request);
+  void OnCatchUp(CatchUpRequest& request);
+  void OnMark(const MarkRequest& request);
+  void ApplyMarks(const LogMarks& marks);
+  void Commit(uint64_t seq) { queue_.Commit(seq); }
+
+  void AppendAdmittedEntries() { queue_.AppendAdmittedEntries(); }
+  // Reports the log's state at the end of this loop iteration.
+  void ScheduleProgress() { progress_timer_.Defer(); }
+
+  // False while it has yet to reach the entries that the writer sends.
+  bool IsCurrent() const;
+
+ private:
+  void SendProgress();
+
+  ReplicaCore& core_;
+  const ReplyAddress writer_;
+  AppendQueue queue_;
+  Replayer replayer_;
+  uint64_t released_seq_ = 0;
+  uint64_t confirmation_round_ = 0;
+  bool is_streaming_ = false;
+  Timer progress_timer_;
+};
+
+}  // namespace walbd

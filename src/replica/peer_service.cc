@@ -1,0 +1,124 @@
+#include "replica/peer_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/validation.h"
+#include "replica/block_data.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kCommitTimeout = 1s;
+// Covers a request that overtakes the writer's FollowRequest or the journal write of an entry.
+constexpr Duration kEntryTimeout = 50ms;
+
+Buffer ConcatenatePayloads(const std::vector<LogEntry>& entries) {
+  size_t size = 0;
+  for (const LogEntry& entry : entries) size += entry.payload.size();
+  Buffer payload = Buffer::Allocate(size);
+  uint8_t* output = payload.data();
+  for (const LogEntry& entry : entries)
+    output = std::ranges::copy(entry.payload.span(), output).out;
+  return payload;
+}
+
+}  // namespace
+
+Status PeerService::CheckCanServeData() const {
+  if (core_.CanServeData()) return {};
+  return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", core_.log.GetReplicaId(),
+                   core_.log.IsSuspect() ? "suspect" : "resyncing");
+}
+
+Task<Status> PeerService::WaitForCommit(uint64_t seq) {
+  auto is_decided = [this, seq] {
+    return !core_.CanServeData() || core_.log.GetCommitSeq() >= seq;
+  };
+  const bool is_in_time = co_await core_.WaitUntil(is_decided, kCommitTimeout);
+  if (is_in_time) co_return CheckCanServeData();
+  co_return MakeError(ErrorCode::kUnavailable, "replica {:016x} has committed seq {}, not {}",
+                      core_.log.GetReplicaId(), core_.log.GetCommitSeq(), seq);
+}
+
+Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
+  if (request.first_block >= core_.log.GetBlockCount()) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "first_block {} is out of range",
+                        request.first_block);
+  }
+  Status status = co_await WaitForCommit(request.min_commit_seq);
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  ListBlocksReply reply;
+  if (request.changed_after_seq && *request.changed_after_seq <= request.min_commit_seq) {
+    std::optional<BlockList> changed = core_.log.ListChangedBlocks(
+        *request.changed_after_seq, request.min_commit_seq, request.first_block);
+    reply.is_incremental = changed.has_value();
+    if (changed) reply.blocks = std::move(*changed);
+  }
+  if (!reply.is_incremental) reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
+  co_return reply;
+}
+
+Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
+  const auto is_valid = [this](const BlockRange& range) {
+    return range.count > 0 && range.IsWithin(core_.log.GetBlockCount());
+  };
+  if (!std::ranges::all_of(request.ranges, is_valid) ||
+      CountBlocks(request.ranges) > kMaxReadBlocks) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "the ranges are empty, out of range or above {} blocks", kMaxReadBlocks);
+  }
+  Status status = co_await WaitForCommit(request.min_commit_seq);
+  ReadBlocksReply reply;
+  if (status) {
+    reply.data = co_await core_.ReadBlocks(request.ranges);
+    status = CheckCanServeData();  // A resync may have started to overwrite the blocks.
+  }
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  repairer_.AddDamagedBlocks(request.ranges, reply.data);
+  reply.commit_seq = core_.log.GetCommitSeq();
+  co_return reply;
+}
+
+Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
+  ReadBlocksRequest read_request = std::move(request);
+  const Result<ReadBlocksReply> read = co_await Answer(std::move(read_request));
+  if (!read) co_return std::unexpected(read.error());
+  co_return HashBlocksReply{.commit_seq = read->commit_seq, .hashes = HashBlocks(read->data)};
+}
+
+Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request) {
+  const auto is_matched = [this, &request] {
+    return core_.metadata.matched_epoch == request.writer_epoch && !core_.log.IsSuspect();
+  };
+  auto has_entry = [&] { return is_matched() && core_.log.GetDurableSeq() > request.after_seq; };
+  const bool is_durable = co_await core_.WaitUntil(has_entry, kEntryTimeout);
+  Result<std::vector<LogEntry>> entries;
+  if (is_durable) {
+    Future<Result<std::vector<LogEntry>>> read;
+    core_.log.ReadEntries(request.after_seq, kMaxReadBlocks, read.MakeCallback());
+    entries = co_await read;
+  }
+  if (!is_matched()) {
+    co_return MakeError(ErrorCode::kUnavailable, "replica {:016x} does not follow epoch {}",
+                        core_.log.GetReplicaId(), request.writer_epoch);
+  }
+  FetchEntriesReply reply{.commit_seq = core_.log.GetCommitSeq()};
+  if (entries) {
+    reply.payload = ConcatenatePayloads(*entries);
+    reply.entries = std::move(*entries);
+  } else if (reply.commit_seq > request.after_seq) {
+    reply.is_freed = true;
+    reply.can_resync = core_.CanServeData();
+    reply.epochs = core_.log.GetEpochs();
+    std::erase_if(reply.epochs,
+                  [&](const auto& epoch) { return epoch.first_seq > reply.commit_seq; });
+  } else {
+    // The entry may exist nowhere else. The writer then times out and adopts another member's log.
+    core_.loop.CountEvent("replica.uncommitted_entry_damaged");
+    co_return std::unexpected(std::move(entries.error()));
+  }
+  co_return reply;
+}
+
+}  // namespace walbd

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/task.h"
+#include "replica/repairer.h"
+#include "replica/replica_core.h"
+#include "replica/reply_address.h"
+
+namespace walbd {
+
+// Answers the requests for a replica's entries and blocks that do not come from its writer: replay,
+// resync, repair and verification.
+class PeerService {
+ public:
+  PeerService(ReplicaCore& core, Repairer& repairer) : core_(core), repairer_(repairer) {}
+
+  template <typename Request>
+  void Serve(Request request, const ReplyAddress& client) {
+    if (tasks_.GetTaskCount() >= kMaxConcurrentRequests || client.IsCongested()) {
+      client.SendError({ErrorCode::kUnavailable, "the replica has too many requests"});
+      return;
+    }
+    tasks_.Spawn(SendAnswer(Answer(std::move(request)), client));
+  }
+
+ private:
+  static constexpr size_t kMaxConcurrentRequests = 256;
+
+  template <typename Reply>
+  static Task<> SendAnswer(Task<Result<Reply>> answer, ReplyAddress client) {
+    Result<Reply> reply = co_await std::move(answer);
+    reply ? client.Send(*reply) : client.SendError(std::move(reply.error()));
+  }
+
+  Task<Result<ListBlocksReply>> Answer(ListBlocksRequest request);
+  Task<Result<ReadBlocksReply>> Answer(ReadBlocksRequest request);
+  Task<Result<HashBlocksReply>> Answer(HashBlocksRequest request);
+  Task<Result<FetchEntriesReply>> Answer(FetchEntriesRequest request);
+  Task<Status> WaitForCommit(uint64_t seq);
+  Status CheckCanServeData() const;
+
+  ReplicaCore& core_;
+  Repairer& repairer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,108 @@
+#include "replica/replayer.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "protocol/validation.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kFetchTimeout = 500ms;
+constexpr Duration kMaxFetchTimeout = 8s;
+constexpr Duration kRetryDelay = 10ms;
+// A replica that cannot keep up with the log would otherwise restart its resync continuously.
+constexpr Duration kMinResyncInterval = 250ms;
+constexpr Duration kMaxResyncInterval = 8s;
+
+}  // namespace
+
+void Replayer::CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replica_ids) {
+  through_seq_ = through_seq;
+  source_replica_ids_ = std::move(source_replica_ids);
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Replay());
+}
+
+Task<> Replayer::Replay() {
+  fetch_timeout_ = kFetchTimeout;
+  Duration retry_delay = kRetryDelay;
+  while (queue_.GetLastPosition().seq < through_seq_) {
+    if (core_.is_resetting || queue_.GetQueuedCost() > kMaxReadBlocks) {
+      co_await core_.changed.Wait();
+      continue;
+    }
+    const bool has_advanced = co_await FetchFromAnySource();
+    if (has_advanced) {
+      retry_delay = kRetryDelay;
+      continue;
+    }
+    co_await Sleep(core_.loop, retry_delay);
+    retry_delay = std::min(2 * retry_delay, kFetchTimeout);
+  }
+}
+
+Task<bool> Replayer::FetchFromAnySource() {
+  std::vector<uint64_t> source_ids = source_replica_ids_;
+  std::ranges::stable_partition(source_ids,
+                                [this](uint64_t id) { return id == working_source_id_; });
+  const uint64_t after_seq = queue_.GetLastPosition().seq;
+  std::optional<FetchEntriesReply> offer;
+  uint64_t offering_source_id = 0;
+  bool has_timed_out = false;
+  for (const uint64_t source_id : source_ids) {
+    const Member* source = core_.metadata.layout.FindMember(source_id);
+    if (source == nullptr) continue;
+    const FetchEntriesRequest request{
+        .replica_id = source_id, .writer_epoch = writer_epoch_, .after_seq = after_seq};
+    Result<FetchEntriesReply> reply =
+        co_await core_.context.GetPeers().Call(source->store, request, fetch_timeout_);
+    if (queue_.GetLastPosition().seq != after_seq) co_return true;  // The writer supplied it.
+    has_timed_out = has_timed_out || (!reply && reply.error().code == ErrorCode::kTimeout);
+    if (!reply) continue;
+    if (PushEntries(*reply)) {
+      working_source_id_ = source_id;
+      co_return true;
+    }
+    if (!offer && IsValidResyncOffer(*reply)) {
+      offer = std::move(*reply);
+      offering_source_id = source_id;
+    }
+  }
+  if (has_timed_out) fetch_timeout_ = std::min(2 * fetch_timeout_, kMaxFetchTimeout);
+  const TimePoint now = core_.loop.GetTime();
+  if (!offer || !queue_.IsEmpty() || now < next_resync_time_) co_return false;
+  resync_interval_ = std::clamp(core_.IsResyncing() ? 2 * resync_interval_ : Duration::zero(),
+                                kMinResyncInterval, kMaxResyncInterval);
+  next_resync_time_ = now + resync_interval_;
+  working_source_id_ = offering_source_id;
+  resyncer_.Start(offer->commit_seq, std::move(offer->epochs), offering_source_id);
+  co_return true;
+}
+
+bool Replayer::PushEntries(FetchEntriesReply& reply) {
+  const uint64_t previous_seq = queue_.GetLastPosition().seq;
+  if (!reply.entries.empty()) queue_.Commit(reply.commit_seq);
+  size_t offset = 0;
+  for (LogEntry& entry : reply.entries) {
+    const size_t size =
+        std::min(entry.checksums.size() * kBlockSize, reply.payload.size() - offset);
+    entry.payload = reply.payload.Slice(offset, size);
+    offset += size;
+    if (!queue_.Push(std::move(entry))) break;
+  }
+  if (queue_.GetLastPosition().seq == previous_seq) return false;
+  core_.loop.CountEvent("replica.entries_replayed");
+  return true;
+}
+
+bool Replayer::IsValidResyncOffer(const FetchEntriesReply& reply) const {
+  const LogPosition last_position = queue_.GetLastPosition();
+  return reply.is_freed && reply.can_resync && reply.commit_seq > last_position.seq &&
+         reply.commit_seq <= kMaxLogCounter && !reply.epochs.empty() &&
+         IsValidHistory(reply.epochs) && reply.epochs.back().first_seq <= reply.commit_seq &&
+         reply.epochs.back().epoch >= last_position.epoch &&
+         reply.epochs.back().epoch <= writer_epoch_;
+}
+
+}  // namespace walbd

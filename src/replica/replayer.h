@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/task.h"
+#include "replica/append_queue.h"
+#include "replica/replica_core.h"
+#include "replica/resyncer.h"
+
+namespace walbd {
+
+// Fetches the entries that a replica missed from its peers, in order. If no peer can supply the
+// next entry and one has freed it, the replica is marked for resync. It never skips an entry
+// otherwise.
+class Replayer {
+ public:
+  Replayer(ReplicaCore& core, AppendQueue& queue, Resyncer& resyncer, uint64_t writer_epoch)
+      : core_(core), queue_(queue), resyncer_(resyncer), writer_epoch_(writer_epoch) {}
+
+  // Replaces the target and the sources of the replay, and starts it if needed.
+  void CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replica_ids);
+
+ private:
+  Task<> Replay();
+  // Returns whether the replica got further.
+  Task<bool> FetchFromAnySource();
+  bool PushEntries(FetchEntriesReply& reply);
+  bool IsValidResyncOffer(const FetchEntriesReply& reply) const;
+
+  ReplicaCore& core_;
+  AppendQueue& queue_;
+  Resyncer& resyncer_;
+  const uint64_t writer_epoch_;
+  uint64_t through_seq_ = 0;
+  std::vector<uint64_t> source_replica_ids_;
+  uint64_t working_source_id_ = 0;  // Supplied the last entries.
+  Duration fetch_timeout_{};
+  TimePoint next_resync_time_;
+  Duration resync_interval_{};
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

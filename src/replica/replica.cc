@@ -1,0 +1,296 @@
+#include "replica/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "protocol/validation.h"
+#include "replica/log_matching.h"
+
+namespace walbd {
+namespace {
+
+// Several times what a writer has outstanding.
+constexpr uint64_t kMaxReadingBlocks = 16384;
+
+}  // namespace
+
+Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadata)
+    : core_(context, log, std::move(metadata)),
+      repairer_(core_),
+      resyncer_(core_, repairer_,
+                [this] {
+                  OnAdmissionReady();
+                  OnDurable();
+                }),
+      peer_service_(core_, repairer_),
+      is_unconfirmed_(!context.GetStore().WasClosedCleanly() &&
+                      core_.metadata.promised_epoch != 0) {
+  log.SetObserver(this);
+}
+
+Replica::~Replica() {
+  ReleaseClaim();
+  core_.log.SetObserver(nullptr);
+}
+
+ReplicaStatus Replica::GetStatus() const {
+  const ReplicaLog& log = core_.log;
+  ReplicaStatus status{
+      .replica_id = log.GetReplicaId(),
+      .volume_id = core_.metadata.layout.volume_id,
+      .generation = core_.metadata.layout.generation,
+      .committed_generation = FindEpoch(log.GetEpochs(), log.GetCommitSeq()).generation,
+      .promised_epoch = core_.metadata.promised_epoch,
+      .last_position = core_.GetVotingPosition(),
+      .commit_seq = core_.resync_base ? core_.resync_base->seq : log.GetCommitSeq(),
+      .resync_total_blocks = resyncer_.GetProgress().total_blocks,
+      .resync_remaining_blocks = resyncer_.GetProgress().remaining_blocks,
+      .damaged_block_count = repairer_.CountDamagedBlocks(),
+      .repaired_block_count = repairer_.GetRepairedBlockCount()};
+  if (log.IsSuspect()) {
+    status.state = ReplicaState::kSuspect;
+  } else if (core_.IsResyncing()) {
+    status.state = ReplicaState::kResyncing;
+  } else if (follower_) {
+    status.state = follower_->IsCurrent() ? ReplicaState::kFollowing : ReplicaState::kReplaying;
+  }
+  if (claim_) {
+    status.owner_session_id = claim_->session_id;
+    status.has_client_owner = claim_->is_client;
+    status.owner_name = claim_->owner_name;
+  }
+  return status;
+}
+
+// Under one promised epoch the log only grows, once it is matched.
+bool Replica::IsRolledBack(const AttachRequest& request) const {
+  return !core_.log.IsSuspect() && request.layout.generation >= core_.metadata.layout.generation &&
+         LogPosition{core_.metadata.promised_epoch, core_.log.GetLastPosition().seq} <
+             request.acknowledged;
+}
+
+void Replica::MarkSuspect() {
+  core_.log.SetSuspect(true);
+  RejectWriter(RejectionReason::kSuspect);
+  ReleaseClaim();
+}
+
+std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest& request) const {
+  const ReplicaMetadata& metadata = core_.metadata;
+  if (request.layout.volume_id != metadata.layout.volume_id) {
+    return RejectionReason::kUnknownReplica;
+  }
+  if (request.layout.generation < metadata.layout.generation) return RejectionReason::kStaleLayout;
+  if (core_.log.IsSuspect()) return RejectionReason::kSuspect;
+  if (claim_ && claim_->session_id != request.session_id && request.mode != AttachMode::kForced &&
+      (claim_->is_client || request.mode == AttachMode::kMaintenance)) {
+    return RejectionReason::kOwned;
+  }
+  const bool is_repeated = request.epoch != 0 && request.epoch == metadata.promised_epoch &&
+                           request.session_id == metadata.promised_session_id;
+  if (request.epoch <= metadata.promised_epoch && !is_repeated) return RejectionReason::kStaleEpoch;
+  return std::nullopt;
+}
+
+Rejection Replica::MakeRejection(uint64_t request_id, RejectionReason reason) const {
+  Rejection rejection{
+      .request_id = request_id, .reason = reason, .promised_epoch = core_.metadata.promised_epoch};
+  if (!core_.log.GetEpochs().empty()) rejection.last_epoch = core_.log.GetEpochs().back();
+  if (reason == RejectionReason::kStaleLayout) rejection.layout = core_.metadata.layout;
+  if (reason == RejectionReason::kOwned && claim_) {
+    rejection.owner_name = claim_->owner_name;
+    rejection.is_owner_established = claim_->is_established;
+  }
+  return rejection;
+}
+
+void Replica::RejectWriter(RejectionReason reason) {
+  follower_.reset();
+  if (!claim_) return;
+  claim_->may_follow = false;
+  claim_->writer.Send(MakeRejection(claim_->request_id, reason));
+}
+
+void Replica::ReleaseClaim() {
+  follower_.reset();
+  if (claim_) claim_->writer.link->claimed_replicas.erase(claim_->writer.tag);
+  claim_.reset();
+}
+
+Status Replica::AdoptLayout(const VolumeLayout& layout) {
+  if (layout.generation <= core_.metadata.layout.generation) return {};
+  if (layout.GetBlockCount() > core_.log.GetBlockCount()) {
+    if (Status grown = core_.log.Grow(layout.GetBlockCount()); !grown) return grown;
+  }
+  core_.metadata.layout = layout;
+  return {};
+}
+
+void Replica::OnAttach(const AttachRequest& request, const ReplyAddress& writer) {
+  std::optional<RejectionReason> reason = FindRejectionReason(request);
+  if (!reason && !AdoptLayout(request.layout)) reason = RejectionReason::kNoSpace;
+  if (reason) {
+    writer.Send(MakeRejection(request.request_id, *reason));
+    return;
+  }
+  core_.metadata.promised_epoch = request.epoch;
+  core_.metadata.promised_session_id = request.session_id;
+  core_.SaveMetadata();
+
+  const std::optional<Claim> previous = claim_;
+  const bool is_same_session = previous && previous->session_id == request.session_id;
+  ReleaseClaim();
+  claim_ = Claim{.writer = writer,
+                 .request_id = request.request_id,
+                 .session_id = request.session_id,
+                 .is_client = request.mode != AttachMode::kMaintenance,
+                 .owner_name = request.owner_name,
+                 .is_established = is_same_session && previous->is_established};
+  writer.link->claimed_replicas[writer.tag] = this;
+  if (previous && previous->writer != writer) {
+    previous->writer.Send(MakeRejection(previous->request_id, is_same_session
+                                                                  ? RejectionReason::kStaleEpoch
+                                                                  : RejectionReason::kOwned));
+  }
+  core_.log.WhenDurable(GuardCallback(
+      [this, writer, request_id = request.request_id] { SendPromise(writer, request_id); }));
+}
+
+void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
+  if (!claim_ || claim_->writer != writer || claim_->request_id != request_id) return;
+  claim_->may_follow = true;
+  writer.Send(AttachReply{.request_id = request_id,
+                          .last_position = core_.GetVotingPosition(),
+                          .epochs = core_.log.GetEpochs(),
+                          .is_resyncing = core_.IsResyncing(),
+                          .is_unconfirmed = is_unconfirmed_});
+}
+
+// Messages that were sent before the writer learned of a rejection are dropped.
+void Replica::OnWriterMessage(Message& message) {
+  WALBD_CHECK(claim_.has_value());
+  if (const auto* detach = std::get_if<DetachRequest>(&message)) {
+    if (follower_) follower_->ApplyMarks(detach->marks);
+    ReleaseClaim();
+  } else if (const auto* follow = std::get_if<FollowRequest>(&message)) {
+    if (claim_->may_follow && !follower_) OnFollow(*claim_, *follow);
+  } else if (!follower_) {
+    return;
+  } else if (auto* append = std::get_if<AppendRequest>(&message)) {
+    follower_->OnAppend(*append);
+  } else if (const auto* read = std::get_if<ReadRequest>(&message)) {
+    OnRead(*follower_, claim_->writer, *read);
+  } else if (const auto* mark = std::get_if<MarkRequest>(&message)) {
+    follower_->OnMark(*mark);
+  } else if (auto* catch_up = std::get_if<CatchUpRequest>(&message)) {
+    follower_->OnCatchUp(*catch_up);
+  }
+}
+
+void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
+  ReplicaLog& log = core_.log;
+  const uint64_t epoch = core_.metadata.promised_epoch;
+  if (request.epochs.empty() || !IsValidHistory(request.epochs) ||
+      request.epochs.back().epoch != epoch) {
+    claim.writer.Fail({ErrorCode::kCorruption, "the epoch history does not end with the promise"});
+    return;
+  }
+  if (core_.metadata.matched_epoch != epoch) {
+    const uint64_t last_seq = log.GetLastPosition().seq;
+    const std::optional<uint64_t> match_seq =
+        FindMatchSeq(log.GetEpochs(), last_seq, log.GetCommitSeq(), request.epochs);
+    if (!match_seq) {
+      core_.loop.CountEvent("replica.diverged");
+      spdlog::error(
+          "volume {}: the log of epoch {} conflicts with committed seq {} of replica {:016x}",
+          core_.metadata.layout.name, epoch, log.GetCommitSeq(), log.GetReplicaId());
+      RejectWriter(RejectionReason::kDiverged);
+      return;
+    }
+    if (*match_seq < last_seq) {
+      core_.loop.CountEvent("replica.log_truncated");
+      log.Truncate(*match_seq);
+    }
+    core_.metadata.matched_epoch = epoch;
+    core_.SaveMetadata();
+  }
+  claim.is_established = true;
+  follower_.emplace(core_, resyncer_, claim.writer, request.marks);
+  core_.changed.NotifyAll();
+}
+
+void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request) {
+  ReplicaLog& log = core_.log;
+  const BlockRange blocks = request.blocks;
+  const bool is_data = request.kind == ReadKind::kData;
+  if (blocks.count == 0 || !blocks.IsWithin(log.GetBlockCount()) ||
+      (is_data && blocks.count > kMaxReadBlocks)) {
+    writer.Fail({ErrorCode::kCorruption, "a read is empty, too large or out of range"});
+    return;
+  }
+  follower.Commit(request.commit_seq);
+  if (!core_.CanServeData() || log.GetCommitSeq() < request.commit_seq ||
+      reading_block_count_ >= kMaxReadingBlocks || writer.IsCongested()) {
+    writer.Send(DataReply{.read_id = request.read_id});
+    return;
+  }
+  if (!is_data) {
+    ++reading_block_count_;
+    log.ListAllocatedBlocks(
+        blocks.first, blocks.GetEnd(),
+        GuardCallback([this, writer, read_id = request.read_id](BlockList list) {
+          --reading_block_count_;
+          writer.Send(AllocationReply{read_id, std::move(list)});
+        }));
+    return;
+  }
+  reading_block_count_ += blocks.count;
+  log.Read({&blocks, 1},
+           GuardCallback([this, writer, blocks, read_id = request.read_id](BlockData data) {
+             reading_block_count_ -= blocks.count;
+             repairer_.AddDamagedBlocks({&blocks, 1}, data);
+             writer.Send(DataReply{read_id, std::move(data)});
+           }));
+}
+
+void Replica::OnDurable() {
+  core_.changed.NotifyAll();
+  if (!follower_) return;
+  follower_->ScheduleProgress();
+  if (is_unconfirmed_ && follower_->IsCurrent()) is_unconfirmed_ = false;
+}
+
+void Replica::OnAdmissionReady() {
+  if (follower_) follower_->AppendAdmittedEntries();
+}
+
+Status Replica::SetLayout(const SetLayoutRequest& request) {
+  if (request.layout.volume_id != core_.metadata.layout.volume_id) {
+    return MakeError(ErrorCode::kInvalidArgument, "replica {:016x} belongs to another volume",
+                     request.replica_id);
+  }
+  if (request.layout.generation <= core_.metadata.layout.generation) return {};
+  if (Status adopted = AdoptLayout(request.layout); !adopted) return adopted;
+  core_.SaveMetadata();
+  if (request.clear_suspect) core_.log.SetSuspect(false);
+  RejectWriter(RejectionReason::kStaleLayout);
+  if (claim_)
+    claim_->request_id = 0;  // A promise under the older layout must not be sent any more.
+  return {};
+}
+
+Status Replica::PrepareDeletion(const DeleteReplicaRequest& request) {
+  if (core_.metadata.layout.generation > request.generation) {
+    return MakeError(ErrorCode::kConflict, "replica {:016x} has generation {}, which is above {}",
+                     request.replica_id, core_.metadata.layout.generation, request.generation);
+  }
+  if (claim_ && claim_->is_client && !request.force) {
+    return MakeError(ErrorCode::kConflict, "volume {} is attached by {}",
+                     core_.metadata.layout.name, claim_->owner_name);
+  }
+  RejectWriter(RejectionReason::kUnknownReplica);
+  return {};
+}
+
+}  // namespace walbd

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "replica/follower.h"
+#include "replica/peer_service.h"
+#include "replica/repairer.h"
+#include "replica/replica_core.h"
+#include "replica/reply_address.h"
+#include "replica/resyncer.h"
+
+namespace walbd {
+
+// One replica of a volume: decides which writer it obeys, and serves that writer.
+//
+// - It promises each epoch to one session, durably, and then obeys no lower epoch or generation.
+// - Its log changes only while it follows the writer of its promised epoch, or through a resync.
+// - A suspect replica neither promises nor answers.
+class Replica : private ReplicaLog::Observer {
+ public:
+  Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadata);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  ~Replica() override;
+
+  ReplicaCore& GetCore() { return core_; }
+  Repairer& GetRepairer() { return repairer_; }
+  PeerService& GetPeerService() { return peer_service_; }
+  ReplicaStatus GetStatus() const;
+
+  // Returns true if `request` shows that the replica has forgotten what it acknowledged.
+  bool IsRolledBack(const AttachRequest& request) const;
+  void MarkSuspect();
+
+  void OnAttach(const AttachRequest& request, const ReplyAddress& writer);
+  // A message on the exchange that holds the claim.
+  void OnWriterMessage(Message& message);
+  void ReleaseClaim();
+
+  // Journals the request's layout if it is newer.
+  Status SetLayout(const SetLayoutRequest& request);
+  // Checks that the replica may be deleted, and tells its writer.
+  Status PrepareDeletion(const DeleteReplicaRequest& request);
+
+ private:
+  // The session that owns the replica.
+  struct Claim {
+    ReplyAddress writer;
+    uint64_t request_id = 0;
+    uint64_t session_id = 0;
+    bool is_client = false;
+    std::string owner_name;
+    bool is_established = false;  // It has won an attach.
+    bool may_follow = false;      // It has been sent the promise, and has not been rejected since.
+  };
+
+  void OnDurable() override;
+  void OnAdmissionReady() override;
+  void OnBlockDamaged(uint64_t block) override { repairer_.AddBlock(block); }
+
+  // Wraps a callback of the log so that it does nothing once the replica is destroyed.
+  auto GuardCallback(auto callback) {
+    return [self = std::weak_ptr(self_),
+            callback = std::move(callback)]<typename... Args>(Args&&... args) {
+      if (!self.expired()) callback(std::forward<Args>(args)...);
+    };
+  }
+
+  std::optional<RejectionReason> FindRejectionReason(const AttachRequest& request) const;
+  Rejection MakeRejection(uint64_t request_id, RejectionReason reason) const;
+  // Stops obeying the claim's writer and tells it why. The claim stays.
+  void RejectWriter(RejectionReason reason);
+  Status AdoptLayout(const VolumeLayout& layout);
+  void SendPromise(const ReplyAddress& writer, uint64_t request_id);
+  void OnFollow(Claim& claim, const FollowRequest& request);
+  void OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request);
+
+  ReplicaCore core_;
+  Repairer repairer_;
+  Resyncer resyncer_;
+  PeerService peer_service_;
+  std::optional<Claim> claim_;
+  std::optional<Follower> follower_;
+  bool is_unconfirmed_;
+  uint64_t reading_block_count_ = 0;
+  // Callbacks of the log hold it weakly: the store outlives a server that is stopping.
+  std::shared_ptr<Replica*> self_ = std::make_shared<Replica*>(this);
+};
+
+}  // namespace walbd

@@ -1,0 +1,75 @@
+#include "replica/replica_core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+#include "protocol/validation.h"
+
+namespace walbd {
+
+ReplicaCore::ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
+                         ReplicaMetadata stored_metadata)
+    : context(store_context),
+      loop(store_context.GetLoop()),
+      log(replica_log),
+      metadata(std::move(stored_metadata)),
+      changed(loop) {
+  if (metadata.resync) resync_base = metadata.resync->base;
+}
+
+void ReplicaCore::SaveMetadata() { log.SetMetadata(Encode(metadata)); }
+
+std::vector<Member> ReplicaCore::GetPeers() const {
+  std::vector<Member> peers = metadata.layout.members;
+  std::erase_if(peers,
+                [this](const Member& peer) { return peer.replica_id == log.GetReplicaId(); });
+  std::ranges::stable_partition(peers,
+                                [](const Member& peer) { return peer.role == MemberRole::kVoter; });
+  return peers;
+}
+
+Task<> ReplicaCore::WaitUntilDurable() {
+  Future<> durable;
+  log.WhenDurable(durable.MakeCallback());
+  co_await durable;
+}
+
+Task<BlockData> ReplicaCore::ReadBlocks(std::vector<BlockRange> ranges) {
+  if (ranges.empty()) co_return BlockData();
+  Future<BlockData> data;
+  log.Read(ranges, data.MakeCallback());
+  co_return co_await data;
+}
+
+Task<BlockList> ReplicaCore::ListAllocatedBlocks(uint64_t first_block) {
+  Future<BlockList> blocks;
+  log.ListAllocatedBlocks(first_block, log.GetBlockCount(), blocks.MakeCallback());
+  co_return co_await blocks;
+}
+
+Task<bool> ReplicaCore::WaitUntil(std::move_only_function<bool()> predicate, Duration timeout) {
+  const TimePoint deadline = loop.GetTime() + timeout;
+  while (!predicate()) {
+    if (loop.GetTime() >= deadline) co_return false;
+    co_await changed.Wait(deadline - loop.GetTime());
+  }
+  co_return true;
+}
+
+Task<Result<ReadBlocksReply>> ReplicaCore::ReadFromPeer(Member source,
+                                                        std::vector<BlockRange> ranges,
+                                                        uint64_t min_commit_seq) {
+  const uint64_t block_count = CountBlocks(ranges);
+  ReadBlocksRequest request{.replica_id = source.replica_id,
+                            .min_commit_seq = min_commit_seq,
+                            .ranges = std::move(ranges)};
+  Result<ReadBlocksReply> reply =
+      co_await context.GetPeers().Call(source.store, std::move(request), kPeerTimeout);
+  if (reply && !IsValidBlockData(reply->data, block_count)) {
+    co_return MakeError(ErrorCode::kCorruption, "malformed blocks from {}", source.store.address);
+  }
+  co_return reply;
+}
+
+}  // namespace walbd

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/task.h"
+#include "replica/replica_metadata.h"
+#include "replica/store_context.h"
+#include "store/replica_log.h"
+
+namespace walbd {
+
+// The state that the parts of one replica share.
+struct ReplicaCore {
+  ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
+              ReplicaMetadata stored_metadata);
+
+  void SaveMetadata();
+
+  bool IsResyncing() const { return resync_base.has_value(); }
+  // Whether its blocks are complete up to its commit seq.
+  bool CanServeData() const { return !IsResyncing() && !log.IsSuspect(); }
+  // The end of the log that its votes and acknowledgements stand for.
+  LogPosition GetVotingPosition() const { return resync_base.value_or(log.GetLastPosition()); }
+  // The other members of its layout, voters first.
+  std::vector<Member> GetPeers() const;
+
+  Task<> WaitUntilDurable();
+  Task<BlockData> ReadBlocks(std::vector<BlockRange> ranges);
+  Task<BlockList> ListAllocatedBlocks(uint64_t first_block);
+  // Returns false if `predicate` is still false after `timeout`. It is tested whenever `changed` is
+  // notified.
+  Task<bool> WaitUntil(std::move_only_function<bool()> predicate, Duration timeout);
+  // Returns validated blocks from `source`, at least as new as `min_commit_seq`.
+  Task<Result<ReadBlocksReply>> ReadFromPeer(Member source, std::vector<BlockRange> ranges,
+                                             uint64_t min_commit_seq);
+
+  StoreContext& context;
+  EventLoop& loop;
+  ReplicaLog& log;
+  ReplicaMetadata metadata;
+  // The base of `metadata.resync`, kept until the end of the resync is durable.
+  std::optional<LogPosition> resync_base;
+  // A resync is about to restart the log. Nothing is appended meanwhile.
+  bool is_resetting = false;
+  // Notified when the log advances or the state above changes.
+  Condition changed;
+};
+
+inline constexpr Duration kPeerTimeout = 3s;
+
+}  // namespace walbd

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/layout.h"
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+// Present from the moment a replica is marked for resync until its blocks are complete.
+struct ResyncRecord {
+  // The end of its committed log when it was marked. It stays fixed until the resync ends.
+  LogPosition base;
+  // Its log continues without a gap from this seq. The changes in (base.seq, start_seq] are copied.
+  uint64_t start_seq = 0;
+  uint64_t cursor_block = 0;  // The copies below this block are durable.
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.base, self.start_seq, self.cursor_block);
+  }
+};
+
+// What a replica keeps in its ReplicaLog's metadata record. It is part of the disk format.
+struct ReplicaMetadata {
+  VolumeLayout layout;
+  uint64_t promised_epoch = 0;
+  uint64_t promised_session_id = 0;
+  uint64_t matched_epoch = 0;  // The log is a prefix of the log of this epoch's writer.
+  std::optional<ResyncRecord> resync;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
+          self.resync);
+  }
+};
+
+}  // namespace walbd

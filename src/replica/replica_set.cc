@@ -1,0 +1,163 @@
+#include "replica/replica_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <concepts>
+#include <memory>
+#include <utility>
+
+#include "base/codec.h"
+#include "protocol/validation.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxEncodedLayoutSize = 8 * kKiB;
+constexpr size_t kMaxOwnerNameSize = 512;
+
+template <typename T, typename... Types>
+concept AnyOf = (std::same_as<T, Types> || ...);
+
+Status ValidateLayout(const VolumeLayout& layout) {
+  if (GetEncodedSize(layout) <= kMaxEncodedLayoutSize) return layout.Validate();
+  return MakeError(ErrorCode::kInvalidArgument, "the layout exceeds {} bytes",
+                   kMaxEncodedLayoutSize);
+}
+
+void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
+  log.WhenDurable([client] { client.Send(DoneReply()); });
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options)
+    : context_(loop, store, options), scrubber_(loop, replicas_, options) {}
+
+Status ReplicaSet::Load() {
+  for (ReplicaLog* log : context_.GetStore().GetReplicas()) {
+    ReplicaMetadata metadata;
+    if (!Decode(log->GetMetadata(), metadata) || !metadata.layout.Validate()) {
+      return MakeError(ErrorCode::kCorruption, "replica {:016x} has malformed metadata",
+                       log->GetReplicaId());
+    }
+    replicas_[log->GetReplicaId()] = std::make_unique<Replica>(context_, *log, std::move(metadata));
+  }
+  return {};
+}
+
+void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
+  std::visit(
+      [&]<typename T>(T& request) {
+        if constexpr (AnyOf<T, AppendRequest, ReadRequest, MarkRequest, CatchUpRequest,
+                            FollowRequest, DetachRequest>) {
+          // A writer may still be sending after it lost its claim.
+          const auto claimed = client.link->claimed_replicas.find(client.tag);
+          if (claimed != client.link->claimed_replicas.end())
+            claimed->second->OnWriterMessage(message);
+        } else if constexpr (AnyOf<T, ListBlocksRequest, ReadBlocksRequest, HashBlocksRequest,
+                                   FetchEntriesRequest>) {
+          if (Replica* replica = RequireReplica(request.replica_id, client)) {
+            replica->GetPeerService().Serve(std::move(request), client);
+          }
+        } else if constexpr (requires { this->Handle(request, client); }) {
+          Handle(request, client);
+        } else {
+          client.Fail({ErrorCode::kCorruption,
+                       fmt::format("message type {} is not a request", message.index())});
+        }
+      },
+      message);
+}
+
+Replica* ReplicaSet::FindReplica(uint64_t replica_id) {
+  const auto replica = replicas_.find(replica_id);
+  return replica == replicas_.end() ? nullptr : replica->second.get();
+}
+
+Replica* ReplicaSet::RequireReplica(uint64_t replica_id, const ReplyAddress& client) {
+  Replica* replica = FindReplica(replica_id);
+  if (replica == nullptr) {
+    client.SendError({ErrorCode::kNotFound, fmt::format("unknown replica {:016x}", replica_id)});
+  }
+  return replica;
+}
+
+void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
+  Replica* replica = FindReplica(request.replica_id);
+  const auto claimed = client.link->claimed_replicas.find(client.tag);
+  if (!ValidateLayout(request.layout) || request.epoch >= kMaxLogCounter ||
+      request.owner_name.size() > kMaxOwnerNameSize ||
+      (claimed != client.link->claimed_replicas.end() && claimed->second != replica)) {
+    client.Fail({ErrorCode::kCorruption, "malformed attach request"});
+    return;
+  }
+  if (replica == nullptr) {
+    client.Send(
+        Rejection{.request_id = request.request_id, .reason = RejectionReason::kUnknownReplica});
+    return;
+  }
+  if (replica->IsRolledBack(request)) {
+    context_.GetLoop().CountEvent("replica.rollback_detected");
+    spdlog::error(
+        "replica {:016x} lacks writes that it acknowledged: the disk is an old copy, and "
+        "every replica on it will be replaced",
+        request.replica_id);
+    for (const auto& [id, other] : replicas_) other->MarkSuspect();
+  }
+  replica->OnAttach(request, client);
+}
+
+void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& client) {
+  if (Status valid = ValidateLayout(request.layout); !valid) return client.SendError(valid.error());
+  if (request.layout.FindMember(request.replica_id) == nullptr) {
+    return client.SendError({ErrorCode::kInvalidArgument, "the layout does not list the replica"});
+  }
+  if (Replica* existing = FindReplica(request.replica_id)) {
+    return ReplyWhenDurable(existing->GetCore().log, client);
+  }
+  ReplicaMetadata metadata{.layout = std::move(request.layout)};
+  if (request.needs_resync) metadata.resync.emplace();
+  const Result<ReplicaLog*> log = context_.GetStore().CreateReplica(
+      request.replica_id, metadata.layout.GetBlockCount(), Encode(metadata));
+  if (!log) return client.SendError(log.error());
+  replicas_[request.replica_id] = std::make_unique<Replica>(context_, **log, std::move(metadata));
+  ReplyWhenDurable(**log, client);
+}
+
+void ReplicaSet::Handle(DeleteReplicaRequest& request, const ReplyAddress& client) {
+  Replica* replica = FindReplica(request.replica_id);
+  if (replica == nullptr) return client.Send(DoneReply());
+  if (Status allowed = replica->PrepareDeletion(request); !allowed) {
+    return client.SendError(allowed.error());
+  }
+  replicas_.erase(request.replica_id);
+  context_.GetStore().DeleteReplica(request.replica_id, [client] { client.Send(DoneReply()); });
+  scrubber_.OnReplicaDeleted(request.replica_id);
+}
+
+void ReplicaSet::Handle(SetLayoutRequest& request, const ReplyAddress& client) {
+  Replica* replica = RequireReplica(request.replica_id, client);
+  if (replica == nullptr) return;
+  Status status = ValidateLayout(request.layout);
+  if (status) status = replica->SetLayout(request);
+  status ? ReplyWhenDurable(replica->GetCore().log, client) : client.SendError(status.error());
+}
+
+void ReplicaSet::Handle(GetLayoutRequest& request, const ReplyAddress& client) {
+  if (Replica* replica = RequireReplica(request.replica_id, client)) {
+    client.Send(GetLayoutReply{replica->GetCore().metadata.layout});
+  }
+}
+
+void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
+  GetStatusReply reply{.statistics = context_.GetStore().GetStatistics()};
+  if (request.replica_ids) std::ranges::sort(*request.replica_ids);
+  for (const auto& [id, replica] : replicas_) {
+    if (!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) {
+      reply.replicas.push_back(replica->GetStatus());
+    }
+  }
+  client.Send(reply);
+}
+
+}  // namespace walbd

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replica/replica.h"
+#include "replica/replica_options.h"
+#include "replica/reply_address.h"
+#include "replica/scrubber.h"
+#include "replica/store_context.h"
+
+namespace walbd {
+
+// The replicas of one store. It creates and deletes them, and routes requests to them.
+class ReplicaSet {
+ public:
+  ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options);
+
+  // Starts the replicas that the store holds.
+  Status Load();
+  void OnRequest(Message& message, const ReplyAddress& client);
+
+ private:
+  void Handle(AttachRequest& request, const ReplyAddress& client);
+  void Handle(CreateReplicaRequest& request, const ReplyAddress& client);
+  void Handle(DeleteReplicaRequest& request, const ReplyAddress& client);
+  void Handle(SetLayoutRequest& request, const ReplyAddress& client);
+  void Handle(GetLayoutRequest& request, const ReplyAddress& client);
+  void Handle(GetStatusRequest& request, const ReplyAddress& client);
+
+  Replica* FindReplica(uint64_t replica_id);
+  // Sends an error to `client` if the replica does not exist.
+  Replica* RequireReplica(uint64_t replica_id, const ReplyAddress& client);
+
+  StoreContext context_;
+  ReplicaMap replicas_;
+  Scrubber scrubber_;
+};
+
+}  // namespace walbd

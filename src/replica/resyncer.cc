@@ -1,0 +1,96 @@
+#include "replica/resyncer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer,
+                   std::move_only_function<void()> on_transition)
+    : core_(core), repairer_(repairer), on_transition_(std::move(on_transition)) {
+  if (!core_.IsResyncing()) return;
+  if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_resumed");
+  tasks_.Spawn(Complete(0));
+}
+
+ResyncRecord& Resyncer::GetRecord() {
+  WALBD_CHECK(core_.metadata.resync.has_value());
+  return *core_.metadata.resync;
+}
+
+void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
+  const LogPosition last_position = core_.log.GetLastPosition();
+  WALBD_CHECK(!core_.is_resetting && start_seq > last_position.seq);
+  core_.loop.CountEvent(core_.IsResyncing() ? "replica.resync_restarted"
+                                            : "replica.resync_started");
+  spdlog::info("volume {}: replica {:016x} cannot replay from seq {} and resyncs from seq {}",
+               core_.metadata.layout.name, core_.log.GetReplicaId(), last_position.seq, start_seq);
+  tasks_.CancelAll();
+  repairer_.Suspend();
+  core_.log.Commit(last_position.seq);
+  if (!core_.metadata.resync) {
+    core_.metadata.resync = {.base = last_position, .start_seq = last_position.seq};
+    core_.resync_base = last_position;
+    core_.SaveMetadata();
+  }
+  core_.is_resetting = true;
+  tasks_.Spawn(RestartLog(start_seq, std::move(epochs), source_replica_id));
+}
+
+Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
+  // An older entry that was flushed later would overwrite a copy.
+  Future<> flushed;
+  core_.log.Flush(flushed.MakeCallback());
+  co_await flushed;
+  GetRecord().start_seq = start_seq;
+  GetRecord().cursor_block = 0;
+  progress_ = {};
+  core_.log.ResetLog(start_seq, std::move(epochs), Encode(core_.metadata));
+  // A copy must not reach the disk while a crash could still bring back the earlier record, whose
+  // cursor and copy set would not cover it.
+  co_await core_.WaitUntilDurable();
+  core_.is_resetting = false;
+  on_transition_();
+  co_await Complete(source_replica_id);
+}
+
+Task<> Resyncer::Complete(uint64_t source_replica_id) {
+  const std::vector<Member> first_peers = core_.GetPeers();
+  size_t peer_index =
+      std::ranges::find(first_peers, source_replica_id, &Member::replica_id) - first_peers.begin();
+  uint64_t end_seq = 0;
+  for (;; ++peer_index) {
+    if (core_.log.IsSuspect()) co_return;  // It will be replaced.
+    const std::vector<Member> peers = core_.GetPeers();
+    BlockCopy copy(core_, repairer_, peers[peer_index % peers.size()], GetRecord(), progress_);
+    const Result<uint64_t> result = co_await copy.Run();
+    if (result) {
+      end_seq = *result;
+      break;
+    }
+    spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);
+    co_await Sleep(core_.loop, kRetryDelay);
+  }
+  while (core_.log.GetStableSeq() < end_seq) co_await core_.changed.Wait();
+  core_.metadata.resync.reset();
+  core_.SaveMetadata();
+  co_await core_.WaitUntilDurable();
+  core_.resync_base.reset();
+  core_.loop.CountEvent("replica.resync_ended");
+  spdlog::info("volume {}: replica {:016x} finished its resync of {} blocks",
+               core_.metadata.layout.name, core_.log.GetReplicaId(), progress_.total_blocks);
+  progress_ = {};
+  repairer_.Resume();
+  on_transition_();
+}
+
+}  // namespace walbd

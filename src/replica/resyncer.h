@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/task.h"
+#include "replica/block_copy.h"
+#include "replica/repairer.h"
+#include "replica/replica_core.h"
+
+namespace walbd {
+
+// Brings back a replica whose missing entries no peer holds any more. It needs a writer only to
+// deliver the log; every step survives a crash.
+//
+//   1. Mark the replica, with the end of its log as the base, and flush that log.
+//   2. Restart the log at a committed seq of the source, and follow it from there.
+//   3. Copy the blocks that changed between the base and that seq.
+//   4. When the log has reached the newest copy, journal the end of the resync.
+class Resyncer {
+ public:
+  // `on_transition` runs when the log has been restarted, and when the resync has ended.
+  Resyncer(ReplicaCore& core, Repairer& repairer, std::move_only_function<void()> on_transition);
+
+  // Starts a resync, or restarts the one in progress, at `start_seq`. The replica's log is a prefix
+  // of a log that is committed up to `start_seq`, whose epochs up to there are `epochs`.
+  void Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id);
+
+  const CopyProgress& GetProgress() const { return progress_; }
+
+ private:
+  Task<> RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id);
+  Task<> Complete(uint64_t source_replica_id);
+  ResyncRecord& GetRecord();
+
+  ReplicaCore& core_;
+  Repairer& repairer_;
+  std::move_only_function<void()> on_transition_;
+  CopyProgress progress_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

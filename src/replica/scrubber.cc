@@ -1,0 +1,71 @@
+#include "replica/scrubber.h"
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "replica/block_data.h"
+
+namespace walbd {
+namespace {
+
+constexpr uint64_t kBatchBlocks = 64;
+constexpr Duration kMaxFirstPassDelay = 60s;
+
+}  // namespace
+
+Scrubber::Scrubber(EventLoop& loop, const ReplicaMap& replicas, const ReplicaOptions& options)
+    : loop_(loop),
+      replicas_(replicas),
+      interval_(std::max<Duration>(options.scrub_interval, 100ms)),
+      limiter_(loop, options.scrub_bytes_per_second, kBatchBlocks * kBlockSize),
+      next_pass_time_(loop.GetTime() + std::min(interval_, kMaxFirstPassDelay)),
+      start_replica_id_(loop.GenerateRandom()) {
+  if (options.scrub_bytes_per_second > 0) tasks_.Spawn(ScrubRepeatedly());
+}
+
+void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
+  if (remaining_replica_ids_.empty() || remaining_replica_ids_.back() != replica_id) return;
+  tasks_.CancelAll();
+  tasks_.Spawn(ScrubRepeatedly());
+}
+
+Task<> Scrubber::ScrubRepeatedly() {
+  while (true) {
+    for (; !remaining_replica_ids_.empty(); remaining_replica_ids_.pop_back()) {
+      const auto replica = replicas_.find(remaining_replica_ids_.back());
+      if (replica != replicas_.end()) co_await ScrubReplica(*replica->second);
+    }
+    co_await Sleep(loop_, next_pass_time_ - loop_.GetTime());
+    next_pass_time_ = loop_.GetTime() + interval_;
+    for (const auto& [id, replica] : replicas_) remaining_replica_ids_.push_back(id);
+    std::ranges::sort(remaining_replica_ids_, std::greater(),
+                      [this](uint64_t id) { return id - start_replica_id_; });
+  }
+}
+
+Task<> Scrubber::ScrubReplica(Replica& replica) {
+  ReplicaCore& core = replica.GetCore();
+  for (uint64_t page_block = 0; page_block < core.log.GetBlockCount() && core.CanServeData();) {
+    const BlockList page = co_await core.ListAllocatedBlocks(page_block);
+    page_block = page.end_block;
+    std::vector<BlockRange> batch;
+    uint64_t batch_block_count = 0;
+    for (const BlockRange& range : page.ranges) {
+      for (uint64_t block = range.first; block < range.GetEnd(); ++block) {
+        AppendBlock(batch, block);
+        const bool is_last = block + 1 == page.ranges.back().GetEnd();
+        if (++batch_block_count < kBatchBlocks && !is_last) continue;
+        const BandwidthLimiter::Permit permit =
+            co_await limiter_.Acquire(std::exchange(batch_block_count, 0) * kBlockSize);
+        const BlockData data = co_await core.ReadBlocks(batch);
+        if (!core.CanServeData()) co_return;
+        if (!data.damaged_indexes.empty()) loop_.CountEvent("replica.scrub_found_damage");
+        replica.GetRepairer().AddDamagedBlocks(batch, data);
+        batch.clear();
+      }
+    }
+  }
+}
+
+}  // namespace walbd

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "io/event_loop.h"
+#include "protocol/store_client.h"
+#include "replica/bandwidth_limiter.h"
+#include "replica/replica_options.h"
+#include "store/store.h"
+
+namespace walbd {
+
+// What the replicas of one store share.
+class StoreContext {
+ public:
+  StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options);
+
+  EventLoop& GetLoop() { return loop_; }
+  Store& GetStore() { return store_; }
+  StoreClient& GetPeers() { return peers_; }
+  BandwidthLimiter& GetResyncLimiter() { return resync_limiter_; }
+
+  // The recent busy share of the store's thread or of its flusher, whichever is higher.
+  uint8_t GetUtilizationPercent();
+
+ private:
+  EventLoop& loop_;
+  Store& store_;
+  StoreClient peers_;
+  BandwidthLimiter resync_limiter_;
+  TimePoint sample_time_;
+  Duration sampled_loop_time_{};
+  Duration sampled_flusher_time_{};
+  uint8_t utilization_percent_ = 0;
+};
+
+}  // namespace walbd

@@ -1,0 +1,121 @@
+#include "replica/store_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <list>
+#include <utility>
+
+#include "protocol/channel.h"
+#include "replica/replica_set.h"
+#include "replica/reply_address.h"
+
+namespace walbd {
+namespace {
+
+Status CheckHello(const Message& message, StoreIdentity identity) {
+  const auto* hello = std::get_if<Hello>(&message);
+  if (hello == nullptr)
+    return MakeError(ErrorCode::kCorruption, "the first message is not a hello");
+  if (hello->wire_version != kWireVersion) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "wire version {} is not supported; the store speaks {}", hello->wire_version,
+                     kWireVersion);
+  }
+  if (hello->cluster_id != identity.cluster_id) {
+    return MakeError(ErrorCode::kInvalidArgument, "the store belongs to another cluster");
+  }
+  if (hello->store_id != identity.store_id) {
+    return MakeError(ErrorCode::kNotFound, "the address now belongs to store {:016x}, not {:016x}",
+                     identity.store_id, hello->store_id);
+  }
+  return {};
+}
+
+// The server side of one connection. Closing it releases its writers' claims.
+class ClientConnection : private Channel::Handler {
+ public:
+  ClientConnection(EventLoop& loop, std::unique_ptr<Stream> stream, StoreIdentity identity,
+                   ReplicaSet& replicas)
+      : identity_(identity),
+        replicas_(replicas),
+        channel_(loop, std::move(stream), *this),
+        client_{.link = std::make_shared<ClientLink>()} {
+    client_.link->channel = &channel_;
+  }
+  ClientConnection(const ClientConnection&) = delete;
+  ClientConnection& operator=(const ClientConnection&) = delete;
+  ~ClientConnection() override {
+    ClientLink& link = *client_.link;
+    link.channel = nullptr;
+    while (!link.claimed_replicas.empty()) link.claimed_replicas.begin()->second->ReleaseClaim();
+  }
+
+  // `on_closed` destroys the connection.
+  void SetCloseHandler(Callback<> on_closed) { on_closed_ = std::move(on_closed); }
+
+ private:
+  void OnMessage(uint64_t tag, Message& message) override {
+    client_.tag = tag;
+    if (has_hello_) return replicas_.OnRequest(message, client_);
+    const Status status = CheckHello(message, identity_);
+    has_hello_ = status.has_value();
+    if (status) return;
+    channel_.Send(0, ErrorReply{status.error()});
+    channel_.Fail(status.error());
+  }
+
+  void OnFailed(const Error& error) override {
+    spdlog::log(error.code == ErrorCode::kCorruption ? spdlog::level::warn : spdlog::level::debug,
+                "store {:016x} closes a connection: {}", identity_.store_id, error.message);
+    std::exchange(on_closed_, nullptr)();
+  }
+
+  const StoreIdentity identity_;
+  ReplicaSet& replicas_;
+  Channel channel_;
+  ReplyAddress client_;
+  bool has_hello_ = false;
+  Callback<> on_closed_;
+};
+
+class ListeningServer final : public StoreServer {
+ public:
+  ListeningServer(EventLoop& loop, Store& store, const ReplicaOptions& options)
+      : loop_(loop), identity_(store.GetIdentity()), replicas_(loop, store, options) {}
+
+  Status Listen(const std::string& address) {
+    if (Status loaded = replicas_.Load(); !loaded) return loaded;
+    auto listener = loop_.Listen(
+        address, [this](std::unique_ptr<Stream> stream) { Accept(std::move(stream)); });
+    if (!listener) return std::unexpected(std::move(listener.error()));
+    listener_ = std::move(*listener);
+    return {};
+  }
+
+ private:
+  void Accept(std::unique_ptr<Stream> stream) {
+    const auto connection =
+        connections_.emplace(connections_.end(), loop_, std::move(stream), identity_, replicas_);
+    connection->SetCloseHandler([this, connection] { connections_.erase(connection); });
+  }
+
+  EventLoop& loop_;
+  const StoreIdentity identity_;
+  ReplicaSet replicas_;
+  std::list<ClientConnection> connections_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StoreServer>> StoreServer::Start(EventLoop& loop, Store& store,
+                                                        const std::string& listen_address,
+                                                        const ReplicaOptions& options) {
+  auto server = std::make_unique<ListeningServer>(loop, store, options);
+  if (Status status = server->Listen(listen_address); !status) {
+    return std::unexpected(std::move(status.error()));
+  }
+  return server;
+}
+
+}  // namespace walbd
