@@ -44,6 +44,7 @@ test_packages=(
   python3-libnbd
   python3-pytest
   python3-pytest-xdist
+  python3-tomli-w
   qemu-utils
   shellcheck
 )

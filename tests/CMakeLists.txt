@@ -25,3 +25,4 @@ foreach(component base io protocol store metadata replica writer controller node
 endforeach()
 
 add_subdirectory(sim)
+add_subdirectory(cluster)

@@ -1,0 +1,152 @@
+"""Fixtures of the black-box suite. Each test has its own directory, ports and processes."""
+
+import contextlib
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness.cluster import NODES, Cluster  # noqa: E402
+from harness.disks import PowerCutFileSystem  # noqa: E402
+from harness.network import Network  # noqa: E402
+from harness.ports import reserve_ports  # noqa: E402
+from harness.processes import run_command  # noqa: E402
+from harness.volume import VOLUME_SIZE, Volume  # noqa: E402
+
+PARENT_DIRECTORIES = {"tmpfs": "/dev/shm", "ext4": "/var/tmp"}
+LOG_TAIL_LINES = 40
+
+
+def pytest_addoption(parser):
+    parser.addoption("--walbd", type=Path, default=Path(__file__).parents[2] / "build" / "walbd",
+                     help="the executable under test; nbd_history and power_cut_fs are beside it")
+    parser.addoption("--log-directory", type=Path, help="where to copy the logs of failed tests")
+    parser.addoption("--fault-count", type=int, default=25, help="faults per randomized test")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("root") and os.geteuid() != 0:
+        pytest.skip("needs root for mounts, loop devices, namespaces or another user id")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    cluster = getattr(item, "cluster", None)
+    if not report.failed or cluster is None:
+        return
+    log_directory = item.config.getoption("--log-directory")
+    for name in cluster.list_processes()[1:]:
+        log = cluster.read_log(name)
+        report.sections.append((f"log of {name}", "\n".join(log.splitlines()[-LOG_TAIL_LINES:])))
+        if log_directory:
+            (log_directory / item.name).mkdir(parents=True, exist_ok=True)
+            (log_directory / item.name / name).write_text(log)
+    if report.when == "call":
+        status = cluster.run("status", check=False)
+        report.sections.append(("walbd status", status.stdout + status.stderr))
+
+
+@pytest.fixture
+def executable(request):
+    return request.config.getoption("--walbd").resolve()
+
+
+@pytest.fixture
+def file_system():
+    """The file system of `directory`. A test overrides it with a parameter."""
+    return "tmpfs"
+
+
+@pytest.fixture
+def directory(file_system):
+    parent = PARENT_DIRECTORIES[file_system]
+    actual = run_command("findmnt", "--noheadings", "--output=FSTYPE", "--target", parent).stdout
+    if actual.split()[-1] != file_system:
+        pytest.skip(f"{parent} is on {actual.split()[-1]}, not on {file_system}")
+    path = Path(tempfile.mkdtemp(prefix="walbd-test-", dir=parent))
+    yield path
+    shutil.rmtree(path)
+
+
+@pytest.fixture
+def resources(directory):
+    """Holds mounts, devices and namespaces until the cluster has stopped."""
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def new_cluster(request, executable, directory, resources):
+    """A cluster that is neither configured nor started."""
+    cluster = Cluster(executable, directory / "cluster", resources.enter_context(reserve_ports()))
+    request.node.cluster = cluster
+    yield cluster
+    cluster.shut_down()
+
+
+@pytest.fixture
+def cluster_options(request):
+    """The arguments of Cluster.configure, from the marker of the same name."""
+    marker = request.node.get_closest_marker("cluster_options")
+    return marker.kwargs if marker else {}
+
+
+@pytest.fixture
+def cluster(new_cluster, cluster_options):
+    new_cluster.configure(**cluster_options)
+    new_cluster.start_all()
+    return new_cluster
+
+
+@pytest.fixture
+def create_volume(new_cluster, directory):
+    with contextlib.ExitStack() as stack:
+        def create(name="volume0", size=VOLUME_SIZE):
+            history_directory = Path(tempfile.mkdtemp(dir=directory)) / "history"
+            volume = Volume(new_cluster, history_directory, name, size)
+            stack.callback(volume.history.stop_loads)
+            return volume
+
+        yield create
+
+
+@pytest.fixture
+def volume(cluster, create_volume):
+    return create_volume()
+
+
+@pytest.fixture
+def mount_power_cut_fs(executable, directory, resources):
+    if not os.path.exists("/dev/fuse"):
+        pytest.skip("needs /dev/fuse")
+
+    def mount(name):
+        file_system = PowerCutFileSystem(executable.with_name("power_cut_fs"), directory / name)
+        return resources.enter_context(contextlib.closing(file_system))
+
+    return mount
+
+
+@pytest.fixture
+def disks(new_cluster, cluster_options, mount_power_cut_fs):
+    """Starts the cluster with each node's store on its own power_cut_fs, and returns those."""
+    new_cluster.configure(volatile_cache=False, **cluster_options)
+    disks = {node: mount_power_cut_fs(node) for node in NODES}
+    for node, disk in disks.items():
+        new_cluster.set_store_path(node, disk.mount_point / "store.img")
+    new_cluster.start_all()
+    return disks
+
+
+@pytest.fixture
+def network(new_cluster, resources):
+    """Starts the cluster with each node and each of two gateways in its own network namespace."""
+    new_cluster.configure(gateways=2)
+    network = resources.enter_context(contextlib.closing(Network()))
+    network.start_cluster(new_cluster)
+    return network

@@ -1,0 +1,1 @@
+"""Starts walbd clusters, injects faults into them and records their clients."""

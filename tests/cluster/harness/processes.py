@@ -1,0 +1,68 @@
+"""Child processes and polling."""
+
+import os
+import select
+import signal
+import subprocess
+import time
+from typing import IO, Callable, Iterable, TypeVar
+
+# Bounds a wait for something that must happen. It is not a measure of speed.
+TIMEOUT_SECONDS = 180.0
+
+Result = TypeVar("Result")
+
+
+def wait_until(get_result: Callable[[], Result | None], description: str,
+               interval_seconds: float = 0.05) -> Result:
+    """Returns the first true result of `get_result`."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"timed out waiting until {description}"
+        time.sleep(interval_seconds)
+    return result
+
+
+def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+    """Runs a command to its end. With `check`, a nonzero exit code fails the test."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True,
+                            errors="replace", timeout=TIMEOUT_SECONDS)
+    assert not check or result.returncode == 0, (
+        f"{' '.join(command)} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    return result
+
+
+def start_child(arguments: Iterable[object],
+                stdout: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
+    """Starts a process that receives SIGTERM if the test runner dies."""
+    command = ["setpriv", "--pdeathsig", "TERM", *(str(argument) for argument in arguments)]
+    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout)
+
+
+def stop_child(child: subprocess.Popen[bytes]) -> int:
+    """Stops `child` with SIGTERM and returns its exit code."""
+    child.terminate()
+    try:
+        return child.wait(TIMEOUT_SECONDS)
+    finally:
+        child.kill()
+
+
+class DetachedProcess:
+    """A process that is not a child. It is signalled through a pidfd, so its id is never stale."""
+
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self._pidfd = os.fdopen(os.pidfd_open(pid), "rb", buffering=0)
+
+    def send_signal(self, number: signal.Signals) -> None:
+        try:
+            signal.pidfd_send_signal(self._pidfd.fileno(), number)
+        except ProcessLookupError:
+            pass
+
+    def has_exited(self, timeout_seconds: float = 0) -> bool:
+        poller = select.poll()
+        poller.register(self._pidfd, select.POLLIN)
+        return bool(poller.poll(timeout_seconds * 1000))

@@ -1,0 +1,109 @@
+"""Runs nbd_history, the recording NBD client and history checker."""
+
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Callable
+
+from .processes import run_command, start_child, stop_child, wait_until
+
+# How long a test watches a client that must not get a reply.
+BLOCKED_SECONDS = 3.0
+
+
+class Load:
+    """A running client. `check_servers` runs during each wait, and raises to end it early."""
+
+    def __init__(self, command: list[object], progress_path: Path,
+                 check_servers: Callable[[], None]) -> None:
+        self._progress_path = progress_path
+        self._check_servers = check_servers
+        with progress_path.open("wb") as progress_file:
+            self._child = start_child(command, stdout=progress_file)
+
+    def get_counter(self, name: str) -> int:
+        """Returns read_count, write_count, written_bytes or session_count, at most 50 ms old."""
+        with self._progress_path.open("rb") as progress_file:
+            progress_file.seek(max(progress_file.seek(0, os.SEEK_END) - 512, 0))
+            complete_lines = progress_file.read().split(b"\n")[:-1]
+        return json.loads(complete_lines[-1])[name] if complete_lines else 0
+
+    def wait_for_increase(self, name: str, increase: int) -> None:
+        """Waits until the counter `name` is `increase` above its value at the time of the call."""
+        target = self._get_fresh_counter(name) + increase
+
+        def has_reached_target() -> bool:
+            self._check_servers()
+            assert self._child.poll() is None, "the load client exited"
+            return self.get_counter(name) >= target
+
+        wait_until(has_reached_target, f"the client's {name} has grown by {increase}", 0.02)
+
+    def wait_for_writes(self, byte_count: int) -> None:
+        self.wait_for_increase("written_bytes", byte_count)
+
+    def wait_until_blocked(self) -> None:
+        def is_blocked() -> bool:
+            write_count = self.get_counter("write_count")
+            time.sleep(BLOCKED_SECONDS)
+            return self.get_counter("write_count") == write_count
+
+        wait_until(is_blocked, "no write is acknowledged")
+
+    def assert_blocked(self) -> None:
+        """Fails if writes are still acknowledged after those in flight have had time to finish."""
+        time.sleep(BLOCKED_SECONDS / 2)
+        write_count = self.get_counter("write_count")
+        time.sleep(BLOCKED_SECONDS / 2)
+        assert self.get_counter("write_count") == write_count, "writes were acknowledged"
+
+    def stop(self) -> None:
+        """Closes the connections at once, with requests in flight."""
+        assert stop_child(self._child) == 0, "the load client failed"
+
+    def _get_fresh_counter(self, name: str) -> int:
+        size = self._progress_path.stat().st_size
+        wait_until(lambda: self._progress_path.stat().st_size > size
+                   or self._child.poll() is not None, "the client prints its counters", 0.005)
+        return self.get_counter(name)
+
+
+class History:
+    """Everything that clients did to one volume, which must start as zeros."""
+
+    def __init__(self, executable: Path, directory: Path,
+                 check_servers: Callable[[], None] = lambda: None) -> None:
+        directory.mkdir()
+        self._executable = executable
+        self._directory = directory
+        self._check_servers = check_servers
+        self._paths: list[Path] = []
+        self._loads: list[Load] = []
+
+    def start_load(self, uris: list[str], **options: object) -> Load:
+        """`options` are those of `nbd_history record`, with underscores for hyphens."""
+        command = self._make_record_command(uris, options)
+        load = Load(command, self._paths[-1].with_suffix(".progress"), self._check_servers)
+        self._loads.append(load)
+        return load
+
+    def stop_loads(self) -> None:
+        while self._loads:
+            self._loads.pop().stop()
+
+    def scan(self, uri: str, timeout_seconds: float) -> subprocess.CompletedProcess[str]:
+        """Reads the whole volume into the history. The exit code is 0 if that finished in time."""
+        command = self._make_record_command([uri], {"duration": timeout_seconds})
+        return run_command(*command, "--scan", check=False)
+
+    def check(self) -> dict[str, Any]:
+        """Stops the clients, fails if the history breaks a promise, and returns its summary."""
+        self.stop_loads()
+        return json.loads(run_command(self._executable, "check", *self._paths).stdout)
+
+    def _make_record_command(self, uris: list[str], options: dict[str, object]) -> list[object]:
+        self._paths.append(self._directory / f"{len(self._paths)}.history")
+        return [self._executable, "record", "--history", self._paths[-1], "--uri", *uris,
+                *(f"--{name.replace('_', '-')}={value}" for name, value in options.items())]

@@ -1,0 +1,94 @@
+"""Disk faults that do not depend on walbd's code: the stores are on power_cut_fs."""
+
+import random
+import time
+
+import pytest
+
+from harness.cluster import JOURNAL_SIZE, MIB, NODES
+
+pytestmark = pytest.mark.root
+
+
+@pytest.fixture
+def cluster(new_cluster, disks):
+    return new_cluster
+
+
+@pytest.fixture
+def volume(cluster, create_volume):
+    return create_volume(size=32 * MIB)
+
+
+def cut_power(cluster, disks, nodes, trigger, effect):
+    """Kills `nodes` and the gateway at once, in the next `trigger` on the first node's disk."""
+    names = [*nodes, "gateway0"]
+    disks[nodes[0]].send_command("cut", trigger, effect, *map(cluster.get_pid, names))
+    cluster.wait_for_exit(*names)
+    for node in nodes[1:]:
+        disks[node].send_command("cut", "now", effect)
+
+
+@pytest.mark.parametrize("effect", ["discard", "tear"])
+@pytest.mark.parametrize("trigger", ["write", "sync"])
+def test_s4_s12_power_cuts_of_all_nodes(cluster, disks, volume, trigger, effect):
+    load = volume.start_load()
+    for _ in range(8):
+        load.wait_for_writes(random.randrange(JOURNAL_SIZE))
+        volume.wait_until_healthy()
+        volume.assert_undamaged()
+        cut_power(cluster, disks, random.sample(NODES, 3), trigger, effect)
+        cluster.start_all()
+    volume.check_promises()
+
+
+@pytest.mark.parametrize("lost_node", NODES)
+def test_power_cut_of_all_nodes_then_loss_of_one_disk(cluster, disks, volume, lost_node):
+    load = volume.start_load()
+    load.wait_for_writes(2 * JOURNAL_SIZE)
+    cut_power(cluster, disks, NODES, "write", "tear")
+    load.stop()
+    cluster.get_store_path(lost_node).unlink()
+    cluster.start_all()
+    volume.check_promises(disk_was_damaged=True)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("trigger", ["write", "sync"])
+def test_s6_failed_sync_fails_store(cluster, disks, volume, trigger):
+    load = volume.start_load()
+    load.wait_for_writes(JOURNAL_SIZE)
+    cluster.kill("node2")
+    disks["node0"].send_command("fail", trigger)
+    cluster.wait_until(lambda: cluster.get_store_status("node0")["state"] == "failed",
+                       "the store of node0 has failed")
+    load.assert_blocked()
+    cluster.kill("node0", "node1", "gateway0")
+    load.stop()
+    cluster.start("node0", "node2", "gateway0")
+    time.sleep(1)
+    cluster.start("node1")
+    volume.check_promises(disk_was_damaged=True)
+
+
+def test_f1_p5_slow_flusher_delays_writes_without_errors(cluster, disks, create_volume):
+    volume = create_volume()
+    for disk in disks.values():
+        disk.send_command("delay", 100)
+    load = volume.start_load(depth=256, read_percent=5)
+    load.wait_for_writes(5 * JOURNAL_SIZE)
+    assert any(cluster.get_statistic(node, "throttle_delay_ns") > 0 for node in NODES)
+    assert load.get_counter("session_count") == 1
+    for disk in disks.values():
+        disk.send_command("delay", 0)
+    volume.check_promises()
+
+
+def test_r15_far_slower_replica_does_not_hold_clients_back(cluster, disks, volume):
+    load = volume.start_load()
+    load.wait_for_writes(MIB)
+    disks["node2"].send_command("delay", 50_000)
+    load.wait_for_writes(10 * JOURNAL_SIZE)  # The slow disk needs many minutes for this.
+    disks["node2"].send_command("delay", 0)
+    volume.wait_until_healthy()
+    volume.check_promises()
