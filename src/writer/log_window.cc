@@ -50,11 +50,11 @@ void LogWindow::StartEpoch(LogEntry epoch_start) {
 }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {
-  for (auto slot = slots_.rbegin(); slot != slots_.rend(); ++slot) {
-    const LogEntry& entry = slot->request.entry;
-    if (entry.blocks.Contains(block)) return GetBlockContent(entry, block);
-  }
-  return std::nullopt;
+  const auto slot = std::find_if(slots_.rbegin(), slots_.rend(), [block](const Slot& candidate) {
+    return candidate.request.entry.blocks.Contains(block);
+  });
+  if (slot == slots_.rend()) return std::nullopt;
+  return GetBlockContent(slot->request.entry, block);
 }
 
 Buffer GetBlockContent(const LogEntry& entry, uint64_t block) {

@@ -1,0 +1,48 @@
+#include "writer/lag_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace walbd {
+namespace {
+
+constexpr TimePoint kStart{1h};
+
+// Holds writes throughout `duration`. Returns whether the limiter decided to ignore the member.
+bool HoldContinuously(LagLimiter& limiter, Duration duration, uint8_t peer_utilization_percent) {
+  for (TimePoint now = kStart; now < kStart + duration; now += 10ms) {
+    if (limiter.RecordHold(10ms, peer_utilization_percent, now)) return true;
+  }
+  return false;
+}
+
+TEST(LagLimiterTest, AdmitsOneEntryForTwoAcknowledged) {
+  LagLimiter limiter;
+  limiter.OnAcknowledged(6, kStart);
+  int entry_count = 0;
+  for (; !limiter.ShouldHold(kStart); ++entry_count) limiter.OnEntryNumbered();
+  EXPECT_EQ(entry_count, 3);
+}
+
+TEST(LagLimiterTest, SilentMemberHoldsNothing) {
+  LagLimiter limiter;
+  limiter.OnAcknowledged(1, kStart);
+  EXPECT_TRUE(limiter.ShouldHold(kStart + 10ms));
+  EXPECT_FALSE(limiter.ShouldHold(kStart + 50ms));
+}
+
+TEST(LagLimiterTest, SlowMemberOfASaturatedClusterIsKept) {
+  LagLimiter limiter;
+  EXPECT_FALSE(HoldContinuously(limiter, 10s, 90));
+}
+
+TEST(LagLimiterTest, MemberThatKeepsIdlePeersWaitingIsIgnoredForAWhile) {
+  LagLimiter limiter;
+  ASSERT_TRUE(HoldContinuously(limiter, 1s, 10));
+  limiter.OnAcknowledged(1, kStart + 1s);
+  EXPECT_FALSE(limiter.ShouldHold(kStart + 1s));
+  limiter.OnAcknowledged(0, kStart + 3s);
+  EXPECT_TRUE(limiter.ShouldHold(kStart + 3s));
+}
+
+}  // namespace
+}  // namespace walbd

@@ -1,0 +1,61 @@
+#include "writer/log_window.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace walbd {
+namespace {
+
+class LogWindowTest : public testing::Test {
+ protected:
+  void StartEpoch(uint64_t epoch, uint64_t seq) {
+    window_.StartEpoch({.position = {epoch, seq}, .kind = EntryKind::kEpochStart});
+  }
+  void PushZero(uint64_t block) {
+    window_.Push({.kind = EntryKind::kZero, .blocks = {block, 1}},
+                 [this, block](const Status&) { completed_blocks_.push_back(block); });
+  }
+
+  LogWindow window_;
+  std::vector<uint64_t> completed_blocks_;
+};
+
+TEST_F(LogWindowTest, NewEpochRenumbersOnlyTheEntriesThatAwaitAQuorum) {
+  StartEpoch(1, 1);
+  for (const uint64_t block : {10, 11, 12}) PushZero(block);
+  window_.NumberNext(1);
+  window_.NumberNext(1);
+  window_.CompleteThrough(2, {});
+
+  StartEpoch(2, 4);
+
+  EXPECT_EQ(window_.GetFirstSeq(), 4);
+  EXPECT_EQ(window_.GetLastSeq(), 5);
+  EXPECT_EQ(window_.CountUnnumbered(), 1);
+  EXPECT_EQ(window_.GetRequest(5).entry.position, (LogPosition{2, 5}));
+  window_.CompleteThrough(5, {});
+  EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10, 11}));
+}
+
+TEST_F(LogWindowTest, UncommittedEpochStartIsNotSentAgain) {
+  StartEpoch(1, 1);
+  StartEpoch(2, 1);
+  EXPECT_EQ(window_.GetLastSeq(), 1);
+  EXPECT_EQ(window_.GetRequest(1).entry.position.epoch, 2);
+}
+
+TEST_F(LogWindowTest, TrimKeepsEntriesThatAwaitAQuorum) {
+  StartEpoch(1, 1);
+  PushZero(10);
+  window_.NumberNext(1);
+  window_.CompleteThrough(1, {});
+  window_.TrimThrough(2);
+  EXPECT_EQ(window_.GetFirstSeq(), 2);
+  EXPECT_EQ(window_.GetCost(1, 2), 1);
+  EXPECT_TRUE(window_.FindBlock(10).has_value());
+  EXPECT_FALSE(window_.FindBlock(11).has_value());
+}
+
+}  // namespace
+}  // namespace walbd
