@@ -58,7 +58,6 @@ Task<Result<FileDescriptor>> ConnectEndpoint(Poller& poller, const Endpoint& end
                                              const std::string& action) {
   FileDescriptor socket = endpoint.CreateSocket();
   if (!socket.IsValid()) co_return MakeSystemError(errno, action);
-  endpoint.ConfigureConnection(socket);
   int error_number = ::connect(socket.Get(), endpoint.GetAddress(), endpoint.size) == 0 ? 0 : errno;
   if (error_number == EINPROGRESS) {
     const Status ready = co_await WaitForEvents(poller, socket.Get(), EPOLLOUT);

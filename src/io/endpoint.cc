@@ -7,6 +7,7 @@
 
 #include <cstring>
 #include <string>
+#include <string_view>
 
 #include "base/units.h"
 
@@ -21,6 +22,10 @@ constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
 
+// Loopback has no congestion, and the pacing timers of a system default such as BBR halve the
+// throughput of large messages (journal/socket-io.md). Every user may select Reno.
+constexpr std::string_view kLoopbackCongestionControl = "reno";
+
 Endpoint MakeEndpoint(const void* address, socklen_t size) {
   Endpoint endpoint{.size = size};
   std::memcpy(&endpoint.storage, address, size);
@@ -30,7 +35,9 @@ Endpoint MakeEndpoint(const void* address, socklen_t size) {
 }  // namespace
 
 FileDescriptor Endpoint::CreateSocket() const {
-  return FileDescriptor(::socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  FileDescriptor socket(::socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (socket.IsValid()) ConfigureConnection(socket);
+  return socket;
 }
 
 void Endpoint::ConfigureConnection(const FileDescriptor& socket) const {
@@ -43,6 +50,10 @@ void Endpoint::ConfigureConnection(const FileDescriptor& socket) const {
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  if (is_loopback) {
+    ::setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, kLoopbackCongestionControl.data(),
+                 kLoopbackCongestionControl.size());
+  }
 }
 
 Result<std::vector<Endpoint>> ResolveAddress(const Address& address, NameLookup name_lookup) {
@@ -64,6 +75,7 @@ Result<std::vector<Endpoint>> ResolveAddress(const Address& address, NameLookup 
   std::vector<Endpoint> endpoints;
   for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
     endpoints.push_back(MakeEndpoint(result->ai_addr, result->ai_addrlen));
+    endpoints.back().is_loopback = address.IsLoopback();
   }
   ::freeaddrinfo(results);
   return endpoints;

@@ -14,11 +14,12 @@ namespace walbd {
 struct Endpoint {
   sockaddr_storage storage{};
   socklen_t size = 0;
+  bool is_loopback = false;
 
   const sockaddr* GetAddress() const { return reinterpret_cast<const sockaddr*>(&storage); }
-  // Returns a non-blocking stream socket of this family, or an invalid one with errno set.
+  // Returns a configured, non-blocking stream socket, or an invalid one with errno set.
   FileDescriptor CreateSocket() const;
-  // Sets the options of a connection. An accepted socket needs them too.
+  // Sets the options of a connection. An accepted socket does not inherit all of them.
   void ConfigureConnection(const FileDescriptor& socket) const;
 };
 
