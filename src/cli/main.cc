@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "cli/bench/bench_command.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/dev/dev_command.h"
@@ -30,5 +31,6 @@ int main(int argument_count, char** arguments) {
   walbd::AddVolumeCommands(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
+  walbd::AddBenchCommand(command_line);
   return command_line.Run(argument_count, arguments);
 }

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "io/endpoint.h"
+
+namespace walbd::bench {
+
+// An NBD export and the resolved address of its server.
+struct NbdExport {
+  std::string name;
+  Endpoint server;
+};
+
+// Parses "nbd://HOST[:PORT][/NAME]" or "nbd+unix:///[NAME]?socket=PATH" and resolves the host.
+// NAME and PATH are percent-encoded.
+Result<NbdExport> ResolveNbdUri(std::string_view uri);
+
+}  // namespace walbd::bench

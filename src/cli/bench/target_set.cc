@@ -1,0 +1,78 @@
+#include "cli/bench/target_set.h"
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "cli/bench/nbd_client.h"
+
+namespace walbd::bench {
+namespace {
+
+// A gateway releases a volume shortly after its last connection closes.
+constexpr Duration kDetachTimeout = 10s;
+
+}  // namespace
+
+Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& command_line,
+                             const std::atomic<int>& interrupt_count) {
+  for (const std::string& uri : options.uris) {
+    if (Status status = AddTarget(uri, uri, /*is_zeroed=*/false); !status) return status;
+  }
+  if (options.volume_names.empty() && options.create_count == 0) return {};
+
+  const Result<Config> config = command_line.LoadSelectedConfig();
+  if (!config) return std::unexpected(config.error());
+  Result<std::unique_ptr<ClusterClient>> cluster = ClusterClient::Connect(*config);
+  if (!cluster) return std::unexpected(cluster.error());
+  cluster_ = std::move(*cluster);
+
+  for (const std::string& name : options.volume_names) {
+    if (Status status = AddVolume(options, name, /*is_zeroed=*/false); !status) return status;
+  }
+  for (uint32_t index = 0; index < options.create_count; ++index) {
+    if (interrupt_count > 0) return MakeError(ErrorCode::kUnavailable, "interrupted by a signal");
+    const std::string name = fmt::format("{}-{}", options.name_prefix, index);
+    if (Status status = cluster_->CreateVolume(name, options.size_bytes); !status) return status;
+    created_names_.push_back(name);
+    if (Status status = AddVolume(options, name, /*is_zeroed=*/true); !status) return status;
+  }
+  return {};
+}
+
+Status TargetSet::DeleteCreatedVolumes() {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kDetachTimeout;
+  Status first_failure;
+  for (const std::string& name : created_names_) {
+    Status status = cluster_->DeleteVolume(name);
+    while (!status && status.error().code == ErrorCode::kConflict &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(50ms);
+      status = cluster_->DeleteVolume(name);
+    }
+    if (first_failure) first_failure = status;
+  }
+  return first_failure;
+}
+
+Status TargetSet::AddTarget(const std::string& name, const std::string& uri, bool is_zeroed) {
+  // Two drivers of one volume would report each other's writes as mismatches.
+  if (!is_zeroed && std::ranges::find(targets_, name, &Target::name) != targets_.end()) {
+    return MakeError(ErrorCode::kInvalidArgument, "target '{}' is given twice", name);
+  }
+  Result<Target> target = CreateNbdTarget(name, uri);
+  if (!target) return std::unexpected(target.error());
+  target->is_zeroed = is_zeroed;
+  targets_.push_back(std::move(*target));
+  return {};
+}
+
+Status TargetSet::AddVolume(const TargetOptions& options, const std::string& name, bool is_zeroed) {
+  const std::vector<std::string>& gateways = options.gateway_names;
+  const Result<std::string> uri = cluster_->GetVolumeUri(
+      name, gateways.empty() ? "" : gateways[targets_.size() % gateways.size()]);
+  if (!uri) return std::unexpected(uri.error());
+  return AddTarget(name, *uri, is_zeroed);
+}
+
+}  // namespace walbd::bench

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/bench/block_client.h"
+#include "cli/cluster_client.h"
+#include "cli/command_line.h"
+
+namespace walbd::bench {
+
+struct TargetOptions {
+  std::vector<std::string> uris;
+  std::vector<std::string> volume_names;
+  uint32_t create_count = 0;
+  uint64_t size_bytes = 512 * kMiB;
+  std::string name_prefix = "bench";
+  std::vector<std::string> gateway_names;  // Volumes use them in turn. Empty for the first gateway.
+};
+
+// The targets that the command line selects, and the volumes that were created for them.
+class TargetSet {
+ public:
+  // Fails early if `interrupt_count` becomes nonzero. Volumes may exist after a failure.
+  Status AddTargets(const TargetOptions& options, const CommandLine& command_line,
+                    const std::atomic<int>& interrupt_count);
+
+  std::span<const Target> GetTargets() const { return targets_; }
+
+  // Tries to delete every created volume, and returns the first failure.
+  Status DeleteCreatedVolumes();
+
+ private:
+  Status AddTarget(const std::string& name, const std::string& uri, bool is_zeroed);
+  Status AddVolume(const TargetOptions& options, const std::string& name, bool is_zeroed);
+
+  std::unique_ptr<ClusterClient> cluster_;
+  std::vector<Target> targets_;
+  std::vector<std::string> created_names_;
+};
+
+}  // namespace walbd::bench
