@@ -60,11 +60,12 @@ inline constexpr size_t kMaxReportedBlocks = 100;
 
 struct VerifyReport {
   uint64_t compared_block_count = 0;   // Blocks that any replica lists as allocated.
-  uint64_t differing_block_count = 0;  // Replicas at the same commit seq disagree.
+  uint64_t differing_block_count = 0;  // The replicas hold different committed data.
   uint64_t damaged_block_count = 0;    // A replica's copy keeps failing its checksum.
-  // Rewritten so often that the replicas were never seen to agree, or to be at one commit seq.
+  // Rewritten on every replica so often that they were never read at one version. Not a fault.
   uint64_t unsettled_block_count = 0;
-  std::vector<uint64_t> bad_blocks;  // At most kMaxReportedBlocks of those three kinds, ascending.
+  // At most kMaxReportedBlocks of the differing and damaged blocks, in ascending order.
+  std::vector<uint64_t> bad_blocks;
 
   bool IsIdentical() const { return bad_blocks.empty(); }
 };

@@ -19,7 +19,7 @@ struct Registered {
   bool is_live = false;
 };
 
-// Typed access to the records. It has no state of its own, and makes each request once:
+// Typed access to the records. It has no state of its own, and does not wait for etcd:
 // kUnavailable and kTimeout mean that etcd is unreachable. It outlives the tasks that it returns.
 class Catalog {
  public:
@@ -34,6 +34,8 @@ class Catalog {
   // for a volume that is absent or being created, and with kConflict during a deletion or a forced
   // recovery.
   Task<Result<VolumeLayout>> LookUpVolume(std::string name);
+  // Like LookUpVolume, with the record's revision.
+  Task<Result<VolumeRecord>> GetActiveVolume(std::string name);
   // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
   Task<Result<VolumeRecord>> GetVolume(std::string name);
   // Lists are in ascending order of name. Volumes are listed in every state.
@@ -46,8 +48,8 @@ class Catalog {
   // The following fail with kConflict unless the key is still at `record.revision`. After a lost
   // reply they read the key to learn whether the change was applied.
 
-  // Returns `record` with its new revision. A nonzero `discarded_volume_id` gets a tombstone.
-  Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record, uint64_t discarded_volume_id = 0);
+  // Returns `record` with its new revision. Revision 0 creates it.
+  Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record);
   // Deletes the record and gives its volume id a tombstone.
   Task<Status> RemoveVolume(VolumeRecord record);
 

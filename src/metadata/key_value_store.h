@@ -96,6 +96,11 @@ class KeyValueStore {
   Task<Result<RangePage>> ReadPrefix(std::string prefix);
 };
 
+// Returns whether a later attempt may succeed.
+inline bool IsTransient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+}
+
 // Returns the first key after all those that start with `prefix`, whose last byte is ASCII.
 std::string GetPrefixEnd(std::string prefix);
 

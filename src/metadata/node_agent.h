@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -29,7 +30,8 @@ class NodeAgent {
  public:
   static constexpr Duration kPublishInterval = 1s;
 
-  // `record` has a valid name and lists every store that the node has opened. The controller
+  // `record` has a valid name and lists every store that the node has opened, fewer than
+  // kMaxTransactionSize. The controller
   // replaces the replicas of a store that is no longer listed.
   NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record);
 
@@ -48,15 +50,19 @@ class NodeAgent {
  private:
   Task<> RunPublisher();
   Task<Status> PublishProgress();
+  // Returns whether `progress_` has changed.
+  bool MergeProgress(uint64_t store_id, StoreProgress progress);
 
   EventLoop& loop_;
   KeyValueStore& store_;
   NodeRecord record_;
   Registration registration_;
   ProgressRecord progress_;
+  std::set<uint64_t> served_store_ids_;  // Those passed to UpdateProgress.
   uint64_t update_count_ = 0;
   uint64_t published_update_count_ = 0;
-  // The progress key's revision. Absent until it has been read and merged into `progress_`.
+  // The progress key's revision. While it is absent, the next publication reads the key, merges it
+  // into `progress_`, and writes the served stores' publisher keys.
   std::optional<Revision> progress_revision_;
   Condition changed_;
   TaskGroup tasks_;

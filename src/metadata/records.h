@@ -26,7 +26,7 @@ struct ClusterRecord {
 };
 
 struct StoreRecord {
-  StoreAddress store;  // The id is 0 for a failed store whose id is unreadable.
+  StoreAddress store;             // The id is 0 for a failed store whose id is unreadable.
   uint64_t reservable_bytes = 0;  // The block region's capacity times the overcommit ratio.
   std::string failure;            // Why the store has failed. Empty while it works.
 

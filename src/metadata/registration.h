@@ -24,6 +24,8 @@ class Registration {
   void UpdateRecord(const NodeRecord& record);
   // Resumes when etcd has the current record.
   Task<> WaitUntilRegistered();
+  // It changes when the process registers again, for example with an etcd that lost its data.
+  LeaseId GetLeaseId() const { return lease_id_; }
   // Stops renewing the lease and makes one attempt to revoke it.
   Task<Status> Stop();
 
@@ -33,6 +35,7 @@ class Registration {
 
   Task<> Run();
   Task<Status> Refresh();
+  Task<Status> WriteRecord();
 
   KeyValueStore& store_;
   const std::string record_key_;

@@ -1,0 +1,171 @@
+#include "metadata/catalog.h"
+
+#include <algorithm>
+
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+constexpr int kMaxCommitAttempts = 3;
+
+template <typename Record>
+Task<Result<std::vector<Record>>> ListRecords(KeyValueStore& store, std::string prefix) {
+  const Result<RangePage> page = co_await store.ReadPrefix(std::move(prefix));
+  if (!page) co_return std::unexpected(page.error());
+  std::vector<Record> records;
+  records.reserve(page->entries.size());
+  for (const KeyValue& entry : page->entries) {
+    Result<Record> record = DecodeRecord<Record>(entry);
+    if (!record) co_return std::unexpected(record.error());
+    records.push_back(std::move(*record));
+  }
+  co_return records;
+}
+
+template <typename Record>
+Task<Result<std::vector<Registered<Record>>>> ListRegistered(KeyValueStore& store,
+                                                             std::string record_prefix,
+                                                             std::string live_prefix) {
+  Result<std::vector<Record>> records = co_await ListRecords<Record>(store, record_prefix);
+  if (!records) co_return std::unexpected(records.error());
+  const Result<RangePage> live_keys = co_await store.ReadPrefix(live_prefix);
+  if (!live_keys) co_return std::unexpected(live_keys.error());
+  std::vector<Registered<Record>> registered;
+  for (Record& record : *records) {
+    const bool is_live = std::ranges::binary_search(live_keys->entries, live_prefix + record.name,
+                                                    {}, &KeyValue::key);
+    registered.push_back({std::move(record), is_live});
+  }
+  co_return registered;
+}
+
+// Commits a compare-and-swap whose first mutation writes a value. It is safe to send again after a
+// lost reply, and then conflicts with itself, which that value reveals.
+Task<Result<Revision>> CommitDespiteLostReply(KeyValueStore& store, Transaction transaction) {
+  Result<Revision> revision;
+  for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
+    revision = co_await store.Commit(transaction);
+    if (revision) break;
+    if (revision.error().code != ErrorCode::kConflict) continue;
+    const Mutation& mutation = transaction.mutations.front();
+    const Result<KeyValue> entry = co_await store.Get(mutation.key);
+    if (!entry) co_return std::unexpected(entry.error());
+    if (entry->revision != 0 && entry->value == mutation.value) co_return entry->revision;
+    break;
+  }
+  co_return revision;
+}
+
+std::unexpected<Error> DescribeFailedUpdate(const std::string& name, const Error& error) {
+  if (error.code != ErrorCode::kConflict) return std::unexpected(error);
+  return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation", name);
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id) {
+  Transaction transaction;
+  transaction.comparisons.push_back({keys::kCluster, 0});
+  transaction.mutations.push_back({keys::kCluster, EncodeRecord(ClusterRecord{cluster_id})});
+  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (revision) co_return cluster_id;
+  if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
+  co_return co_await GetClusterId();
+}
+
+Task<Result<uint64_t>> Catalog::GetClusterId() {
+  const Result<KeyValue> entry = co_await store_.Get(keys::kCluster);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) co_return MakeError(ErrorCode::kNotFound, "etcd has no walbd cluster");
+  const Result<ClusterRecord> record = DecodeRecord<ClusterRecord>(*entry);
+  if (!record) co_return std::unexpected(record.error());
+  co_return record->cluster_id;
+}
+
+Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
+  Result<VolumeRecord> record = co_await GetActiveVolume(std::move(name));
+  if (!record) co_return std::unexpected(record.error());
+  co_return std::move(record->layout);
+}
+
+Task<Result<VolumeRecord>> Catalog::GetActiveVolume(std::string name) {
+  Result<VolumeRecord> record = co_await GetVolume(name);
+  if (!record || record->state == VolumeState::kActive) co_return record;
+  const ErrorCode code =
+      record->state == VolumeState::kCreating ? ErrorCode::kNotFound : ErrorCode::kConflict;
+  co_return MakeError(code, "volume {} is in state \"{}\"", name,
+                      GetVolumeStateName(record->state));
+}
+
+Task<Result<VolumeRecord>> Catalog::GetVolume(std::string name) {
+  if (Status valid = ValidateName("volume", name); !valid) co_return std::unexpected(valid.error());
+  const Result<KeyValue> entry = co_await store_.Get(keys::kVolumePrefix + name);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) {
+    co_return MakeError(ErrorCode::kNotFound, "volume {} does not exist", name);
+  }
+  co_return DecodeRecord<VolumeRecord>(*entry);
+}
+
+Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
+  return ListRecords<VolumeRecord>(store_, keys::kVolumePrefix);
+}
+
+Task<Result<std::vector<Registered<NodeRecord>>>> Catalog::ListNodes() {
+  return ListRegistered<NodeRecord>(store_, keys::kNodePrefix, keys::kLiveNodePrefix);
+}
+
+Task<Result<std::vector<Registered<GatewayRecord>>>> Catalog::ListGateways() {
+  return ListRegistered<GatewayRecord>(store_, keys::kGatewayPrefix, keys::kLiveGatewayPrefix);
+}
+
+Task<Result<std::optional<std::string>>> Catalog::GetLeaderName() {
+  const Result<KeyValue> entry = co_await store_.Get(keys::kLeader);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) co_return std::nullopt;
+  co_return entry->value;
+}
+
+Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
+  WALBD_CHECK(record.layout.Validate().has_value());
+  const std::string key = keys::kVolumePrefix + record.layout.name;
+  Transaction transaction;
+  transaction.comparisons.push_back({key, record.revision});
+  transaction.mutations.push_back({key, EncodeRecord(record)});
+  const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
+  if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
+  record.revision = *revision;
+  co_return record;
+}
+
+Task<Status> Catalog::RemoveVolume(VolumeRecord record) {
+  const std::string key = keys::kVolumePrefix + record.layout.name;
+  Transaction transaction;
+  transaction.comparisons.push_back({key, record.revision});
+  transaction.mutations.push_back(
+      {keys::GetTombstoneKey(record.layout.volume_id), record.layout.name});
+  transaction.mutations.push_back({key, std::nullopt});
+  const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
+  if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
+  co_return Status{};
+}
+
+Task<Result<bool>> Catalog::HasTombstone(uint64_t volume_id) {
+  const Result<KeyValue> entry = co_await store_.Get(keys::GetTombstoneKey(volume_id));
+  if (!entry) co_return std::unexpected(entry.error());
+  co_return entry->revision != 0;
+}
+
+Task<Result<std::optional<StoreProgress>>> Catalog::GetPublishedProgress(uint64_t store_id) {
+  const Result<KeyValue> publisher = co_await store_.Get(keys::GetPublisherKey(store_id));
+  if (!publisher) co_return std::unexpected(publisher.error());
+  if (publisher->revision == 0) co_return std::nullopt;
+  const Result<KeyValue> entry = co_await store_.Get(keys::kProgressPrefix + publisher->value);
+  if (!entry) co_return std::unexpected(entry.error());
+  Result<ProgressRecord> record = DecodeRecord<ProgressRecord>(*entry);
+  if (!record) co_return std::unexpected(record.error());
+  co_return record->stores[store_id];
+}
+
+}  // namespace walbd

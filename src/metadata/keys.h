@@ -1,0 +1,37 @@
+#pragma once
+
+// The keys in etcd. A key is a prefix followed by a name or a hexadecimal id.
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string>
+
+namespace walbd::keys {
+
+inline constexpr const char* kCluster = "/walbd/cluster";
+// The elected controller's name, under its lease.
+inline constexpr const char* kLeader = "/walbd/leader";
+
+// The controller watches this prefix. Nothing under it changes with the I/O rate.
+inline constexpr const char* kCatalogPrefix = "/walbd/catalog/";
+inline constexpr const char* kNodePrefix = "/walbd/catalog/nodes/";
+inline constexpr const char* kLiveNodePrefix = "/walbd/catalog/live-nodes/";
+inline constexpr const char* kVolumePrefix = "/walbd/catalog/volumes/";
+
+inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
+inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
+// A ProgressRecord for each node.
+inline constexpr const char* kProgressPrefix = "/walbd/progress/";
+
+// The value is the name of the node that last published the store's progress.
+inline std::string GetPublisherKey(uint64_t store_id) {
+  return fmt::format("/walbd/publishers/{:016x}", store_id);
+}
+
+// The value is the name that the deleted volume had.
+inline std::string GetTombstoneKey(uint64_t volume_id) {
+  return fmt::format("/walbd/tombstones/{:016x}", volume_id);
+}
+
+}  // namespace walbd::keys

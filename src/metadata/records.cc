@@ -1,0 +1,207 @@
+#include "metadata/records.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace walbd {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr uint64_t kRecordVersion = 1;
+constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
+                                                      "deleting"};
+constexpr std::array<std::string_view, 4> kRoleNames{"voter", "learner", "leaving", "joining"};
+
+// The Parse functions throw on malformed input, as the JSON library does. DecodeRecord catches.
+
+std::string FormatId(uint64_t id) { return fmt::format("{:016x}", id); }
+
+const std::string& ParseString(const Json& json) { return json.get_ref<const std::string&>(); }
+
+uint64_t ParseUnsigned(const Json& json) {
+  if (!json.is_number_unsigned()) throw std::invalid_argument("expected an unsigned integer");
+  return json.get<uint64_t>();
+}
+
+uint64_t ParseId(const Json& json) {
+  uint64_t id = 0;
+  if (!absl::SimpleHexAtoi(ParseString(json), &id)) {
+    throw std::invalid_argument("expected a hexadecimal id");
+  }
+  return id;
+}
+
+const Json::array_t& ParseArray(const Json& json) { return json.get_ref<const Json::array_t&>(); }
+
+template <typename Enum>
+Enum ParseEnum(const Json& json, const auto& names) {
+  const auto name = std::ranges::find(names, ParseString(json));
+  if (name == names.end()) throw std::invalid_argument("unknown value " + json.dump());
+  return static_cast<Enum>(name - names.begin());
+}
+
+void RequireValid(const Status& status) {
+  if (!status) throw std::invalid_argument(status.error().message);
+}
+
+Json FormatFields(const ClusterRecord& record) { return {{"id", FormatId(record.cluster_id)}}; }
+
+void ParseFields(const Json& json, ClusterRecord& record) {
+  record.cluster_id = ParseId(json.at("id"));
+}
+
+Json FormatFields(const NodeRecord& record) {
+  Json stores = Json::array();
+  for (const StoreRecord& store : record.stores) {
+    stores.push_back({{"id", FormatId(store.store.store_id)},
+                      {"address", store.store.address},
+                      {"reservable_bytes", store.reservable_bytes},
+                      {"failure", store.failure}});
+  }
+  return {{"name", record.name}, {"rack", record.rack}, {"stores", std::move(stores)}};
+}
+
+void ParseFields(const Json& json, NodeRecord& record) {
+  record.name = ParseString(json.at("name"));
+  record.rack = ParseString(json.at("rack"));
+  for (const Json& store : ParseArray(json.at("stores"))) {
+    StoreRecord& parsed = record.stores.emplace_back();
+    parsed.store.store_id = ParseId(store.at("id"));
+    parsed.store.address = ParseString(store.at("address"));
+    parsed.reservable_bytes = ParseUnsigned(store.at("reservable_bytes"));
+    parsed.failure = ParseString(store.at("failure"));
+  }
+}
+
+Json FormatFields(const GatewayRecord& record) {
+  return {{"name", record.name}, {"nbd_addresses", record.nbd_addresses}};
+}
+
+void ParseFields(const Json& json, GatewayRecord& record) {
+  record.name = ParseString(json.at("name"));
+  json.at("nbd_addresses").get_to(record.nbd_addresses);
+}
+
+Json FormatFields(const ProgressRecord& record) {
+  Json stores = Json::array();
+  for (const auto& [store_id, progress] : record.stores) {
+    stores.push_back({{"id", FormatId(store_id)},
+                      {"boot_count", progress.boot_count},
+                      {"durable_position", progress.durable_position}});
+  }
+  return {{"stores", std::move(stores)}};
+}
+
+void ParseFields(const Json& json, ProgressRecord& record) {
+  for (const Json& store : ParseArray(json.at("stores"))) {
+    StoreProgress& progress = record.stores[ParseId(store.at("id"))];
+    progress.boot_count = ParseUnsigned(store.at("boot_count"));
+    progress.durable_position = ParseUnsigned(store.at("durable_position"));
+  }
+}
+
+// A member is the array [replica id, store id, address, role]. Field names would make up a third
+// of what a listing transfers and parses.
+Json FormatFields(const VolumeRecord& record) {
+  const VolumeLayout& layout = record.layout;
+  Json members = Json::array();
+  for (const Member& member : layout.members) {
+    members.push_back(Json::array({FormatId(member.replica_id), FormatId(member.store.store_id),
+                                   member.store.address, GetMemberRoleName(member.role)}));
+  }
+  return {{"name", layout.name},
+          {"id", FormatId(layout.volume_id)},
+          {"state", GetVolumeStateName(record.state)},
+          {"generation", layout.generation},
+          {"size_bytes", layout.size_bytes},
+          {"members", std::move(members)}};
+}
+
+void ParseFields(const Json& json, VolumeRecord& record) {
+  VolumeLayout& layout = record.layout;
+  layout.name = ParseString(json.at("name"));
+  layout.volume_id = ParseId(json.at("id"));
+  record.state = ParseEnum<VolumeState>(json.at("state"), kStateNames);
+  layout.generation = ParseUnsigned(json.at("generation"));
+  layout.size_bytes = ParseUnsigned(json.at("size_bytes"));
+  for (const Json& member : ParseArray(json.at("members"))) {
+    Member& parsed = layout.members.emplace_back();
+    parsed.replica_id = ParseId(member.at(0));
+    parsed.store.store_id = ParseId(member.at(1));
+    parsed.store.address = ParseString(member.at(2));
+    parsed.role = ParseEnum<MemberRole>(member.at(3), kRoleNames);
+  }
+  RequireValid(ValidateName("volume", layout.name));
+  RequireValid(layout.Validate());
+}
+
+}  // namespace
+
+Status ValidateName(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
+  };
+  if (!name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "invalid {} name \"{}\": use 1 to {} letters, digits, '.', '_' or '-', starting "
+                   "with a letter or a digit",
+                   kind, absl::CHexEscape(std::string(name.substr(0, kMaxNameLength + 1))),
+                   kMaxNameLength);
+}
+
+std::string_view GetVolumeStateName(VolumeState state) {
+  return kStateNames.at(std::to_underlying(state));
+}
+
+std::string_view GetMemberRoleName(MemberRole role) {
+  return kRoleNames.at(std::to_underlying(role));
+}
+
+template <typename Record>
+std::string EncodeRecord(const Record& record) {
+  Json json = FormatFields(record);
+  json["version"] = kRecordVersion;
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+template <typename Record>
+Result<Record> DecodeRecord(const KeyValue& entry) {
+  try {
+    const Json json = Json::parse(entry.value);
+    if (const uint64_t version = ParseUnsigned(json.at("version")); version > kRecordVersion) {
+      return MakeError(ErrorCode::kUnsupported,
+                       "etcd key {} has record version {}, and this walbd reads up to version {}",
+                       entry.key, version, kRecordVersion);
+    }
+    Record record;
+    ParseFields(json, record);
+    if constexpr (requires { record.revision; }) record.revision = entry.revision;
+    return record;
+  } catch (const std::exception& exception) {
+    return MakeError(ErrorCode::kCorruption, "etcd key {} has a malformed record: {}", entry.key,
+                     exception.what());
+  }
+}
+
+template std::string EncodeRecord(const ClusterRecord&);
+template std::string EncodeRecord(const NodeRecord&);
+template std::string EncodeRecord(const GatewayRecord&);
+template std::string EncodeRecord(const ProgressRecord&);
+template std::string EncodeRecord(const VolumeRecord&);
+template Result<ClusterRecord> DecodeRecord(const KeyValue&);
+template Result<NodeRecord> DecodeRecord(const KeyValue&);
+template Result<GatewayRecord> DecodeRecord(const KeyValue&);
+template Result<ProgressRecord> DecodeRecord(const KeyValue&);
+template Result<VolumeRecord> DecodeRecord(const KeyValue&);
+
+}  // namespace walbd

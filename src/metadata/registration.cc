@@ -1,0 +1,97 @@
+#include "metadata/registration.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kRenewalInterval = kLeaseTimeToLive / 3;
+constexpr Duration kRetryInterval = 500ms;
+
+}  // namespace
+
+Registration::Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record)
+    : Registration(loop, store, keys::kNodePrefix + record.name,
+                   keys::kLiveNodePrefix + record.name, EncodeRecord(record)) {}
+
+Registration::Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record)
+    : Registration(loop, store, keys::kGatewayPrefix + record.name,
+                   keys::kLiveGatewayPrefix + record.name, EncodeRecord(record)) {}
+
+Registration::Registration(EventLoop& loop, KeyValueStore& store, std::string record_key,
+                           std::string live_key, std::string value)
+    : store_(store),
+      record_key_(std::move(record_key)),
+      live_key_(std::move(live_key)),
+      value_(std::move(value)),
+      value_changed_(loop),
+      registered_(loop) {
+  tasks_.Spawn(Run());
+}
+
+void Registration::UpdateRecord(const NodeRecord& record) {
+  value_ = EncodeRecord(record);
+  value_changed_.NotifyAll();
+}
+
+Task<> Registration::WaitUntilRegistered() {
+  while (registered_value_ != value_) co_await registered_.Wait();
+}
+
+Task<Status> Registration::Stop() {
+  tasks_.CancelAll();
+  if (lease_id_ == 0) co_return Status{};
+  const Status status = co_await store_.RevokeLease(std::exchange(lease_id_, 0));
+  if (!status && status.error().code != ErrorCode::kNotFound) co_return status;
+  co_return Status{};
+}
+
+Task<> Registration::Run() {
+  bool is_failing = false;
+  while (true) {
+    const Status status = co_await Refresh();
+    if (!status && !is_failing) {
+      spdlog::warn("cannot refresh {}, retrying: {}", record_key_, status.error().message);
+    } else if (status && is_failing) {
+      spdlog::info("refreshed {}", record_key_);
+    }
+    is_failing = !status;
+    if (is_failing) {
+      if (status.error().code == ErrorCode::kNotFound) lease_id_ = 0;
+      co_await value_changed_.Wait(kRetryInterval);
+    } else if (registered_value_ == value_) {
+      co_await value_changed_.Wait(kRenewalInterval);
+    }
+  }
+}
+
+Task<Status> Registration::Refresh() {
+  if (lease_id_ == 0) {
+    registered_value_.clear();
+    const Result<LeaseId> lease_id = co_await store_.GrantLease(kLeaseTimeToLive);
+    if (!lease_id) co_return std::unexpected(lease_id.error());
+    lease_id_ = *lease_id;
+  }
+  if (registered_value_ != value_) co_return co_await WriteRecord();
+  co_return co_await store_.RenewLease(lease_id_);
+}
+
+// The comparison keeps a delayed request of an earlier process from overwriting this record.
+Task<Status> Registration::WriteRecord() {
+  const Result<KeyValue> entry = co_await store_.Get(record_key_);
+  if (!entry) co_return std::unexpected(entry.error());
+  const std::string value = value_;
+  Transaction transaction;
+  transaction.comparisons.push_back({record_key_, entry->revision});
+  transaction.mutations.push_back({record_key_, value});
+  transaction.mutations.push_back({live_key_, "", lease_id_});
+  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (!revision) co_return std::unexpected(revision.error());
+  registered_value_ = value;
+  registered_.NotifyAll();
+  co_return Status{};
+}
+
+}  // namespace walbd
