@@ -1,0 +1,193 @@
+#include "controller/assessment.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <array>
+
+namespace walbd {
+namespace {
+
+struct ConditionText {
+  std::string_view name;
+  std::string_view predicate;
+};
+
+constexpr std::array<ConditionText, 8> kConditionTexts{{
+    {"current", "is current"},
+    {"behind", "is behind"},
+    {"resyncing", "is resyncing"},
+    {"unreachable", "is unreachable"},
+    {"suspect", "is suspect: its disk was rolled back or damaged"},
+    {"missing", "is missing from its store"},
+    {"store_failed", "is on a failed store"},
+    {"store_lost", "is lost: its disk was replaced or removed"},
+}};
+
+// A replica that is idle or following is kCurrent until it has been compared with its peers.
+MemberCondition GetCondition(ReplicaState state) {
+  if (state == ReplicaState::kSuspect) return MemberCondition::kSuspect;
+  if (state == ReplicaState::kResyncing) return MemberCondition::kResyncing;
+  return state == ReplicaState::kReplaying ? MemberCondition::kBehind : MemberCondition::kCurrent;
+}
+
+MemberStatus ObserveMember(const Member& member, const Topology& topology, const Survey& survey) {
+  MemberStatus status{.member = member, .condition = MemberCondition::kStoreLost};
+  const uint64_t store_id = member.store.store_id;
+  const StoreLocation* location = topology.FindStore(store_id);
+  if (location == nullptr) return status;
+  status.node_name = location->node_name;
+  if (!location->record.failure.empty()) {
+    status.condition = MemberCondition::kStoreFailed;
+  } else if (const ReplicaStatus* replica = survey.FindReplica(store_id, member.replica_id)) {
+    status.replica = *replica;
+    status.condition = GetCondition(replica->state);
+  } else {
+    status.condition = survey.FindReply(store_id) != nullptr ? MemberCondition::kMissing
+                                                             : MemberCondition::kUnreachable;
+  }
+  return status;
+}
+
+bool IsFollowing(const ReplicaStatus& replica) {
+  return replica.state == ReplicaState::kFollowing && replica.owner_session_id != 0;
+}
+
+// The logs of an attached volume move while they are sampled, so there a replica is current if it
+// follows the newest writer. Otherwise it is current if it has the highest log.
+void MarkLaggingMembers(std::vector<MemberStatus>& members) {
+  bool is_attached = false;
+  uint64_t highest_epoch = 0;
+  LogPosition highest_position;
+  for (const MemberStatus& member : members) {
+    if (!CanVote(member)) continue;
+    is_attached = is_attached || IsFollowing(*member.replica);
+    highest_epoch = std::max(highest_epoch, member.replica->promised_epoch);
+    highest_position = std::max(highest_position, member.replica->last_position);
+  }
+  for (MemberStatus& member : members) {
+    if (member.condition != MemberCondition::kCurrent) continue;
+    const ReplicaStatus& replica = *member.replica;
+    const bool is_current = is_attached
+                                ? IsFollowing(replica) && replica.promised_epoch == highest_epoch
+                                : replica.last_position == highest_position;
+    if (!is_current) member.condition = MemberCondition::kBehind;
+  }
+}
+
+bool IsHealthyVoter(const MemberStatus& member) {
+  return member.condition == MemberCondition::kCurrent &&
+         member.member.role == MemberRole::kVoter && member.replica->damaged_block_count == 0;
+}
+
+void AssessHealth(VolumeStatus& volume) {
+  std::vector<std::string> problems;
+  if (volume.record.state == VolumeState::kRecovering) {
+    problems.emplace_back("a forced recovery has not finished; run it again if it was interrupted");
+  } else if (volume.record.state != VolumeState::kActive) {
+    problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
+  } else if (!HasQuorum(volume, CanServe)) {
+    const bool can_return =
+        HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); });
+    problems.emplace_back(can_return ? "it has no quorum"
+                                     : "its quorum is lost, and only force-recover restores it");
+  }
+  const bool is_unavailable = !problems.empty();
+  for (const MemberStatus& member : volume.members) {
+    if (!IsHealthyVoter(member)) problems.push_back(DescribeMember(member));
+  }
+  if (problems.empty()) return;
+  volume.health = is_unavailable ? Health::kUnavailable : Health::kDegraded;
+  volume.problem = absl::StrJoin(problems, "; ");
+}
+
+}  // namespace
+
+std::string_view GetHealthName(Health health) {
+  constexpr std::array<std::string_view, 3> kNames{"ok", "degraded", "unavailable"};
+  return kNames.at(std::to_underlying(health));
+}
+
+std::string_view GetMemberConditionName(MemberCondition condition) {
+  return kConditionTexts.at(std::to_underlying(condition)).name;
+}
+
+VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
+                          const Survey& survey) {
+  VolumeStatus volume{.record = record};
+  volume.members.reserve(record.layout.members.size());
+  for (const Member& member : record.layout.members) {
+    volume.members.push_back(ObserveMember(member, topology, survey));
+  }
+  MarkLaggingMembers(volume.members);
+  for (const MemberStatus& member : volume.members) {
+    if (!member.replica) continue;
+    if (member.replica->has_client_owner) volume.owner_name = member.replica->owner_name;
+    if (member.condition == MemberCondition::kCurrent) ++volume.current_replica_count;
+    if (member.condition == MemberCondition::kResyncing) {
+      volume.resync_total_blocks += member.replica->resync_total_blocks;
+      volume.resync_remaining_blocks += member.replica->resync_remaining_blocks;
+    }
+  }
+  AssessHealth(volume);
+  return volume;
+}
+
+bool CanServe(const MemberStatus& member) {
+  return member.condition == MemberCondition::kCurrent ||
+         member.condition == MemberCondition::kBehind;
+}
+
+bool CanVote(const MemberStatus& member) {
+  return CanServe(member) || member.condition == MemberCondition::kResyncing;
+}
+
+bool IsLost(const MemberStatus& member) {
+  return !CanVote(member) && member.condition != MemberCondition::kUnreachable;
+}
+
+bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&)) {
+  return volume.record.layout.HasQuorum(
+      [&](size_t index) { return includes_member(volume.members[index]); });
+}
+
+bool IsLayoutCommitted(const VolumeStatus& volume) {
+  const uint64_t generation = volume.record.layout.generation;
+  return generation == 1 || std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
+           return CanVote(member) && member.replica->committed_generation >= generation;
+         });
+}
+
+std::string DescribeMember(const MemberStatus& member) {
+  const MemberRole role = member.member.role;
+  std::string text =
+      fmt::format("the {}replica on {} {}",
+                  role == MemberRole::kVoter ? "" : std::string(GetMemberRoleName(role)) + " ",
+                  member.node_name.empty() ? member.member.store.address : member.node_name,
+                  kConditionTexts.at(std::to_underlying(member.condition)).predicate);
+  if (!member.replica) return text;
+  const ReplicaStatus& replica = *member.replica;
+  if (member.condition == MemberCondition::kResyncing && replica.resync_total_blocks > 0) {
+    text += fmt::format(" ({} of {} blocks remain)", replica.resync_remaining_blocks,
+                        replica.resync_total_blocks);
+  }
+  if (replica.damaged_block_count > 0) {
+    text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);
+  }
+  return text;
+}
+
+Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name) {
+  Catalog catalog(cluster.metadata);
+  const Result<VolumeRecord> record = co_await catalog.GetVolume(std::move(name));
+  if (!record) co_return std::unexpected(record.error());
+  Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  SurveyRequests requests = RequestMembers(record->layout);
+  Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
+  co_await ConfirmFollowers(cluster.stores, *topology, survey);
+  VolumeStatus status = AssessVolume(*record, *topology, survey);
+  co_return VolumeInspection{std::move(*topology), std::move(survey), std::move(status)};
+}
+
+}  // namespace walbd

@@ -1,0 +1,42 @@
+#pragma once
+
+// Derives a volume's status from its record and from what its members' stores reported.
+
+#include <string>
+
+#include "controller/admin.h"
+#include "controller/cluster_status.h"
+#include "controller/survey.h"
+#include "controller/topology.h"
+
+namespace walbd {
+
+// `survey` asked every member's store. A member is kMissing for certain only if the survey began
+// after `record` was read.
+VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
+                          const Survey& survey);
+
+// Holds a complete copy and counts toward commit once it has replayed what it lacks.
+bool CanServe(const MemberStatus& member);
+// Promises epochs: it can serve, or is resyncing.
+bool CanVote(const MemberStatus& member);
+// It will never vote again, or not without an operator.
+bool IsLost(const MemberStatus& member);
+
+bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
+// Whether an epoch has committed under the record's layout. The first layout needs none.
+bool IsLayoutCommitted(const VolumeStatus& volume);
+
+// For example "the replica on node1 is resyncing (3 of 12 blocks remain)".
+std::string DescribeMember(const MemberStatus& member);
+
+struct VolumeInspection {
+  Topology topology;
+  Survey survey;
+  VolumeStatus status;
+};
+
+// Reads a volume's record, in any state, and asks its members.
+Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name);
+
+}  // namespace walbd

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "controller/topology.h"
+#include "io/event_loop.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+// A copy of the node and volume records: one read, then a watch. It may lag behind etcd, which the
+// compare-and-swap of every change tolerates. It skips records that it cannot decode.
+class CatalogCache {
+ public:
+  // `on_nodes_changed` runs when a node registers, changes its record or loses its lease.
+  CatalogCache(EventLoop& loop, KeyValueStore& store,
+               std::move_only_function<void()> on_nodes_changed);
+
+  // False until the first read, and from a broken watch until the next read.
+  bool IsLoaded() const { return is_loaded_; }
+  // References and pointers are valid until the caller next suspends.
+  const Topology& GetTopology();
+  size_t GetNodeCount() const { return nodes_.size(); }
+  const absl::btree_map<std::string, VolumeRecord>& GetVolumes() const { return volumes_; }
+  const VolumeRecord* FindVolume(const std::string& name) const;
+
+ private:
+  Task<> Run();
+  Task<Error> LoadAndWatch();
+  void ApplyEvent(const WatchEvent& event);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  std::move_only_function<void()> on_nodes_changed_;
+  bool is_loaded_ = false;
+  std::map<std::string, NodeRecord> nodes_;
+  std::set<std::string> live_node_names_;
+  std::optional<Topology> topology_;  // Derived from the two above, on demand.
+  absl::btree_map<std::string, VolumeRecord> volumes_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

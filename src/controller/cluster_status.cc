@@ -1,0 +1,102 @@
+#include "controller/cluster_status.h"
+
+#include <algorithm>
+
+#include "controller/admin.h"
+#include "controller/assessment.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxRereadRecords = 64;
+
+StoreStatus GetStoreStatus(const StoreRecord& record, const Survey& survey) {
+  StoreStatus store{.record = record, .error = record.failure};
+  const auto reply = survey.replies.find(record.store.store_id);
+  if (reply == survey.replies.end() || !record.failure.empty()) return store;
+  if (reply->second) {
+    store.statistics = reply->second->statistics;
+    store.replica_count = reply->second->replicas.size();
+  } else {
+    store.error = reply->second.error().message;
+  }
+  return store;
+}
+
+void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Survey& survey,
+              ClusterStatus& status) {
+  for (const auto& [record, is_live] : nodes) {
+    NodeStatus& node = status.nodes.emplace_back(record.name, record.rack, is_live);
+    for (const StoreRecord& store_record : record.stores) {
+      const StoreStatus& store = node.stores.emplace_back(GetStoreStatus(store_record, survey));
+      if (store.statistics) continue;
+      status.warnings.push_back(
+          fmt::format("a store of {} {}: {}", record.name,
+                      store_record.failure.empty() ? "is unreachable" : "has failed", store.error));
+    }
+  }
+}
+
+bool IsListed(const VolumeRecord& record) {
+  return record.state == VolumeState::kActive || record.state == VolumeState::kRecovering;
+}
+
+// A volume that was deleted between the listing and the survey appears to have lost its replicas.
+Task<> DropDeletedVolumes(Catalog& catalog, std::vector<VolumeStatus>& volumes) {
+  size_t reread_count = 0;
+  for (VolumeStatus& volume : volumes) {
+    if (std::ranges::count(volume.members, MemberCondition::kMissing, &MemberStatus::condition) ==
+        0) {
+      continue;
+    }
+    if (++reread_count > kMaxRereadRecords) break;
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(volume.record.layout.name);
+    if (record ? !IsListed(*record) : record.error().code == ErrorCode::kNotFound) {
+      volume.record.state = VolumeState::kDeleting;
+    }
+  }
+  std::erase_if(volumes, [](const VolumeStatus& volume) { return !IsListed(volume.record); });
+}
+
+}  // namespace
+
+Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name) {
+  Result<VolumeInspection> inspection = co_await InspectVolume(cluster, std::move(name));
+  if (!inspection) co_return std::unexpected(inspection.error());
+  co_return std::move(inspection->status);
+}
+
+Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
+  Catalog catalog(cluster.metadata);
+  auto controller_name = co_await catalog.GetLeaderName();
+  if (!controller_name) co_return std::unexpected(controller_name.error());
+  auto gateways = co_await catalog.ListGateways();
+  if (!gateways) co_return std::unexpected(gateways.error());
+  // Volumes, then nodes, then stores: each refers only to what the next already has.
+  const auto records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  const auto nodes = co_await catalog.ListNodes();
+  if (!nodes) co_return std::unexpected(nodes.error());
+  const Topology topology(*nodes);
+  SurveyRequests requests = RequestAllReplicas(topology);
+  Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
+  co_await ConfirmFollowers(cluster.stores, topology, survey);
+
+  ClusterStatus status{.controller_name = std::move(*controller_name),
+                       .gateways = std::move(*gateways)};
+  if (!status.controller_name) {
+    status.warnings.emplace_back("no controller is running, so no replica will be replaced");
+  }
+  AddNodes(*nodes, survey, status);
+  status.volumes.reserve(records->size());
+  for (const VolumeRecord& record : *records) {
+    if (IsListed(record)) status.volumes.push_back(AssessVolume(record, topology, survey));
+  }
+  co_await DropDeletedVolumes(catalog, status.volumes);
+  for (const VolumeStatus& volume : status.volumes) {
+    status.health = std::max(status.health, volume.health);
+  }
+  co_return status;
+}
+
+}  // namespace walbd

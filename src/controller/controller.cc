@@ -1,0 +1,109 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/repair_scheduler.h"
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kLeaderTimeToLive = 5s;
+constexpr Duration kCampaignInterval = 1s;
+// A leader that cannot reach etcd for this long stops, so that its maintenance writers do not keep
+// volumes from its successor.
+constexpr Duration kConfirmationTimeout = 3 * kLeaderTimeToLive;
+
+class ElectedController final : public Controller {
+ public:
+  ElectedController(ClusterAccess cluster, ControllerOptions options)
+      : cluster_(cluster),
+        loop_(cluster.stores.GetLoop()),
+        options_(std::move(options)),
+        confirmation_timer_(loop_, [this] { StopLeading(); }) {
+    tasks_.Spawn(RunCampaign());
+  }
+
+  bool IsLeader() const override { return scheduler_ != nullptr; }
+
+  Task<Status> Stop() override {
+    tasks_.CancelAll();
+    StopLeading();
+    if (lease_id_ == 0) co_return Status{};
+    co_return co_await cluster_.metadata.RevokeLease(std::exchange(lease_id_, 0));
+  }
+
+ private:
+  Task<> RunCampaign() {
+    bool is_failing = false;
+    while (true) {
+      const Result<bool> is_elected = co_await Campaign();
+      if (!is_elected && !is_failing) spdlog::warn("election: {}", is_elected.error().message);
+      is_failing = !is_elected;
+      if (is_elected) *is_elected ? StartLeading() : StopLeading();
+      co_await Sleep(loop_, kCampaignInterval);
+    }
+  }
+
+  // Returns whether this controller holds the leader key.
+  Task<Result<bool>> Campaign() {
+    KeyValueStore& store = cluster_.metadata;
+    if (lease_id_ != 0) {
+      const Status renewed = co_await store.RenewLease(lease_id_);
+      if (!renewed && IsTransient(renewed.error())) co_return std::unexpected(renewed.error());
+      if (!renewed) lease_id_ = 0;
+    }
+    if (lease_id_ == 0) {
+      const Result<LeaseId> lease_id = co_await store.GrantLease(kLeaderTimeToLive);
+      if (!lease_id) co_return std::unexpected(lease_id.error());
+      lease_id_ = *lease_id;
+      elected_revision_ = 0;
+    }
+    const Result<KeyValue> leader = co_await store.Get(keys::kLeader);
+    if (!leader) co_return std::unexpected(leader.error());
+    if (leader->revision != 0) {
+      // A key with this controller's name at another revision is from before its restart.
+      if (leader->value != options_.name) co_return false;
+      if (leader->revision == elected_revision_) co_return true;
+    }
+    Transaction transaction;
+    transaction.comparisons.push_back({keys::kLeader, leader->revision});
+    transaction.mutations.push_back({keys::kLeader, options_.name, lease_id_});
+    const Result<Revision> revision = co_await store.Commit(std::move(transaction));
+    if (!revision && IsTransient(revision.error())) co_return std::unexpected(revision.error());
+    elected_revision_ = revision.value_or(0);
+    co_return revision.has_value();
+  }
+
+  void StartLeading() {
+    confirmation_timer_.Start(kConfirmationTimeout);
+    if (scheduler_) return;
+    loop_.CountEvent("controller.elected");
+    spdlog::info("{} leads the cluster", options_.name);
+    scheduler_ = std::make_unique<RepairScheduler>(cluster_, options_);
+  }
+
+  void StopLeading() {
+    if (!scheduler_) return;
+    loop_.CountEvent("controller.stopped_leading");
+    spdlog::info("{} no longer leads the cluster", options_.name);
+    scheduler_.reset();
+  }
+
+  ClusterAccess cluster_;
+  EventLoop& loop_;
+  const ControllerOptions options_;
+  LeaseId lease_id_ = 0;
+  Revision elected_revision_ = 0;
+  std::unique_ptr<RepairScheduler> scheduler_;
+  Timer confirmation_timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Controller> Controller::Start(ClusterAccess cluster, ControllerOptions options) {
+  return std::make_unique<ElectedController>(cluster, std::move(options));
+}
+
+}  // namespace walbd

@@ -1,0 +1,130 @@
+#include "controller/garbage_collector.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
+
+#include "controller/assessment.h"
+#include "controller/concurrency.h"
+#include "controller/member_requests.h"
+#include "controller/volume_creation.h"
+#include "controller/volume_deletion.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxConcurrency = 16;
+constexpr Duration kTombstoneLookupInterval = 60s;
+
+// A resyncing replica holds no usable copy, and its space may be needed for the next learner.
+bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& volume) {
+  return volume.record.state == VolumeState::kActive &&
+         replica.generation <= volume.record.layout.generation && IsLayoutCommitted(volume) &&
+         (volume.health == Health::kOk || replica.state == ReplicaState::kResyncing);
+}
+
+}  // namespace
+
+void GarbageCollector::Collect(const Survey& survey) {
+  if (pass_.GetTaskCount() > 0) return;
+  Garbage garbage;
+  FindOrphans(survey, garbage);
+  FindAbandonedRecords(garbage);
+  pass_.Spawn(RunPass(std::move(garbage)));
+}
+
+void GarbageCollector::FindOrphans(const Survey& survey, Garbage& garbage) {
+  const TimePoint now = cluster_.stores.GetLoop().GetTime();
+  std::erase_if(next_lookup_times_, [now](const auto& entry) { return entry.second <= now; });
+  absl::flat_hash_map<uint64_t, const VolumeRecord*> records;
+  records.reserve(cache_.GetVolumes().size());
+  for (const auto& [name, record] : cache_.GetVolumes()) records[record.layout.volume_id] = &record;
+  const Topology& topology = cache_.GetTopology();
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    const GetStatusReply* reply = survey.FindReply(store_id);
+    if (reply == nullptr) continue;
+    for (const ReplicaStatus& replica : reply->replicas) {
+      const auto entry = records.find(replica.volume_id);
+      if (entry == records.end()) {
+        if (next_lookup_times_.contains(replica.volume_id)) continue;
+        Orphan orphan{location.record.store, kUnconditionalDeletion};
+        orphan.request.replica_id = replica.replica_id;
+        garbage.unknown_volumes[replica.volume_id].push_back(std::move(orphan));
+        continue;
+      }
+      const VolumeRecord& record = *entry->second;
+      if (record.layout.FindMember(replica.replica_id) == nullptr &&
+          CanDeleteRemovedMember(replica, AssessVolume(record, topology, survey))) {
+        garbage.removed_members.push_back(
+            {location.record.store, {replica.replica_id, record.layout.generation, true}});
+      }
+    }
+  }
+}
+
+void GarbageCollector::FindAbandonedRecords(Garbage& garbage) {
+  const TimePoint now = cluster_.stores.GetLoop().GetTime();
+  std::map<Revision, TimePoint> first_seen_times;
+  for (const auto& [name, record] : cache_.GetVolumes()) {
+    if (record.state != VolumeState::kCreating && record.state != VolumeState::kDeleting) continue;
+    const TimePoint first_seen = first_seen_times_.try_emplace(record.revision, now).first->second;
+    first_seen_times[record.revision] = first_seen;
+    if (now - first_seen >= abandonment_timeout_) garbage.abandoned_records.push_back(record);
+  }
+  first_seen_times_ = std::move(first_seen_times);
+}
+
+// Whatever fails is found again by a later pass.
+Task<> GarbageCollector::RunPass(Garbage garbage) {
+  EventLoop& loop = cluster_.stores.GetLoop();
+  std::vector<Task<>> tasks;
+  for (Orphan& orphan : garbage.removed_members) tasks.push_back(DeleteOrphan(std::move(orphan)));
+  for (VolumeRecord& record : garbage.abandoned_records) {
+    tasks.push_back(CleanUpRecord(std::move(record)));
+  }
+  for (auto& [volume_id, orphans] : garbage.unknown_volumes) {
+    tasks.push_back(DeleteIfTombstoned(volume_id, std::move(orphans)));
+  }
+  const IndexedTask take_task = [&](size_t index) { return std::move(tasks[index]); };
+  co_await RunConcurrently(loop, tasks.size(), kMaxConcurrency, take_task);
+}
+
+Task<> GarbageCollector::DeleteOrphan(Orphan orphan) {
+  const Result<DoneReply> reply =
+      co_await cluster_.stores.Call(orphan.store, orphan.request, kMutationTimeout);
+  if (!reply) co_return;
+  cluster_.stores.GetLoop().CountEvent("controller.orphan_deleted");
+  spdlog::info("deleted replica {:016x} at {}, which belongs to no volume",
+               orphan.request.replica_id, orphan.store.address);
+}
+
+Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, std::vector<Orphan> orphans) {
+  Catalog catalog(cluster_.metadata);
+  const Result<bool> has_tombstone = co_await catalog.HasTombstone(volume_id);
+  if (!has_tombstone) co_return;
+  if (*has_tombstone) {
+    for (const Orphan& orphan : orphans) co_await DeleteOrphan(orphan);
+    co_return;
+  }
+  EventLoop& loop = cluster_.stores.GetLoop();
+  loop.CountEvent("controller.unknown_volume_kept");
+  next_lookup_times_[volume_id] = loop.GetTime() + kTombstoneLookupInterval;
+}
+
+Task<> GarbageCollector::CleanUpRecord(VolumeRecord record) {
+  // The cache may be behind, and FinishDeletion deletes replicas before it compares the revision.
+  Catalog catalog(cluster_.metadata);
+  const Result<VolumeRecord> current_record = co_await catalog.GetVolume(record.layout.name);
+  if (!current_record || current_record->revision != record.revision) co_return;
+  Status status;
+  if (record.state == VolumeState::kCreating) {
+    status = co_await AbortCreation(cluster_, record);
+  } else {
+    status = co_await FinishDeletion(cluster_, cache_.GetTopology(), record, false);
+  }
+  if (!status) co_return;
+  cluster_.stores.GetLoop().CountEvent("controller.abandoned_record_removed");
+  spdlog::info("removed volume {}, which was left in state \"{}\"", record.layout.name,
+               GetVolumeStateName(record.state));
+}
+
+}  // namespace walbd

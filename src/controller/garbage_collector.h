@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/admin.h"
+#include "controller/catalog_cache.h"
+#include "controller/survey.h"
+
+namespace walbd {
+
+// Deletes replicas that belong to no layout, and cleans up after interrupted creations and
+// deletions. A replica is deleted on positive evidence only:
+//   - its volume id has a tombstone, or
+//   - its volume's record does not list it, and that layout is committed and has three current
+//     replicas. The store refuses if the replica knows a newer layout than that record.
+class GarbageCollector {
+ public:
+  // `cache` outlives it.
+  GarbageCollector(ClusterAccess cluster, CatalogCache& cache, Duration abandonment_timeout)
+      : cluster_(cluster), cache_(cache), abandonment_timeout_(abandonment_timeout) {}
+
+  // Starts a pass in the background, unless one is running. `survey` covers every store.
+  void Collect(const Survey& survey);
+
+ private:
+  struct Orphan {
+    StoreAddress store;
+    DeleteReplicaRequest request;
+  };
+
+  struct Garbage {
+    std::vector<Orphan> removed_members;
+    std::map<uint64_t, std::vector<Orphan>> unknown_volumes;  // By volume id.
+    std::vector<VolumeRecord> abandoned_records;
+  };
+
+  void FindOrphans(const Survey& survey, Garbage& garbage);
+  void FindAbandonedRecords(Garbage& garbage);
+  Task<> RunPass(Garbage garbage);
+  Task<> DeleteOrphan(Orphan orphan);
+  Task<> DeleteIfTombstoned(uint64_t volume_id, std::vector<Orphan> orphans);
+  Task<> CleanUpRecord(VolumeRecord record);
+
+  ClusterAccess cluster_;
+  CatalogCache& cache_;
+  const Duration abandonment_timeout_;
+  // When each record in state kCreating or kDeleting was first seen, by its revision.
+  std::map<Revision, TimePoint> first_seen_times_;
+  // When a volume id without a record or a tombstone is next looked up.
+  std::map<uint64_t, TimePoint> next_lookup_times_;
+  TaskGroup pass_;
+};
+
+}  // namespace walbd

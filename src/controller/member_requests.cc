@@ -1,0 +1,46 @@
+#include "controller/member_requests.h"
+
+#include "controller/concurrency.h"
+
+namespace walbd {
+namespace {
+
+template <typename Request>
+Task<MemberResults> CallMembers(StoreClient& client, std::vector<Member> members, Request request) {
+  MemberResults results(members.size());
+  const IndexedTask call_member = [&](size_t index) {
+    request.replica_id = members[index].replica_id;
+    return AssignResult(client.Call(members[index].store, request, kMutationTimeout),
+                        results[index]);
+  };
+  co_await RunConcurrently(client.GetLoop(), members.size(), members.size(), call_member);
+  co_return results;
+}
+
+}  // namespace
+
+Task<MemberResults> CreateReplicas(StoreClient& client, std::vector<Member> members,
+                                   VolumeLayout layout, bool needs_resync) {
+  return CallMembers(
+      client, std::move(members),
+      CreateReplicaRequest{.layout = std::move(layout), .needs_resync = needs_resync});
+}
+
+Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
+                               VolumeLayout layout) {
+  return CallMembers(client, std::move(members), SetLayoutRequest{.layout = std::move(layout)});
+}
+
+Task<MemberResults> DeleteReplicas(StoreClient& client, std::vector<Member> members,
+                                   DeleteReplicaRequest request) {
+  return CallMembers(client, std::move(members), request);
+}
+
+Status GetFirstError(const MemberResults& results) {
+  for (const Result<DoneReply>& result : results) {
+    if (!result) return std::unexpected(result.error());
+  }
+  return {};
+}
+
+}  // namespace walbd

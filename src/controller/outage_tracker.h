@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+
+#include "base/units.h"
+
+namespace walbd {
+
+// Times the outages of stores, and decides when one has lasted long enough to replace its replicas.
+//
+// When many nodes are down together, the likely cause is power or the network, and they will return
+// with their data. During such a mass outage the timeout is longer, and it starts again whenever a
+// node returns.
+class OutageTracker {
+ public:
+  static constexpr int kMassOutageTimeoutFactor = 6;
+  static constexpr Duration kMaxLearnerTimeout = 30s;
+
+  explicit OutageTracker(Duration timeout) : timeout_(timeout) {}
+
+  // Records a survey: the unreachable stores that hold members, the number of nodes that they are
+  // on, and the number of nodes in the cluster.
+  void Update(TimePoint now, const std::set<uint64_t>& down_store_ids, size_t down_node_count,
+              size_t node_count);
+
+  // All are as of the last Update.
+  bool IsDown(uint64_t store_id) const { return outage_start_times_.contains(store_id); }
+  bool HasTimedOut(uint64_t store_id) const;
+  bool HasLearnerTimedOut(uint64_t store_id) const;
+  bool IsMassOutage() const { return is_mass_outage_; }
+
+ private:
+  bool IsDownLongerThan(uint64_t store_id, Duration duration) const;
+
+  const Duration timeout_;
+  TimePoint update_time_;
+  std::map<uint64_t, TimePoint> outage_start_times_;
+  size_t down_node_count_ = 0;
+  bool is_mass_outage_ = false;
+};
+
+}  // namespace walbd

@@ -1,0 +1,142 @@
+#include "controller/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+#include <tuple>
+
+namespace walbd {
+namespace {
+
+// A store whose journal is full counts as this much fuller than an idle one. A larger weight would
+// let a burst skew a placement that lasts for years.
+constexpr double kLoadWeight = 0.05;
+
+size_t InternName(std::map<std::string, size_t>& indexes, const std::string& name) {
+  return indexes.try_emplace(name, indexes.size()).first->second;
+}
+
+}  // namespace
+
+uint64_t GenerateId(EventLoop& loop) { return std::max<uint64_t>(loop.GenerateRandom(), 1); }
+
+Placer::Placer(const Topology& topology, const Survey& survey) {
+  std::map<std::string, size_t> node_indexes;
+  std::map<std::string, size_t> rack_indexes;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    Store& store = stores_.emplace_back(location.record.store, location.node_name);
+    store.node_index = InternName(node_indexes, location.node_name);
+    // A node without a rack is a rack of its own.
+    store.rack_index = InternName(rack_indexes, location.rack.empty() ? "node/" + location.node_name
+                                                                      : "rack/" + location.rack);
+    const GetStatusReply* reply = survey.FindReply(store_id);
+    if (reply == nullptr) continue;
+    const StoreStatistics& statistics = reply->statistics;
+    store.is_candidate = true;
+    store.reservable_bytes = location.record.reservable_bytes;
+    store.reserved_bytes = statistics.reserved_bytes;
+    store.load_factor += kLoadWeight * static_cast<double>(statistics.journal_unflushed_bytes) /
+                         static_cast<double>(std::max<uint64_t>(statistics.journal_size_bytes, 1));
+  }
+}
+
+Placer::Store* Placer::FindStore(uint64_t store_id) {
+  const auto store = std::ranges::lower_bound(
+      stores_, store_id, {}, [](const Store& candidate) { return candidate.address.store_id; });
+  return store != stores_.end() && store->address.store_id == store_id ? &*store : nullptr;
+}
+
+Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
+                                                  const PlacementRequest& request) {
+  std::vector<const Store*> peers;
+  for (const uint64_t store_id : request.peer_store_ids) {
+    if (const Store* peer = FindStore(store_id)) peers.push_back(peer);
+  }
+  std::vector<Member> members;
+  while (members.size() < request.replica_count) {
+    Store* store = ChooseStore(request, peers, loop.GenerateRandom());
+    if (store == nullptr) {
+      ReleaseReplicas(members, request.size_bytes);
+      return std::unexpected(DescribeFailure(request));
+    }
+    store->reserved_bytes += request.size_bytes;
+    peers.push_back(store);
+    members.push_back({.replica_id = GenerateId(loop), .store = store->address});
+  }
+  return members;
+}
+
+void Placer::ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes) {
+  for (const Member& member : members) {
+    FindStore(member.store.store_id)->reserved_bytes -= size_bytes;
+  }
+}
+
+void Placer::ExcludeStore(uint64_t store_id) {
+  if (Store* store = FindStore(store_id)) store->is_candidate = false;
+}
+
+Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
+                                   std::span<const Store* const> peers, uint64_t seed) {
+  std::minstd_rand random(static_cast<uint32_t>(seed));
+  Store* best_store = nullptr;
+  std::tuple<size_t, bool, bool, double> best_cost;
+  for (Store& store : stores_) {
+    if (!store.is_candidate || store.reserved_bytes + request.size_bytes > store.reservable_bytes) {
+      continue;
+    }
+    bool shares_node = false;
+    size_t shared_rack_count = 0;
+    for (const Store* peer : peers) {
+      shares_node = shares_node || peer->node_index == store.node_index;
+      shared_rack_count += peer->rack_index == store.rack_index ? 1 : 0;
+    }
+    if (shares_node) continue;
+    // Up to one more volume of noise. Without it, equally full stores would form the same triples
+    // again and again, and only two nodes could rebuild a lost one.
+    const double noise = static_cast<double>(random()) / std::minstd_rand::max();
+    const double reserved_bytes = static_cast<double>(store.reserved_bytes) +
+                                  (static_cast<double>(request.size_bytes) * (1 + noise));
+    const std::tuple cost(
+        shared_rack_count, store.node_name == request.avoided_node_name,
+        request.is_node_busy && request.is_node_busy(store.node_name),
+        reserved_bytes * store.load_factor / static_cast<double>(store.reservable_bytes));
+    if (best_store == nullptr || cost < best_cost) {
+      best_store = &store;
+      best_cost = cost;
+    }
+  }
+  return best_store;
+}
+
+Error Placer::DescribeFailure(const PlacementRequest& request) const {
+  std::map<size_t, uint64_t> free_bytes_by_node;
+  std::set<size_t> peer_nodes;
+  for (const Store& store : stores_) {
+    if (std::ranges::count(request.peer_store_ids, store.address.store_id) > 0) {
+      peer_nodes.insert(store.node_index);
+    }
+    if (!store.is_candidate) continue;
+    uint64_t& free_bytes = free_bytes_by_node[store.node_index];
+    free_bytes = std::max(free_bytes, store.reservable_bytes -
+                                          std::min(store.reserved_bytes, store.reservable_bytes));
+  }
+  std::vector<uint64_t> free_sizes;
+  for (const auto& [node_index, free_bytes] : free_bytes_by_node) {
+    if (!peer_nodes.contains(node_index)) free_sizes.push_back(free_bytes);
+  }
+  if (free_sizes.size() < request.replica_count) {
+    return {ErrorCode::kUnavailable,
+            fmt::format("too few nodes have a working store: {} needed, {} available",
+                        request.replica_count, free_sizes.size())};
+  }
+  std::ranges::sort(free_sizes, std::greater());
+  return {ErrorCode::kNoSpace,
+          fmt::format("the cluster is full: {} MiB is needed on each of {} nodes, and {} MiB is "
+                      "the most that fits; add stores or raise their overcommit ratio",
+                      DivideRoundingUp(request.size_bytes, kMiB), request.replica_count,
+                      free_sizes[request.replica_count - 1] / kMiB)};
+}
+
+}  // namespace walbd

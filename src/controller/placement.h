@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "controller/survey.h"
+#include "controller/topology.h"
+#include "io/event_loop.h"
+
+namespace walbd {
+
+struct PlacementRequest {
+  uint64_t size_bytes = 0;
+  size_t replica_count = 1;
+  // The stores of the replicas that stay. Their nodes are excluded, and their racks are avoided.
+  std::vector<uint64_t> peer_store_ids;
+  // The node of the replica that is being replaced. It is chosen only if no other is as suitable.
+  std::string avoided_node_name;
+  // Optional. A node for which it returns true is chosen only if no other is as suitable.
+  std::function<bool(const std::string& node_name)> is_node_busy;
+};
+
+// Chooses stores for replicas: on distinct nodes, then on distinct racks, then the least full, with
+// a small penalty for write load. It counts its own choices as reserved space.
+class Placer {
+ public:
+  Placer() = default;
+  // The candidates are the stores that answered `survey`.
+  Placer(const Topology& topology, const Survey& survey);
+
+  // Returns voters with fresh replica ids. Fails with kUnavailable if too few nodes are candidates,
+  // and with kNoSpace if too few have the space. A failure reserves nothing.
+  Result<std::vector<Member>> PlaceReplicas(EventLoop& loop, const PlacementRequest& request);
+  // Gives back the space of `members`, which PlaceReplicas returned.
+  void ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes);
+  void ExcludeStore(uint64_t store_id);
+
+ private:
+  struct Store {
+    StoreAddress address;
+    std::string node_name;
+    size_t node_index = 0;
+    size_t rack_index = 0;
+    bool is_candidate = false;
+    uint64_t reservable_bytes = 0;
+    uint64_t reserved_bytes = 0;
+    double load_factor = 1;
+  };
+
+  Store* FindStore(uint64_t store_id);
+  // Returns null if no candidate is on another node than `peers` and has the space.
+  Store* ChooseStore(const PlacementRequest& request, std::span<const Store* const> peers,
+                     uint64_t seed);
+  Error DescribeFailure(const PlacementRequest& request) const;
+
+  std::vector<Store> stores_;  // In ascending order of store id.
+};
+
+// Returns a random id that is not zero.
+uint64_t GenerateId(EventLoop& loop);
+
+}  // namespace walbd

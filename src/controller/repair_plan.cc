@@ -1,0 +1,156 @@
+#include "controller/repair_plan.h"
+
+#include <algorithm>
+
+#include "controller/assessment.h"
+
+namespace walbd {
+namespace {
+
+const MemberStatus* FindMember(const VolumeStatus& volume, auto predicate) {
+  const auto member = std::ranges::find_if(volume.members, predicate);
+  return member == volume.members.end() ? nullptr : &*member;
+}
+
+const MemberStatus* FindRole(const VolumeStatus& volume, MemberRole role) {
+  return FindMember(volume,
+                    [role](const MemberStatus& member) { return member.member.role == role; });
+}
+
+// Gives two members new roles. A member without one is removed.
+RepairPlan ChangeRoles(RepairAction action, const VolumeStatus& volume, const MemberStatus& first,
+                       std::optional<MemberRole> first_role, const MemberStatus* second = nullptr,
+                       MemberRole second_role = MemberRole::kVoter) {
+  RepairPlan plan{.action = action};
+  for (const MemberStatus& status : volume.members) {
+    if (&status == &first && !first_role) continue;
+    Member& member = plan.members.emplace_back(status.member);
+    if (&status == &first) member.role = *first_role;
+    if (&status == second) member.role = second_role;
+  }
+  return plan;
+}
+
+// A learner is cheap to replace, so it is given up sooner than a voter.
+bool NeedsReplacement(const MemberStatus& member, const OutageTracker& outages) {
+  if (member.condition != MemberCondition::kUnreachable) return IsLost(member);
+  const uint64_t store_id = member.member.store.store_id;
+  return member.member.role == MemberRole::kLearner ? outages.HasLearnerTimedOut(store_id)
+                                                    : outages.HasTimedOut(store_id);
+}
+
+RepairPlan PlanJointStep(const VolumeStatus& volume, const MemberStatus& leaving,
+                         const MemberStatus& joining, const OutageTracker& outages) {
+  if (NeedsReplacement(joining, outages) || (!CanVote(joining) && CanVote(leaving))) {
+    return ChangeRoles(RepairAction::kRevertJoint, volume, joining, std::nullopt, &leaving);
+  }
+  if (IsLayoutCommitted(volume)) {
+    return ChangeRoles(RepairAction::kLeaveJoint, volume, leaving, std::nullopt, &joining);
+  }
+  return {.is_replacing = HasQuorum(volume, CanVote)};
+}
+
+// Returns the voter whose role the learner should take, or null if none needs it. A voter that is
+// merely unreachable qualifies, because a new leader has not yet timed its outage.
+const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberStatus& learner) {
+  const auto is_voter = [&](const MemberStatus& member) { return &member != &learner; };
+  const MemberStatus* voter = FindMember(volume, [&](const MemberStatus& member) {
+    return is_voter(member) && member.node_name == learner.node_name;
+  });
+  if (voter != nullptr) return CanVote(*voter) ? nullptr : voter;
+  voter = FindMember(
+      volume, [&](const MemberStatus& member) { return is_voter(member) && IsLost(member); });
+  if (voter != nullptr) return voter;
+  return FindMember(
+      volume, [&](const MemberStatus& member) { return is_voter(member) && !CanVote(member); });
+}
+
+RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learner,
+                           const OutageTracker& outages) {
+  const MemberStatus* voter = FindReplacedVoter(volume, learner);
+  if (voter == nullptr || NeedsReplacement(learner, outages)) {
+    return ChangeRoles(RepairAction::kDropLearner, volume, learner, std::nullopt);
+  }
+  if (!HasQuorum(volume, CanVote) || !CanVote(learner)) return {};
+  if (learner.condition == MemberCondition::kCurrent && IsLayoutCommitted(volume)) {
+    return ChangeRoles(RepairAction::kEnterJoint, volume, learner, MemberRole::kJoining, voter,
+                       MemberRole::kLeaving);
+  }
+  return {.is_replacing = true};
+}
+
+RepairPlan PlanMembershipStep(const VolumeStatus& volume, const OutageTracker& outages) {
+  if (const MemberStatus* joining = FindRole(volume, MemberRole::kJoining)) {
+    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining, outages);
+  }
+  if (const MemberStatus* learner = FindRole(volume, MemberRole::kLearner)) {
+    return PlanLearnerStep(volume, *learner, outages);
+  }
+  const MemberStatus* lost = FindMember(
+      volume, [&](const MemberStatus& member) { return NeedsReplacement(member, outages); });
+  if (lost == nullptr || !HasQuorum(volume, CanVote)) return {};
+  return {.action = RepairAction::kAddLearner, .member = lost->member};
+}
+
+// An address changes only once the store has answered there.
+RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topology) {
+  const auto get_address = [&](const MemberStatus& member) -> const StoreAddress& {
+    return member.replica ? topology.FindStore(member.member.store.store_id)->record.store
+                          : member.member.store;
+  };
+  const auto has_moved = [&](const MemberStatus& member) {
+    return get_address(member) != member.member.store;
+  };
+  if (FindMember(volume, has_moved) == nullptr) return {};
+  RepairPlan plan{.action = RepairAction::kUpdateAddresses};
+  for (const MemberStatus& member : volume.members) {
+    plan.members.push_back({member.member.replica_id, get_address(member), member.member.role});
+  }
+  return plan;
+}
+
+RepairPlan PlanAction(const VolumeStatus& volume, const Topology& topology,
+                      const OutageTracker& outages) {
+  const uint64_t generation = volume.record.layout.generation;
+  const MemberStatus* ahead = FindMember(volume, [&](const MemberStatus& member) {
+    return member.replica && member.replica->generation > generation;
+  });
+  if (ahead != nullptr) {
+    RepairPlan plan{.action = RepairAction::kAdoptLayout, .member = ahead->member};
+    plan.member.store = topology.FindStore(ahead->member.store.store_id)->record.store;
+    return plan;
+  }
+  RepairPlan plan = PlanAddressUpdate(volume, topology);
+  if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, outages);
+  // A lost voter may wait long for a store, and must not hold back a layout meanwhile.
+  if (plan.action != RepairAction::kNone && plan.action != RepairAction::kAddLearner) return plan;
+  for (const MemberStatus& member : volume.members) {
+    if (!CanVote(member) || member.replica->generation == generation) continue;
+    plan.action = RepairAction::kSendLayout;
+    plan.members.push_back(member.member);
+  }
+  return plan;
+}
+
+bool NeedsWriter(const VolumeStatus& volume) {
+  if (volume.owner_name || !HasQuorum(volume, CanVote)) return false;
+  const LogPosition position = FindMember(volume, CanVote)->replica->last_position;
+  const auto is_unfinished = [&](const MemberStatus& member) {
+    return CanVote(member) &&
+           (member.condition != MemberCondition::kCurrent ||
+            member.replica->last_position != position || member.replica->commit_seq < position.seq);
+  };
+  return !IsLayoutCommitted(volume) || FindMember(volume, is_unfinished) != nullptr;
+}
+
+}  // namespace
+
+RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
+                      const OutageTracker& outages) {
+  WALBD_CHECK(volume.record.state == VolumeState::kActive);
+  RepairPlan plan = PlanAction(volume, topology, outages);
+  plan.needs_writer = NeedsWriter(volume);
+  return plan;
+}
+
+}  // namespace walbd

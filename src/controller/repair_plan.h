@@ -1,0 +1,49 @@
+#pragma once
+
+// Decides the next step of a volume's repair from its status alone, so that any controller can
+// continue where another stopped.
+//
+//   voters -> voters + learner -> joint (kLeaving, kJoining) -> new voters
+//
+// A step to the right that changes a quorum is taken only once the present layout is committed. A
+// step back is always safe, because every quorum so far contains a quorum of the old voters.
+
+#include <cstdint>
+#include <vector>
+
+#include "controller/cluster_status.h"
+#include "controller/outage_tracker.h"
+#include "controller/topology.h"
+
+namespace walbd {
+
+enum class RepairAction : uint8_t {
+  kNone,
+  kAdoptLayout,  // `member` has a newer layout than the record: etcd was restored from a backup.
+  kSendLayout,   // `members` have an older layout than the record.
+  kAddLearner,   // To replace `member`.
+  // These replace the layout's members with `members`.
+  kUpdateAddresses,
+  kDropLearner,
+  kEnterJoint,
+  kRevertJoint,
+  kLeaveJoint,
+};
+
+struct RepairPlan {
+  RepairAction action = RepairAction::kNone;
+  Member member;
+  std::vector<Member> members;
+  // The volume is detached, and a maintenance writer would bring its reachable members up to date.
+  bool needs_writer = false;
+  // A replacement advances by itself, and has further steps.
+  bool is_replacing = false;
+
+  bool HasWork() const { return action != RepairAction::kNone || needs_writer || is_replacing; }
+};
+
+// `volume` is in state kActive, and was assessed with `topology`.
+RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
+                      const OutageTracker& outages);
+
+}  // namespace walbd

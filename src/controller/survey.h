@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "controller/topology.h"
+#include "protocol/store_client.h"
+
+namespace walbd {
+
+// Requests by store id.
+using SurveyRequests = absl::btree_map<uint64_t, GetStatusRequest>;
+
+// What some stores reported at about one time.
+struct Survey {
+  // Returns null unless the store was asked and answered.
+  const GetStatusReply* FindReply(uint64_t store_id) const;
+  const ReplicaStatus* FindReplica(uint64_t store_id, uint64_t replica_id) const;
+
+  // By store id. Each reply's replicas are in ascending order of id.
+  absl::btree_map<uint64_t, Result<GetStatusReply>> replies;
+};
+
+// The Request functions ask for all replicas of all stores, for no replica of any store (that is,
+// for statistics only), and for the members of one volume.
+SurveyRequests RequestAllReplicas(const Topology& topology);
+SurveyRequests RequestStatistics(const Topology& topology);
+SurveyRequests RequestMembers(const VolumeLayout& layout);
+
+// Asks the stores concurrently, at their registered addresses, and skips those that are unlisted or
+// have failed. `topology` is read only until the task first suspends.
+Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests);
+
+// A replica that was paused reports kFollowing until it notices that its writer left it behind.
+// This asks again each follower that had not reached a peer's commit seq, and changes its state to
+// kReplaying unless it reaches that seq shortly.
+Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& survey);
+
+}  // namespace walbd

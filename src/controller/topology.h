@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/catalog.h"
+
+namespace walbd {
+
+struct StoreLocation {
+  StoreRecord record;
+  std::string node_name;
+  std::string rack;
+  bool is_node_live = false;
+};
+
+// Where each store is, according to the node records.
+class Topology {
+ public:
+  Topology() = default;
+  // A disk that has moved is listed by two nodes until the first restarts. A live node prevails.
+  explicit Topology(const std::vector<Registered<NodeRecord>>& nodes);
+
+  // By store id.
+  const absl::btree_map<uint64_t, StoreLocation>& GetStores() const { return stores_; }
+  // Returns null if no node lists the store.
+  const StoreLocation* FindStore(uint64_t store_id) const;
+  // Returns `layout` with the stores' registered addresses, and the same generation.
+  VolumeLayout ResolveAddresses(VolumeLayout layout) const;
+
+ private:
+  absl::btree_map<uint64_t, StoreLocation> stores_;
+};
+
+Task<Result<Topology>> ReadTopology(KeyValueStore& metadata);
+
+}  // namespace walbd

@@ -1,0 +1,232 @@
+#include <algorithm>
+#include <array>
+
+#include "controller/admin.h"
+#include "controller/assessment.h"
+#include "controller/block_comparison.h"
+#include "controller/concurrency.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxConcurrentChunks = 16;
+constexpr Duration kRequestTimeout = 15s;
+constexpr Duration kRetryInterval = 100ms;
+
+struct PendingBlock {
+  uint64_t block = 0;
+  BlockComparison comparison;
+};
+
+// The blocks of one page that any replica lists, in chunks of at most kMaxReadBlocks.
+class BlockCursor {
+ public:
+  BlockCursor(std::vector<BlockRange> ranges, uint64_t first_block, uint64_t end_block)
+      : ranges_(std::move(ranges)), next_block_(first_block), end_block_(end_block) {
+    std::ranges::sort(ranges_, {}, &BlockRange::first);
+  }
+
+  // Returns no block at the end of the page.
+  std::vector<PendingBlock> TakeChunk() {
+    std::vector<PendingBlock> chunk;
+    while (range_index_ < ranges_.size() && chunk.size() < kMaxReadBlocks) {
+      const BlockRange& range = ranges_[range_index_];
+      next_block_ = std::max(next_block_, range.first);
+      if (next_block_ < std::min(range.GetEnd(), end_block_)) {
+        chunk.push_back({next_block_++});
+      } else {
+        ++range_index_;
+      }
+    }
+    return chunk;
+  }
+
+ private:
+  std::vector<BlockRange> ranges_;
+  size_t range_index_ = 0;
+  uint64_t next_block_;
+  uint64_t end_block_;
+};
+
+std::vector<BlockRange> GetRanges(const std::vector<PendingBlock>& blocks) {
+  std::vector<BlockRange> ranges;
+  for (const PendingBlock& pending : blocks) {
+    if (ranges.empty() || ranges.back().GetEnd() != pending.block)
+      ranges.push_back({pending.block});
+    ++ranges.back().count;
+  }
+  return ranges;
+}
+
+class Verifier {
+ public:
+  Verifier(StoreClient& client, std::vector<MemberStatus> voters, uint64_t block_count,
+           VerifyOptions options)
+      : client_(client),
+        voters_(std::move(voters)),
+        block_count_(block_count),
+        options_(std::move(options)) {
+    WALBD_CHECK(voters_.size() == kReplicaCount);
+    for (const MemberStatus& voter : voters_) {
+      if (voter.replica) commit_seq_ = std::max(commit_seq_, voter.replica->commit_seq);
+    }
+  }
+
+  Task<Result<VerifyReport>> Run() {
+    for (uint64_t first_block = 0; first_block < block_count_ && status_;) {
+      first_block = co_await VerifyPage(first_block);
+    }
+    if (!status_) co_return std::unexpected(status_.error());
+    ReportProgress(block_count_);
+    std::ranges::sort(report_.bad_blocks);
+    co_return report_;
+  }
+
+ private:
+  template <typename Request>
+  using Replies = std::array<typename Request::Reply, kReplicaCount>;
+
+  // Returns the first block of the next page.
+  Task<uint64_t> VerifyPage(uint64_t first_block) {
+    const ListBlocksRequest request{.min_commit_seq = commit_seq_, .first_block = first_block};
+    const Replies<ListBlocksRequest> replies = co_await CallVoters(request);
+    std::vector<BlockRange> ranges;
+    uint64_t end_block = block_count_;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      const BlockList& list = replies[index].blocks;
+      if (list.end_block <= first_block) Fail(index, "its block list does not advance");
+      end_block = std::min(end_block, list.end_block);
+      ranges.insert(ranges.end(), list.ranges.begin(), list.ranges.end());
+    }
+    BlockCursor cursor(std::move(ranges), first_block, end_block);
+    const IndexedTask run_worker = [&](size_t /*index*/) { return CompareChunks(cursor); };
+    co_await RunConcurrently(client_.GetLoop(), kMaxConcurrentChunks, kMaxConcurrentChunks,
+                             run_worker);
+    co_return end_block;
+  }
+
+  Task<> CompareChunks(BlockCursor& cursor) {
+    while (status_) {
+      std::vector<PendingBlock> blocks = cursor.TakeChunk();
+      if (blocks.empty()) co_return;
+      ReportProgress(blocks.back().block + 1);
+      report_.compared_block_count += blocks.size();
+      while (!blocks.empty() && status_) co_await CompareOnce(blocks);
+    }
+  }
+
+  // Removes the blocks that have a verdict.
+  Task<> CompareOnce(std::vector<PendingBlock>& blocks) {
+    HashBlocksRequest request;
+    request.min_commit_seq = commit_seq_;
+    request.ranges = GetRanges(blocks);
+    const Replies<HashBlocksRequest> replies = co_await CallVoters(request);
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (replies[index].hashes.size() != blocks.size()) Fail(index, "wrong number of hashes");
+      commit_seq_ = std::max(commit_seq_, replies[index].commit_seq);
+    }
+    if (!status_) co_return;
+    bool has_damage = false;
+    std::vector<PendingBlock> undecided_blocks;
+    for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
+      BlockSamples samples;
+      for (size_t index = 0; index < kReplicaCount; ++index) {
+        samples[index] = {replies[index].hashes[block_index],
+                          replies[index].commit_seq == request.min_commit_seq};
+        has_damage = has_damage || !samples[index].hash;
+      }
+      PendingBlock& pending = blocks[block_index];
+      if (const std::optional<BlockVerdict> verdict = pending.comparison.AddRound(samples)) {
+        RecordVerdict(pending.block, *verdict);
+      } else {
+        undecided_blocks.push_back(pending);
+      }
+    }
+    blocks = std::move(undecided_blocks);
+    if (!blocks.empty()) client_.GetLoop().CountEvent("controller.verify_reread");
+    // The replica repairs a block that it has found damaged.
+    if (has_damage) co_await Sleep(client_.GetLoop(), kRetryInterval);
+  }
+
+  void RecordVerdict(uint64_t block, BlockVerdict verdict) {
+    if (verdict == BlockVerdict::kUnsettled) ++report_.unsettled_block_count;
+    if (verdict == BlockVerdict::kIdentical || verdict == BlockVerdict::kUnsettled) return;
+    ++(verdict == BlockVerdict::kDamaged ? report_.damaged_block_count
+                                         : report_.differing_block_count);
+    if (report_.bad_blocks.size() < kMaxReportedBlocks) report_.bad_blocks.push_back(block);
+  }
+
+  // The replies are meaningful only if `status_` is still good.
+  template <typename Request>
+  Task<Replies<Request>> CallVoters(Request request) {
+    Replies<Request> replies;
+    const IndexedTask call_voter = [&](size_t index) {
+      return CallVoter(index, request, replies[index]);
+    };
+    co_await RunConcurrently(client_.GetLoop(), kReplicaCount, kReplicaCount, call_voter);
+    co_return replies;
+  }
+
+  template <typename Request>
+  Task<> CallVoter(size_t index, Request request, typename Request::Reply& output) {
+    EventLoop& loop = client_.GetLoop();
+    const Member& member = voters_[index].member;
+    request.replica_id = member.replica_id;
+    const TimePoint deadline = loop.GetTime() + options_.replica_timeout;
+    while (status_) {
+      auto reply = co_await client_.Call(member.store, request, kRequestTimeout);
+      if (reply) {
+        output = std::move(*reply);
+        co_return;
+      }
+      if (!IsTransient(reply.error()) || loop.GetTime() >= deadline) {
+        Fail(index, reply.error().message);
+      }
+      co_await Sleep(loop, kRetryInterval);
+    }
+  }
+
+  void Fail(size_t voter_index, std::string_view reason) {
+    if (!status_) return;
+    status_ = MakeError(ErrorCode::kUnavailable, "cannot read the replica on {}: {}",
+                        voters_[voter_index].node_name, reason);
+  }
+
+  void ReportProgress(uint64_t next_block) {
+    if (options_.on_progress) options_.on_progress(next_block, block_count_);
+  }
+
+  StoreClient& client_;
+  const std::vector<MemberStatus> voters_;
+  const uint64_t block_count_;
+  VerifyOptions options_;
+  uint64_t commit_seq_ = 0;  // The highest that any replica has reported.
+  Status status_;
+  VerifyReport report_;
+};
+
+}  // namespace
+
+Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
+                                        VerifyOptions options) {
+  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const VolumeStatus& volume = inspection->status;
+  std::vector<MemberStatus> voters;
+  for (MemberStatus member : volume.members) {
+    const MemberRole role = member.member.role;
+    if (role != MemberRole::kVoter && role != MemberRole::kJoining) continue;
+    if (IsLost(member) || volume.record.state != VolumeState::kActive) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot verify volume {}: {}", name,
+                          volume.problem);
+    }
+    member.member.store =
+        inspection->topology.FindStore(member.member.store.store_id)->record.store;
+    voters.push_back(std::move(member));
+  }
+  Verifier verifier(cluster.stores, std::move(voters), volume.record.layout.GetBlockCount(),
+                    std::move(options));
+  co_return co_await verifier.Run();
+}
+
+}  // namespace walbd

@@ -1,0 +1,177 @@
+// A volume is created in three steps: a kCreating record, the replicas, and a compare-and-swap to
+// kActive. Each attempt has its own volume id and replica ids, so an attempt that is abandoned or
+// taken over cannot affect the next.
+
+#include "controller/volume_creation.h"
+
+#include <algorithm>
+#include <set>
+
+#include "controller/concurrency.h"
+#include "controller/member_requests.h"
+#include "controller/placement.h"
+
+namespace walbd {
+namespace {
+
+// The best three of this many stores keep a large cluster even, without a connection to each.
+constexpr size_t kSampledStoreCount = 24;
+constexpr size_t kMaxConcurrentCreations = 96;
+constexpr int kMaxAttempts = 4;
+// A creation that holds the name for this long is assumed to have been interrupted.
+constexpr Duration kTakeoverDelay = 3s;
+constexpr Duration kNamePollInterval = 100ms;
+
+Status ValidateSpec(const VolumeSpec& spec) {
+  if (Status valid = ValidateName("volume", spec.name); !valid) return valid;
+  VolumeLayout layout{.size_bytes = spec.size_bytes};
+  for (uint64_t id = 1; id <= kReplicaCount; ++id) layout.members.push_back({.replica_id = id});
+  return layout.Validate();
+}
+
+PlacementRequest MakePlacementRequest(const VolumeSpec& spec) {
+  return {.size_bytes = spec.size_bytes, .replica_count = kReplicaCount};
+}
+
+// Draws stores of live nodes at random, from at least three racks if there are that many.
+SurveyRequests SampleStores(EventLoop& loop, const Topology& topology) {
+  std::vector<std::pair<uint64_t, uint64_t>> ranked_store_ids;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    if (location.is_node_live) ranked_store_ids.emplace_back(loop.GenerateRandom(), store_id);
+  }
+  std::ranges::sort(ranked_store_ids);
+  SurveyRequests requests;
+  std::set<std::string> racks;
+  for (const auto& [rank, store_id] : ranked_store_ids) {
+    const bool adds_rack =
+        racks.size() < kReplicaCount && racks.insert(topology.FindStore(store_id)->rack).second;
+    if (adds_rack || requests.size() < kSampledStoreCount) requests[store_id].replica_ids.emplace();
+  }
+  return requests;
+}
+
+Task<Placer> CreatePlacer(StoreClient& client, const Topology& topology,
+                          const std::vector<VolumeSpec>& specs) {
+  EventLoop& loop = client.GetLoop();
+  if (specs.size() == 1 && topology.GetStores().size() > kSampledStoreCount) {
+    SurveyRequests sample = SampleStores(loop, topology);
+    const Survey survey = co_await SurveyStores(client, topology, std::move(sample));
+    Placer trial_placer(topology, survey);
+    if (trial_placer.PlaceReplicas(loop, MakePlacementRequest(specs.front()))) {
+      co_return Placer(topology, survey);
+    }
+  }
+  SurveyRequests requests = RequestStatistics(topology);
+  const Survey survey = co_await SurveyStores(client, topology, std::move(requests));
+  co_return Placer(topology, survey);
+}
+
+Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  Catalog catalog(cluster.metadata);
+  Revision observed_revision = 0;
+  TimePoint takeover_time;
+  while (true) {
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(name);
+    if (!record && record.error().code == ErrorCode::kNotFound) co_return Status{};
+    if (!record) co_return std::unexpected(record.error());
+    if (record->state != VolumeState::kCreating) {
+      co_return MakeError(ErrorCode::kAlreadyExists, "volume {} already exists{}", name,
+                          record->state == VolumeState::kDeleting ? " and is being deleted" : "");
+    }
+    if (std::exchange(observed_revision, record->revision) != record->revision) {
+      takeover_time = loop.GetTime() + kTakeoverDelay;
+    }
+    if (loop.GetTime() < takeover_time) {
+      co_await Sleep(loop, kNamePollInterval);
+      continue;
+    }
+    loop.CountEvent("controller.creation_taken_over");
+    const Status aborted = co_await AbortCreation(cluster, *record);
+    if (!aborted && aborted.error().code != ErrorCode::kConflict) co_return aborted;
+  }
+}
+
+// Returns the active record's layout. Sets `may_retry` if the attempt has left nothing behind.
+Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, Placer& placer,
+                                           VolumeRecord proposal, bool& may_retry) {
+  Catalog catalog(cluster.metadata);
+  Result<VolumeRecord> record = co_await catalog.UpdateVolume(std::move(proposal));
+  may_retry = !record && record.error().code == ErrorCode::kConflict;
+  if (!record) co_return std::unexpected(record.error());
+  const std::vector<Member>& members = record->layout.members;
+  const MemberResults results =
+      co_await CreateReplicas(cluster.stores, members, record->layout, /*needs_resync=*/false);
+  if (const Status created = GetFirstError(results); !created) {
+    cluster.stores.GetLoop().CountEvent("controller.creation_failed_on_store");
+    for (size_t index = 0; index < members.size(); ++index) {
+      if (!results[index]) placer.ExcludeStore(members[index].store.store_id);
+    }
+    const Status aborted = co_await AbortCreation(cluster, *record);
+    may_retry = aborted.has_value();
+    co_return std::unexpected(created.error());
+  }
+  record->state = VolumeState::kActive;
+  Result<VolumeRecord> active_record = co_await catalog.UpdateVolume(*record);
+  if (!active_record) co_return std::unexpected(active_record.error());
+  co_return std::move(active_record->layout);
+}
+
+Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, Placer& placer,
+                                              const VolumeSpec& spec) {
+  if (Status valid = ValidateSpec(spec); !valid) co_return std::unexpected(valid.error());
+  EventLoop& loop = cluster.stores.GetLoop();
+  Result<VolumeLayout> layout;
+  bool may_retry = true;
+  for (int attempt = 0; attempt < kMaxAttempts && may_retry; ++attempt) {
+    const Status is_free = co_await WaitUntilNameIsFree(cluster, spec.name);
+    if (!is_free) co_return std::unexpected(is_free.error());
+    const auto members = placer.PlaceReplicas(loop, MakePlacementRequest(spec));
+    // The failure of a store explains better why too few are left.
+    if (!members && !layout && layout.error().code != ErrorCode::kConflict) break;
+    if (!members) co_return std::unexpected(members.error());
+    VolumeRecord proposal;
+    proposal.layout = {GenerateId(loop), 1, spec.name, spec.size_bytes, *members};
+    layout = co_await AttemptCreation(cluster, placer, std::move(proposal), may_retry);
+    if (!layout) placer.ReleaseReplicas(*members, spec.size_bytes);
+  }
+  co_return layout;
+}
+
+}  // namespace
+
+Task<Status> AbortCreation(ClusterAccess cluster, VolumeRecord record) {
+  WALBD_CHECK(record.state == VolumeState::kCreating);
+  Catalog catalog(cluster.metadata);
+  const Status removed = co_await catalog.RemoveVolume(record);
+  if (removed) {
+    co_await DeleteReplicas(cluster.stores, record.layout.members, kUnconditionalDeletion);
+  }
+  co_return removed;
+}
+
+Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
+                                                      std::vector<VolumeSpec> specs) {
+  std::vector<Result<VolumeLayout>> results(specs.size());
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) {
+    std::ranges::fill(results, std::unexpected(topology.error()));
+    co_return results;
+  }
+  Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
+  const IndexedTask create_volume = [&](size_t index) {
+    return AssignResult(CreatePlacedVolume(cluster, placer, specs[index]), results[index]);
+  };
+  co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentCreations,
+                           create_volume);
+  co_return results;
+}
+
+Task<Result<VolumeLayout>> CreateVolume(ClusterAccess cluster, VolumeSpec spec) {
+  if (Status valid = ValidateSpec(spec); !valid) co_return std::unexpected(valid.error());
+  std::vector<VolumeSpec> specs(1, spec);
+  std::vector<Result<VolumeLayout>> results = co_await CreateVolumes(cluster, std::move(specs));
+  co_return std::move(results.front());
+}
+
+}  // namespace walbd

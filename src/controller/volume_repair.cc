@@ -1,0 +1,223 @@
+#include "controller/volume_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/assessment.h"
+#include "controller/member_requests.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kMinPollInterval = 5ms;
+constexpr Duration kMaxPollInterval = 250ms;
+// A repair that shows no progress for this long gives its slots to other volumes.
+constexpr Duration kProgressTimeout = 60s;
+
+// Changes whenever a repair advances. A client's writes do not count.
+std::vector<uint64_t> GetProgressIndicators(const VolumeStatus& volume) {
+  std::vector<uint64_t> indicators{volume.resync_remaining_blocks, volume.resync_total_blocks};
+  for (const MemberStatus& member : volume.members) {
+    indicators.push_back(std::to_underlying(member.condition));
+    if (member.condition == MemberCondition::kBehind) {
+      indicators.push_back(member.replica->last_position.seq);
+    }
+  }
+  return indicators;
+}
+
+// Returns the event that counts a change of members. It also names the change in the log.
+std::string_view GetEventName(RepairAction action) {
+  if (action == RepairAction::kUpdateAddresses) return "controller.addresses_updated";
+  if (action == RepairAction::kDropLearner) return "controller.learner_dropped";
+  if (action == RepairAction::kEnterJoint) return "controller.joint_entered";
+  if (action == RepairAction::kRevertJoint) return "controller.joint_reverted";
+  WALBD_CHECK(action == RepairAction::kLeaveJoint);
+  return "controller.replica_replaced";
+}
+
+}  // namespace
+
+VolumeRepair::VolumeRepair(const RepairContext& context, VolumeRecord record,
+                           const std::vector<std::string>& node_names)
+    : context_(context),
+      loop_(context.cluster.stores.GetLoop()),
+      record_(std::move(record)),
+      claim_(context.slots) {
+  for (const std::string& node_name : node_names) claim_.AddNode(node_name);
+}
+
+Task<Status> VolumeRepair::Run() {
+  Duration poll_interval = kMinPollInterval;
+  std::vector<uint64_t> indicators;
+  TimePoint progress_time = loop_.GetTime();
+  while (RefreshRecord()) {
+    SurveyRequests requests = RequestMembers(record_.layout);
+    // Waiting for a store that is known to be down would delay every step by a timeout. The
+    // leader's survey notices when it returns.
+    absl::erase_if(requests,
+                   [this](const auto& request) { return context_.outages.IsDown(request.first); });
+    const Survey survey = co_await SurveyStores(context_.cluster.stores,
+                                                context_.cache.GetTopology(), std::move(requests));
+    const Topology& topology = context_.cache.GetTopology();
+    const VolumeStatus volume = AssessVolume(record_, topology, survey);
+    RepairPlan plan = PlanRepair(volume, topology, context_.outages);
+    if (!plan.HasWork()) break;
+    UpdateWriter(plan.needs_writer);
+
+    const Revision revision = record_.revision;
+    const bool has_other_work = plan.needs_writer || plan.is_replacing;
+    const Status step = co_await TakeStep(std::move(plan), volume);
+    if (!step && !has_other_work) co_return step;
+    if (record_.revision != revision) {
+      poll_interval = kMinPollInterval;
+      progress_time = loop_.GetTime();
+    }
+    if (std::vector<uint64_t> observed = GetProgressIndicators(volume); observed != indicators) {
+      indicators = std::move(observed);
+      progress_time = loop_.GetTime();
+    }
+    if (loop_.GetTime() - progress_time > kProgressTimeout) {
+      loop_.CountEvent("controller.repair_stalled");
+      co_return MakeError(ErrorCode::kTimeout, "no progress for {} s: {}", kProgressTimeout / 1s,
+                          step ? volume.problem : step.error().message);
+    }
+    co_await Sleep(loop_, poll_interval);
+    poll_interval = std::min(poll_interval * 3 / 2, kMaxPollInterval);
+  }
+  co_return Status{};
+}
+
+bool VolumeRepair::RefreshRecord() {
+  const VolumeRecord* cached = context_.cache.FindVolume(record_.layout.name);
+  if (cached == nullptr || cached->layout.volume_id != record_.layout.volume_id) return false;
+  if (cached->revision > record_.revision) record_ = *cached;
+  return record_.state == VolumeState::kActive;
+}
+
+void VolumeRepair::UpdateWriter(bool needs_writer) {
+  if (!needs_writer) {
+    writer_.reset();
+  } else if (writer_) {
+    writer_->UpdateLayout(record_.layout);
+  } else {
+    loop_.CountEvent("controller.maintenance_writer_started");
+    writer_ = Writer::Create(context_.cluster.stores,
+                             {.layout = record_.layout,
+                              .mode = AttachMode::kMaintenance,
+                              .owner_name = context_.controller_name,
+                              .on_attached = [] {},
+                              .on_stopped = [this](const Error& /*error*/) { writer_.reset(); }});
+  }
+}
+
+Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume) {
+  if (plan.action == RepairAction::kNone) co_return Status{};
+  if (plan.action == RepairAction::kAdoptLayout) co_return co_await AdoptLayout(plan.member);
+  if (plan.action == RepairAction::kAddLearner) co_return co_await AddLearner(plan.member, volume);
+  if (plan.action == RepairAction::kSendLayout) {
+    const MemberResults results =
+        co_await SendLayout(context_.cluster.stores, plan.members, record_.layout);
+    co_return GetFirstError(results);
+  }
+  const Status changed = co_await ChangeMembers(std::move(plan.members));
+  if (!changed) co_return changed;
+  const std::string_view event_name = GetEventName(plan.action);
+  loop_.CountEvent(event_name);
+  spdlog::info("volume {}: {} in generation {}", record_.layout.name, event_name,
+               record_.layout.generation);
+  co_await DistributeLayout(volume);
+  co_return Status{};
+}
+
+Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volume) {
+  PlacementRequest request{
+      .size_bytes = record_.layout.size_bytes,
+      .is_node_busy = [this](const std::string& name) { return !claim_.CanAddNode(name); }};
+  std::string reason;
+  for (const MemberStatus& member : volume.members) {
+    if (member.member.replica_id == replaced.replica_id) {
+      request.avoided_node_name = member.node_name;
+      reason = DescribeMember(member);
+    } else {
+      request.peer_store_ids.push_back(member.member.store.store_id);
+    }
+  }
+  Result<std::vector<Member>> learners = context_.placer.PlaceReplicas(loop_, request);
+  if (!learners) {
+    co_return MakeError(learners.error().code, "{}, and no store can replace it: {}", reason,
+                        learners.error().message);
+  }
+  Member& learner = learners->front();
+  learner.role = MemberRole::kLearner;
+  const StoreLocation* location = context_.cache.GetTopology().FindStore(learner.store.store_id);
+  if (location == nullptr || !claim_.CanAddNode(location->node_name)) {
+    context_.placer.ReleaseReplicas(*learners, request.size_bytes);
+    co_return MakeError(ErrorCode::kConflict, "{}, and every eligible node is busy", reason);
+  }
+  const std::string node_name = location->node_name;
+  claim_.AddNode(node_name);
+
+  std::vector<Member> members = record_.layout.members;
+  members.push_back(learner);
+  const Status changed = co_await ChangeMembers(std::move(members));
+  if (!changed) co_return changed;
+  loop_.CountEvent("controller.learner_added");
+  spdlog::info("volume {}: {}; copying to {}", record_.layout.name, reason, node_name);
+  // If this fails, the next plan finds the learner missing and drops it.
+  const MemberResults results = co_await CreateReplicas(context_.cluster.stores, *learners,
+                                                        record_.layout, /*needs_resync=*/true);
+  if (!results.front()) context_.placer.ExcludeStore(learner.store.store_id);
+  co_await DistributeLayout(volume);
+  co_return GetFirstError(results);
+}
+
+// Usually the cache is merely behind, and the compare-and-swap fails.
+Task<Status> VolumeRepair::AdoptLayout(Member source) {
+  const GetLayoutRequest request{source.replica_id};
+  Result<GetLayoutReply> reply =
+      co_await context_.cluster.stores.Call(source.store, request, kMutationTimeout);
+  if (!reply) co_return std::unexpected(reply.error());
+  const VolumeLayout& layout = reply->layout;
+  if (!layout.Validate() || layout.volume_id != record_.layout.volume_id ||
+      layout.name != record_.layout.name || layout.generation <= record_.layout.generation) {
+    co_return MakeError(ErrorCode::kCorruption, "the store at {} returned an unusable layout",
+                        source.store.address);
+  }
+  const Status adopted = co_await CommitLayout(layout);
+  if (!adopted) co_return adopted;
+  loop_.CountEvent("controller.layout_adopted");
+  spdlog::warn("volume {}: etcd had an outdated record; restored generation {} from a replica",
+               layout.name, layout.generation);
+  co_return Status{};
+}
+
+Task<Status> VolumeRepair::ChangeMembers(std::vector<Member> members) {
+  VolumeLayout layout = record_.layout;
+  layout.members = std::move(members);
+  ++layout.generation;
+  return CommitLayout(std::move(layout));
+}
+
+Task<Status> VolumeRepair::CommitLayout(VolumeLayout layout) {
+  VolumeRecord proposal = record_;
+  proposal.layout = std::move(layout);
+  Catalog catalog(context_.cluster.metadata);
+  Result<VolumeRecord> updated = co_await catalog.UpdateVolume(std::move(proposal));
+  if (!updated) co_return std::unexpected(updated.error());
+  record_ = std::move(*updated);
+  co_return Status{};
+}
+
+// A member that misses the layout shows an older generation, and the next plan sends it again.
+Task<> VolumeRepair::DistributeLayout(const VolumeStatus& volume) {
+  std::vector<Member> recipients;
+  for (const MemberStatus& status : volume.members) {
+    const Member* member = record_.layout.FindMember(status.member.replica_id);
+    if (member != nullptr && CanVote(status)) recipients.push_back(*member);
+  }
+  co_await SendLayout(context_.cluster.stores, std::move(recipients), record_.layout);
+}
+
+}  // namespace walbd

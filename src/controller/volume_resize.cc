@@ -1,0 +1,67 @@
+#include <map>
+
+#include "controller/admin.h"
+#include "controller/assessment.h"
+#include "controller/member_requests.h"
+
+namespace walbd {
+namespace {
+
+Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
+  const std::string& name = inspection.status.record.layout.name;
+  std::map<uint64_t, uint64_t> added_bytes_by_store;
+  for (const MemberStatus& member : inspection.status.members) {
+    if (!CanVote(member)) {
+      return MakeError(ErrorCode::kUnavailable, "cannot grow volume {} while {}", name,
+                       DescribeMember(member));
+    }
+    const uint64_t store_id = member.member.store.store_id;
+    const uint64_t reservable_bytes =
+        inspection.topology.FindStore(store_id)->record.reservable_bytes;
+    const uint64_t reserved_bytes =
+        inspection.survey.FindReply(store_id)->statistics.reserved_bytes;
+    const uint64_t free_bytes = reservable_bytes - std::min(reserved_bytes, reservable_bytes);
+    if ((added_bytes_by_store[store_id] += added_bytes) > free_bytes) {
+      return MakeError(ErrorCode::kNoSpace,
+                       "cannot grow volume {} by {} MiB: its store on {} has {} MiB unreserved",
+                       name, DivideRoundingUp(added_bytes, kMiB), member.node_name,
+                       free_bytes / kMiB);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
+                                        uint64_t size_bytes) {
+  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  VolumeRecord record = inspection->status.record;
+  if (record.state != VolumeState::kActive) {
+    co_return MakeError(ErrorCode::kConflict, "cannot grow volume {} in state \"{}\"", name,
+                        GetVolumeStateName(record.state));
+  }
+  VolumeLayout& layout = record.layout;
+  const uint64_t old_size_bytes = std::exchange(layout.size_bytes, size_bytes);
+  if (Status valid = layout.Validate(); !valid) co_return std::unexpected(valid.error());
+  if (size_bytes < old_size_bytes) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "volume {} has {} bytes and cannot shrink to {}", name, old_size_bytes,
+                        size_bytes);
+  }
+  if (size_bytes > old_size_bytes) {
+    const Status has_space = CheckSpace(*inspection, size_bytes - old_size_bytes);
+    if (!has_space) co_return std::unexpected(has_space.error());
+    ++layout.generation;
+    Catalog catalog(cluster.metadata);
+    const Result<VolumeRecord> updated = co_await catalog.UpdateVolume(record);
+    if (!updated) co_return std::unexpected(updated.error());
+  }
+  // The record is the commit point. The controller sends the layout to members that miss it here.
+  const VolumeLayout resolved = inspection->topology.ResolveAddresses(layout);
+  co_await SendLayout(cluster.stores, resolved.members, layout);
+  co_return layout;
+}
+
+}  // namespace walbd
