@@ -1,0 +1,262 @@
+#include "gateway/export.h"
+
+#include <gmock/gmock.h>
+
+#include "gateway/nbd/connection.h"
+#include "tests/unit/gateway/gateway_fixture.h"
+
+namespace walbd::nbd {
+namespace {
+
+using testing::HasSubstr;
+
+class ExportTest : public GatewayFixture {
+ protected:
+  // Returns a client whose NBD_OPT_GO has reached the export.
+  std::unique_ptr<TestClient> BeginAttach() {
+    std::unique_ptr<TestClient> client = ConnectAndGreet();
+    client->SendOption(Option::kGo, TestClient::EncodeExportRequest("disk"));
+    simulation.RunFor(20ms);
+    return client;
+  }
+
+  // Returns a client that has one write of `data` outstanding. The volume has lost its quorum.
+  std::unique_ptr<TestClient> AttachWithBlockedWrite(std::string_view data) {
+    std::unique_ptr<TestClient> client = Attach();
+    disk.has_quorum = false;
+    client->SendWrite(0, data);
+    simulation.RunFor(10ms);
+    return client;
+  }
+
+  // Returns a client that the gateway has stopped reading from. Its writes of "old" to offset 0
+  // are unread.
+  std::unique_ptr<TestClient> AttachWithUnreadWrites() {
+    std::unique_ptr<TestClient> client = AttachWithBlockedWrite("old");
+    for (size_t count = 0; count < 3 * Connection::kMaxOutstandingCount; ++count) {
+      client->SendWrite(0, "old");
+    }
+    simulation.RunFor(10ms);
+    return client;
+  }
+
+  // Restores the quorum, and checks that the client's outstanding write of "new" is the last.
+  void ExpectNewWriteSurvives(TestClient& client) {
+    simulation.RunFor(10ms);
+    disk.has_quorum = true;
+    EXPECT_EQ(client.ReceiveReply().error, ReplyError::kNone);
+    simulation.RunFor(1s);
+    EXPECT_EQ(client.Read(0, 3), "new");
+    EXPECT_EQ(disk.created_writer_count, 1);
+  }
+
+  const Error owned_error{ErrorCode::kConflict, "volume disk is attached by gateway7"};
+};
+
+TEST_F(ExportTest, SessionLastsFromTheFirstConnectionToTheLast) {
+  auto first = Attach();
+  auto second = Attach();
+  first->Write(0, "data");
+  first.reset();
+  simulation.RunFor(60s);
+  EXPECT_EQ(second->Read(0, 4), "data");
+  EXPECT_EQ(disk.created_writer_count, 1);
+  second.reset();
+  simulation.RunFor(10ms);
+  EXPECT_EQ(disk.writer, nullptr);
+}
+
+TEST_F(ExportTest, ReconnectSucceedsAtEveryStageOfTheRelease) {
+  key_value_store.SetFaults({.max_delay = 1us});
+  auto client = Attach();
+  for (int step = 0; step < 300; ++step) {
+    auto next = ConnectAndGreet();
+    next->SendOption(Option::kGo, TestClient::EncodeExportRequest("disk"));
+    simulation.RunFor(step * 200ns);
+    client = std::move(next);
+    ASSERT_EQ(client->ReceiveOptionReplies(Option::kGo).back().type, OptionReply::kAck);
+    ASSERT_EQ(client->Write(0, "data"), ReplyError::kNone);
+  }
+  EXPECT_GT(disk.created_writer_count, 1);
+  EXPECT_LT(disk.created_writer_count, 300);
+}
+
+TEST_F(ExportTest, GoWaitsForAQuorumBeyondTheNegotiationTimeout) {
+  disk.has_quorum = false;
+  const auto client = BeginAttach();
+  EXPECT_FALSE(client->WaitUntilClosed(3 * Negotiation::kClientTimeout));
+  EXPECT_EQ(client->GetReceivedSize(), 0);
+  disk.has_quorum = true;
+  EXPECT_EQ(client->ReceiveOptionReplies(Option::kGo).back().type, OptionReply::kAck);
+}
+
+TEST_F(ExportTest, ClientThatClosesDuringGoReleasesTheVolume) {
+  disk.has_quorum = false;
+  auto client = BeginAttach();
+  EXPECT_NE(disk.writer, nullptr);
+  client.reset();
+  simulation.RunFor(10ms);
+  EXPECT_EQ(disk.writer, nullptr);
+}
+
+TEST_F(ExportTest, OwnedVolumeIsRefusedWithTheOwnersName) {
+  disk.attach_error = owned_error;
+  const auto client = ConnectAndGreet();
+  const OptionReplyMessage reply = client->Go("disk");
+  EXPECT_EQ(reply.type, OptionReply::kErrorPolicy);
+  EXPECT_THAT(reply.data, HasSubstr("gateway7"));
+  const int attempt_count = disk.created_writer_count;
+  simulation.RunFor(10s);
+  EXPECT_EQ(disk.created_writer_count, attempt_count);
+}
+
+TEST_F(ExportTest, RefusedAttachSucceedsWhenTheOwnerReleases) {
+  disk.attach_error = owned_error;
+  const auto client = BeginAttach();
+  simulation.RunFor(Export::kAttachRetryTimeout / 2);
+  disk.attach_error.reset();
+  EXPECT_EQ(client->ReceiveOptionReplies(Option::kGo).back().type, OptionReply::kAck);
+}
+
+TEST_F(ExportTest, StoppedWriterClosesAllConnectionsWithoutReplies) {
+  const auto second = Attach();
+  const auto first = AttachWithBlockedWrite("old");
+  disk.writer->Stop(owned_error);
+  EXPECT_TRUE(first->WaitUntilClosed());
+  EXPECT_TRUE(second->WaitUntilClosed());
+  EXPECT_EQ(first->GetReceivedSize(), 0);
+  disk.has_quorum = true;
+  EXPECT_EQ(Attach()->Read(0, 3), std::string(3, '\0'));
+}
+
+TEST_F(ExportTest, OutstandingWriteFinishesAfterTheLastConnectionCloses) {
+  AttachWithBlockedWrite("data").reset();
+  simulation.RunFor(Export::kDrainTimeout / 2);
+  disk.has_quorum = true;
+  simulation.RunFor(10ms);
+  EXPECT_EQ(disk.writer, nullptr);
+  EXPECT_EQ(disk.bytes[0], 'd');
+}
+
+TEST_F(ExportTest, DrainIsBounded) {
+  AttachWithBlockedWrite("data").reset();
+  simulation.RunFor(Export::kDrainTimeout + 10ms);
+  EXPECT_EQ(disk.writer, nullptr);
+}
+
+TEST_F(ExportTest, R11OutstandingWriteOfAClosedConnectionPrecedesTheNewConnection) {
+  disk.is_newest_first = true;
+  AttachWithBlockedWrite("old").reset();
+  const auto client = Attach();
+  client->SendWrite(0, "new");
+  simulation.RunFor(2 * Export::kDrainTimeout);
+  ExpectNewWriteSurvives(*client);
+}
+
+TEST_F(ExportTest, R11UnreadWritesOfAClosedConnectionAreDropped) {
+  AttachWithUnreadWrites().reset();
+  const auto client = Attach();
+  client->SendWrite(0, "new");
+  ExpectNewWriteSurvives(*client);
+}
+
+TEST_F(ExportTest, R11UnreadWritesAreDroppedWhenTheCloseArrivesAfterTheNewConnection) {
+  auto old_client = AttachWithUnreadWrites();
+  const auto client = Attach();
+  simulation.RunFor(10ms);
+  old_client.reset();
+  client->SendWrite(0, "new");
+  ExpectNewWriteSurvives(*client);
+}
+
+TEST_F(ExportTest, LiveConnectionWithOutstandingRequestsDoesNotDelayANewOne) {
+  const auto first = AttachWithBlockedWrite("data");
+  EXPECT_EQ(Attach()->Call({Command::kFlush}).error, ReplyError::kNone);
+  EXPECT_FALSE(first->IsClosed());
+}
+
+TEST_F(ExportTest, VolumesAreSpreadEvenlyOverWorkers) {
+  std::map<std::string, std::unique_ptr<TestClient>> clients;
+  for (const char* name : {"a", "b", "c", "d"}) {
+    CreateVolume(name);
+    clients[name] = Attach(name);
+  }
+  clients.erase("b");
+  clients.erase("d");
+  simulation.RunFor(10ms);
+  for (const char* name : {"e", "f"}) {
+    CreateVolume(name);
+    clients[name] = Attach(name);
+  }
+  const std::map<std::string, size_t> expected = {{"a", 0}, {"b", 1}, {"c", 0},
+                                                  {"d", 1}, {"e", 1}, {"f", 1}};
+  EXPECT_EQ(worker_indexes, expected);
+}
+
+TEST_F(ExportTest, AttachedVolumeAcceptsConnectionsWhileEtcdIsUnreachable) {
+  CreateVolume("detached");
+  const auto first = Attach();
+  key_value_store.SetFaults({.is_partitioned = true});
+  const TimePoint start_time = simulation.GetTime();
+  EXPECT_EQ(Attach()->Write(0, "data"), ReplyError::kNone);
+  EXPECT_LT(simulation.GetTime() - start_time, 2 * ExportRouter::kCachedLookupTimeout);
+  EXPECT_EQ(ConnectAndGreet()->Go("detached").type, OptionReply::kErrorUnknown);
+
+  key_value_store.SetFaults({});
+  key_value_server.SetDown(true);
+  disk.writer->ReportDoubtfulLayout();
+  EXPECT_EQ(Attach()->Read(0, 4), "data");
+  EXPECT_EQ(first->Read(0, 4), "data");
+}
+
+TEST_F(ExportTest, NewConnectionSeesAResizedVolume) {
+  const auto first = Attach();
+  VolumeRecord record = GetRecord("disk");
+  ++record.layout.generation;
+  record.layout.size_bytes *= 2;
+  UpdateRecord(record);
+  EXPECT_EQ(Attach()->Write(kVolumeSize, "data"), ReplyError::kNone);
+}
+
+TEST_F(ExportTest, DoubtfulLayoutIsRefreshedFromTheCatalog) {
+  const auto client = Attach();
+  VolumeRecord record = GetRecord("disk");
+  ++record.layout.generation;
+  UpdateRecord(record);
+  disk.writer->ReportDoubtfulLayout();
+  simulation.RunFor(100ms);
+  EXPECT_EQ(disk.writer->GetLayout(), record.layout);
+}
+
+TEST_F(ExportTest, DeletedVolumeClosesItsConnectionsButNotThoseOfItsSuccessor) {
+  const auto old_client = Attach();
+  ASSERT_TRUE(simulation.RunTask(catalog.RemoveVolume(GetRecord("disk"))));
+  const MemoryVolume& successor = CreateVolume("disk");
+  const auto client = Attach();
+  disk.writer->ReportDoubtfulLayout();
+  EXPECT_TRUE(old_client->WaitUntilClosed());
+  EXPECT_EQ(client->Write(0, "data"), ReplyError::kNone);
+  EXPECT_EQ(successor.bytes[0], 'd');
+}
+
+TEST_F(ExportTest, LossOfEtcdDataIsNotADeletion) {
+  const auto client = Attach();
+  key_value_server.Clear();
+  disk.writer->ReportDoubtfulLayout();
+  EXPECT_FALSE(client->WaitUntilClosed());
+}
+
+TEST_F(ExportTest, CloseExportsLetsOutstandingWritesFinish) {
+  const auto client = AttachWithBlockedWrite("data");
+  const auto negotiating = ConnectAndGreet();
+  server.reset();
+  simulation.Schedule(1s, [this] { disk.has_quorum = true; });
+  simulation.RunTask(router->CloseExports());
+  EXPECT_EQ(disk.writer, nullptr);
+  EXPECT_EQ(disk.bytes[0], 'd');
+  EXPECT_TRUE(client->IsClosed());
+  EXPECT_TRUE(negotiating->IsClosed());
+}
+
+}  // namespace
+}  // namespace walbd::nbd

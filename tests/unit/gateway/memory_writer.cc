@@ -1,0 +1,85 @@
+#include "tests/unit/gateway/memory_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+
+MemoryWriter::MemoryWriter(EventLoop& loop, MemoryVolume& volume, WriterOptions options)
+    : loop_(loop),
+      volume_(volume),
+      options_(std::move(options)),
+      timer_(loop, [this] { RunPending(); }) {
+  WALBD_CHECK(volume_.writer == nullptr);
+  volume_.writer = this;
+  ++volume_.created_writer_count;
+  volume_.bytes.resize(GetSize());
+  timer_.Defer();
+}
+
+void MemoryWriter::Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
+  WALBD_CHECK(size <= kMaxRequestSize);
+  Submit(offset, size, [this, offset, size, done = std::move(done)]() mutable {
+    if (volume_.io_error) return done(std::unexpected(*volume_.io_error));
+    const Buffer data = Buffer::CopyFrom(ByteSpan(volume_.bytes).subspan(offset, size));
+    done(BufferList{data.Slice(0, size / 2), data.Slice(size / 2, size - size / 2)});
+  });
+}
+
+void MemoryWriter::Write(uint64_t offset, Buffer data, Callback<Status> done) {
+  WALBD_CHECK(data.size() <= kMaxRequestSize);
+  Submit(offset, data.size(), [this, offset, data, done = std::move(done)]() mutable {
+    if (volume_.io_error) return done(std::unexpected(*volume_.io_error));
+    std::ranges::copy(data.span(), &volume_.bytes[offset]);
+    done({});
+  });
+}
+
+void MemoryWriter::WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) {
+  Submit(offset, size, [this, offset, size, done = std::move(done)]() mutable {
+    std::fill_n(&volume_.bytes[offset], size, 0);
+    done({});
+  });
+}
+
+void MemoryWriter::GetAllocation(uint64_t offset, uint64_t size,
+                                 Callback<std::vector<AllocationExtent>> done) {
+  Submit(offset, size, [this, offset, end = offset + size, done = std::move(done)]() mutable {
+    std::vector<AllocationExtent> extents;
+    while (offset < end) {
+      const uint64_t block_start = offset - offset % kBlockSize;
+      const bool is_hole =
+          std::ranges::max(ByteSpan(volume_.bytes).subspan(block_start, kBlockSize)) == 0;
+      if (extents.empty() || extents.back().is_hole != is_hole) extents.push_back({0, is_hole});
+      const uint64_t next_offset = std::min(end, block_start + kBlockSize);
+      extents.back().size += next_offset - offset;
+      offset = next_offset;
+    }
+    done(std::move(extents));
+  });
+}
+
+void MemoryWriter::UpdateLayout(const VolumeLayout& layout) {
+  options_.layout = layout;
+  volume_.bytes.resize(GetSize());
+}
+
+void MemoryWriter::Submit(uint64_t offset, uint64_t size, Callback<> operation) {
+  WALBD_CHECK(!options_.on_attached && size > 0 && offset < GetSize() &&
+              size <= GetSize() - offset);
+  pending_.push_back(std::move(operation));
+  timer_.Defer();
+}
+
+void MemoryWriter::RunPending() {
+  if (!volume_.has_quorum) return timer_.Start(1ms);
+  if (options_.on_attached) {
+    if (volume_.attach_error) return Stop(*volume_.attach_error);
+    return std::exchange(options_.on_attached, nullptr)();
+  }
+  std::deque<Callback<>> operations = std::exchange(pending_, {});
+  if (volume_.is_newest_first) std::ranges::reverse(operations);
+  for (Callback<>& operation : operations) operation();
+}
+
+}  // namespace walbd

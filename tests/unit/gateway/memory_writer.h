@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "io/event_loop.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+class MemoryWriter;
+
+// The stored state of a volume and the faults of its cluster. It outlives its writers.
+struct MemoryVolume {
+  std::vector<uint8_t> bytes;
+  bool has_quorum = true;             // Attaches and requests wait while this is false.
+  bool is_newest_first = false;       // Requests take effect and complete in reverse order.
+  std::optional<Error> attach_error;  // Refuses new sessions.
+  std::optional<Error> io_error;      // Fails reads and writes.
+  MemoryWriter* writer = nullptr;
+  int created_writer_count = 0;
+};
+
+// A Writer whose requests take effect when they complete. Blocks of zeros are holes.
+class MemoryWriter final : public Writer {
+ public:
+  MemoryWriter(EventLoop& loop, MemoryVolume& volume, WriterOptions options);
+  ~MemoryWriter() override { volume_.writer = nullptr; }
+
+  uint64_t GetSize() const override { return options_.layout.size_bytes; }
+  void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override;
+  void Write(uint64_t offset, Buffer data, Callback<Status> done) override;
+  void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override;
+  void GetAllocation(uint64_t offset, uint64_t size,
+                     Callback<std::vector<AllocationExtent>> done) override;
+  const VolumeLayout& GetLayout() const override { return options_.layout; }
+  void UpdateLayout(const VolumeLayout& layout) override;
+  std::string DescribeState() const override { return "no quorum"; }
+
+  EventLoop& GetLoop() const { return loop_; }
+  size_t GetPendingCount() const { return pending_.size(); }
+  void ReportDoubtfulLayout() { options_.on_layout_doubtful(); }
+  // May destroy the writer.
+  void Stop(Error error) { std::exchange(options_.on_stopped, nullptr)(std::move(error)); }
+
+ private:
+  void Submit(uint64_t offset, uint64_t size, Callback<> operation);
+  void RunPending();
+
+  EventLoop& loop_;
+  MemoryVolume& volume_;
+  WriterOptions options_;
+  std::deque<Callback<>> pending_;
+  Timer timer_;
+};
+
+}  // namespace walbd
