@@ -63,6 +63,9 @@ target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
 add_executable(walbd EXCLUDE_FROM_ALL src/cli/main.cc)
 target_link_libraries(walbd PRIVATE walbd_cli)
 
+add_executable(walbd_unit_costs bench/unit_costs.cc)
+target_link_libraries(walbd_unit_costs PRIVATE walbd_io nlohmann_json::nlohmann_json)
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()

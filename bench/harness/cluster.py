@@ -1,0 +1,123 @@
+"""A local walbd cluster, and a record of its status over time."""
+
+import json
+import os
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import tomllib
+
+from .model import MIB, BenchmarkError, Context, Json, Load, Topology
+from .processes import run_cleanup, run_command
+
+NODE_NAMES = ("node0", "node1", "node2")
+STATUS_INTERVAL_SECONDS = 0.25
+
+
+@dataclass(frozen=True)
+class StatusSample:
+    monotonic_seconds: float  # Of the request. Stores that answer at all do so at once.
+    health: str
+    stores: dict[str, Json]  # The statistics of the stores that answered, by "node0/0".
+
+
+class Cluster:
+    def __init__(self, binary: Path, directory: Path, topology: Topology) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.topology = topology
+        self.config_path = directory / "walbd.toml"
+        self.volume_names: list[str] = []
+
+    def run_dev_command(self, *arguments: object) -> None:
+        run_command([self.binary, "dev", *arguments, "--dir", self.directory])
+
+    def run_admin_command(self, *arguments: object) -> str:
+        return run_command([self.binary, *arguments, "--config", self.config_path])
+
+    def get_process_ids(self) -> dict[str, int]:
+        return {path.parent.name: int(path.read_text())
+                for path in sorted(self.directory.glob("*/pid"))}
+
+    def send_signal(self, process_name: str, signal_number: int) -> None:
+        os.kill(self.get_process_ids()[process_name], signal_number)
+
+    def list_gateway_names(self) -> list[str]:
+        return [f"gateway{index}" for index in range(self.topology.gateway_count)]
+
+    def get_first_store_port(self) -> int:
+        config = tomllib.loads((self.directory / NODE_NAMES[0] / "walbd.toml").read_text())
+        return int(config["node"]["stores"][0]["listen"].rpartition(":")[2])
+
+    def create_volumes(self, load: Load) -> list[str]:
+        names = [f"volume{len(self.volume_names) + index}" for index in range(load.volume_count)]
+        # One at a time, so that each placement sees the earlier ones.
+        for name in names:
+            self.run_admin_command("volume", "create", name, "--size", load.volume_mib * MIB)
+        self.volume_names += names
+        return names
+
+    def verify_volumes(self) -> None:
+        """Raises BenchmarkError unless the three replicas of every volume are identical."""
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(lambda name: self.run_admin_command("volume", "verify", name),
+                              self.volume_names))
+
+    def sample_status(self) -> StatusSample:
+        request_time = time.monotonic()
+        status = json.loads(self.run_admin_command("status", "--json"))
+        stores = {f"{node['name']}/{index}": store["statistics"]
+                  for node in status["nodes"] for index, store in enumerate(node["stores"])
+                  if store["statistics"]}
+        return StatusSample(request_time, status["health"], stores)
+
+    @contextmanager
+    def record_status(self) -> Iterator[list[StatusSample]]:
+        """Yields a list to which a thread appends a sample every STATUS_INTERVAL_SECONDS."""
+        samples: list[StatusSample] = []
+        is_done = threading.Event()
+
+        def append_samples() -> None:
+            while not is_done.wait(STATUS_INTERVAL_SECONDS):
+                try:
+                    samples.append(self.sample_status())
+                except BenchmarkError as error:
+                    samples.append(StatusSample(time.monotonic(), f"error: {error}", {}))
+
+        thread = threading.Thread(target=append_samples)
+        thread.start()
+        try:
+            yield samples
+        finally:
+            is_done.set()
+            thread.join()
+
+
+def set_gateway_threads(config_path: Path, thread_count: int) -> None:
+    lines = [line for line in config_path.read_text().splitlines()
+             if not line.startswith("threads")]
+    lines.insert(lines.index("[gateway]") + 1, f"threads = {thread_count}")
+    config_path.write_text("\n".join(lines) + "\n")
+
+
+@contextmanager
+def start_cluster(context: Context, topology: Topology) -> Iterator[Cluster]:
+    directory = context.directories[topology.medium] / "cluster"
+    cluster = Cluster(context.server_binary, directory, topology)
+    port_options = ["--base-port", context.base_port] if context.base_port else []
+    cluster.run_dev_command("up", "--no-start", "--stores-per-node", topology.stores_per_node,
+                            "--gateways", topology.gateway_count,
+                            "--journal-size", topology.journal_mib * MIB, *port_options)
+    if topology.gateway_threads:
+        for name in cluster.list_gateway_names():
+            set_gateway_threads(directory / name / "walbd.toml", topology.gateway_threads)
+    try:
+        cluster.run_dev_command("up")
+        yield cluster
+    finally:
+        run_cleanup(lambda: cluster.run_dev_command("down"))

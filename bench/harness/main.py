@@ -1,0 +1,198 @@
+"""The command line of bench/run, and the loop over rows, repeats and systems."""
+
+import argparse
+import fnmatch
+import hashlib
+import importlib.util
+import os
+import platform
+import shutil
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from . import ceph, report
+from .model import BenchmarkError, Context, Json, Measurement, Row, RowResult, Scenario
+from .processes import install_signal_handlers, run_cleanup, run_command
+from .rows import ROWS
+
+BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description="Benchmarks walbd on a local cluster.")
+    add = parser.add_argument
+    add("rows", nargs="*", metavar="ROW", help="names or glob patterns (default: every row)")
+    add("--list", action="store_true", help="list the rows and exit")
+    add("--walbd", action="append", metavar="[LABEL=]PATH",
+        help="server binary; repeat it to compare builds alternately (default: build/walbd)")
+    add("--client", type=Path, metavar="PATH",
+        help="binary of the load generator (default: the last --walbd)")
+    add("--ceph", action="store_true", help="also run Ceph RBD, in the rows that apply to it")
+    add("--repeats", type=int, default=1, help="runs per row and system (default: 1)")
+    add("--duration", type=float, default=15, help="measured seconds per run (default: 15)")
+    add("--warmup", type=float, default=4, help="seconds of load before that (default: 4)")
+    add("--full-size", action="store_true",
+        help="do not shrink journals and volumes; a disk row then takes minutes")
+    add("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="default: /dev/shm")
+    add("--disk-directory", type=Path, default=Path("/var/tmp"), help="default: /var/tmp")
+    add("--output-directory", type=Path, default=BUILD_DIRECTORY / "bench-results",
+        help="default: build/bench-results")
+    add("--base-port", type=int, help="first of 300 loopback ports (default: free ports)")
+    return parser
+
+
+def select_rows(patterns: list[str]) -> list[Row]:
+    selected = {}
+    for pattern in patterns or ["*"]:
+        matches = {row.name: row for row in ROWS if fnmatch.fnmatchcase(row.name, pattern)}
+        if not matches:
+            raise BenchmarkError(f"no row matches '{pattern}'; --list shows the rows")
+        selected.update(matches)
+    return list(selected.values())
+
+
+def parse_binaries(values: list[str] | None) -> dict[str, Path]:
+    binaries = {}
+    for value in values or [f"walbd={BUILD_DIRECTORY / 'walbd'}"]:
+        label, _, path = value.partition("=")
+        if label in binaries or label == "ceph":
+            raise BenchmarkError(f"--walbd {value}: the label '{label}' is already in use")
+        binaries[label] = Path(path or label).resolve()
+    return binaries
+
+
+def check_requirements(arguments: argparse.Namespace, binaries: list[Path]) -> None:
+    if arguments.repeats < 1 or not arguments.duration >= 1 or not arguments.warmup >= 0:
+        raise BenchmarkError("--repeats and --duration must be at least 1, --warmup at least 0")
+    for binary in binaries:
+        if not (binary.is_file() and os.access(binary, os.X_OK)):
+            raise BenchmarkError(f"{binary} is not an executable; scripts/build.sh builds walbd")
+    programs = ("etcd", "fio", "nbdkit", *(ceph.PROGRAMS if arguments.ceph else ()))
+    missing = [program for program in programs if not shutil.which(program)]
+    if not importlib.util.find_spec("matplotlib"):
+        missing.append("matplotlib")
+    if missing:
+        raise BenchmarkError(f"missing {', '.join(missing)}; run scripts/install-dependencies.sh "
+                             + ("ceph" if arguments.ceph else "bench"))
+
+
+def describe_machine(parent_directories: dict[str, Path]) -> Json:
+    file_systems = {
+        medium: run_command(["df", "--output=fstype", directory]).split()[-1]
+        for medium, directory in parent_directories.items()}
+    for medium, file_system in file_systems.items():
+        if (medium == "tmpfs") != (file_system == "tmpfs"):
+            raise BenchmarkError(
+                f"--{medium}-directory {parent_directories[medium]} is on {file_system}")
+    cpu = Path("/proc/cpuinfo").read_text().partition("model name")[2].partition("\n")[0]
+    return {"cpu": cpu.strip("\t :"), "core_count": len(os.sched_getaffinity(0)),
+            "kernel": platform.release(), "load_average": os.getloadavg()[0],
+            "file_systems": file_systems}
+
+
+@contextmanager
+def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
+    directory = Path(tempfile.mkdtemp(prefix="walbd-bench-", dir=parent_directory.resolve()))
+    try:
+        yield directory
+    finally:
+        run_cleanup(lambda: shutil.rmtree(directory, ignore_errors=True))
+
+
+def save_logs(scratch_directory: Path, log_directory: Path) -> None:
+    log_directory.mkdir(parents=True, exist_ok=True)
+    for path in (*scratch_directory.glob("cluster/*/log"), *scratch_directory.glob("ceph/*.out")):
+        shutil.copy(path, log_directory / f"{path.parent.name}.{path.name}")
+
+
+def run_scenario(arguments: argparse.Namespace, scenario: Scenario, row: Row, server_binary: Path,
+                 log_directory: Path) -> Measurement:
+    """Runs in new scratch directories, and keeps the logs of a run that does not count."""
+    with (create_scratch_directory(arguments.tmpfs_directory) as tmpfs_directory,
+          create_scratch_directory(arguments.disk_directory) as disk_directory):
+        context = Context(server_binary, arguments.client,
+                          {"tmpfs": tmpfs_directory, "disk": disk_directory},
+                          arguments.duration, arguments.warmup, arguments.base_port)
+        try:
+            measurement = scenario(context, row)
+        except (BenchmarkError, OSError) as error:
+            measurement = Measurement(error=str(error))
+        if report.list_problems([measurement]):
+            save_logs(context.directories[row.topology.medium], log_directory)
+    return measurement
+
+
+def run_row(arguments: argparse.Namespace, binaries: dict[str, Path], result: RowResult) -> None:
+    row = result.row
+    systems = [(label, row.scenario, binary) for label, binary in binaries.items()]
+    if arguments.ceph and row.ceph_scenario:
+        systems.append(("ceph", row.ceph_scenario, arguments.client))
+    for number in range(1, arguments.repeats + 1):
+        for index, (label, scenario, binary) in enumerate(systems):
+            print(f"{row.name}, {label}, run {number}: ", end="", flush=True)
+            start_time = time.monotonic()
+            log_directory = arguments.output_directory / "logs" / f"{row.name}-{index}-{number}"
+            measurement = run_scenario(arguments, scenario, row, binary, log_directory)
+            result.measurements.setdefault(label, []).append(measurement)
+            parts = [f"{target.metric} {report.format_number(measurement.metrics[target.metric])}"
+                     for target in row.targets if target.metric in measurement.metrics]
+            parts += [f"FAILED {name}" for name in measurement.list_failed_conditions()]
+            print(measurement.error or ", ".join(parts),
+                  f"[{time.monotonic() - start_time:.0f} s]", flush=True)
+
+
+def write_results(results: list[RowResult], labels: list[str], settings: Json,
+                  output_directory: Path) -> None:
+    from .plots import write_plots  # After check_requirements, because it imports matplotlib.
+
+    (output_directory / "results.json").write_text(report.format_json(results, settings))
+    (output_directory / "results.md").write_text(
+        report.format_markdown(results, labels, settings["machine"]), encoding="utf-8")
+    write_plots(results, settings["machine"]["file_systems"], output_directory)
+    print(f"\nResults are in {output_directory}\n{report.format_summary(results, labels)}")
+
+
+def run_suite(arguments: argparse.Namespace) -> int:
+    rows = select_rows(arguments.rows)
+    if arguments.list:
+        for row in rows:
+            print(f"{row.name:<18} {row.topology.medium:<6} {row.title}")
+        return 0
+    binaries = parse_binaries(arguments.walbd)
+    arguments.client = (arguments.client or list(binaries.values())[-1]).resolve()
+    check_requirements(arguments, [*binaries.values(), arguments.client])
+    settings = {
+        "arguments": vars(arguments),
+        "binary_sha256": {label: hashlib.sha256(binary.read_bytes()).hexdigest()
+                          for label, binary in binaries.items()},
+        "machine": describe_machine({"tmpfs": arguments.tmpfs_directory,
+                                     "disk": arguments.disk_directory})}
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    results = [RowResult(row if arguments.full_size else row.apply_size_divisor()) for row in rows]
+    try:
+        for result in results:
+            run_row(arguments, binaries, result)
+    finally:
+        write_results([result for result in results if result.measurements],
+                      [*binaries, *(["ceph"] if arguments.ceph else [])], settings,
+                      arguments.output_directory)
+    return int(any(report.list_problems(measurements) for result in results
+                   for measurements in result.measurements.values()))
+
+
+def main() -> int:
+    """Returns 0 if every run counts, whether or not it met its targets."""
+    arguments = build_parser().parse_args()
+    install_signal_handlers()
+    try:
+        return run_suite(arguments)
+    except (BenchmarkError, OSError) as error:
+        print(f"bench/run: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        print("bench/run: interrupted", file=sys.stderr)
+        return 130

@@ -1,0 +1,114 @@
+"""Child processes, their resource usage, and cleanup that survives signals."""
+
+import os
+import shlex
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from .model import KIB, BenchmarkError
+
+Command = Sequence[object]
+TERMINATION_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
+
+def install_signal_handlers() -> None:
+    """Makes the first termination signal raise KeyboardInterrupt, and ignores later ones."""
+    def raise_interrupt(*_: object) -> None:
+        for number in TERMINATION_SIGNALS:
+            signal.signal(number, lambda *_: None)
+        raise KeyboardInterrupt
+
+    for number in TERMINATION_SIGNALS:
+        signal.signal(number, raise_interrupt)
+
+
+def run_cleanup(cleanup: Callable[[], object]) -> None:
+    """Runs the idempotent `cleanup` to its end, even if the one KeyboardInterrupt arrives in it."""
+    try:
+        cleanup()
+    except KeyboardInterrupt:
+        cleanup()
+        raise
+
+
+@contextmanager
+def start_process(command: Command, log_path: Path | None = None,
+                  environment: Mapping[str, str] | None = None
+                  ) -> Iterator["subprocess.Popen[str]"]:
+    """Starts `command`, and kills it on exit. Output goes to `log_path`, or else to pipes."""
+    with open(log_path or os.devnull, "a", encoding="utf-8") as log:
+        output = log.fileno() if log_path else subprocess.PIPE
+        with subprocess.Popen([str(argument) for argument in command], stdin=subprocess.DEVNULL,
+                              stdout=output, stderr=output, text=True, start_new_session=True,
+                              env={**os.environ, **(environment or {})}) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+
+def collect_output(process: "subprocess.Popen[str]", timeout_seconds: float) -> str:
+    """Returns the stdout of `process`, which must exit with code 0 within `timeout_seconds`."""
+    assert isinstance(process.args, list)
+    command_line = shlex.join(process.args)[:200]
+    try:
+        stdout, stderr = process.communicate(timeout=timeout_seconds)
+    except subprocess.TimeoutExpired as error:
+        raise BenchmarkError(f"timeout after {timeout_seconds} s: {command_line}") from error
+    if process.returncode != 0:
+        raise BenchmarkError(f"{(stderr or stdout).strip()[-1000:]} "
+                             f"(exit code {process.returncode}: {command_line})")
+    return stdout
+
+
+def run_command(command: Command, timeout_seconds: float = 300) -> str:
+    with start_process(command) as process:
+        return collect_output(process, timeout_seconds)
+
+
+def wait_until(predicate: Callable[[], bool], timeout_seconds: float, description: str) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise BenchmarkError(f"timeout after {timeout_seconds} s waiting until {description}")
+        time.sleep(0.05)
+
+
+@dataclass(frozen=True)
+class CpuSample:
+    """User plus system time of all threads, by process name. It omits processes that are gone."""
+
+    monotonic_seconds: float
+    cpu_seconds: dict[str, float]
+
+    def compute_cores_since(self, earlier: "CpuSample") -> dict[str, float]:
+        elapsed_seconds = self.monotonic_seconds - earlier.monotonic_seconds
+        return {name: (seconds - earlier.cpu_seconds[name]) / elapsed_seconds
+                for name, seconds in self.cpu_seconds.items() if name in earlier.cpu_seconds}
+
+
+def sample_cpu(process_ids: Mapping[str, int]) -> CpuSample:
+    cpu_seconds = {}
+    for name, process_id in process_ids.items():
+        try:
+            fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            continue
+        cpu_seconds[name] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return CpuSample(time.monotonic(), cpu_seconds)
+
+
+def read_peak_memory_bytes(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) * KIB
+
+
+def count_tcp_connections(local_port: int) -> int:
+    """Counts the established IPv4 connections that were accepted on `local_port`."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return sum(row[1].endswith(f":{local_port:04X}") and row[3] == "01" for row in rows)

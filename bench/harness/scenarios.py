@@ -1,0 +1,175 @@
+"""The ways to measure a row with no fault."""
+
+import json
+import statistics
+from dataclasses import replace
+
+from . import fio
+from .cluster import Cluster, start_cluster
+from .load_generator import build_volume_options, extract_metrics, run_on_null_server, start_load
+from .model import MIB, Context, Load, Measurement, Row
+from .processes import count_tcp_connections, run_command, wait_until
+from .steady_state import (add_cluster_conditions, add_cpu_metrics, build_checked_options,
+                           measure_load, prefill_volumes, verify_replicas)
+
+BULK_LOAD = Load(volume_count=1, pattern="sequential", block_size=MIB, depth=8)
+SWEEP_RATE_FRACTIONS = (0.1, 0.3, 0.5, 0.7, 0.9)
+
+
+def measure_new_volumes(context: Context, cluster: Cluster, load: Load) -> Measurement:
+    return measure_load(context, cluster, load,
+                        build_checked_options(cluster, load, cluster.create_volumes(load)))
+
+
+def add_floor_metrics(context: Context, load: Load, measurement: Measurement) -> None:
+    floor = extract_metrics(run_on_null_server(context, load))
+    for name in ("write_mean_ms", "write_p99_ms", "write_p99.9_ms"):
+        measurement.metrics[f"floor_{name}"] = floor[name]
+
+
+def merge_conditions(measurement: Measurement, other: Measurement) -> None:
+    for name, is_true in other.conditions.items():
+        measurement.conditions[name] = is_true and measurement.conditions.get(name, True)
+
+
+def measure_steady_load(context: Context, row: Row) -> Measurement:
+    with start_cluster(context, row.topology) as cluster:
+        measurement = measure_new_volumes(context, cluster, row.load)
+        verify_replicas(cluster, measurement)
+    if row.load.rate > 0 or row.load.depth == 1:
+        add_floor_metrics(context, row.load, measurement)
+    return measurement
+
+
+def measure_many_connections(context: Context, row: Row) -> Measurement:
+    """Also counts a store's connections, which a gateway keeps open after its clients close."""
+    with start_cluster(context, row.topology) as cluster:
+        measurement = measure_new_volumes(context, cluster, row.load)
+        connection_count = count_tcp_connections(cluster.get_first_store_port())
+        verify_replicas(cluster, measurement)
+    measurement.metrics["store_connections"] = connection_count
+    measurement.conditions["connection_per_volume"] = connection_count >= row.load.volume_count
+    return measurement
+
+
+def measure_against_uniform(context: Context, row: Row) -> Measurement:
+    context = replace(context, duration_seconds=context.duration_seconds / 2)
+    with start_cluster(context, row.topology) as cluster:
+        uniform = measure_new_volumes(context, cluster, replace(row.load, pattern="uniform"))
+        measurement = measure_load(context, cluster, row.load,
+                                   build_checked_options(cluster, row.load, cluster.volume_names))
+        verify_replicas(cluster, measurement)
+    merge_conditions(measurement, uniform)
+    measurement.metrics["rate_over_uniform"] = (measurement.metrics["writes_per_second"]
+                                                / uniform.metrics["writes_per_second"])
+    return measurement
+
+
+def measure_beside_bulk_writer(context: Context, row: Row) -> Measurement:
+    context = replace(context, duration_seconds=context.duration_seconds / 2, warmup_seconds=1)
+    bulk_load = replace(BULK_LOAD, volume_mib=row.load.volume_mib)
+    with start_cluster(context, row.topology) as cluster:
+        alone = measure_new_volumes(context, cluster, row.load)
+        quiet_options = build_checked_options(cluster, row.load, cluster.volume_names)
+        bulk_options = build_checked_options(cluster, bulk_load, cluster.create_volumes(bulk_load))
+        with start_load(context, bulk_load, [*bulk_options, "--duration", 3600]) as bulk_writer:
+            bulk_writer.wait_for_stage("measure")
+            measurement = measure_load(context, cluster, row.load, quiet_options)
+            bulk_writer.end_measurement()
+            bulk_metrics = extract_metrics(bulk_writer.wait_for_report())
+        verify_replicas(cluster, measurement)
+    merge_conditions(measurement, alone)
+    add_floor_metrics(context, row.load, measurement)
+    measurement.metrics |= {
+        "bulk_mib_per_second": bulk_metrics["write_mib_per_second"],
+        "alone_p99_ms": alone.metrics["write_p99_ms"],
+        "p99_over_alone": measurement.metrics["write_p99_ms"] / alone.metrics["write_p99_ms"]}
+    return measurement
+
+
+def measure_rate_sweep(context: Context, row: Row) -> Measurement:
+    """Finds the closed-loop peak, then measures open loops at fractions of it."""
+    context = replace(context, duration_seconds=context.duration_seconds / 6)
+    points = []
+    with start_cluster(context, row.topology) as cluster:
+        measurement = measure_new_volumes(context, cluster, row.load)
+        for fraction in SWEEP_RATE_FRACTIONS:
+            load = replace(row.load, rate=fraction * measurement.metrics["writes_per_second"])
+            point = measure_load(replace(context, warmup_seconds=0.5), cluster, load,
+                                 build_volume_options(cluster, cluster.volume_names))
+            add_floor_metrics(context, load, point)
+            merge_conditions(measurement, point)
+            measurement.metrics[f"p99_ms_at_{fraction:.0%}"] = point.metrics["write_p99_ms"]
+            points.append(point.metrics)
+        verify_replicas(cluster, measurement)
+    measurement.details["sweep"] = points
+    return measurement
+
+
+def measure_flusher_overload(context: Context, row: Row) -> Measurement:
+    """Starts the load on flushed journals, so that the series includes the onset of throttling."""
+    with start_cluster(context, row.topology) as cluster:
+        volumes = cluster.create_volumes(row.load)
+        prefill_volumes(context, cluster, row.load, volumes)
+        wait_until(lambda: all(store["journal_unflushed_bytes"] < store["journal_size_bytes"] / 2
+                               for store in cluster.sample_status().stores.values()),
+                   60, "the journals are less than half full")
+        measurement = measure_load(replace(context, warmup_seconds=0), cluster, row.load,
+                                   build_volume_options(cluster, volumes))
+        verify_replicas(cluster, measurement)
+    timeline = measurement.details["timeline"]
+    timeline["is_plotted"] = True
+    rates = timeline["writes_per_second"][1:]  # The first window includes the connections' start.
+    median_rate = statistics.median(rates)
+    measurement.metrics["worst_window_over_median"] = min(rates) / median_rate if median_rate else 0
+    measurement.metrics["peak_journal_fill"] = max(
+        (sample["unflushed"] for sample in timeline["journal"]), default=0)
+    return measurement
+
+
+def measure_against_device_rate(context: Context, row: Row) -> Measurement:
+    measurement = measure_steady_load(context, row)
+    device_rate = fio.measure_journaled_write_rate(context.directories[row.topology.medium],
+                                                   row.load.volume_count * row.load.volume_mib)
+    measurement.metrics["device_writes_per_second"] = device_rate
+    measurement.metrics["rate_over_device"] = measurement.metrics["writes_per_second"] / device_rate
+    return measurement
+
+
+def measure_against_device_latency(context: Context, row: Row) -> Measurement:
+    measurement = measure_steady_load(context, row)
+    device_ms = fio.measure_synchronous_write_ms(context.directories[row.topology.medium])
+    measurement.metrics["device_mean_ms"] = device_ms
+    measurement.metrics["mean_over_device"] = measurement.metrics["write_mean_ms"] / device_ms
+    return measurement
+
+
+def measure_with_fio_client(context: Context, row: Row) -> Measurement:
+    with start_cluster(context, row.topology) as cluster:
+        volumes = cluster.create_volumes(row.load)
+        prefill_volumes(context, cluster, row.load, volumes)
+        uris = [cluster.run_admin_command("volume", "uri", name).strip() for name in volumes]
+        engines = [{"ioengine": "nbd", "uri": uri} for uri in uris]
+        process_ids, first_status = cluster.get_process_ids(), cluster.sample_status()
+        with cluster.record_status() as samples:
+            metrics, cores = fio.run_client(context, row.load, engines, process_ids)
+        measurement = Measurement(metrics=metrics)
+        add_cpu_metrics(measurement, cores, process_ids)
+        add_cluster_conditions(measurement, first_status, samples)
+        verify_replicas(cluster, measurement)
+    return measurement
+
+
+def measure_machine_limits(context: Context, row: Row) -> Measurement:
+    directory = context.directories["disk"]
+    metrics: dict[str, float] = json.loads(run_command([
+        context.client_binary.with_name("walbd_unit_costs"), context.directories["tmpfs"],
+        directory]))
+    metrics["null_writes_per_second"] = extract_metrics(
+        run_on_null_server(context, row.load))["writes_per_second"]
+    metrics["null_depth_1_mean_ms"] = extract_metrics(
+        run_on_null_server(context, Load(volume_count=1, depth=1)))["write_mean_ms"]
+    metrics["device_mean_ms"] = fio.measure_synchronous_write_ms(directory)
+    metrics["device_writes_per_second"] = fio.measure_journaled_write_rate(
+        directory, row.load.volume_count * row.load.volume_mib)
+    return Measurement(metrics=metrics)

@@ -1,0 +1,142 @@
+"""Measures a load on a healthy cluster, and checks the conditions under which the run counts."""
+
+from collections.abc import Mapping, Sequence
+
+from .cluster import NODE_NAMES, Cluster, StatusSample
+from .load_generator import build_volume_options, extract_metrics, run_load, start_load
+from .model import (BLOCK_SIZE, GIB, MIB, REQUIRED_JOURNAL_WRAPS, Context, Json, Load,
+                    Measurement)
+from .processes import read_peak_memory_bytes, sample_cpu
+
+MEMORY_PER_ALLOCATED_BYTE = 1.25 / 1024
+MEMORY_PER_STORE_BYTES = 256 * MIB
+
+
+def compute_prefill_passes(cluster: Cluster, load: Load) -> float:
+    """Returns how often the volumes must be written for each journal to wrap often enough."""
+    wraps_per_pass = (load.volume_count // cluster.topology.stores_per_node * load.volume_mib
+                      / cluster.topology.journal_mib)
+    missing_wraps = REQUIRED_JOURNAL_WRAPS - count_journal_wraps(cluster.sample_status())
+    return max(1, missing_wraps / wraps_per_pass)
+
+
+def count_journal_wraps(status: StatusSample) -> float:
+    """Returns the wraps since the start of the process, of the journal that wrapped least."""
+    return float(min((store["journal_written_bytes"] / store["journal_size_bytes"]
+                      for store in status.stores.values()), default=0))
+
+
+def build_checked_options(cluster: Cluster, load: Load, volumes: Sequence[str]) -> list[object]:
+    """Returns the options with which every block is prefilled, and read back at the end."""
+    return [*build_volume_options(cluster, volumes), "--read-back",
+            "--prefill-passes", compute_prefill_passes(cluster, load)]
+
+
+def prefill_volumes(context: Context, cluster: Cluster, load: Load, volumes: Sequence[str]) -> None:
+    """Prefills for a client that does not prefill by itself."""
+    run_load(context, Load(read_percent=100), [
+        *build_volume_options(cluster, volumes), "--warmup", 0, "--duration", 0.1,
+        "--prefill-passes", compute_prefill_passes(cluster, load)])
+
+
+def were_all_reads_verified(report: Json) -> bool:
+    return bool(report["verified_block_count"] > 0 and report["unverified_block_count"] == 0)
+
+
+def add_cpu_metrics(measurement: Measurement, cores: Mapping[str, float],
+                    process_ids: Mapping[str, int]) -> None:
+    """`cores` is the CPU use of the servers in `process_ids` during the measurement."""
+    metrics = measurement.metrics
+    metrics["server_cores"] = sum(cores.values())
+    for operation in ("writes", "reads"):
+        if f"{operation}_per_second" in metrics and metrics["server_cores"] > 0:
+            metrics[f"{operation}_per_core"] = (metrics[f"{operation}_per_second"]
+                                                / metrics["server_cores"])
+    measurement.details["cores_by_process"] = dict(cores)
+    measurement.conditions["all_processes_counted"] = cores.keys() == process_ids.keys()
+
+
+def add_cluster_conditions(measurement: Measurement, first_status: StatusSample,
+                           samples: Sequence[StatusSample]) -> None:
+    """`first_status` is from the start of the measurement, and `samples` cover all of it."""
+    wrap_count = count_journal_wraps(first_status)
+    unhealthy_values = sorted({sample.health for sample in (first_status, *samples)} - {"ok"})
+    measurement.metrics["journal_wraps_before"] = wrap_count
+    measurement.conditions["journal_wrapped"] = wrap_count >= REQUIRED_JOURNAL_WRAPS
+    measurement.conditions["replicas_current"] = not unhealthy_values
+    measurement.details["unhealthy_status_values"] = unhealthy_values
+
+
+def compute_store_metrics(first: StatusSample, last: StatusSample) -> dict[str, float]:
+    def sum_increase(*counters: str) -> int:
+        return sum(last.stores[name][counter] - first.stores[name][counter]
+                   for name in first.stores.keys() & last.stores.keys() for counter in counters)
+
+    metrics = {"journal_wraps_during": count_journal_wraps(last) - count_journal_wraps(first)}
+    if appended_blocks := sum_increase("appended_blocks"):
+        device_bytes = sum_increase("journal_written_bytes", "flushed_bytes",
+                                    "metadata_written_bytes")
+        metrics["device_bytes_per_replica_byte"] = device_bytes / (appended_blocks * BLOCK_SIZE)
+        metrics["blocks_per_journal_batch"] = appended_blocks / sum_increase("journal_batch_count")
+    return metrics
+
+
+def compute_memory_metrics(cluster: Cluster, status: StatusSample) -> dict[str, float]:
+    budget_bytes = sum(store["allocated_bytes"] * MEMORY_PER_ALLOCATED_BYTE
+                       + store["journal_size_bytes"] + MEMORY_PER_STORE_BYTES
+                       for store in status.stores.values()) / len(NODE_NAMES)
+    process_ids = cluster.get_process_ids()
+    peak_bytes = max(read_peak_memory_bytes(process_ids[name]) for name in NODE_NAMES)
+    return {"node_memory_gib": peak_bytes / GIB, "memory_over_budget": peak_bytes / budget_bytes}
+
+
+def build_timeline(report: Json, samples: Sequence[StatusSample]) -> Json:
+    """Returns the data of a plot over time, in seconds from the start of the measurement."""
+    window_seconds = report["window_ms"] / 1000
+    windows = report["windows"][:int(report["duration_seconds"] / window_seconds + 1e-6)]
+    journal = []
+    for sample in samples:
+        seconds = sample.monotonic_seconds - report["start_monotonic_seconds"]
+        store = sample.stores.get(f"{NODE_NAMES[0]}/0")
+        if store and 0 <= seconds <= report["duration_seconds"]:
+            journal.append({
+                "seconds": seconds,
+                "unflushed": store["journal_unflushed_bytes"] / store["journal_size_bytes"],
+                "retained": store["journal_retained_bytes"] / store["journal_size_bytes"]})
+    return {"window_seconds": window_seconds, "journal": journal, "events": {},
+            "writes_per_second": [window["writes"] / window_seconds for window in windows]}
+
+
+def measure_load(context: Context, cluster: Cluster, load: Load,
+                 options: Sequence[object]) -> Measurement:
+    """`options` are those of build_checked_options, or of build_volume_options for writes only."""
+    process_ids = cluster.get_process_ids()
+    timing = ["--warmup", context.warmup_seconds, "--duration", context.duration_seconds]
+    with (cluster.record_status() as samples,
+          start_load(context, load, [*options, *timing]) as generator):
+        sampled_ids = {**process_ids, "client": generator.process.pid}
+        generator.wait_for_stage("measure")
+        first_cpu, first_status = sample_cpu(sampled_ids), cluster.sample_status()
+        generator.wait_for_measurement_end()
+        last_cpu, last_status = sample_cpu(sampled_ids), cluster.sample_status()
+        report = generator.wait_for_report()
+
+    measurement = Measurement(metrics=extract_metrics(report))
+    cores = last_cpu.compute_cores_since(first_cpu)
+    measurement.details["client_cores"] = cores.pop("client", None)
+    add_cpu_metrics(measurement, cores, process_ids)
+    add_cluster_conditions(measurement, first_status, samples)
+    measurement.metrics |= compute_store_metrics(first_status, last_status)
+    measurement.metrics |= compute_memory_metrics(cluster, last_status)
+    if "--read-back" in options or load.read_percent > 0:
+        measurement.conditions["reads_verified"] = were_all_reads_verified(report)
+    if load.rate > 0:
+        measurement.metrics["unsent_fraction"] = (report["unsent_request_count"]
+                                                  / (load.rate * report["duration_seconds"]))
+    measurement.details["timeline"] = build_timeline(report, samples)
+    return measurement
+
+
+def verify_replicas(cluster: Cluster, measurement: Measurement) -> None:
+    cluster.verify_volumes()
+    measurement.conditions["replicas_identical"] = True
