@@ -84,14 +84,9 @@ Task<Result<uint64_t>> Catalog::GetClusterId() {
 }
 
 Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
-  Result<VolumeRecord> record = co_await GetActiveVolume(std::move(name));
-  if (!record) co_return std::unexpected(record.error());
-  co_return std::move(record->layout);
-}
-
-Task<Result<VolumeRecord>> Catalog::GetActiveVolume(std::string name) {
   Result<VolumeRecord> record = co_await GetVolume(name);
-  if (!record || record->state == VolumeState::kActive) co_return record;
+  if (!record) co_return std::unexpected(record.error());
+  if (record->state == VolumeState::kActive) co_return std::move(record->layout);
   const ErrorCode code =
       record->state == VolumeState::kCreating ? ErrorCode::kNotFound : ErrorCode::kConflict;
   co_return MakeError(code, "volume {} is in state \"{}\"", name,

@@ -34,8 +34,6 @@ class Catalog {
   // for a volume that is absent or being created, and with kConflict during a deletion or a forced
   // recovery.
   Task<Result<VolumeLayout>> LookUpVolume(std::string name);
-  // Like LookUpVolume, with the record's revision.
-  Task<Result<VolumeRecord>> GetActiveVolume(std::string name);
   // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
   Task<Result<VolumeRecord>> GetVolume(std::string name);
   // Lists are in ascending order of name. Volumes are listed in every state.

@@ -5,7 +5,8 @@
 #include <array>
 #include <cerrno>
 #include <span>
-#include <system_error>
+
+#include "io/system_error.h"
 
 namespace walbd {
 namespace {
@@ -18,9 +19,7 @@ constexpr size_t kMaxResponseSize = 256 * kMiB;
 Result<std::unique_ptr<HttpClient>> HttpClient::Create(UringLoop& loop, CURL* transfer_template) {
   auto client = std::make_unique<HttpClient>(loop, transfer_template);
   client->epoll_ = FileDescriptor(::epoll_create1(EPOLL_CLOEXEC));
-  if (!client->epoll_.IsValid()) {
-    return MakeError(ErrorCode::kIo, "epoll_create1: {}", std::system_category().message(errno));
-  }
+  if (!client->epoll_.IsValid()) return MakeSystemError(errno, "epoll_create1");
   Result<std::unique_ptr<Watch>> watch =
       loop.WatchReadable(client->epoll_.Get(), [self = client.get()] { self->OnSocketsReady(); });
   if (!watch) return std::unexpected(watch.error());
