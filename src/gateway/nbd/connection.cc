@@ -8,8 +8,7 @@
 namespace walbd::nbd {
 namespace {
 
-// TCP delivers a close only after the bytes before it, or in answer to a reply. This is more than
-// the socket buffers of both ends and the stream can hold.
+// More than the socket buffers of both ends and the stream can hold.
 constexpr int64_t kMaxBacklogBytes = 128 * kMiB;
 constexpr Duration kPausedPollInterval = 1s;
 constexpr size_t kMaxExtentCount = 8192;
@@ -59,7 +58,14 @@ void Connection::CloseIfPeerClosed() {
   Close();
 }
 
-void Connection::OnConnectionAdded() { possibly_stale_bytes_ = kMaxBacklogBytes; }
+// The client may have closed this connection although HasPeerClosed is false: TCP delivers a close
+// only after the bytes before it. But a closed socket answers any reply with a reset. So wait for
+// the next reply to leave, and from then on check the peer before each batch of writes.
+void Connection::OnConnectionAdded() {
+  possibly_stale_bytes_ = kMaxBacklogBytes;
+  if (IsClosed() || state_ == State::kDisconnecting || GetOutstandingCount() == 0) return;
+  PauseReceive(State::kProbingPeer);
+}
 
 StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
   bool must_check_peer = possibly_stale_bytes_ > 0;
@@ -91,6 +97,7 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
 }
 
 void Connection::OnSendQueueEmpty() {
+  if (state_ == State::kProbingPeer) state_ = State::kThrottled;
   if (state_ != State::kReceiving) pause_timer_.StartOrKeepEarlier(Duration::zero());
 }
 
@@ -205,7 +212,6 @@ size_t Connection::TrackRequest(const Header& header, std::string_view operation
 std::optional<Connection::Request> Connection::FinishRequest(size_t index) {
   const Request request = RemoveRequest(index);
   if (IsClosed()) return std::nullopt;
-  // The zero delay lets the reply leave first. A client that has closed answers it with a reset.
   if (state_ != State::kReceiving) pause_timer_.StartOrKeepEarlier(Duration::zero());
   return request;
 }

@@ -42,7 +42,12 @@ class Connection final : public ExportConnection, private StreamHandler {
     std::string message;
   };
 
-  enum class State : uint8_t { kReceiving, kThrottled, kDisconnecting };
+  enum class State : uint8_t {
+    kReceiving,
+    kThrottled,      // Paused until IsAtLimit is false.
+    kProbingPeer,    // Paused until a reply has been sent. See OnConnectionAdded.
+    kDisconnecting,  // Paused for good. It closes when every reply has been sent.
+  };
 
   Consumption OnReceive(const Buffer& data) override;
   void OnSendQueueEmpty() override;

@@ -141,7 +141,7 @@ class FieldReader {
   T Read() {
     T value{};
     const std::string_view bytes = ReadBytes(sizeof(value));
-    if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof(value));
+    bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
     return SwapByteOrder(value);
   }
 

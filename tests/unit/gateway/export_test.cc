@@ -169,6 +169,28 @@ TEST_F(ExportTest, R11UnreadWritesAreDroppedWhenTheCloseArrivesAfterTheNewConnec
   ExpectNewWriteSurvives(*client);
 }
 
+TEST_F(ExportTest, R11BacklogThatPrecedesTheCloseWaitsForAReply) {
+  auto old_client = AttachWithBlockedWrite("old");
+  const auto client = Attach();
+  client->SendWrite(0, "new");
+  simulation.RunFor(10ms);
+  old_client->SendWrite(0, "old");
+  simulation.RunFor(10ms);
+  old_client.reset();
+  ExpectNewWriteSurvives(*client);
+}
+
+TEST_F(ExportTest, BusyConnectionContinuesAfterAnotherIsAdded) {
+  const auto first = AttachWithBlockedWrite("one");
+  const auto second = Attach();
+  first->SendWrite(3, "two");
+  simulation.RunFor(5s);
+  disk.has_quorum = true;
+  EXPECT_EQ(first->ReceiveReply().error, ReplyError::kNone);
+  EXPECT_EQ(first->ReceiveReply().error, ReplyError::kNone);
+  EXPECT_EQ(second->Read(0, 6), "onetwo");
+}
+
 TEST_F(ExportTest, LiveConnectionWithOutstandingRequestsDoesNotDelayANewOne) {
   const auto first = AttachWithBlockedWrite("data");
   EXPECT_EQ(Attach()->Call({Command::kFlush}).error, ReplyError::kNone);
