@@ -1,0 +1,47 @@
+# Keeping an old NBD connection's writes from landing after a reconnect
+
+## Problem
+
+A client closes its connection, connects again, resends its unanswered writes and continues. The old
+connection's writes are still in socket buffers or in the writer. If one is submitted after a newer
+write of the same block, an acknowledged write is lost (R11). Epoch fencing does not help: both
+connections can belong to one session of one gateway. NBD has no session identifier, and a second
+connection is also what a multi-connection client opens, so the old one cannot simply be closed.
+
+## Options
+
+1. **At admission.** When a connection arrives, close every connection of the volume whose peer has
+   closed (`POLLRDHUP`), and start the new one when their outstanding requests have completed.
+2. **Also check later.** For the next 128 MiB, an older connection checks its peer before each batch
+   of received writes. The cost is one `poll` per batch, and none for a single connection.
+3. **Also probe.** An older connection that has outstanding requests stops reading until one more
+   reply has been sent.
+
+Option 1 is enough on a Unix socket, where a close is visible at once. We expected the same of
+loopback TCP, and were wrong: the FIN waits behind the unsent bytes, so a client that closed with a
+full send buffer looks alive. What reveals it is a reply, which the closed socket answers with a
+reset. Linux still delivers the received bytes after that reset, so reading until an error is not
+safe either.
+
+Measured over loopback TCP with an in-memory volume whose replies could be withheld. The client
+filled the socket buffers with 4 KiB writes of one block, closed, reconnected, wrote a new value and
+read the block 50 ms after the reply. The table counts old values read in 100 attempts.
+
+| Scenario | 1 | 1 and 2 | 1, 2 and 3 |
+|---|--:|--:|--:|
+| Replies withheld, backlog of 8 to 9 MB; the client resends and then overwrites | 24 | 0 | 0 |
+| Replies withheld and the gateway paused, backlog of 4 MB; the client overwrites at once | 32 | 35 | 0 |
+
+Our first experiment only paused the gateway, and found nothing in 200 attempts even with option 1
+alone: the first reply provoked the reset before the new connection had finished negotiating.
+
+## Decision
+
+All three. They cost a live connection one pause of about one request's latency each time another
+connection to its volume opens.
+
+Two cases remain. A client that never closes the old connection is two concurrent writers. And on
+TCP, an old connection with no outstanding request gets no reply to reveal its close: a large write
+that is only partly received at admission is dropped only if the FIN behind it has arrived by the
+time it is complete. That fails only if more than a receive buffer of further requests follows it.
+Unix sockets have no such case, and the manual recommends them.
