@@ -86,8 +86,12 @@ void Attacher::OnStartCommitted() {
   avoided_replica_id_ = 0;
   contention_timeout_ = kMinContentionTimeout;
   start_timeout_ = kMinStartTimeout;
-  if (options_.mode != AttachMode::kForced) return;
   // Only the first attach takes the volume by force. A member that rejoins must not take it back.
+  StopForcing();
+}
+
+void Attacher::StopForcing() {
+  if (options_.mode != AttachMode::kForced) return;
   options_.mode = AttachMode::kClient;
   for (const auto& member : members_) member->SetAttachMode(options_.mode);
 }
@@ -125,6 +129,9 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
                                             is_owned ? rejection.owner_name : "another session")});
     return true;
   }
+  // A later forced session has displaced this one. Forcing again would displace it in turn, forever
+  // if an attach takes longer than a retry.
+  if (is_owned) StopForcing();
   if (rejection.layout && rejection.layout->Validate() &&
       rejection.layout->volume_id == options_.layout.volume_id &&
       rejection.layout->generation > options_.layout.generation) {

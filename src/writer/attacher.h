@@ -62,6 +62,7 @@ class Attacher {
   void CheckLayout();
   void SendRequests(Phase phase, uint64_t epoch);
   void BackOff();
+  void StopForcing();
   void Stop(Error error);
   bool IsSuperseded(const EpochRecord& last_epoch) const;
   bool HasQuorum(auto includes_member) const {
