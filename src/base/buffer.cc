@@ -32,7 +32,8 @@ Buffer Buffer::AllocateZeroed(size_t size) {
 
 Buffer Buffer::CopyFrom(ByteSpan bytes) {
   Buffer buffer = Allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  // With g++ 12, std::ranges::copy from a span to a pointer copies byte by byte.
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());
   return buffer;
 }
 

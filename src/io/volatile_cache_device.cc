@@ -72,7 +72,7 @@ class VolatileCacheDevice final : public Device {
     }
     Buffer bytes = Buffer::Allocate(size);
     uint8_t* output = bytes.data();
-    for (const Buffer& buffer : data) output = std::ranges::copy(buffer.span(), output).out;
+    for (const Buffer& buffer : data) output = std::copy_n(buffer.data(), buffer.size(), output);
     return bytes;
   }
 
@@ -126,7 +126,7 @@ class VolatileCacheDevice final : public Device {
   Task<Status> ReadThroughCache(Range range, Buffer destination) {
     Status status = co_await ReadBacking(range, destination);
     for (const auto& [offset, block] : GetCachedBlocks(range)) {
-      std::ranges::copy(block.span(), destination.data() + (offset - range.offset));
+      std::copy_n(block.data(), block.size(), destination.data() + (offset - range.offset));
     }
     co_return status;
   }

@@ -19,7 +19,7 @@ Buffer ConcatenatePayloads(const std::vector<LogEntry>& entries) {
   Buffer payload = Buffer::Allocate(size);
   uint8_t* output = payload.data();
   for (const LogEntry& entry : entries)
-    output = std::ranges::copy(entry.payload.span(), output).out;
+    output = std::copy_n(entry.payload.data(), entry.payload.size(), output);
   return payload;
 }
 

@@ -73,7 +73,7 @@ void PartialWriter::ApplyPatches(uint64_t block, const Buffer& content,
                                  std::vector<Patch> patches) {
   const Buffer patched = Buffer::CopyFrom(content.span());
   for (const Patch& patch : patches) {
-    std::ranges::copy(patch.data.span(), patched.data() + patch.offset);
+    std::copy_n(patch.data.data(), patch.data.size(), patched.data() + patch.offset);
   }
   replicator_.Append(MakeWriteEntry(block, patched), JoinCallbacks(std::move(patches)));
   blocks_[block] = {.content = patched};
