@@ -87,8 +87,8 @@ Task<Error> CatalogCache::LoadAndWatch() {
 }
 
 void CatalogCache::ApplyEvent(const WatchEvent& event) {
-  if (const auto name = RemovePrefix(event.key, keys::kVolumePrefix)) {
-    ApplyRecord(event, *name, volumes_);
+  if (event.key.starts_with(keys::kVolumePrefix)) {
+    ApplyRecord(event, event.key.substr(event.key.rfind('/') + 1), volumes_);
     return;
   }
   if (const auto name = RemovePrefix(event.key, keys::kNodePrefix)) {

@@ -4,10 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/assessment.h"
-#include "controller/concurrency.h"
 #include "controller/member_requests.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -1,6 +1,6 @@
 #include "controller/member_requests.h"
 
-#include "controller/concurrency.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {

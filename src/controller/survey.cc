@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "controller/concurrency.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {

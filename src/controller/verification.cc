@@ -4,7 +4,7 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/block_comparison.h"
-#include "controller/concurrency.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {

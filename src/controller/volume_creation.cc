@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <set>
 
-#include "controller/concurrency.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/concurrency.h"
 #include "metadata/keys.h"
 
 namespace walbd {
@@ -95,7 +96,7 @@ Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
 
 Task<Result<VolumeRecord>> Catalog::GetVolume(std::string name) {
   if (Status valid = ValidateName("volume", name); !valid) co_return std::unexpected(valid.error());
-  const Result<KeyValue> entry = co_await store_.Get(keys::kVolumePrefix + name);
+  const Result<KeyValue> entry = co_await store_.Get(keys::GetVolumeKey(name));
   if (!entry) co_return std::unexpected(entry.error());
   if (entry->revision == 0) {
     co_return MakeError(ErrorCode::kNotFound, "volume {} does not exist", name);
@@ -104,7 +105,21 @@ Task<Result<VolumeRecord>> Catalog::GetVolume(std::string name) {
 }
 
 Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
-  return ListRecords<VolumeRecord>(store_, keys::kVolumePrefix);
+  std::vector<Result<std::vector<VolumeRecord>>> shards(keys::kVolumeShardCount);
+  const IndexedTask read_shard = [&](size_t index) {
+    return AssignResult(ListRecords<VolumeRecord>(store_, keys::GetVolumeShardPrefix(index)),
+                        shards[index]);
+  };
+  co_await RunConcurrently(store_.GetLoop(), shards.size(), shards.size(), read_shard);
+  std::vector<VolumeRecord> records;
+  for (auto& shard : shards) {
+    if (!shard) co_return std::move(shard);
+    std::ranges::move(*shard, std::back_inserter(records));
+  }
+  std::ranges::sort(records, {}, [](const VolumeRecord& record) -> const std::string& {
+    return record.layout.name;
+  });
+  co_return records;
 }
 
 Task<Result<std::vector<Registered<NodeRecord>>>> Catalog::ListNodes() {
@@ -124,7 +139,7 @@ Task<Result<std::optional<std::string>>> Catalog::GetLeaderName() {
 
 Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
   WALBD_CHECK(record.layout.Validate().has_value());
-  const std::string key = keys::kVolumePrefix + record.layout.name;
+  const std::string key = keys::GetVolumeKey(record.layout.name);
   Transaction transaction;
   transaction.comparisons.push_back({key, record.revision});
   transaction.mutations.push_back({key, EncodeRecord(record)});
@@ -135,7 +150,7 @@ Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
 }
 
 Task<Status> Catalog::RemoveVolume(VolumeRecord record) {
-  const std::string key = keys::kVolumePrefix + record.layout.name;
+  const std::string key = keys::GetVolumeKey(record.layout.name);
   Transaction transaction;
   transaction.comparisons.push_back({key, record.revision});
   transaction.mutations.push_back(

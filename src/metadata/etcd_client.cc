@@ -153,6 +153,8 @@ class EtcdClient final : public KeyValueStore {
   EtcdClient(EtcdOptions options, HeaderList headers, std::unique_ptr<HttpClient> http)
       : options_(std::move(options)), headers_(std::move(headers)), http_(std::move(http)) {}
 
+  EventLoop& GetLoop() const override { return http_->GetLoop(); }
+
   Task<Result<RangePage>> ReadRange(RangeRequest request) override {
     const Json body{{"key", absl::Base64Escape(request.begin_key)},
                     {"range_end", absl::Base64Escape(request.end_key)},

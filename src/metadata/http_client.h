@@ -20,6 +20,8 @@ class HttpClient {
   static Result<std::unique_ptr<HttpClient>> Create(UringLoop& loop, CURL* transfer_template);
   HttpClient(UringLoop& loop, CURL* transfer_template);
 
+  EventLoop& GetLoop() const { return loop_; }
+
  private:
   friend class HttpPost;
 

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "io/event_loop.h"
 
 namespace walbd {
 
@@ -73,6 +74,8 @@ using WatchHandler = std::move_only_function<void(const WatchEvent&)>;
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
+
+  virtual EventLoop& GetLoop() const = 0;
 
   virtual Task<Result<RangePage>> ReadRange(RangeRequest request) = 0;
   // Returns the new revision. Fails with kConflict if a comparison is false, and with kNotFound if

@@ -6,6 +6,9 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
+
+#include "base/checksum.h"
 
 namespace walbd::keys {
 
@@ -23,6 +26,19 @@ inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
 inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
 // A ProgressRecord for each node.
 inline constexpr const char* kProgressPrefix = "/walbd/progress/";
+
+// Volume keys are spread over shards by a hash of the name, so that a listing can be split into
+// equal ranges, which etcd serves in parallel.
+inline constexpr uint32_t kVolumeShardCount = 16;
+
+inline std::string GetVolumeShardPrefix(uint32_t shard_index) {
+  return fmt::format("{}{:x}/", kVolumePrefix, shard_index);
+}
+
+inline std::string GetVolumeKey(std::string_view name) {
+  const ByteSpan bytes(reinterpret_cast<const uint8_t*>(name.data()), name.size());
+  return GetVolumeShardPrefix(ComputeCrc32c(bytes) % kVolumeShardCount).append(name);
+}
 
 // The value is the name of the node that last published the store's progress.
 inline std::string GetPublisherKey(uint64_t store_id) {

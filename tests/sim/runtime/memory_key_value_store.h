@@ -82,6 +82,7 @@ class MemoryKeyValueStore : public KeyValueStore {
 
   void SetFaults(const KeyValueFaults& faults);
 
+  EventLoop& GetLoop() const override { return loop_; }
   Task<Result<RangePage>> ReadRange(RangeRequest request) override;
   Task<Result<Revision>> Commit(Transaction transaction) override;
   Task<Result<LeaseId>> GrantLease(Duration time_to_live) override;

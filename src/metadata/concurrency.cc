@@ -1,4 +1,4 @@
-#include "controller/concurrency.h"
+#include "metadata/concurrency.h"
 
 #include <algorithm>
 
