@@ -26,8 +26,8 @@ RepairScheduler::RepairScheduler(ClusterAccess cluster, const ControllerOptions&
     : cluster_(cluster),
       loop_(cluster.stores.GetLoop()),
       survey_interval_(options.survey_interval),
-      nodes_changed_(loop_),
-      cache_(loop_, cluster.metadata, [this] { OnNodesChanged(); }),
+      interval_changed_(loop_),
+      cache_(loop_, cluster.metadata, [this] { SurveyFrequently(); }),
       outages_(options.node_down_timeout),
       slots_(options.max_repairs_per_node),
       context_{cluster, options.name, cache_, outages_, placer_, slots_},
@@ -36,14 +36,14 @@ RepairScheduler::RepairScheduler(ClusterAccess cluster, const ControllerOptions&
   tasks_.Spawn(RunSurveys());
 }
 
-void RepairScheduler::OnNodesChanged() {
+void RepairScheduler::SurveyFrequently() {
   busy_until_ = loop_.GetTime() + kBusyPeriod;
-  nodes_changed_.NotifyAll();
+  interval_changed_.NotifyAll();
 }
 
 Task<> RepairScheduler::RunSurveys() {
   while (true) {
-    while (!cache_.IsLoaded()) co_await nodes_changed_.Wait();
+    while (!cache_.IsLoaded()) co_await interval_changed_.Wait();
     const TimePoint start_time = loop_.GetTime();
     SurveyRequests requests = RequestAllReplicas(cache_.GetTopology());
     {
@@ -56,7 +56,7 @@ Task<> RepairScheduler::RunSurveys() {
     }
     StartRepairs();
     while (loop_.GetTime() < start_time + GetSurveyInterval()) {
-      co_await nodes_changed_.Wait(start_time + GetSurveyInterval() - loop_.GetTime());
+      co_await interval_changed_.Wait(start_time + GetSurveyInterval() - loop_.GetTime());
     }
   }
 }
@@ -99,11 +99,15 @@ void RepairScheduler::QueueRepairs(const Survey& survey) {
     if (record.state != VolumeState::kActive) continue;
     const VolumeStatus volume = AssessVolume(record, topology, survey);
     if (!PlanRepair(volume, topology, outages_).HasWork()) continue;
-    if (const auto failure = failures_.find(name); failure != failures_.end()) {
-      failures.insert(*failure);
-      if (loop_.GetTime() < failure->second.retry_time) continue;
+    const auto failure = failures_.find(name);
+    const bool has_failed = failure != failures_.end();
+    if (has_failed) failures.insert(*failure);
+    if (running_volume_names_.contains(name) ||
+        (has_failed && loop_.GetTime() < failure->second.retry_time)) {
+      continue;
     }
     QueuedRepair& repair = queue_.emplace_back(name);
+    repair.has_failed = has_failed;
     repair.current_replica_count = volume.current_replica_count;
     repair.has_started_replacement = volume.members.size() > kReplicaCount;
     for (const MemberStatus& member : volume.members) {
@@ -112,7 +116,8 @@ void RepairScheduler::QueueRepairs(const Survey& survey) {
   }
   failures_ = std::move(failures);
   std::ranges::stable_sort(queue_, {}, [](const QueuedRepair& repair) {
-    return std::tuple(repair.current_replica_count, !repair.has_started_replacement);
+    return std::tuple(repair.current_replica_count, repair.has_failed,
+                      !repair.has_started_replacement);
   });
 }
 
@@ -124,21 +129,24 @@ void RepairScheduler::StartRepairs() {
       return false;
     }
     const VolumeRecord* record = cache_.FindVolume(repair.volume_name);
-    if (record != nullptr && running_volume_names_.insert(repair.volume_name).second) {
-      tasks_.Spawn(RunRepair(*record, repair.node_names));
-    }
+    if (record != nullptr) tasks_.Spawn(RunRepair(*record, repair.node_names));
     return true;
   });
 }
 
 Task<> RepairScheduler::RunRepair(VolumeRecord record, std::vector<std::string> node_names) {
   const std::string name = record.layout.name;
+  running_volume_names_.insert(name);
   VolumeRepair repair(context_, std::move(record), node_names);
   const Status status = co_await repair.Run();
   running_volume_names_.erase(name);
   if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
+  if (status) co_return;
   // A lost race or a busy node is no failure: the next survey queues the volume again.
-  if (status || status.error().code == ErrorCode::kConflict) co_return;
+  if (status.error().code == ErrorCode::kConflict) {
+    SurveyFrequently();
+    co_return;
+  }
   Failure& failure = failures_[name];
   failure.retry_time = loop_.GetTime() + kRetryDelay;
   if (std::exchange(failure.message, status.error().message) != status.error().message) {

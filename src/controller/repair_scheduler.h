@@ -24,6 +24,7 @@ class RepairScheduler {
     std::string volume_name;
     std::vector<std::string> node_names;  // Of the members that take part.
     size_t current_replica_count = 0;
+    bool has_failed = false;
     bool has_started_replacement = false;
   };
 
@@ -32,7 +33,7 @@ class RepairScheduler {
     std::string message;
   };
 
-  void OnNodesChanged();
+  void SurveyFrequently();
   Task<> RunSurveys();
   Duration GetSurveyInterval() const;
   void TrackOutages(const Survey& survey);
@@ -44,14 +45,14 @@ class RepairScheduler {
   EventLoop& loop_;
   const Duration survey_interval_;
   TimePoint busy_until_;  // Until then, surveys are frequent even in a large cluster.
-  Condition nodes_changed_;
+  Condition interval_changed_;
   CatalogCache cache_;
   OutageTracker outages_;
   Placer placer_;
   RepairSlots slots_;
   const RepairContext context_;
   GarbageCollector garbage_collector_;
-  std::vector<QueuedRepair> queue_;  // At most one element per volume.
+  std::vector<QueuedRepair> queue_;  // Each volume at most once, and none that is running.
   std::set<std::string> running_volume_names_;
   std::map<std::string, Failure> failures_;  // Of the volumes that still need repair.
   Timer start_timer_;

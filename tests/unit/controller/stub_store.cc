@@ -9,9 +9,11 @@ constexpr size_t kListedRangeCount = 300;
 
 StubStore::StubStore(EventLoop& loop, KeyValueStore& metadata, const NodeRecord& record)
     : address_(record.stores.at(0).store), agent_(loop, metadata, record) {
-  listener_ = loop.Listen(address_.address, [this, &loop](std::unique_ptr<Stream> stream) {
-                    connections_.emplace_back(*this, loop, std::move(stream));
-                  }).value();
+  listener_ = loop.Listen(address_.address,
+                          [this, &loop](std::unique_ptr<Stream> stream) {
+                            connections_.emplace_back(*this, loop, std::move(stream));
+                          })
+                  .value();
 }
 
 void StubStore::Stop() {

@@ -1,0 +1,136 @@
+// Election, scheduling and cost. Stub stores never finish a resync, so each repair stays visible.
+
+#include <set>
+
+#include "tests/unit/controller/stub_cluster.h"
+
+namespace walbd {
+namespace {
+
+class ControllerTest : public StubClusterTest {
+ protected:
+  std::vector<VolumeLayout> ListReplacements() {
+    std::vector<VolumeLayout> layouts;
+    const std::vector<VolumeRecord> records = Await(catalog_.ListVolumes()).value();
+    for (const VolumeRecord& record : records) {
+      if (record.layout.members.size() > kReplicaCount) layouts.push_back(record.layout);
+    }
+    return layouts;
+  }
+
+  // Returns the etcd requests and the replica statuses of ten minutes.
+  std::pair<uint64_t, uint64_t> MeasureIdleCost() {
+    const auto get_totals = [this] {
+      uint64_t status_count = 0;
+      for (const StubStore& store : stores_) status_count += store.GetReportedReplicaCount();
+      return std::pair(server_.GetRequestCount(), status_count);
+    };
+    simulation_.RunFor(60s);
+    const auto before = get_totals();
+    simulation_.RunFor(600s);
+    return {get_totals().first - before.first, get_totals().second - before.second};
+  }
+};
+
+TEST_F(ControllerTest, StandbyLeadsAfterAPartitionAndAfterAResignation) {
+  StartController({.name = "first"});
+  simulation_.RunFor(1s);
+  MemoryKeyValueStore other_metadata(loop_, server_);
+  const auto standby = Controller::Start({other_metadata, client_}, {.name = "second"});
+  simulation_.RunFor(60s);
+  EXPECT_TRUE(controller_->IsLeader());
+  EXPECT_FALSE(standby->IsLeader());
+
+  metadata_.SetFaults({.is_partitioned = true});
+  simulation_.RunFor(20s);
+  EXPECT_FALSE(controller_->IsLeader());
+  EXPECT_TRUE(standby->IsLeader());
+  metadata_.SetFaults({});
+  simulation_.RunFor(20s);
+  EXPECT_EQ(Await(catalog_.GetLeaderName()).value(), "second");
+
+  EXPECT_TRUE(Await(standby->Stop()));
+  simulation_.RunFor(1500ms);
+  EXPECT_TRUE(controller_->IsLeader());
+}
+
+TEST_F(ControllerTest, RestartedControllerDoesNotWaitForItsOldLease) {
+  StartController();
+  simulation_.RunFor(1s);
+  controller_.reset();
+  StartController();
+  simulation_.RunFor(100ms);
+  EXPECT_TRUE(controller_->IsLeader());
+}
+
+TEST_F(ControllerTest, NodeIsReplacedOnlyAfterTheTimeoutAndWithinTheLimits) {
+  AddNodes(12, 3);
+  CreateMany(200);
+  StartController({.node_down_timeout = 100s, .max_repairs_per_node = 2});
+  stores_[0].Stop();
+  simulation_.RunFor(95s);
+  EXPECT_TRUE(ListReplacements().empty());
+  simulation_.RunFor(20s);
+  const std::vector<VolumeLayout> replacements = ListReplacements();
+  EXPECT_GE(replacements.size(), 3);
+  std::map<uint64_t, int> repair_counts;
+  for (const VolumeLayout& layout : replacements) {
+    std::set<uint64_t> racks;
+    for (const Member& member : layout.members) {
+      if (member.store == stores_[0].GetAddress()) continue;
+      EXPECT_LE(++repair_counts[member.store.store_id], 2);
+      racks.insert((member.store.store_id - 1) / 3);
+    }
+    EXPECT_EQ(racks.size(), kReplicaCount);
+    EXPECT_EQ(GetReplica(layout.members.back()).status.state, ReplicaState::kResyncing);
+  }
+}
+
+TEST_F(ControllerTest, MostEndangeredVolumeIsRepairedFirst) {
+  AddNodes(3);
+  const std::vector<VolumeLayout> layouts = CreateMany(20);
+  for (const VolumeLayout& layout : layouts) {
+    GetReplica(layout.members[0]).status.state = ReplicaState::kSuspect;
+  }
+  GetReplica(layouts[13].members[1]).status.state = ReplicaState::kResyncing;
+  StartController({.max_repairs_per_node = 1});
+  simulation_.RunFor(10s);
+  ASSERT_EQ(ListReplacements().size(), 1);
+  EXPECT_EQ(ListReplacements()[0].name, layouts[13].name);
+}
+
+TEST_F(ControllerTest, StalledRepairGivesUpItsSlots) {
+  AddNodes(3);
+  for (const VolumeLayout& layout : CreateMany(2)) {
+    GetReplica(layout.members[0]).status.state = ReplicaState::kSuspect;
+  }
+  StartController({.max_repairs_per_node = 1});
+  simulation_.RunFor(90s);
+  EXPECT_EQ(ListReplacements().size(), 2);
+}
+
+TEST_F(ControllerTest, MassOutageAndPartitionFromEtcdStartNoRepair) {
+  AddNodes(12);
+  CreateMany(100);
+  StartController({.node_down_timeout = 60s});
+  store_metadata_.SetFaults({.is_partitioned = true});
+  simulation_.RunFor(120s);
+  for (size_t index = 0; index < 4; ++index) stores_[index].Stop();
+  simulation_.RunFor(300s);
+  EXPECT_EQ(simulation_.GetEventCount("controller.mass_outage"), 1);
+  EXPECT_TRUE(ListReplacements().empty());
+}
+
+TEST_F(ControllerTest, IdleCostDoesNotGrowWithTheVolumeCount) {
+  AddNodes(6, 0, 100 * kTiB);
+  StartController();
+  const uint64_t empty_request_count = MeasureIdleCost().first;
+  CreateMany(4000);
+  const auto [request_count, status_count] = MeasureIdleCost();
+  EXPECT_NEAR(request_count, empty_request_count, 10);
+  EXPECT_LE(status_count, 600 * 3100);
+  EXPECT_EQ(simulation_.GetEventCount("controller.maintenance_writer_started"), 0);
+}
+
+}  // namespace
+}  // namespace walbd

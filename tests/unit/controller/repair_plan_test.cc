@@ -1,0 +1,182 @@
+#include "controller/repair_plan.h"
+
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "controller/assessment.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kTimeout = 600s;
+constexpr std::string_view kRoleLetters = "VLOJ";  // In the order of MemberRole.
+
+// `members` has one word per member: its role (Voter, Learner, Outgoing, Joining), its node, and
+// its state (current, behind, resyncing, suspect, missing, unreachable, timed out).
+struct PlanCase {
+  const char* name;
+  const char* members;
+  bool is_committed;
+  RepairAction action;
+  const char* new_members;  // The role and node of each.
+  bool needs_writer;
+};
+
+class PlanBuilder {
+ public:
+  PlanBuilder(const std::string& members, bool is_committed) {
+    record.layout = {.volume_id = 1, .generation = 5, .name = "vm", .size_bytes = kGiB};
+    record.state = VolumeState::kActive;
+    std::istringstream words(members);
+    for (std::string word; words >> word;) AddMember(word, is_committed);
+  }
+
+  RepairPlan Plan() const {
+    const Topology topology(nodes);
+    OutageTracker outages(kTimeout);
+    outages.Update(TimePoint(), timed_out_store_ids, 1, 10);
+    outages.Update(TimePoint(kTimeout), timed_out_store_ids, 1, 10);
+    return PlanRepair(AssessVolume(record, topology, survey), topology, outages);
+  }
+
+  ReplicaStatus& GetReplica(uint64_t store_id) { return survey.replies.at(store_id)->replicas[0]; }
+
+  VolumeRecord record;
+  std::vector<Registered<NodeRecord>> nodes;
+  Survey survey;
+  std::set<uint64_t> timed_out_store_ids;
+
+ private:
+  void AddMember(const std::string& word, bool is_committed) {
+    const uint64_t id = record.layout.members.size() + 1;
+    const StoreAddress store{id, word.substr(1, 1)};
+    record.layout.members.push_back(
+        {id, store, static_cast<MemberRole>(kRoleLetters.find(word[0]))});
+    nodes.push_back({{.name = store.address, .stores = {{store}}}, true});
+    const char state = word[2];
+    if (state == 't') timed_out_store_ids.insert(id);
+    if (state == 't' || state == 'u') return;
+    GetStatusReply& reply = *survey.replies[id];
+    if (state == 'm') return;
+    const uint64_t seq = state == 'c' ? 10 : 9;
+    ReplicaStatus& replica =
+        reply.replicas.emplace_back(ReplicaStatus{.replica_id = id,
+                                                  .generation = 5,
+                                                  .committed_generation = is_committed ? 5U : 4U,
+                                                  .last_position = {1, seq},
+                                                  .commit_seq = seq});
+    if (state == 'r') replica.state = ReplicaState::kResyncing;
+    if (state == 's') replica.state = ReplicaState::kSuspect;
+  }
+};
+
+using enum RepairAction;
+
+constexpr auto kCases = std::to_array<PlanCase>({
+    {"Healthy", "V0c V1c V2c", true, kNone, "", false},
+    {"UncommittedLayout", "V0c V1c V2c", false, kNone, "", true},
+    {"Behind", "V0c V1c V2b", true, kNone, "", true},
+    {"Resyncing", "V0c V1u V2r", true, kNone, "", true},
+    {"BriefOutage", "V0c V1c V2u", true, kNone, "", false},
+    {"LongOutage", "V0c V1c V2t", true, kAddLearner, "", false},
+    {"Suspect", "V0c V1c V2s", true, kAddLearner, "", false},
+    {"Missing", "V0c V1c V2m", true, kAddLearner, "", false},
+    {"NoQuorum", "V0c V1u V2m", false, kNone, "", false},
+    {"LearnerResyncing", "V0c V1c V2s L3r", true, kNone, "", true},
+    {"LearnerAwaitsCommit", "V0c V1c V2s L3c", false, kNone, "", true},
+    {"LearnerCurrent", "V0c V1c V2s L3c", true, kEnterJoint, "V0 V1 O2 J3 ", false},
+    {"LearnerOnSameNode", "V0c V1c V2s L2c", true, kEnterJoint, "V0 V1 O2 J2 ", false},
+    {"LearnerOfPreviousLeader", "V0c V1u V2c L3c", true, kEnterJoint, "V0 O1 V2 J3 ", false},
+    {"LearnerWouldShareANode", "V0m V1c V2c L2c", true, kDropLearner, "V0 V1 V2 ", false},
+    {"LearnerUnneeded", "V0c V1c V2c L3c", true, kDropLearner, "V0 V1 V2 ", false},
+    {"LearnerMissing", "V0c V1c V2s L3m", false, kDropLearner, "V0 V1 V2 ", true},
+    {"LearnerTimedOut", "V0c V1c V2s L3t", true, kDropLearner, "V0 V1 V2 ", false},
+    {"LearnerBrieflyDown", "V0c V1c V2s L3u", true, kNone, "", false},
+    {"LearnerWithoutQuorum", "V0c V1u V2s L3c", true, kNone, "", false},
+    {"JointAwaitsCommit", "V0c V1c O2s J3c", false, kNone, "", true},
+    {"JointCommitted", "V0c V1c O2s J3c", true, kLeaveJoint, "V0 V1 V3 ", false},
+    {"JoiningLost", "V0c V1c O2t J3s", true, kRevertJoint, "V0 V1 V2 ", false},
+    {"OnlyOldSetHasQuorum", "V0c V1u O2c J3u", false, kRevertJoint, "V0 V1 V2 ", false},
+    {"OnlyNewSetHasQuorum", "V0c V1u O2m J3c", false, kNone, "", false},
+});
+
+class RepairPlanTableTest : public testing::TestWithParam<PlanCase> {};
+
+TEST_P(RepairPlanTableTest, ChoosesTheExpectedStep) {
+  const PlanCase& expected = GetParam();
+  const RepairPlan plan = PlanBuilder(expected.members, expected.is_committed).Plan();
+  std::string new_members;
+  for (const Member& member : plan.members) {
+    new_members += kRoleLetters[std::to_underlying(member.role)] + member.store.address + " ";
+  }
+  EXPECT_EQ(plan.action, expected.action);
+  EXPECT_EQ(new_members, expected.new_members);
+  EXPECT_EQ(plan.needs_writer, expected.needs_writer);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, RepairPlanTableTest, testing::ValuesIn(kCases),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+TEST(RepairPlan, UncommittedTailNeedsAWriterUnlessAClientOwnsTheVolume) {
+  PlanBuilder builder("V0c V1c V2c", true);
+  --builder.GetReplica(2).commit_seq;
+  EXPECT_TRUE(builder.Plan().needs_writer);
+  builder.GetReplica(1).has_client_owner = true;
+  EXPECT_FALSE(builder.Plan().HasWork());
+}
+
+TEST(RepairPlan, OlderLayoutIsResentAndNewerLayoutIsAdopted) {
+  PlanBuilder builder("V0c V1c V2s", true);
+  builder.GetReplica(2).generation = 4;
+  EXPECT_EQ(builder.Plan().action, kSendLayout);
+  EXPECT_EQ(builder.Plan().members, std::vector{builder.record.layout.members[1]});
+  builder.GetReplica(1).generation = 6;
+  EXPECT_EQ(builder.Plan().action, kAdoptLayout);
+}
+
+TEST(RepairPlan, AddressChangesOnlyForAStoreThatAnswers) {
+  PlanBuilder builder("V0c V1u V2u", false);
+  builder.nodes[1].record.stores[0].store.address = "silent";
+  EXPECT_EQ(builder.Plan().action, kNone);
+  builder.nodes[0].record.stores[0].store.address = "moved";
+  const RepairPlan plan = builder.Plan();
+  ASSERT_EQ(plan.action, kUpdateAddresses);
+  EXPECT_EQ(plan.members[0].store.address, "moved");
+  EXPECT_EQ(plan.members[1].store.address, "1");
+}
+
+TEST(RepairPlan, FailedOrUnlistedStoreIsReplacedWithoutATimeout) {
+  PlanBuilder builder("V0c V1c V2u", true);
+  builder.nodes[2].record.stores[0].failure = "sync failed";
+  EXPECT_EQ(builder.Plan().action, kAddLearner);
+  builder.nodes.pop_back();
+  EXPECT_EQ(builder.Plan().action, kAddLearner);
+  EXPECT_EQ(builder.Plan().member.replica_id, 3);
+}
+
+TEST(OutageTracker, TimeoutRestartsWhenTheStoreAnswers) {
+  OutageTracker outages(kTimeout);
+  outages.Update(TimePoint(), {1, 2}, 2, 100);
+  outages.Update(TimePoint(1s), {1}, 1, 100);
+  outages.Update(TimePoint(kTimeout), {1, 2}, 2, 100);
+  EXPECT_TRUE(outages.HasTimedOut(1));
+  EXPECT_FALSE(outages.HasTimedOut(2));
+}
+
+TEST(OutageTracker, MassOutageExtendsTheTimeoutAndARecoveryRestartsIt) {
+  const Duration long_timeout = OutageTracker::kMassOutageTimeoutFactor * kTimeout;
+  OutageTracker outages(kTimeout);
+  outages.Update(TimePoint(), {1}, 50, 100);
+  outages.Update(TimePoint(long_timeout - 1s), {1}, 50, 100);
+  EXPECT_FALSE(outages.HasTimedOut(1));
+  outages.Update(TimePoint(long_timeout), {1}, 50, 100);
+  EXPECT_TRUE(outages.HasTimedOut(1));
+  outages.Update(TimePoint(long_timeout + 1s), {1}, 1, 100);
+  EXPECT_FALSE(outages.HasTimedOut(1));
+  outages.Update(TimePoint(long_timeout + 1s + kTimeout), {1}, 1, 100);
+  EXPECT_TRUE(outages.HasTimedOut(1));
+}
+
+}  // namespace
+}  // namespace walbd

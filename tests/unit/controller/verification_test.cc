@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "controller/block_comparison.h"
+#include "tests/unit/controller/stub_cluster.h"
+
+namespace walbd {
+namespace {
+
+using testing::ElementsAre;
+
+// Feeds rounds until there is a verdict. `get_value(round, replica)` stands for the block's
+// content.
+BlockVerdict CompareInexactRounds(const std::function<uint64_t(uint64_t, uint64_t)>& get_value) {
+  BlockComparison comparison;
+  for (uint64_t round = 0;; ++round) {
+    BlockSamples samples;
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      samples[index].hash = Hash128{get_value(round, index), 1};
+    }
+    if (const auto verdict = comparison.AddRound(samples)) return *verdict;
+  }
+}
+
+TEST(BlockComparison, WriteThatReachesOneReplicaLateIsIdentical) {
+  EXPECT_EQ(CompareInexactRounds([](auto round, auto index) { return round > 0 || index > 0; }),
+            BlockVerdict::kIdentical);
+}
+
+TEST(BlockComparison, BlockRewrittenBetweenAllSamplesIsUnsettled) {
+  EXPECT_EQ(CompareInexactRounds([](auto round, auto index) { return (round * 3) + index; }),
+            BlockVerdict::kUnsettled);
+}
+
+TEST(BlockComparison, ReplicaThatMissesEveryRewriteIsDifferent) {
+  EXPECT_EQ(CompareInexactRounds([](auto round, auto index) { return index == 2 ? 0 : round + 1; }),
+            BlockVerdict::kDifferent);
+}
+
+TEST(BlockComparison, HoleAndZeroBlockDifferOnlyAtOneCommitSeq) {
+  const Hash128 zeros = ComputeHash128(std::array<uint8_t, kBlockSize>{});
+  for (const bool is_exact : {false, true}) {
+    const BlockSamples samples{{{Hash128{}, is_exact}, {zeros, is_exact}, {zeros, is_exact}}};
+    EXPECT_EQ(BlockComparison().AddRound(samples),
+              is_exact ? BlockVerdict::kDifferent : BlockVerdict::kIdentical);
+  }
+}
+
+class VerificationTest : public StubClusterTest {
+ protected:
+  static constexpr uint64_t kWrittenBlockCount = 2000;
+
+  void SetUp() override {
+    AddNodes(3);
+    layout_ = Create("vm").value();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      for (uint64_t block = 0; block < kWrittenBlockCount; ++block) {
+        GetHashes(index)[block * 2] = Hash128{block, 1};
+      }
+    }
+  }
+
+  std::map<uint64_t, std::optional<Hash128>>& GetHashes(size_t index) {
+    return GetReplica(layout_.members[index]).block_hashes;
+  }
+
+  VolumeLayout layout_;
+};
+
+TEST_F(VerificationTest, IdenticalReplicasAreComparedAcrossPages) {
+  uint64_t reported_block = 0;
+  VerifyOptions options{
+      .on_progress = [&](uint64_t next_block, uint64_t /*count*/) { reported_block = next_block; }};
+  const VerifyReport report = Await(VerifyVolume(cluster_, "vm", std::move(options))).value();
+  EXPECT_TRUE(report.IsIdentical());
+  EXPECT_EQ(report.compared_block_count, kWrittenBlockCount);
+  EXPECT_EQ(reported_block, layout_.GetBlockCount());
+}
+
+TEST_F(VerificationTest, FindsChangedMissingExtraAndDamagedBlocks) {
+  const uint64_t last_block = layout_.GetBlockCount() - 1;
+  GetHashes(0)[10] = Hash128{7, 7};
+  GetHashes(1).erase(1200);
+  GetHashes(2)[last_block] = Hash128{7, 7};
+  GetHashes(2)[3000] = std::nullopt;
+  const VerifyReport report = Await(VerifyVolume(cluster_, "vm")).value();
+  EXPECT_THAT(report.bad_blocks, ElementsAre(10, 1200, 3000, last_block));
+  EXPECT_EQ(report.differing_block_count, 3);
+  EXPECT_EQ(report.damaged_block_count, 1);
+}
+
+TEST_F(VerificationTest, FindsADifferenceWhileTheCommitSeqNeverStops) {
+  GetHashes(1)[10] = Hash128{7, 7};
+  uint64_t commit_seq = 0;
+  for (const Member& member : layout_.members) {
+    GetStore(member).SetRequestHook([&](const Message& /*message*/) {
+      GetReplica(member).status.commit_seq = ++commit_seq;
+      return Status{};
+    });
+  }
+  EXPECT_THAT(Await(VerifyVolume(cluster_, "vm"))->bad_blocks, ElementsAre(10));
+}
+
+TEST_F(VerificationTest, UnreadableReplicaIsAnErrorThatNamesItsNode) {
+  stores_[1].Stop();
+  EXPECT_THAT(Await(VerifyVolume(cluster_, "vm")).error().message, testing::HasSubstr("node1"));
+}
+
+}  // namespace
+}  // namespace walbd

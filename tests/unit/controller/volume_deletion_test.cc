@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/controller/stub_cluster.h"
+
+namespace walbd {
+namespace {
+
+class VolumeDeletionTest : public StubClusterTest {
+ protected:
+  void SetUp() override {
+    AddNodes(3);
+    layout_ = Create("vm").value();
+  }
+
+  void AttachClient() {
+    for (const Member& member : layout_.members) {
+      GetReplica(member).status.has_client_owner = true;
+      GetReplica(member).status.owner_name = "gateway7";
+    }
+  }
+
+  VolumeLayout layout_;
+};
+
+TEST_F(VolumeDeletionTest, FreesTheReplicasAndTheName) {
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  EXPECT_EQ(CountReplicas(), 0);
+  EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(Create("vm"));
+}
+
+TEST_F(VolumeDeletionTest, AttachedVolumeIsRefusedWithItsOwner) {
+  AttachClient();
+  EXPECT_THAT(Await(DeleteVolume(cluster_, "vm", true)).error().message,
+              testing::HasSubstr("attached by gateway7"));
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
+}
+
+TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWins) {
+  for (StubStore& store : stores_) {
+    store.SetRequestHook([this](const Message& message) {
+      if (std::holds_alternative<DeleteReplicaRequest>(message)) AttachClient();
+      return Status{};
+    });
+  }
+  EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm"))->health, Health::kOk);
+  for (const Member& member : layout_.members) EXPECT_EQ(GetReplica(member).status.generation, 2);
+}
+
+TEST_F(VolumeDeletionTest, UnreachableQuorumIsRefusedUnlessIgnored) {
+  stores_[0].Stop();
+  stores_[1].Stop();
+  EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", true)));
+  EXPECT_TRUE(Await(catalog_.ListVolumes())->empty());
+}
+
+TEST_F(VolumeDeletionTest, ControllerDeletesTheReplicaOfAStoreThatWasDown) {
+  stores_[0].SetRequestHook([](const Message&) { return MakeError(ErrorCode::kUnavailable, "-"); });
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  AddNodes(1);
+  const VolumeLayout successor = Create("vm").value();
+  stores_[0].SetRequestHook(nullptr);
+  StartController();
+  simulation_.RunFor(5s);
+  EXPECT_TRUE(stores_[0].GetReplicas().empty());
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), successor);
+}
+
+TEST_F(VolumeDeletionTest, ControllerFinishesInterruptedOperationsOnlyAfterTheTimeout) {
+  InterruptAtRequest<DeleteReplicaRequest>(stores_[0], DeleteVolume(cluster_, "vm"));
+  InterruptAtRequest<CreateReplicaRequest>(stores_[0], CreateVolume(cluster_, {"new", kGiB}));
+  const size_t replica_count = CountReplicas();
+  StartController({.abandoned_operation_timeout = 60s});
+  simulation_.RunFor(55s);
+  EXPECT_EQ(Await(catalog_.ListVolumes())->size(), 2);
+  EXPECT_EQ(CountReplicas(), replica_count);
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(Await(catalog_.ListVolumes())->empty());
+  EXPECT_EQ(CountReplicas(), 0);
+}
+
+TEST_F(VolumeDeletionTest, EmptiedEtcdDeletesNothing) {
+  StartController();
+  simulation_.RunFor(5s);
+  server_.Clear();
+  simulation_.RunFor(600s);
+  EXPECT_TRUE(controller_->IsLeader());
+  EXPECT_GT(simulation_.GetEventCount("controller.unknown_volume_kept"), 0);
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+}
+
+TEST_F(VolumeDeletionTest, RemovedMemberIsKeptUntilThreeReplicasAreCurrent) {
+  StubStore::Replica removed = GetReplica(layout_.members[0]);
+  removed.status.replica_id = 99;
+  stores_[0].GetReplicas()[99] = removed;
+  AttachClient();
+  GetReplica(layout_.members[1]).status.state = ReplicaState::kResyncing;
+  StartController();
+  simulation_.RunFor(60s);
+  EXPECT_EQ(CountReplicas(), kReplicaCount + 1);
+  GetReplica(layout_.members[1]).status.state = ReplicaState::kIdle;
+  simulation_.RunFor(5s);
+  EXPECT_FALSE(stores_[0].GetReplicas().contains(99));
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+}
+
+}  // namespace
+}  // namespace walbd
