@@ -130,14 +130,15 @@ struct MarkRequest {
 struct Progress {
   uint64_t durable_seq = 0;         // Its log is durable, and matches the writer's, up to this seq.
   uint64_t stable_seq = 0;          // It never needs the entries up to this seq from a peer.
+  uint64_t commit_seq = 0;          // It may know more than a writer that has just attached.
   uint64_t confirmation_round = 0;  // It had promised no higher epoch when this round arrived.
   uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
   uint8_t utilization_percent = 0;  // Of its store.
   bool is_resyncing = false;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.durable_seq, self.stable_seq, self.confirmation_round, self.window_blocks,
-          self.utilization_percent, self.is_resyncing);
+    visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
+          self.window_blocks, self.utilization_percent, self.is_resyncing);
   }
 };
 

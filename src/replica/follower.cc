@@ -55,6 +55,7 @@ void Follower::SendProgress() {
   writer_.Send(
       Progress{.durable_seq = core_.log.GetDurableSeq(),
                .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
+               .commit_seq = core_.log.GetCommitSeq(),
                .confirmation_round = confirmation_round_,
                .window_blocks = core_.log.GetWindowBlocks(),
                .utilization_percent = core_.context.GetUtilizationPercent(),

@@ -110,7 +110,13 @@ void Replicator::OnProgress(MemberSession& member) {
     member.Disconnect({ErrorCode::kCorruption, "it acknowledged an entry that was never sent"});
     return;
   }
-  if (attacher_.GetPhase() == Phase::kStarting) attacher_.OnStartProgress();
+  if (attacher_.GetPhase() == Phase::kStarting) {
+    attacher_.OnStartProgress();
+    // The epoch may need a resync to end, which needs its source and target to agree on the commit
+    // seq. An earlier writer may have told only one of them.
+    marks_.commit_seq =
+        std::clamp(member.GetProgress().commit_seq, marks_.commit_seq, window_.GetCompletedSeq());
+  }
   AdvanceCommit();
   reads_.OnProgress(member);
   send_timer_.Defer();
