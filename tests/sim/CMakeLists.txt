@@ -4,3 +4,7 @@ target_link_libraries(walbd_sim_checker PUBLIC walbd_sim_runtime)
 
 # Tests of the runtime and the checker themselves.
 walbd_add_test(sim_unit_test unit walbd_sim_checker)
+
+file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc random_run/*.cc)
+add_library(walbd_sim_cluster STATIC ${cluster_sources})
+target_link_libraries(walbd_sim_cluster PUBLIC walbd_sim_checker walbd_controller walbd_gateway walbd_node)

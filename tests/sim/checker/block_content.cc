@@ -31,6 +31,10 @@ uint64_t MakeContentTag(uint64_t write_id, uint64_t block) {
   return (write_id << kBlockIndexBits) | block;
 }
 
+uint64_t GetTaggedWriteId(uint64_t tag) { return tag >> kBlockIndexBits; }
+
+uint64_t GetTaggedBlock(uint64_t tag) { return tag & ((uint64_t{1} << kBlockIndexBits) - 1); }
+
 uint64_t ReadContentTag(const uint8_t* cell_bytes) {
   uint64_t tag = 0;
   std::memcpy(&tag, cell_bytes, sizeof(tag));
@@ -46,7 +50,7 @@ Buffer GenerateContent(uint64_t write_id, CellRange range) {
 }
 
 std::optional<uint64_t> IdentifyContent(uint64_t cell, ByteSpan bytes) {
-  const uint64_t write_id = ReadContentTag(bytes.data()) >> kBlockIndexBits;
+  const uint64_t write_id = GetTaggedWriteId(ReadContentTag(bytes.data()));
   std::array<uint8_t, kBlockSize> expected;
   FillCell(write_id, cell, expected.data());
   if (std::memcmp(bytes.data(), expected.data(), bytes.size()) != 0) return std::nullopt;

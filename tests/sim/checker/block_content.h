@@ -42,6 +42,8 @@ struct CellRange {
 inline constexpr uint64_t kZeroContent = 0;
 
 uint64_t MakeContentTag(uint64_t write_id, uint64_t block);
+uint64_t GetTaggedWriteId(uint64_t tag);
+uint64_t GetTaggedBlock(uint64_t tag);
 uint64_t ReadContentTag(const uint8_t* cell_bytes);
 
 Buffer GenerateContent(uint64_t write_id, CellRange range);

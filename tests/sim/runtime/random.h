@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <iterator>
 
@@ -31,6 +33,13 @@ class Random {
   uint64_t GenerateBetween(uint64_t minimum, uint64_t maximum) {
     WALBD_CHECK(minimum <= maximum);
     return minimum + GenerateBelow(maximum - minimum + 1);
+  }
+
+  // Returns a value in [minimum, maximum], with each power of two about equally likely.
+  uint64_t GenerateLogUniform(uint64_t minimum, uint64_t maximum) {
+    const uint64_t width = GenerateBetween(std::bit_width(minimum), std::bit_width(maximum));
+    const uint64_t limit = uint64_t{1} << width;
+    return GenerateBetween(std::max(minimum, limit / 2), std::min(maximum, limit - 1));
   }
 
   // Returns a duration in [minimum, maximum].

@@ -1,5 +1,7 @@
 #include "tests/sim/runtime/simulation.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -61,6 +63,12 @@ bool Simulation::RunUntil(const std::function<bool()>& predicate, Duration timeo
   return true;
 }
 
+void Simulation::CountEvent(std::string_view name) {
+  const uint64_t count = ++event_counts_[name];
+  spdlog::trace("event {}", name);
+  if (event_observer_) event_observer_(name, count);
+}
+
 uint64_t Simulation::GetEventCount(std::string_view name) const {
   const auto found = event_counts_.find(name);
   return found == event_counts_.end() ? 0 : found->second;
@@ -80,7 +88,9 @@ bool Simulation::RunStep(TimePoint deadline) {
   now_ = next_time;
   AddToTraceHash(now_.time_since_epoch().count());
   if (next_process != nullptr) {
+    running_process_ = next_process;
     next_process->RunIteration();
+    running_process_ = nullptr;
   } else {
     RunNextEvent();
   }

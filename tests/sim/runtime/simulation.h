@@ -49,6 +49,8 @@ class Simulation {
   // the same `host`. Partitions name hosts.
   Process& CreateProcess(std::string host);
   bool HasLiveProcess(std::string_view host) const;
+  // Returns the process whose iteration is running, or null.
+  const Process* GetRunningProcess() const { return running_process_; }
 
   // Runs `action` after `delay`, outside every process. Equal deadlines run in call order.
   void Schedule(Duration delay, Callback<> action);
@@ -63,7 +65,11 @@ class Simulation {
   T RunTask(Task<T> task, Duration timeout = kDefaultTimeout);
 
   // `name` is a string literal. EventLoop::CountEvent of every process adds to the same totals.
-  void CountEvent(std::string_view name) { ++event_counts_[name]; }
+  void CountEvent(std::string_view name);
+  // `observer` runs inside each CountEvent, with the new total. It must not kill a process.
+  void SetEventObserver(std::function<void(std::string_view name, uint64_t count)> observer) {
+    event_observer_ = std::move(observer);
+  }
   uint64_t GetEventCount(std::string_view name) const;
   const EventCounts& GetEventCounts() const { return event_counts_; }
 
@@ -90,6 +96,8 @@ class Simulation {
   Random random_;
   uint64_t trace_hash_ = 0;
   EventCounts event_counts_;
+  std::function<void(std::string_view, uint64_t)> event_observer_;
+  const Process* running_process_ = nullptr;
   std::vector<std::unique_ptr<Process>> processes_;
   std::vector<Process*> live_processes_;
   Network network_;

@@ -138,6 +138,11 @@ void Socket::Transmit() {
 }
 
 void Socket::AddSegment(ByteQueue bytes) {
+  if (peer_host_ == GetHost()) {  // Within a host, bytes and closes arrive at once.
+    segments_.push_back({simulation_.GetTime(), std::move(bytes)});
+    if (segments_.size() == 1) ScheduleDelivery();
+    return;
+  }
   const Duration transmit_time(bytes.size * 1'000'000'000 / network_.GetOptions().bytes_per_second);
   link_busy_until_ = std::max(link_busy_until_, simulation_.GetTime()) + transmit_time;
   segments_.push_back({link_busy_until_ + network_.GenerateLatency(), std::move(bytes)});

@@ -1,0 +1,143 @@
+#include "tests/sim/cluster/cluster.h"
+
+#include <algorithm>
+
+#include "metadata/catalog.h"
+#include "metadata/keys.h"
+
+namespace walbd::sim {
+
+Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
+    : simulation_(seed),
+      metadata_server_(simulation_.CreateProcess("etcd")),
+      admin_(simulation_, metadata_server_, "admin") {
+  GetNetwork().GetOptions() = options.network;
+  for (size_t index = 0; index < options.node_count; ++index) {
+    NodeHost& node = nodes_.emplace_back(simulation_, metadata_server_,
+                                         fmt::format("node{}", index), options.node);
+    node.GetDisk().SetDurabilityObserver([this, index](const uint8_t* bytes) {
+      checker_.GetDurabilityChecker().RecordDurableBlock(index, bytes);
+    });
+    hosts_.push_back(&node);
+  }
+  for (size_t index = 0; index < options.gateway_count; ++index) {
+    hosts_.push_back(&gateways_.emplace_back(simulation_, metadata_server_,
+                                             fmt::format("gateway{}", index), checker_));
+  }
+  for (size_t index = 0; index < options.controller_count; ++index) {
+    ControllerOptions controller = options.controller;
+    controller.name = fmt::format("controller{}", index);
+    hosts_.push_back(&controllers_.emplace_back(simulation_, metadata_server_, controller));
+  }
+  admin_.Start();
+  checker_.Expect(simulation_.RunTask(Initialize(options.volume_block_counts)), "start-up");
+}
+
+Cluster::~Cluster() {
+  for (Host* host : hosts_) host->Kill(KillMode::kCrash);
+  admin_.Kill(KillMode::kCrash);
+}
+
+Task<Status> Cluster::Initialize(std::vector<uint64_t> volume_block_counts) {
+  Catalog catalog(admin_.GetMetadata());
+  const Result<uint64_t> cluster_id = co_await catalog.InitializeCluster(kClusterId);
+  if (!cluster_id) co_return std::unexpected(cluster_id.error());
+  for (Host* host : hosts_) host->Start();
+  while (!std::ranges::all_of(nodes_, &NodeHost::IsServing)) {
+    co_await Sleep(admin_.GetProcess(), 10ms);
+  }
+  for (const uint64_t block_count : volume_block_counts) {
+    const Status added = co_await AddVolume(block_count);
+    if (!added) co_return added;
+  }
+  co_return Status();
+}
+
+Task<Status> Cluster::AddVolume(uint64_t block_count) {
+  CheckedVolume& volume = volumes_.emplace_back();
+  volume.name = fmt::format("volume{}", volumes_.size() - 1);
+  volume.block_count = block_count;
+  const VolumeSpec spec{.name = volume.name, .size_bytes = block_count * kBlockSize};
+  const Result<VolumeLayout> layout = co_await CreateVolume(GetAdminAccess(), spec);
+  if (!layout) co_return std::unexpected(layout.error());
+  active_volumes_.push_back(&volume);
+  co_return Status();
+}
+
+std::vector<Client*> Cluster::ListClients(const CheckedVolume* volume) {
+  std::vector<Client*> clients;
+  for (GatewayHost& gateway : gateways_) {
+    for (Client& client : gateway.GetClients()) {
+      if (client.session.HasEnded()) continue;
+      if (volume == nullptr || &client.session.GetVolume() == volume) clients.push_back(&client);
+    }
+  }
+  return clients;
+}
+
+std::string Cluster::DescribeSessions() {
+  std::string description;
+  for (const Client* client : ListClients())
+    description += "\n  " + client->session.DescribeState();
+  return description;
+}
+
+void Cluster::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+bool Cluster::RunUntil(const std::function<bool()>& predicate, Duration timeout) {
+  return simulation_.RunUntil([&] { return HasViolation() || predicate(); }, timeout) &&
+         !HasViolation();
+}
+
+bool Cluster::PollUntil(const std::function<bool()>& predicate, Duration timeout) {
+  const TimePoint deadline = simulation_.GetTime() + timeout;
+  for (Duration interval = 10ms; !HasViolation(); interval = std::min<Duration>(2 * interval, 1s)) {
+    if (predicate()) return true;
+    if (simulation_.GetTime() >= deadline) break;
+    RunFor(interval);
+  }
+  return false;
+}
+
+void Cluster::ClearFaults() {
+  GetNetwork().HealAll();
+  metadata_server_.SetDown(false);
+  for (NodeHost& node : nodes_) {
+    node.ClearDiskFaults();
+    if (node.HasFailed() || node.IsStopping()) node.Kill(KillMode::kCrash);
+  }
+  for (Host* host : hosts_) {
+    host->SetMetadataFaults({});
+    host->Start();
+    host->Resume();
+  }
+}
+
+std::optional<StoreProgress> Cluster::GetPublishedProgress(uint64_t store_id) const {
+  for (const auto& [key, entry] : metadata_server_.GetEntries()) {
+    if (!key.starts_with(keys::kProgressPrefix)) continue;
+    const ProgressRecord record = DecodeRecord<ProgressRecord>(entry).value();
+    if (record.stores.contains(store_id)) return record.stores.at(store_id);
+  }
+  return std::nullopt;
+}
+
+VolumeLayout Cluster::GetLayout(const CheckedVolume& volume) const {
+  const KeyValue& entry = metadata_server_.GetEntries().at(keys::GetVolumeKey(volume.name));
+  return DecodeRecord<VolumeRecord>(entry).value().layout;
+}
+
+Result<ClusterStatus> Cluster::FetchClusterStatus() {
+  return simulation_.RunTask(GetClusterStatus(GetAdminAccess()));
+}
+
+std::optional<ReplicaStatus> Cluster::FetchMemberStatus(const Member& member) {
+  const Result<GetStatusReply> reply = CallStore(
+      member.store, GetStatusRequest{.replica_ids = std::vector<uint64_t>{member.replica_id}});
+  if (!reply || reply->replicas.empty()) return std::nullopt;
+  return reply->replicas.front();
+}
+
+}  // namespace walbd::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "node/node_coordinator.h"
+#include "node/store_host.h"
+#include "tests/sim/cluster/host.h"
+#include "tests/sim/runtime/disk.h"
+
+namespace walbd::sim {
+
+struct NodeHostOptions {
+  uint64_t disk_size = kGiB;
+  uint64_t journal_size = kMinJournalSize;
+  DiskOptions disk;
+  StoreOptions store;
+  ReplicaOptions replica;
+};
+
+// A storage node with one disk. It runs the production start-up sequence, store and server.
+class NodeHost final : public Host {
+ public:
+  NodeHost(Simulation& simulation, MemoryKeyValueServer& metadata_server, std::string name,
+           NodeHostOptions options);
+
+  Disk& GetDisk() { return disk_; }
+  std::string GetAddress() const { return GetName() + ":1"; }
+  // The last report of the running or the previous process.
+  const StoreReport& GetReport() const { return report_; }
+  bool IsServing() const { return IsRunning() && report_.phase == StorePhase::kServing; }
+  // The process waits for an operator to restart it.
+  bool HasFailed() const { return IsRunning() && report_.phase == StorePhase::kFailed; }
+
+  // Like SIGTERM: closes the store cleanly, and then the process exits.
+  void BeginStop();
+  bool IsStopping() const { return is_stopping_; }
+  // Undoes slowness, a full file system and injected failures that have not yet taken effect.
+  void ClearDiskFaults();
+
+ private:
+  void OnStart() override;
+  void OnKill(KillMode mode) override;
+  Task<> StopAndExit();
+
+  NodeHostOptions options_;
+  Disk disk_;
+  StoreReport report_;
+  bool is_stopping_ = false;
+  std::unique_ptr<NodeCoordinator> coordinator_;
+  std::unique_ptr<StoreHost> store_host_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd::sim

@@ -1,0 +1,144 @@
+#include "tests/sim/cluster/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace walbd::sim {
+namespace {
+
+Status MakeRequestError(const Error& error) {
+  return MakeError(error.code, "P5: a request failed: {}", error.message);
+}
+
+std::vector<uint8_t> Concatenate(const BufferList& buffers) {
+  std::vector<uint8_t> bytes;
+  for (const Buffer& buffer : buffers) {
+    bytes.insert(bytes.end(), buffer.data(), buffer.data() + buffer.size());
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Session::Session(Process& process, Checker& checker, CheckedVolume& volume)
+    : process_(process),
+      simulation_(process.GetSimulation()),
+      checker_(checker),
+      volume_(volume),
+      session_index_(volume.history.BeginSession()),
+      name_(fmt::format("session {} of {} on {}", session_index_, volume.name, process.GetHost())) {
+}
+
+void Session::Open(
+    const std::function<std::unique_ptr<Attachment>(Attachment::Callbacks)>& attach) {
+  Attachment::Callbacks callbacks;
+  callbacks.on_attached = [this] {
+    spdlog::info("{} has attached", name_);
+    volume_.history.RecordAttach(session_index_);
+    is_attached_ = true;
+    if (on_attached_) on_attached_();
+  };
+  callbacks.on_stopped = [this](const Error& error) {
+    spdlog::info("{} has stopped: {}", name_, error.message);
+    simulation_.CountEvent(is_attached_ ? "client.session_lost" : "client.session_refused");
+    Close();
+  };
+  attachment_ = attach(std::move(callbacks));
+}
+
+Duration Session::GetMaxLatency() const {
+  if (pending_requests_.empty()) return max_latency_;
+  return std::max(max_latency_,
+                  simulation_.GetTime() - pending_requests_.begin()->second.start_time);
+}
+
+std::string Session::DescribeState() const {
+  return fmt::format("{} has {} pending requests: {}", name_, GetPendingCount(),
+                     attachment_ ? attachment_->DescribeState() : "it has ended");
+}
+
+void Session::Submit(const Request& request, Callback<> done) {
+  WALBD_CHECK(is_attached_);
+  const uint64_t request_id = next_request_id_++;
+  pending_requests_[request_id] = {.start_time = simulation_.GetTime(), .done = std::move(done)};
+  if (request.kind == RequestKind::kWrite || request.kind == RequestKind::kWriteZeroes) {
+    SubmitWrite(request_id, request);
+  } else {
+    SubmitRead(request_id, request);
+  }
+}
+
+void Session::Close() {
+  if (std::exchange(has_ended_, true)) return;
+  spdlog::info("closing {}", name_);
+  is_attached_ = false;
+  attachment_.reset();
+  for (const auto& [request_id, request] : pending_requests_) {
+    if (request.read) volume_.history.AbandonRead(*request.read);
+  }
+  pending_requests_.clear();
+}
+
+void Session::SubmitWrite(uint64_t request_id, const Request& request) {
+  const uint64_t write_id = checker_.AllocateWriteId();
+  const CellRange cells = request.cells;
+  const bool is_zero = request.kind == RequestKind::kWriteZeroes;
+  spdlog::trace("{}: write {} of {} to blocks [{}, {})", name_, write_id,
+                is_zero ? "zeros" : "data", cells.GetFirstBlock(), cells.GetEndBlock());
+  volume_.history.BeginWrite(session_index_, write_id, cells, is_zero);
+  auto on_written = [this, request_id, write_id, cells, is_zero](Status status) {
+    spdlog::trace("write {} is acknowledged", write_id);
+    status = status ? volume_.history.AcknowledgeWrite(write_id) : MakeRequestError(status.error());
+    if (status && !is_zero) {
+      status = checker_.GetDurabilityChecker().CheckAcknowledgedWrite(write_id, cells);
+    }
+    CompleteRequest(request_id, status);
+  };
+  if (is_zero) {
+    attachment_->GetVolume().WriteZeroes(cells.GetOffset(), cells.GetSize(), on_written);
+  } else {
+    attachment_->GetVolume().Write(cells.GetOffset(), GenerateContent(write_id, cells), on_written);
+  }
+}
+
+void Session::SubmitRead(uint64_t request_id, const Request& request) {
+  const CellRange cells = request.cells;
+  const VolumeHistory::Read read = volume_.history.BeginRead(cells);
+  spdlog::trace("{}: read {} of blocks [{}, {})", name_, read.start_time, cells.GetFirstBlock(),
+                cells.GetEndBlock());
+  pending_requests_[request_id].read = read;
+  if (request.kind == RequestKind::kGetAllocation) {
+    attachment_->GetVolume().GetAllocation(
+        cells.GetOffset(), cells.GetSize(),
+        [this, request_id, read](const std::vector<AllocationExtent>& extents) {
+          CompleteRequest(request_id, volume_.history.CompleteAllocationQuery(read, extents));
+        });
+    return;
+  }
+  auto on_read = [this, request_id, read](const Result<BufferList>& data) {
+    if (!data) {
+      CompleteRequest(request_id, MakeRequestError(data.error()));
+      return;
+    }
+    const std::vector<uint8_t> bytes = Concatenate(*data);
+    const Status check = volume_.history.CompleteRead(read, bytes);
+    if (check) last_read_content_ = GetTaggedWriteId(ReadContentTag(bytes.data()));
+    CompleteRequest(request_id, check);
+  };
+  attachment_->GetVolume().Read(cells.GetOffset(), cells.GetSize(), on_read);
+}
+
+void Session::CompleteRequest(uint64_t request_id, const Status& check) {
+  checker_.Expect(check, volume_.name);
+  auto request = pending_requests_.extract(request_id);
+  WALBD_CHECK(!request.empty());
+  max_latency_ = std::max(max_latency_, simulation_.GetTime() - request.mapped().start_time);
+  ++completed_count_;
+  simulation_.CountEvent(request.mapped().read ? "client.read" : "client.write");
+  simulation_.AddToTraceHash(request_id);
+  if (request.mapped().done) request.mapped().done();
+}
+
+}  // namespace walbd::sim

@@ -1,0 +1,148 @@
+#include "tests/sim/random_run/disk_damager.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/catalog.h"
+
+namespace walbd::sim {
+namespace {
+
+// Longer than the slowest disk operation, the publish interval and an etcd timeout together.
+constexpr Duration kPublicationDelay = 10s;
+
+struct RecoveredStore {
+  uint64_t store_id = 0;
+  StoreProgress progress;
+};
+
+// Opens a copy of `image` in a simulation of its own. Returns nullopt if it holds no usable store.
+std::optional<RecoveredStore> RecoverStore(const DiskImage& image, uint64_t disk_size) {
+  Simulation simulation;
+  Disk disk(simulation, disk_size);
+  disk.RestoreSnapshot(image);
+  Process& process = simulation.CreateProcess("copy");
+  const auto store = simulation.RunTask(Store::Open(process, disk.Open(process), {}));
+  if (!store) return std::nullopt;
+  RecoveredStore recovered{(*store)->GetIdentity().store_id, (*store)->GetProgress()};
+  --recovered.progress.boot_count;
+  return recovered;
+}
+
+// Returns the size of `block` without its trailing zeros.
+uint64_t GetUsedSize(const uint8_t* block) {
+  uint64_t size = kBlockSize;
+  while (size > 0 && block[size - 1] == 0) --size;
+  return size;
+}
+
+bool IsGuestData(const uint8_t* block) {
+  for (uint64_t cell = 0; cell < kCellsPerBlock; ++cell) {
+    const uint8_t* bytes = block + kCellOffsets[cell];
+    const uint64_t tag = ReadContentTag(bytes);
+    const CellRange cells = {(GetTaggedBlock(tag) * kCellsPerBlock) + cell,
+                             (GetTaggedBlock(tag) * kCellsPerBlock) + cell + 1};
+    if (tag != 0 && IdentifyContent(cells.begin, {bytes, cells.GetSize()})) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<uint64_t> ListBlockOffsets(const Disk& disk, BlockClass block_class) {
+  std::vector<uint64_t> offsets;
+  const DiskImage& image = disk.GetImage();
+  for (const uint64_t index : image.ListAllocatedBlocks(0, disk.GetSize() / kBlockSize)) {
+    const uint8_t* block = image.GetBlock(index);
+    if (GetUsedSize(block) > 0 && IsGuestData(block) == (block_class == BlockClass::kGuestData)) {
+      offsets.push_back(index * kBlockSize);
+    }
+  }
+  return offsets;
+}
+
+void DiskDamager::WipeDisk(NodeHost& node) {
+  node.Kill();
+  spdlog::info("wiping the disk of {}", node.GetName());
+  cluster_.GetSimulation().CountEvent("fault.disk_wiped");
+  node.GetDisk().Wipe();
+  damaged_node_ = &node;
+  has_flipped_bits_ = false;
+}
+
+void DiskDamager::RollBackDisk(NodeHost& node) {
+  const auto found = snapshots_.find(node.GetName());
+  if (found == snapshots_.end() ||
+      !IsBehindPublishedProgress(found->second.image, node.GetDisk().GetSize())) {
+    return;
+  }
+  node.Kill();
+  spdlog::info("rolling back the disk of {}", node.GetName());
+  cluster_.GetSimulation().CountEvent("fault.disk_rolled_back");
+  node.GetDisk().RestoreSnapshot(found->second.image);
+  damaged_node_ = &node;
+  has_flipped_bits_ = found->second.has_flipped_bits;
+}
+
+void DiskDamager::FlipBits(NodeHost& node) {
+  Random& random = cluster_.GetSimulation().GetRandom();
+  Disk& disk = node.GetDisk();
+  const bool is_serving = node.IsServing();
+  if (!is_serving) {
+    node.Kill();
+    disk.CutPower();
+  }
+  const DiskImage original = disk.TakeSnapshot();
+  const std::vector<uint64_t> offsets = ListBlockOffsets(
+      disk, random.GenerateBool() ? BlockClass::kGuestData : BlockClass::kMetadata);
+  if (offsets.empty()) return;
+  for (uint64_t count = random.GenerateLogUniform(1, 1 + (offsets.size() / 4)); count > 0;
+       --count) {
+    const uint64_t offset = random.ChooseElement(offsets);
+    const uint64_t used_size = GetUsedSize(disk.GetImage().GetBlock(offset / kBlockSize));
+    const uint64_t byte_offset = offset + random.GenerateBelow(std::max<uint64_t>(used_size, 1));
+    spdlog::info("flipping a bit at offset {} of {}", byte_offset, node.GetName());
+    disk.FlipBit(byte_offset, random.GenerateBelow(8));
+  }
+  damaged_node_ = &node;
+  has_flipped_bits_ = true;
+  cluster_.GetSimulation().CountEvent("fault.bits_flipped");
+  // Damage to the newest journal batch looks like a torn write until that batch is published.
+  if (is_serving) {
+    cluster_.GetMetadataServer().SetDown(false);
+    node.SetMetadataFaults({});
+    node.ClearDiskFaults();
+    node.Resume();
+    cluster_.RunFor(kPublicationDelay);
+    return;
+  }
+  const auto expected = RecoverStore(original, disk.GetSize());
+  const auto recovered = RecoverStore(disk.GetImage(), disk.GetSize());
+  if (recovered && expected && recovered->progress != expected->progress) {
+    const DiskImage damaged = disk.TakeSnapshot();
+    if (!IsBehindPublishedProgress(damaged, disk.GetSize())) {
+      spdlog::info("undoing the bit flips of {}", node.GetName());
+      disk.RestoreSnapshot(original);
+    }
+  }
+}
+
+void DiskDamager::TakeSnapshot(NodeHost& node) {
+  snapshots_[node.GetName()] = {node.GetDisk().TakeSnapshot(),
+                                has_flipped_bits_ && damaged_node_ == &node};
+}
+
+void DiskDamager::RecordConvergence() {
+  if (!has_flipped_bits_) damaged_node_ = nullptr;
+}
+
+bool DiskDamager::IsBehindPublishedProgress(const DiskImage& image, uint64_t disk_size) {
+  const std::optional<RecoveredStore> recovered = RecoverStore(image, disk_size);
+  if (!recovered) return true;
+  const std::optional<StoreProgress> published = cluster_.GetPublishedProgress(recovered->store_id);
+  return published && (recovered->progress.boot_count < published->boot_count ||
+                       recovered->progress.durable_position < published->durable_position);
+}
+
+}  // namespace walbd::sim

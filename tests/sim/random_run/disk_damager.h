@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "tests/sim/cluster/cluster.h"
+
+namespace walbd::sim {
+
+// Destroys the content of disks, within what the promises cover:
+// - One node at a time has a lost or damaged disk. Another may follow after the cluster has
+//   converged, unless flipped bits may still lie unnoticed on the first.
+// - A disk never silently loses what it wrote after its last publication in etcd. That is the one
+//   rollback that the system cannot detect.
+// A node whose disk was replaced is left down.
+class DiskDamager {
+ public:
+  explicit DiskDamager(Cluster& cluster) : cluster_(cluster) {}
+
+  // The node whose disk is lost or damaged, or null.
+  NodeHost* GetDamagedNode() const { return damaged_node_; }
+  // Returns `candidate`, or the node that further damage is restricted to.
+  NodeHost& ChooseNode(NodeHost& candidate) const {
+    return damaged_node_ != nullptr ? *damaged_node_ : candidate;
+  }
+
+  // `node` is a result of ChooseNode.
+  void WipeDisk(NodeHost& node);
+  // Does nothing unless the node has a snapshot that is older than its published progress.
+  void RollBackDisk(NodeHost& node);
+  // A node that is not serving is left down. For one that is, it runs the simulation until the
+  // damaged blocks are older than the published progress.
+  void FlipBits(NodeHost& node);
+
+  void TakeSnapshot(NodeHost& node);
+  void RecordConvergence();
+
+ private:
+  struct Snapshot {
+    DiskImage image;
+    bool has_flipped_bits = false;
+  };
+
+  bool IsBehindPublishedProgress(const DiskImage& image, uint64_t disk_size);
+
+  Cluster& cluster_;
+  NodeHost* damaged_node_ = nullptr;
+  bool has_flipped_bits_ = false;
+  std::map<std::string, Snapshot> snapshots_;
+};
+
+enum class BlockClass : uint8_t { kGuestData, kMetadata };
+
+// Returns the offsets of the nonzero blocks of one class, judged by their content alone.
+std::vector<uint64_t> ListBlockOffsets(const Disk& disk, BlockClass block_class);
+
+}  // namespace walbd::sim

@@ -1,0 +1,247 @@
+#include "tests/sim/random_run/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <utility>
+
+#include "tests/sim/random_run/random_options.h"
+
+namespace walbd::sim {
+
+FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
+    : cluster_(cluster), damager_(damager), random_(cluster.GetSimulation().GetRandom()) {
+  const auto max_weights = std::to_array<std::pair<Fault, uint64_t>>({
+      {&FaultInjector::KillNodes, 12},
+      {&FaultInjector::CutAllPower, 4},
+      {&FaultInjector::StopNode, 2},
+      {&FaultInjector::KillHost, 8},
+      {&FaultInjector::PauseHost, 8},
+      {&FaultInjector::IsolateHost, 4},
+      {&FaultInjector::PartitionHosts, 10},
+      {&FaultInjector::FlapLink, 3},
+      {&FaultInjector::SlowDownDisk, 3},
+      {&FaultInjector::StallDiskOperations, 5},
+      {&FaultInjector::FailDiskOperation, 3},
+      {&FaultInjector::FillFileSystems, 3},
+      {&FaultInjector::StopMetadataServer, 2},
+      {&FaultInjector::DisturbMetadataClient, 2},
+      {&FaultInjector::WipeDisk, 4},
+      {&FaultInjector::RollBackDisk, 4},
+      {&FaultInjector::FlipBits, 3},
+  });
+  while (weighted_faults_.empty()) {
+    for (const auto& [fault, max_weight] : max_weights) {
+      if (!random_.GenerateBool(0.6)) continue;
+      weighted_faults_.insert(weighted_faults_.end(), random_.GenerateBetween(1, max_weight),
+                              fault);
+    }
+  }
+}
+
+void FaultInjector::InjectFault(std::string_view preferred_host) {
+  preferred_host_ = random_.GenerateBool() ? preferred_host : "";
+  if (random_.GenerateBool(0.3)) damager_.TakeSnapshot(random_.ChooseElement(cluster_.GetNodes()));
+  tasks_.Spawn((this->*random_.ChooseElement(weighted_faults_))());
+}
+
+Task<> FaultInjector::KillNodes() {
+  NodeHost& first_node = ChooseNode();
+  for (NodeHost& node : cluster_.GetNodes()) {
+    if (&node != &first_node && !random_.GenerateBool(0.15)) continue;
+    node.Kill(ChooseKillMode());
+    tasks_.Spawn(RestartAfterOutage(node));
+  }
+  co_return;
+}
+
+Task<> FaultInjector::CutAllPower() {
+  cluster_.GetSimulation().CountEvent("fault.all_power_cut");
+  for (Host* host : cluster_.GetHosts()) {
+    host->Kill(KillMode::kPowerCut);
+    tasks_.Spawn(RestartAfterOutage(*host));
+  }
+  co_return;
+}
+
+Task<> FaultInjector::StopNode() {
+  NodeHost& node = ChooseNode();
+  node.BeginStop();
+  while (node.IsStopping()) co_await Sleep(cluster_.GetAdmin().GetProcess(), 10ms);
+  co_await RestartAfterOutage(node);
+}
+
+Task<> FaultInjector::KillHost() {
+  Host& host = ChooseHost();
+  host.Kill(ChooseKillMode());
+  co_await RestartAfterOutage(host);
+}
+
+Task<> FaultInjector::PauseHost() {
+  Host& host = ChooseHost();
+  host.Pause();
+  co_await WaitForOutageEnd();
+  host.Resume();
+}
+
+Task<> FaultInjector::IsolateHost() {
+  Host& host = ChooseHost();
+  spdlog::info("isolating {}", host.GetName());
+  cluster_.GetNetwork().Isolate(host.GetName());
+  host.SetMetadataFaults({.is_partitioned = true});
+  co_await WaitForOutageEnd();
+  spdlog::info("reconnecting {}", host.GetName());
+  cluster_.GetNetwork().HealHost(host.GetName());
+  host.SetMetadataFaults({});
+}
+
+Task<> FaultInjector::PartitionHosts() {
+  const std::string& host = ChooseHost().GetName();
+  const std::string& first_peer = random_.ChooseElement(cluster_.GetNodes()).GetName();
+  std::vector<std::string> peers;
+  for (const NodeHost& node : cluster_.GetNodes()) {
+    if (node.GetName() != first_peer && !random_.GenerateBool(0.3)) continue;
+    const std::string& peer = peers.emplace_back(node.GetName());
+    const uint64_t direction = random_.GenerateBelow(4);
+    spdlog::info("partitioning {} from {}, direction {}", host, peer, direction);
+    if (direction != 0) cluster_.GetNetwork().PartitionOneWay(host, peer);
+    if (direction != 1) cluster_.GetNetwork().PartitionOneWay(peer, host);
+  }
+  co_await WaitForOutageEnd();
+  spdlog::info("healing the partitions of {}", host);
+  for (const std::string& peer : peers) cluster_.GetNetwork().Heal(host, peer);
+}
+
+Task<> FaultInjector::FlapLink() {
+  const std::string& host = ChooseHost().GetName();
+  const std::string peer = random_.GenerateBool() ? "" : ChooseNode().GetName();
+  for (uint64_t count = random_.GenerateLogUniform(1, 15); count > 0; --count) {
+    spdlog::info("resetting the connections between {} and '{}'", host, peer);
+    cluster_.GetNetwork().ResetConnections(host, peer);
+    co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                   GenerateLogUniformDuration(random_, 100us, 500ms));
+  }
+}
+
+Task<> FaultInjector::SlowDownDisk() {
+  NodeHost& node = ChooseNode();
+  spdlog::info("slowing down the disk of {}", node.GetName());
+  DiskOptions& options = node.GetDisk().GetOptions();
+  options.max_latency = GenerateLogUniformDuration(random_, 2ms, 100ms);
+  options.bytes_per_second = random_.GenerateLogUniform(8 * kMiB, 100 * kMiB);
+  co_await WaitForOutageEnd();
+  node.ClearDiskFaults();
+}
+
+// Delays one class of operation only, which holds a store in the middle of a flush or checkpoint.
+Task<> FaultInjector::StallDiskOperations() {
+  NodeHost& node = ChooseNode();
+  const auto stalled_type = static_cast<DiskOperation>(random_.GenerateBelow(4));
+  const double probability = random_.GenerateBool() ? 1 : 0.1;
+  const Duration max_delay = GenerateLogUniformDuration(random_, 5ms, 1s);
+  spdlog::info("stalling disk operations of type {} on {}", std::to_underlying(stalled_type),
+               node.GetName());
+  node.GetDisk().GetOptions().get_extra_delay = [&random = random_, stalled_type, probability,
+                                                 max_delay](DiskOperation type, uint64_t,
+                                                            uint64_t) {
+    const bool is_stalled = type == stalled_type && random.GenerateBool(probability);
+    return random.GenerateDuration({}, is_stalled ? max_delay : Duration::zero());
+  };
+  co_await WaitForOutageEnd();
+  node.ClearDiskFaults();
+}
+
+Task<> FaultInjector::FailDiskOperation() {
+  NodeHost& node = ChooseNode();
+  spdlog::info("failing a disk operation of {}", node.GetName());
+  if (random_.GenerateBool()) {
+    node.GetDisk().FailNextSync();
+  } else {
+    node.GetDisk().FailNextWrite();
+  }
+  co_await WaitForOutageEnd();
+  if (node.HasFailed()) node.Kill(ChooseKillMode());
+  node.Start();
+}
+
+Task<> FaultInjector::FillFileSystems() {
+  std::vector<NodeHost*> nodes = {&ChooseNode()};
+  if (random_.GenerateBool(0.3)) {
+    for (NodeHost& node : cluster_.GetNodes()) nodes.push_back(&node);
+  }
+  for (NodeHost* node : nodes) {
+    spdlog::info("filling the file system of {}", node->GetName());
+    node->GetDisk().SetFileSystemFull(true);
+  }
+  co_await WaitForOutageEnd();
+  for (NodeHost* node : nodes) node->GetDisk().SetFileSystemFull(false);
+}
+
+Task<> FaultInjector::StopMetadataServer() {
+  spdlog::info("stopping etcd");
+  cluster_.GetMetadataServer().SetDown(true);
+  co_await WaitForOutageEnd();
+  spdlog::info("starting etcd");
+  cluster_.GetMetadataServer().Compact();
+  cluster_.GetMetadataServer().SetDown(false);
+}
+
+Task<> FaultInjector::DisturbMetadataClient() {
+  Host& host = random_.GenerateBool() ? ChooseHost() : cluster_.GetControllers().front();
+  spdlog::info("delaying and losing the etcd requests of {}", host.GetName());
+  host.SetMetadataFaults({.max_delay = GenerateLogUniformDuration(random_, 10ms, 4s),
+                          .lost_request_percent = 10,
+                          .lost_reply_percent = 20});
+  co_await WaitForOutageEnd();
+  host.SetMetadataFaults({});
+}
+
+Task<> FaultInjector::WipeDisk() {
+  NodeHost& node = damager_.ChooseNode(ChooseNode());
+  damager_.WipeDisk(node);
+  co_await RestartAfterOutage(node);
+}
+
+Task<> FaultInjector::RollBackDisk() {
+  NodeHost& node = damager_.ChooseNode(ChooseNode());
+  damager_.RollBackDisk(node);
+  co_await RestartAfterOutage(node);
+}
+
+Task<> FaultInjector::FlipBits() {
+  NodeHost& node = damager_.ChooseNode(ChooseNode());
+  if (random_.GenerateBool()) node.Kill(ChooseKillMode());
+  damager_.FlipBits(node);
+  co_await RestartAfterOutage(node);
+}
+
+Task<> FaultInjector::RestartAfterOutage(Host& host) {
+  co_await WaitForOutageEnd();
+  host.Start();
+}
+
+Task<> FaultInjector::WaitForOutageEnd() {
+  const Duration minimum = random_.GenerateBool() ? Duration(1ms) : Duration(1s);
+  co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                 GenerateLogUniformDuration(random_, minimum, 16s));
+}
+
+KillMode FaultInjector::ChooseKillMode() {
+  return random_.GenerateBool(0.7) ? KillMode::kPowerCut : KillMode::kCrash;
+}
+
+Host& FaultInjector::ChooseHost() {
+  for (Host* host : cluster_.GetHosts()) {
+    if (host->GetName() == preferred_host_) return *host;
+  }
+  return *random_.ChooseElement(cluster_.GetHosts());
+}
+
+NodeHost& FaultInjector::ChooseNode() {
+  for (NodeHost& node : cluster_.GetNodes()) {
+    if (node.GetName() == preferred_host_) return node;
+  }
+  return random_.ChooseElement(cluster_.GetNodes());
+}
+
+}  // namespace walbd::sim

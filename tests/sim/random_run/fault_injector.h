@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "tests/sim/cluster/cluster.h"
+#include "tests/sim/random_run/disk_damager.h"
+
+namespace walbd::sim {
+
+// Injects random faults, each of which ends by itself after a random time. Each seed draws its own
+// frequency for each kind of fault, and disables some kinds.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, DiskDamager& damager);
+
+  // Half of the faults go to `preferred_host`, if it is a host that they apply to.
+  void InjectFault(std::string_view preferred_host);
+  bool HasActiveFaults() const { return tasks_.GetTaskCount() > 0; }
+  // Leaves the active faults in effect until Cluster::ClearFaults.
+  void CancelRecoveries() { tasks_.CancelAll(); }
+
+ private:
+  using Fault = Task<> (FaultInjector::*)();
+
+  Task<> KillNodes();
+  Task<> CutAllPower();
+  Task<> StopNode();
+  Task<> KillHost();
+  Task<> PauseHost();
+  Task<> IsolateHost();
+  Task<> PartitionHosts();
+  Task<> FlapLink();
+  Task<> SlowDownDisk();
+  Task<> StallDiskOperations();
+  Task<> FailDiskOperation();
+  Task<> FillFileSystems();
+  Task<> StopMetadataServer();
+  Task<> DisturbMetadataClient();
+  Task<> WipeDisk();
+  Task<> RollBackDisk();
+  Task<> FlipBits();
+
+  Task<> RestartAfterOutage(Host& host);
+  Task<> WaitForOutageEnd();
+  KillMode ChooseKillMode();
+  Host& ChooseHost();
+  NodeHost& ChooseNode();
+
+  Cluster& cluster_;
+  DiskDamager& damager_;
+  Random& random_;
+  std::vector<Fault> weighted_faults_;
+  std::string_view preferred_host_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd::sim

@@ -1,0 +1,228 @@
+#include "tests/sim/random_run/random_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "tests/sim/cluster/convergence.h"
+#include "tests/sim/random_run/fault_injector.h"
+#include "tests/sim/random_run/random_options.h"
+
+namespace walbd::sim {
+namespace {
+
+class RandomRun {
+ public:
+  explicit RandomRun(Cluster& cluster)
+      : cluster_(cluster),
+        simulation_(cluster.GetSimulation()),
+        random_(simulation_.GetRandom()),
+        damager_(cluster),
+        injector_(cluster, damager_),
+        nbd_probability_(random_.GenerateBool(0.6) ? 0 : 0.8),
+        session_change_probability_(random_.GenerateBool() ? 0.05 : 0.4),
+        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.15) {}
+
+  void Run() {
+    for (uint64_t round = random_.GenerateBetween(1, 2); round > 0; --round) {
+      for (uint64_t step = random_.GenerateBetween(3, 16); step > 0; --step) {
+        if (cluster_.HasViolation()) return;
+        RunStep();
+      }
+      StopFaults();
+      if (random_.GenerateBool(0.3)) CheckServiceWithOneNodeDown();
+      if (random_.GenerateBool(0.3)) {
+        for (Client* client : cluster_.ListClients()) client->session.Close();
+      }
+      CheckConvergence(cluster_);
+      damager_.RecordConvergence();
+    }
+  }
+
+ private:
+  void RunStep() {
+    for (CheckedVolume* volume : cluster_.GetVolumes()) {
+      if (cluster_.ListClients(volume).empty() && random_.GenerateBool(0.8)) AddClient(*volume);
+    }
+    AddLoad();
+    const std::string host = WaitForFaultTime();
+    if (!cluster_.GetVolumes().empty() && random_.GenerateBool(session_change_probability_)) {
+      ChangeSessions(*random_.ChooseElement(cluster_.GetVolumes()));
+    }
+    if (admin_tasks_.GetTaskCount() == 0 && random_.GenerateBool(volume_change_probability_)) {
+      admin_tasks_.Spawn(random_.GenerateBool() ? RecreateVolume() : GrowVolume());
+    }
+    injector_.InjectFault(host);
+  }
+
+  void AddClient(CheckedVolume& volume, AttachMode mode = AttachMode::kClient) {
+    GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+    const bool uses_nbd = mode == AttachMode::kClient && random_.GenerateBool(nbd_probability_);
+    if (!gateway.IsRunning() || (gateway.IsPaused() && !uses_nbd)) return;
+    const WorkloadOptions options = GenerateWorkloadOptions(random_);
+    Client& client = uses_nbd ? gateway.AddNbdClient(volume, options)
+                              : gateway.AddWriterClient(volume, mode, options);
+    client.workload.AddRequests(random_.GenerateLogUniform(1, 63));
+  }
+
+  void ChangeSessions(CheckedVolume& volume) {
+    const std::vector<Client*> clients = cluster_.ListClients(&volume);
+    if (!clients.empty() && random_.GenerateBool(0.3)) {
+      Session& session = random_.ChooseElement(clients)->session;
+      if (!session.GetProcess().IsPaused()) session.Close();
+    }
+    if (random_.GenerateBool(0.9)) {
+      AddClient(volume, random_.GenerateBool() ? AttachMode::kForced : AttachMode::kClient);
+    }
+  }
+
+  // Mostly a short burst, and sometimes enough to wrap the journal.
+  void AddLoad() {
+    const std::vector<Client*> clients = cluster_.ListClients();
+    const uint64_t block_count = random_.GenerateBool(0.12) ? random_.GenerateBetween(800, 2400)
+                                                            : random_.GenerateLogUniform(4, 255);
+    for (Client* client : clients) client->workload.RaiseLoadTo(block_count / clients.size());
+  }
+
+  // Returns the host on which an infrequent event has just occurred, or an empty name.
+  std::string WaitForFaultTime() {
+    const auto is_idle = [clients = cluster_.ListClients()] {
+      return std::ranges::all_of(clients, [](const Client* client) {
+        return client->session.HasEnded() || client->workload.IsIdle();
+      });
+    };
+    std::string host;
+    switch (random_.GenerateBelow(6)) {
+      case 0:
+        cluster_.RunUntil([this] { return !injector_.HasActiveFaults(); }, 10s);
+        break;
+      case 1:
+        cluster_.RunUntil(is_idle, 10s);
+        break;
+      case 2:
+        cluster_.RunFor(GenerateLogUniformDuration(random_, 1ms, 8s));
+        break;
+      case 3:
+        break;
+      default:
+        host = WaitForInfrequentEvent();
+    }
+    if (random_.GenerateBool(0.7)) {
+      for (Client* client : cluster_.ListClients()) client->workload.RaiseLoadTo(32);
+      cluster_.RunFor(GenerateLogUniformDuration(random_, 20us, 8ms));
+    }
+    return host;
+  }
+
+  std::string WaitForInfrequentEvent() {
+    std::string host;
+    simulation_.SetEventObserver([&](std::string_view name, uint64_t count) {
+      const Process* process = simulation_.GetRunningProcess();
+      if (process != nullptr && !name.starts_with("client.") &&
+          random_.GenerateBelow((2 * count) + 1) == 0) {
+        host = process->GetHost();
+      }
+    });
+    cluster_.RunUntil([&host] { return !host.empty(); }, 8s);
+    simulation_.SetEventObserver(nullptr);
+    return host;
+  }
+
+  Task<> RecreateVolume() {
+    std::vector<CheckedVolume*>& volumes = cluster_.GetVolumes();
+    CheckedVolume* volume = random_.ChooseElement(volumes);
+    std::erase(volumes, volume);
+    for (Client* client : cluster_.ListClients(volume)) client->session.Close();
+    spdlog::info("deleting {}", volume->name);
+    while (true) {
+      const Status deleted = co_await DeleteVolume(cluster_.GetAdminAccess(), volume->name);
+      if (deleted || deleted.error().code == ErrorCode::kNotFound) break;
+      co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
+    }
+    while (true) {
+      const Status added = co_await cluster_.AddVolume(GenerateVolumeBlockCount(random_));
+      if (added) break;
+      co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
+    }
+    simulation_.CountEvent("client.volume_recreated");
+  }
+
+  Task<> GrowVolume() {
+    CheckedVolume& volume = *random_.ChooseElement(cluster_.GetVolumes());
+    const uint64_t block_count = volume.block_count + GenerateVolumeBlockCount(random_);
+    spdlog::info("growing {} to {} blocks", volume.name, block_count);
+    const Result<VolumeLayout> layout =
+        co_await ResizeVolume(cluster_.GetAdminAccess(), volume.name, block_count * kBlockSize);
+    if (!layout) co_return;
+    volume.block_count = block_count;
+    simulation_.CountEvent("client.volume_grown");
+  }
+
+  // Acts as the operator too: restarts failed nodes, and replaces a disk that stays unusable.
+  void StopFaults() {
+    spdlog::info("stopping the faults");
+    injector_.CancelRecoveries();
+    cluster_.ClearFaults();
+    int restart_count = 0;
+    const bool has_recovered = cluster_.PollUntil(
+        [&] {
+          for (NodeHost& node : cluster_.GetNodes()) {
+            if (!node.HasFailed() || ++restart_count > 10) continue;
+            if (restart_count > 3 && &node == damager_.GetDamagedNode()) damager_.WipeDisk(node);
+            node.Kill(KillMode::kCrash);
+            node.Start();
+          }
+          return std::ranges::all_of(cluster_.GetNodes(),
+                                     [](NodeHost& node) {
+                                       return node.IsServing() &&
+                                              node.GetDisk().GetPendingOperationCount() == 0;
+                                     }) &&
+                 admin_tasks_.GetTaskCount() == 0;
+        },
+        kConvergenceTimeout);
+    if (has_recovered) return;
+    for (const NodeHost& node : cluster_.GetNodes()) {
+      if (node.IsServing()) continue;
+      cluster_.GetChecker().Fail(
+          fmt::format("{} does not start: {}", node.GetName(), node.GetReport().record.failure));
+    }
+    cluster_.GetChecker().Fail("an administrative operation does not finish");
+  }
+
+  void CheckServiceWithOneNodeDown() {
+    NodeHost& node = damager_.ChooseNode(random_.ChooseElement(cluster_.GetNodes()));
+    node.Kill();
+    spdlog::info("checking service without {}", node.GetName());
+    CheckVolumesServe(cluster_);
+    node.Start();
+    StopFaults();
+  }
+
+  Cluster& cluster_;
+  Simulation& simulation_;
+  Random& random_;
+  DiskDamager damager_;
+  FaultInjector injector_;
+  double nbd_probability_;
+  double session_change_probability_;
+  double volume_change_probability_;
+  TaskGroup admin_tasks_;
+};
+
+}  // namespace
+
+RunResult RunSeed(uint64_t seed) {
+  Random option_random(~seed);
+  Cluster cluster(seed, GenerateClusterOptions(option_random));
+  const Simulation& simulation = cluster.GetSimulation();
+  RandomRun(cluster).Run();
+  RunResult result{.violation = cluster.GetChecker().GetViolation().value_or(""),
+                   .trace_hash = simulation.GetTraceHash(),
+                   .simulated_ms = static_cast<uint64_t>(simulation.GetElapsedTime() / 1ms)};
+  for (const auto& [name, count] : simulation.GetEventCounts()) {
+    result.events.push_back({std::string(name), count});
+  }
+  return result;
+}
+
+}  // namespace walbd::sim

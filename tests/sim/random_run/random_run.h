@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace walbd::sim {
+
+struct EventCount {
+  std::string name;
+  uint64_t count = 0;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.name, self.count); }
+};
+
+struct RunResult {
+  std::string violation;  // Empty if every check passed.
+  uint64_t trace_hash = 0;
+  uint64_t simulated_ms = 0;
+  std::vector<EventCount> events;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.violation, self.trace_hash, self.simulated_ms, self.events);
+  }
+};
+
+// Builds a random cluster, and alternates between load with faults and a check of convergence.
+RunResult RunSeed(uint64_t seed);
+
+}  // namespace walbd::sim
