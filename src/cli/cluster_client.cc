@@ -48,7 +48,8 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
   Result<std::unique_ptr<ClusterClient>> client = Create(config);
   if (!client) return client;
   Catalog catalog(*(*client)->metadata_);
-  const Status status = (*client)->CheckClusterId((*client)->loop_->RunTask(catalog.GetClusterId()));
+  const Status status =
+      (*client)->CheckClusterId((*client)->loop_->RunTask(catalog.GetClusterId()));
   if (!status) return std::unexpected(status.error());
   return client;
 }

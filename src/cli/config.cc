@@ -50,7 +50,8 @@ class SectionReader {
     table.ReadStringArray("etcd_endpoints", [this](const std::string& url) -> Status {
       config_.etcd.endpoints.push_back(url);
       if (url.starts_with("http://") || url.starts_with("https://")) return {};
-      return MakeError(ErrorCode::kInvalidArgument, "'{}' must start with http:// or https://", url);
+      return MakeError(ErrorCode::kInvalidArgument, "'{}' must start with http:// or https://",
+                       url);
     });
     table.ReadString("etcd_ca_file", StorePath(config_.etcd.ca_file));
     table.ReadString("etcd_certificate_file", StorePath(config_.etcd.certificate_file));
@@ -143,7 +144,8 @@ class SectionReader {
 Result<Config> LoadConfig(const fs::path& path) {
   Config config{.path = path};
   SectionReader reader(fs::absolute(path).parent_path(), config);
-  const Status status = TomlReader::ReadFile(path, std::bind_front(&SectionReader::ReadRoot, &reader));
+  const Status status =
+      TomlReader::ReadFile(path, std::bind_front(&SectionReader::ReadRoot, &reader));
   if (!status) return std::unexpected(status.error());
   return config;
 }

@@ -95,7 +95,8 @@ Status RunNode(const Config& config, const NodeArguments& arguments) {
 
 Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
   if (!config.node) return MakeMissingSectionError(config, "node");
-  const auto path = std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.store_path));
+  const auto path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.store_path));
   const auto store = std::ranges::find(config.node->stores, path, [](const auto& candidate) {
     return std::filesystem::weakly_canonical(candidate.path);
   });
@@ -108,8 +109,9 @@ Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
   const Result<std::unique_ptr<Device>> device =
       OpenFileDevice(**loop, store->path, store->create_size);
   if (!device) return std::unexpected(device.error());
-  const FormatOptions options = {
-      .cluster_id = config.cluster_id, .journal_size = store->journal_size, .force = arguments.force};
+  const FormatOptions options = {.cluster_id = config.cluster_id,
+                                 .journal_size = store->journal_size,
+                                 .force = arguments.force};
   const Result<StoreIdentity> identity = (*loop)->RunTask(FormatStore(**loop, **device, options));
   if (!identity) {
     return MakeError(identity.error().code, "cannot format '{}': {}", store->path,

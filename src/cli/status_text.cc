@@ -107,9 +107,9 @@ std::string FormatNodeList(std::span<const NodeStatus> nodes) {
                             "CAPACITY", "JOURNAL"}};
   for (const NodeStatus& node : nodes) {
     for (const StoreStatus& store : node.stores) {
-      Row& row = rows.emplace_back(Row{node.name, node.rack.empty() ? "-" : node.rack,
-                                       store.record.store.address,
-                                       std::string(GetStoreStateName(store))});
+      Row& row =
+          rows.emplace_back(Row{node.name, node.rack.empty() ? "-" : node.rack,
+                                store.record.store.address, std::string(GetStoreStateName(store))});
       if (!store.statistics) continue;
       const StoreStatistics& usage = *store.statistics;
       row.insert(row.end(),

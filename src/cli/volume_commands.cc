@@ -99,9 +99,9 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(arguments.name));
   if (!record) return std::unexpected(record.error());
-  Status status = Confirm(arguments, fmt::format("delete volume '{}' ({}) and its data",
-                                                 arguments.name,
-                                                 FormatSize(record->layout.size_bytes)));
+  Status status =
+      Confirm(arguments, fmt::format("delete volume '{}' ({}) and its data", arguments.name,
+                                     FormatSize(record->layout.size_bytes)));
   if (status) status = client.Run(DeleteVolume, arguments.name, arguments.ignores_unreachable);
   if (status) fmt::print("Deleted volume {}\n", arguments.name);
   return status;
@@ -116,14 +116,14 @@ Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 std::string FormatVerifyReport(const VerifyReport& report) {
-  const std::string compared =
-      fmt::format("Compared {} blocks ({})", report.compared_block_count,
-                  FormatSize(report.compared_block_count * kBlockSize));
+  const std::string compared = fmt::format("Compared {} blocks ({})", report.compared_block_count,
+                                           FormatSize(report.compared_block_count * kBlockSize));
   if (report.IsIdentical()) return compared + ": the replicas are identical\n";
-  return fmt::format("{}: {} differ, {} are damaged, {} changed too often to compare\n"
-                     "First affected blocks: {}\n",
-                     compared, report.differing_block_count, report.damaged_block_count,
-                     report.unsettled_block_count, fmt::join(report.bad_blocks, " "));
+  return fmt::format(
+      "{}: {} differ, {} are damaged, {} changed too often to compare\n"
+      "First affected blocks: {}\n",
+      compared, report.differing_block_count, report.damaged_block_count,
+      report.unsettled_block_count, fmt::join(report.bad_blocks, " "));
 }
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
@@ -178,9 +178,9 @@ void AddVolumeCommands(CommandLine& command_line) {
   CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
   CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
   CLI::App& verify = add_command("verify", "Check that the replicas are identical", RunVerify);
-  CLI::App& recover = add_command(
-      "force-recover", "Recover a volume from its last replica, losing what it lacks",
-      RunForceRecover);
+  CLI::App& recover =
+      add_command("force-recover", "Recover a volume from its last replica, losing what it lacks",
+                  RunForceRecover);
 
   for (CLI::App* command : {&create, &resize}) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")

@@ -1,0 +1,118 @@
+#include "cli/config.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "cli/files.h"
+#include "tests/unit/cli/test_support.h"
+
+namespace walbd {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kValidConfig = R"([cluster]
+id = "ff00000000000001"
+etcd_endpoints = ["http://127.0.0.1:2379"]
+[node]
+name = "node0"
+overcommit_ratio = 2
+[[node.stores]]
+path = "a.img"
+size = "1 TiB"
+[[node.stores]]
+path = "/srv/b.img"
+journal_size = 8388608
+[gateway]
+name = "gateway0"
+listen = ["unix:nbd.sock", "127.0.0.1:10809"]
+threads = 2
+)";
+
+class ConfigTest : public testing::Test {
+ protected:
+  std::filesystem::path GetConfigPath() const { return directory_.GetPath() / "walbd.toml"; }
+
+  Result<Config> LoadText(const std::string& text) {
+    WALBD_CHECK(WriteTextFile(GetConfigPath(), text));
+    return LoadConfig(GetConfigPath());
+  }
+
+  void ExpectValidConfig(const std::string& text) {
+    const Result<Config> config = LoadText(text);
+    ASSERT_TRUE(config) << config.error().message;
+    EXPECT_EQ(config->cluster_id, 0xff00000000000001);
+    EXPECT_THAT(config->etcd.endpoints, ElementsAre("http://127.0.0.1:2379"));
+    EXPECT_EQ(config->node->store.overcommit_ratio, 2.0);
+    const std::vector<NodeStoreOptions>& stores = config->node->stores;
+    ASSERT_EQ(stores.size(), 2U);
+    EXPECT_EQ(stores[0].path, directory_.GetPath() / "a.img");
+    EXPECT_EQ(stores[0].create_size, kTiB);
+    EXPECT_EQ(stores[0].journal_size, 2 * kGiB);
+    EXPECT_EQ(stores[1].path, "/srv/b.img");
+    EXPECT_EQ(stores[1].create_size, std::nullopt);
+    EXPECT_EQ(stores[1].journal_size, 8 * kMiB);
+    EXPECT_EQ(stores[1].listen_address, "127.0.0.1:7401");
+    EXPECT_EQ(stores[1].advertised_address, "127.0.0.1:7401");
+    EXPECT_THAT(
+        config->gateway->nbd_addresses,
+        ElementsAre("unix:" + (directory_.GetPath() / "nbd.sock").string(), "127.0.0.1:10809"));
+    EXPECT_EQ(config->gateway->thread_count, 2U);
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(ConfigTest, ReadsValuesDefaultsAndRelativePaths) { ExpectValidConfig(kValidConfig); }
+
+TEST_F(ConfigTest, ByteOrderMarkAndCrlfChangeNothing) {
+  ExpectValidConfig("\xEF\xBB\xBF" + absl::StrReplaceAll(kValidConfig, {{"\n", "\r\n"}}));
+}
+
+TEST_F(ConfigTest, ErrorNamesFileLineAndKey) {
+  struct Case {
+    const char* original;
+    const char* replacement;
+    const char* expected_error;
+  };
+  const std::vector<Case> cases = {
+      {"name = \"node0\"", "nmae = \"node0\"", ":5: node.nmae: unknown key"},
+      {"[gateway]", "[gateways]", ":13: gateways: unknown key"},
+      {"path = \"a.img\"", "", ":7: node.stores.path: required key is missing"},
+      {"threads = 2", "threads = \"2\"", ":16: gateway.threads: expected an integer"},
+      {"threads = 2", "threads = 0", ":16: gateway.threads: must be from 1 to 256"},
+      {"threads = 2", "threads = ", ":16: "},
+      {"ratio = 2", "ratio = nan", ":6: node.overcommit_ratio: must be from 1"},
+      {"ff00000000000001", "ff000000000000001", ":2: cluster.id: "},
+      {"ff00000000000001", "0", ":2: cluster.id: "},
+      {"http://", "", ":3: cluster.etcd_endpoints: '127.0.0.1:2379' must start with http"},
+      {"[\"http://127.0.0.1:2379\"]", "[]", ":3: cluster.etcd_endpoints: must not be empty"},
+      {"\"node0\"", "\"node/0\"", ":5: node.name: "},
+      {"1 TiB", "1 parsec", ":9: node.stores.size: invalid size"},
+      {"8388608", "-1", ":12: node.stores.journal_size: invalid size"},
+      {"8388608", "\"1M\"", ":12: node.stores.journal_size: must be at least 4 MiB"},
+      {"/srv/b.img", "a.img", ":11: node.stores.path: another store has the same path"},
+      {"/srv/b.img", "b\\u0000", ":11: node.stores.path: must not be empty or contain a NUL"},
+      {"journal_size = 8388608", "listen = \"0.0.0.0:1\"", ":10: node.stores.advertise: must be"},
+      {":10809", ":70000", ":15: gateway.listen: "},
+  };
+  for (const Case& test_case : cases) {
+    const std::string text =
+        absl::StrReplaceAll(kValidConfig, {{test_case.original, test_case.replacement}});
+    EXPECT_THAT(GetErrorMessage(LoadText(text)),
+                HasSubstr(GetConfigPath().string() + test_case.expected_error));
+  }
+}
+
+TEST_F(ConfigTest, UnreadableFileNamesTheCause) {
+  EXPECT_THAT(GetErrorMessage(LoadConfig(GetConfigPath())), HasSubstr("No such file"));
+  EXPECT_THAT(GetErrorMessage(LoadConfig(GetConfigPath().parent_path())),
+              HasSubstr("Is a directory"));
+  EXPECT_THAT(GetErrorMessage(LoadText("")), HasSubstr("cluster: required key is missing"));
+  EXPECT_THAT(GetErrorMessage(LoadText(std::string(2 * kMiB, '#'))), HasSubstr("larger than"));
+}
+
+}  // namespace
+}  // namespace walbd
