@@ -121,9 +121,12 @@ inline constexpr uint32_t kMaxReadBlocks = 256;
 // Each block is a committed version from between the request's min_commit_seq and `commit_seq`.
 struct ReadBlocksReply {
   uint64_t commit_seq = 0;
+  uint64_t commit_epoch = 0;  // Of the entry at `commit_seq`.
   BlockData data;
 
-  static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.data); }
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.commit_seq, self.commit_epoch, self.data);
+  }
   static auto& GetPayload(auto& self) { return self.data.payload; }
 };
 

@@ -32,7 +32,7 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
       copier_(core.log.CreateCopier()),
       min_commit_seq_(core.log.GetCommitSeq()) {}
 
-Task<Result<uint64_t>> BlockCopy::Run() {
+Task<Result<LogPosition>> BlockCopy::Run() {
   Status status;
   if (record_.start_seq > record_.base.seq) status = co_await ListBlocks();
   if (status) status = co_await CopyBlocks();
@@ -41,7 +41,7 @@ Task<Result<uint64_t>> BlockCopy::Run() {
   const Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(source_, std::move(no_blocks), min_commit_seq_);
   if (!reply) co_return std::unexpected(reply.error());
-  co_return reply->commit_seq;
+  co_return LogPosition{.epoch = reply->commit_epoch, .seq = reply->commit_seq};
 }
 
 // The whole set is fetched first, because the source's record of changes keeps growing with

@@ -24,8 +24,8 @@ class BlockCopy {
   BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
             CopyProgress& progress);
 
-  // Returns a seq that no copied block is newer than. The copies are durable.
-  Task<Result<uint64_t>> Run();
+  // Returns a committed position that no copied block is newer than. The copies are durable.
+  Task<Result<LogPosition>> Run();
 
  private:
   Task<Status> ListBlocks();

@@ -5,6 +5,7 @@
 
 #include "protocol/validation.h"
 #include "replica/block_data.h"
+#include "replica/log_matching.h"
 
 namespace walbd {
 namespace {
@@ -77,6 +78,7 @@ Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
   if (!status) co_return std::unexpected(std::move(status.error()));
   repairer_.AddDamagedBlocks(request.ranges, reply.data);
   reply.commit_seq = core_.log.GetCommitSeq();
+  reply.commit_epoch = FindEpoch(core_.log.GetEpochs(), reply.commit_seq).epoch;
   co_return reply;
 }
 

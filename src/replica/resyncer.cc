@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "replica/log_matching.h"
 
 namespace walbd {
 namespace {
@@ -63,24 +64,37 @@ Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t so
   co_await Complete(source_replica_id);
 }
 
+// The source may have been the last to know that `position` is committed, and no writer can commit
+// more without this replica. A log that holds the same entry holds the same prefix, so it commits.
+Task<> Resyncer::WaitUntilStable(LogPosition position) {
+  ReplicaLog& log = core_.log;
+  while (log.GetStableSeq() < position.seq) {
+    if (log.GetCommitSeq() < position.seq && position.seq <= log.GetLastPosition().seq &&
+        FindEpoch(log.GetEpochs(), position.seq).epoch == position.epoch) {
+      log.Commit(position.seq);
+    }
+    co_await core_.changed.Wait();
+  }
+}
+
 Task<> Resyncer::Complete(uint64_t source_replica_id) {
   const std::vector<Member> first_peers = core_.GetPeers();
   size_t peer_index =
       std::ranges::find(first_peers, source_replica_id, &Member::replica_id) - first_peers.begin();
-  uint64_t end_seq = 0;
+  LogPosition end_position;
   for (;; ++peer_index) {
     if (core_.log.IsSuspect()) co_return;  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
     BlockCopy copy(core_, repairer_, peers[peer_index % peers.size()], GetRecord(), progress_);
-    const Result<uint64_t> result = co_await copy.Run();
+    const Result<LogPosition> result = co_await copy.Run();
     if (result) {
-      end_seq = *result;
+      end_position = *result;
       break;
     }
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);
     co_await Sleep(core_.loop, kRetryDelay);
   }
-  while (core_.log.GetStableSeq() < end_seq) co_await core_.changed.Wait();
+  co_await WaitUntilStable(end_position);
   core_.metadata.resync.reset();
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();
