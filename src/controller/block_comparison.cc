@@ -23,13 +23,9 @@ std::optional<BlockVerdict> BlockComparison::AddRound(const BlockSamples& sample
     if (last_hashes_[index] && last_hashes_[index] != sample.hash) has_changed_.set(index);
     last_hashes_[index] = sample.hash;
     if (!next.hash) continue;
-    if (sample.hash == next.hash) {
-      has_matched_next_.set(index);
-    } else if (sample.is_exact && next.is_exact) {
+    if (sample.is_exact && next.is_exact && sample.hash != next.hash)
       return BlockVerdict::kDifferent;
-    } else if (GetContentHash(*sample.hash) == GetContentHash(*next.hash)) {
-      has_matched_next_.set(index);
-    }
+    if (GetContentHash(*sample.hash) == GetContentHash(*next.hash)) has_matched_next_.set(index);
   }
   if (has_matched_next_.count() >= kReplicaCount - 1) return BlockVerdict::kIdentical;
   if (++round_count_ < kMaxRounds) return std::nullopt;

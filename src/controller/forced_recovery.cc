@@ -102,6 +102,7 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   }
   EventLoop& loop = cluster.stores.GetLoop();
   std::vector<Member> new_members;
+  new_members.reserve(plan.new_stores.size());
   for (StoreAddress& store : plan.new_stores) {
     new_members.push_back({GenerateId(loop), std::move(store)});
   }

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
 #include "controller/volume_creation.h"
@@ -76,7 +78,7 @@ void GarbageCollector::FindAbandonedRecords(Garbage& garbage) {
 // Whatever fails is found again by a later pass.
 Task<> GarbageCollector::RunPass(Garbage garbage) {
   EventLoop& loop = cluster_.stores.GetLoop();
-  std::vector<Task<>> tasks;
+  std::deque<Task<>> tasks;
   for (Orphan& orphan : garbage.removed_members) tasks.push_back(DeleteOrphan(std::move(orphan)));
   for (VolumeRecord& record : garbage.abandoned_records) {
     tasks.push_back(CleanUpRecord(std::move(record)));

@@ -21,7 +21,8 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
     const uint64_t reserved_bytes =
         inspection.survey.FindReply(store_id)->statistics.reserved_bytes;
     const uint64_t free_bytes = reservable_bytes - std::min(reserved_bytes, reservable_bytes);
-    if ((added_bytes_by_store[store_id] += added_bytes) > free_bytes) {
+    added_bytes_by_store[store_id] += added_bytes;
+    if (added_bytes_by_store[store_id] > free_bytes) {
       return MakeError(ErrorCode::kNoSpace,
                        "cannot grow volume {} by {} MiB: its store on {} has {} MiB unreserved",
                        name, DivideRoundingUp(added_bytes, kMiB), member.node_name,

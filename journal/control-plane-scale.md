@@ -1,0 +1,58 @@
+# Keeping the control plane cheap at 600 nodes and 40,000 volumes
+
+## Problem
+
+The targets are 40,000 volumes created in 60 s, `status` in 1 s, and etcd traffic and idle CPU that
+grow with neither the I/O rate nor the volume count. etcd commits about 2,500 transactions/s, so
+replica state cannot live in it. And `status` must not say "ok" a moment after a fault, so it cannot
+read a summary that a controller wrote earlier.
+
+## Decisions
+
+**etcd holds intent; stores hold state.** A volume record changes only with its membership, size or
+lifecycle. `status` and the controller ask the stores, one request per store. A node sends one lease
+renewal every 3.3 s, and one transaction a second while a journal moves.
+
+**The JSON gateway through libcurl**, not gRPC++, whose generated code takes 72 CPU-seconds to
+compile and which runs its own threads. libcurl's sockets sit in an epoll instance that the event
+loop watches. The price is JSON and base64 on both sides, which is what limits a listing.
+
+**Progress has one key per node, and each store has a pointer to it.** A disk can move to another
+node, so its progress must be found by store id. Scanning all progress keys at start would read
+360,000 keys when 600 nodes restart. A key per store would multiply the writes by the disks per node.
+The pointer is written once per start. Publication is a compare-and-swap of a merged value, because
+a request that timed out can still be applied after a newer one.
+
+**Placement samples.** One `volume create` asks 24 random stores for their reservations and takes
+the best three. A bulk creation asks every store once and then counts its own choices. Up to one
+volume of random noise is added to each score: without it, equally full stores would keep forming
+the same triples, and a lost node would be rebuilt from two peers.
+
+**Surveys are paced by size.** The controller surveys 1,000 volumes per second of interval when
+nothing happens (every 40 s in the full fleet), and 20,000 for 15 s after a node registers or loses
+its lease. Most faults announce themselves that way.
+
+## Measurements
+
+A real single-member etcd 3.4 on ext4, and stub stores on Unix sockets that keep no data, so these
+are the costs of the control plane alone. The 32-core machine was busy with other work (load average
+8 to 32), and the spread shows it.
+
+| | 60 nodes, 4,000 volumes | 600 nodes, 40,000 volumes |
+|---|---|---|
+| Bulk creation, 96 at a time | 2.8 s | 20, 21 and 41 s |
+| One more creation | 20 ms | 55 to 67 ms |
+| Replicas per store | 200 to 201 | 199 to 201 |
+| Listing, one range in pages of 8,192 | not measured | 1.7 to 1.8 s |
+| Listing, 16 shards in parallel | 0.09 to 0.13 s | 0.6 to 1.3 s |
+| Cluster status, one range | not measured | 1.9 to 2.2 s |
+| Cluster status, 16 shards | 0.11 to 0.15 s | 0.96 to 1.5 s |
+| Idle controller | 0.7% of a core | 1.2% of a core |
+
+The first version kept all volumes under one prefix. Half of its listing time was etcd encoding one
+page on one core while the client waited. Names are arbitrary, so a range cannot be split evenly
+without reading it; the key now starts with one hexadecimal digit of the name's CRC32C.
+
+`status` is now bound by the client's CPU, about two thirds of it in the listing's JSON parsing, and
+sits at the 1 s target rather than below it. A faster parser is the next step. Batching several
+creations in one transaction was not needed.
