@@ -188,9 +188,15 @@ def test_device_with_foreign_data_is_formatted_only_when_forced(cluster, directo
 @pytest.mark.cluster_options(store_size="512M")
 def test_store_of_another_cluster_is_refused(cluster, directory):
     cluster.stop("node0")
+    config_path = cluster.get_config_path("node0")
+    valid_text = config_path.read_text()
     with cluster.edit_config("node0") as config:
         config["cluster"]["id"] = "1234"
-    assert_store_refused(cluster, directory, "cluster")
+    assert_refused(cluster.run("node", "--config", config_path, check=False), "cluster", "1234")
+    cluster.run("node", "format", "--force", cluster.get_store_path("node0"), "--config",
+                config_path)
+    config_path.write_text(valid_text)
+    assert_store_refused(cluster, directory, "cluster", "1234")
 
 
 def test_second_opener_of_store_is_refused(cluster, volume, directory):
