@@ -120,7 +120,7 @@ def test_bad_name_or_size_creates_nothing(cluster, volume):
         assert_refused(create(name, "1M"), "name")
     for size in ("0", "-1", "4097", "ten", "1X", "1e30", "99999999999P"):
         assert_refused(create("other", size), "size")
-    assert_refused(create("other", "1T"), "space")
+    assert_refused(create("other", "1T"), "full")
     assert_refused(create(volume.name, "1M"), volume.name, "exists")
     assert_refused(cluster.run("volume", "resize", volume.name, "--size=1M", check=False))
     assert [(entry["name"], entry["size_bytes"]) for entry in cluster.get_status()["volumes"]] == [
@@ -146,7 +146,7 @@ def test_bad_configuration_names_file_and_key(new_cluster, directory):
             (valid_text.replace("[node]", "[node]\nflusher_cuont = 1"), "flusher_cuont"),
             (valid_text.replace("[node]", "[node]\nflusher_count = 0"), "flusher_count"),
             (valid_text.replace("[node]", '[node]\nflusher_count = "many"'), "flusher_count"),
-            ('[node]\nname = "node0"', "cluster")):
+            ('[node]\nname = "node0"', "missing")):
         path.write_text(text)
         assert_refused(new_cluster.run("node", "--config", path, check=False), path, expected_word)
 

@@ -8,7 +8,7 @@ import time
 from typing import IO, Callable, Iterable, TypeVar
 
 # Bounds a wait for something that must happen. It is not a measure of speed.
-TIMEOUT_SECONDS = 180.0
+TIMEOUT_SECONDS = float(os.environ.get("WALBD_TEST_TIMEOUT_SECONDS", 180))
 
 Result = TypeVar("Result")
 
