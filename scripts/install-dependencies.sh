@@ -28,6 +28,7 @@ build_packages=(
 )
 
 test_packages=(
+  clang-19
   clang-format-19
   clang-tidy-19
   e2fsprogs
@@ -36,10 +37,12 @@ test_packages=(
   fuse3
   git
   iproute2
+  libclang-rt-19-dev
   libfuse3-dev
   libgmock-dev
   libgtest-dev
   libnbd-bin
+  llvm-19
   mypy
   nbdkit
   nftables

@@ -25,4 +25,5 @@ foreach(component base io protocol store metadata replica writer controller node
 endforeach()
 
 add_subdirectory(sim)
+add_subdirectory(fuzz)
 add_subdirectory(cluster)

@@ -17,7 +17,7 @@ inline Buffer EncodeFrame(uint64_t tag, const Message& message) {
         const size_t prefix_size = GetFramePrefixSize(typed);
         Buffer frame = Buffer::Allocate(prefix_size + payload.size());
         EncodeFramePrefix(tag, typed, frame.span().first(prefix_size));
-        std::ranges::copy(payload.span(), frame.data() + prefix_size);
+        std::copy_n(payload.data(), payload.size(), frame.data() + prefix_size);
         return frame;
       },
       message);

@@ -1,0 +1,20 @@
+# libFuzzer targets. They link only under the `fuzz` preset, and are declared in every preset so
+# that clang-tidy finds their compile commands.
+add_custom_target(fuzzers)
+
+# Builds <name>_fuzzer.cc and the sources in the remaining arguments.
+function(walbd_add_fuzzer name)
+  add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cc fuzz_input.cc ${ARGN})
+  target_link_libraries(${name}_fuzzer PRIVATE walbd_gateway walbd_replica walbd_sim_runtime
+                                               GTest::gtest)
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+set(cluster_sources fuzz_cluster.cc)
+set(wire_sources ${cluster_sources} mutating_proxy.cc)
+walbd_add_fuzzer(nbd ../unit/gateway/gateway_fixture.cc ../unit/gateway/memory_writer.cc
+                 ../unit/gateway/nbd_test_client.cc)
+walbd_add_fuzzer(request ${wire_sources})
+walbd_add_fuzzer(reply ${wire_sources})
+walbd_add_fuzzer(disk ${cluster_sources})
