@@ -28,6 +28,7 @@ find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 find_library(ROARING_LIBRARY roaring REQUIRED)
@@ -61,7 +62,9 @@ walbd_add_component(cli walbd_controller walbd_gateway walbd_node CLI11::CLI11
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
 
 add_executable(walbd EXCLUDE_FROM_ALL src/cli/main.cc)
-target_link_libraries(walbd PRIVATE walbd_cli)
+# glibc's allocator unmaps large buffers and faults them in again (journal/socket-io.md). The
+# sanitizers bring their own.
+target_link_libraries(walbd PRIVATE walbd_cli $<$<CONFIG:Release>:PkgConfig::jemalloc>)
 
 add_executable(walbd_unit_costs bench/unit_costs.cc)
 target_link_libraries(walbd_unit_costs PRIVATE walbd_io nlohmann_json::nlohmann_json)

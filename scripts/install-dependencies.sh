@@ -15,6 +15,7 @@ build_packages=(
   libcurl4-openssl-dev
   libfmt-dev
   libisal-dev
+  libjemalloc-dev
   libnbd-dev
   libroaring-dev
   libspdlog-dev
