@@ -1,6 +1,7 @@
 #include "controller/survey.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -13,6 +14,7 @@ constexpr Duration kStatusTimeout = 2s;
 // Below the default limit of 1,024 file descriptors.
 constexpr size_t kMaxConcurrentRequests = 768;
 constexpr int kMaxConfirmationRounds = 6;
+constexpr int kMaxTransitionRounds = 2;
 constexpr Duration kConfirmationBackoff = 40ms;
 
 // The highest commit seq that any replica reported, by volume id.
@@ -34,6 +36,32 @@ bool IsLaggingFollower(const ReplicaStatus& replica, const CommitSeqs& commit_se
 void AddReplicaId(GetStatusRequest& request, uint64_t replica_id) {
   if (!request.replica_ids) request.replica_ids.emplace();
   request.replica_ids->push_back(replica_id);
+}
+
+// Returns the ids of the volumes that a writer may be attaching to or detaching from.
+absl::flat_hash_set<uint64_t> FindVolumesInTransition(Survey& survey) {
+  absl::flat_hash_set<uint64_t> volume_ids;
+  absl::flat_hash_set<uint64_t> followed_volume_ids;
+  VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
+    if (replica.state == ReplicaState::kFollowing) followed_volume_ids.insert(replica.volume_id);
+  });
+  VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
+    if ((replica.state == ReplicaState::kIdle || replica.state == ReplicaState::kReplaying) &&
+        followed_volume_ids.contains(replica.volume_id)) {
+      volume_ids.insert(replica.volume_id);
+    }
+  });
+  return volume_ids;
+}
+
+// A connection from before the store's restart fails on first use, so a failure is retried once.
+Task<Result<GetStatusReply>> FetchStatus(StoreClient& client, StoreAddress store,
+                                         GetStatusRequest request) {
+  const TimePoint deadline = client.GetLoop().GetTime() + kStatusTimeout;
+  Result<GetStatusReply> reply = co_await client.Call(store, request, kStatusTimeout);
+  const Duration remaining_time = deadline - client.GetLoop().GetTime();
+  if (reply || remaining_time <= Duration::zero()) co_return reply;
+  co_return co_await client.Call(std::move(store), std::move(request), remaining_time);
 }
 
 }  // namespace
@@ -83,7 +111,7 @@ Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyR
   }
   const IndexedTask ask_store = [&](size_t index) {
     const uint64_t store_id = stores[index].store_id;
-    return AssignResult(client.Call(stores[index], requests.at(store_id), kStatusTimeout),
+    return AssignResult(FetchStatus(client, stores[index], requests.at(store_id)),
                         survey.replies.at(store_id));
   };
   co_await RunConcurrently(client.GetLoop(), stores.size(), kMaxConcurrentRequests, ask_store);
@@ -100,9 +128,12 @@ Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& s
     commit_seq = std::max(commit_seq, replica.commit_seq);
   });
   for (int round = 0; round < kMaxConfirmationRounds; ++round) {
+    absl::flat_hash_set<uint64_t> volumes_in_transition;
+    if (round < kMaxTransitionRounds) volumes_in_transition = FindVolumesInTransition(survey);
     SurveyRequests requests;
     VisitReplicas(survey, [&](uint64_t store_id, const ReplicaStatus& replica) {
-      if (IsLaggingFollower(replica, commit_seqs)) {
+      if (IsLaggingFollower(replica, commit_seqs) ||
+          volumes_in_transition.contains(replica.volume_id)) {
         AddReplicaId(requests[store_id], replica.replica_id);
       }
     });

@@ -65,6 +65,14 @@ TEST_F(VolumeStatusTest, FollowerIsCurrentOnlyOnceItHasReachedItsPeersCommit) {
   EXPECT_EQ(FetchStatus().health, Health::kOk);
 }
 
+TEST_F(VolumeStatusTest, AttachInProgressIsNotAFault) {
+  FollowWriter(0, 1);
+  FollowWriter(1, 1);
+  EXPECT_EQ(FetchStatus().members[2].condition, MemberCondition::kBehind);
+  simulation_.Schedule(20ms, [this] { FollowWriter(2, 1); });
+  EXPECT_EQ(FetchStatus().health, Health::kOk);
+}
+
 TEST_F(VolumeStatusTest, FollowerOfAFencedWriterIsBehind) {
   for (size_t index = 0; index < kReplicaCount; ++index) FollowWriter(index, 10);
   GetReplicaStatus(0).promised_epoch = GetReplicaStatus(1).promised_epoch = 2;
