@@ -61,7 +61,12 @@ Task<Status> VolumeRepair::Run() {
     const Survey survey = co_await SurveyStores(context_.cluster.stores,
                                                 context_.cache.GetTopology(), std::move(requests));
     const Topology& topology = context_.cache.GetTopology();
-    const VolumeStatus volume = AssessVolume(record_, topology, survey);
+    VolumeStatus volume = AssessVolume(record_, topology, survey);
+    for (MemberStatus& member : volume.members) {
+      if (full_replica_ids_.contains(member.member.replica_id)) {
+        member.condition = MemberCondition::kStoreFailed;
+      }
+    }
     RepairPlan plan = PlanRepair(volume, topology, context_.outages);
     if (!plan.HasWork()) break;
     UpdateWriter(plan.needs_writer);
@@ -116,11 +121,7 @@ Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume)
   if (plan.action == RepairAction::kNone) co_return Status{};
   if (plan.action == RepairAction::kAdoptLayout) co_return co_await AdoptLayout(plan.member);
   if (plan.action == RepairAction::kAddLearner) co_return co_await AddLearner(plan.member, volume);
-  if (plan.action == RepairAction::kSendLayout) {
-    const MemberResults results =
-        co_await SendLayout(context_.cluster.stores, plan.members, record_.layout);
-    co_return GetFirstError(results);
-  }
+  if (plan.action == RepairAction::kSendLayout) co_return co_await ResendLayout(plan.members);
   const Status changed = co_await ChangeMembers(std::move(plan.members));
   if (!changed) co_return changed;
   const std::string_view event_name = GetEventName(plan.action);
@@ -129,6 +130,18 @@ Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume)
                record_.layout.generation);
   co_await DistributeLayout(volume);
   co_return Status{};
+}
+
+Task<Status> VolumeRepair::ResendLayout(std::vector<Member> members) {
+  const MemberResults results =
+      co_await SendLayout(context_.cluster.stores, members, record_.layout);
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (results[index] || results[index].error().code != ErrorCode::kNoSpace) continue;
+    loop_.CountEvent("controller.member_cannot_grow");
+    full_replica_ids_.insert(members[index].replica_id);
+    co_return Status{};
+  }
+  co_return GetFirstError(results);
 }
 
 Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volume) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,7 @@ class VolumeRepair {
   bool RefreshRecord();
   void UpdateWriter(bool needs_writer);
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
+  Task<Status> ResendLayout(std::vector<Member> members);
   Task<Status> AddLearner(Member replaced, const VolumeStatus& volume);
   Task<Status> AdoptLayout(Member source);
   Task<Status> CommitLayout(VolumeLayout layout);
@@ -49,6 +51,9 @@ class VolumeRepair {
   EventLoop& loop_;
   VolumeRecord record_;
   RepairSlots::Claim claim_;
+  // Members whose store lacks the space for the record's size, because a resize raced with another
+  // reservation. They refuse every writer, so they are replaced.
+  std::set<uint64_t> full_replica_ids_;
   std::unique_ptr<Writer> writer_;
 };
 

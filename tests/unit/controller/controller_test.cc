@@ -109,6 +109,21 @@ TEST_F(ControllerTest, StalledRepairGivesUpItsSlots) {
   EXPECT_EQ(ListReplacements().size(), 2);
 }
 
+TEST_F(ControllerTest, MemberThatCannotGrowIsReplaced) {
+  AddNodes(4);
+  const Member full_member = Create("vm")->members[0];
+  GetStore(full_member).SetRequestHook([](const Message& message) -> Status {
+    if (!std::holds_alternative<SetLayoutRequest>(message)) return {};
+    return MakeError(ErrorCode::kNoSpace, "the store is full");
+  });
+  ASSERT_TRUE(Await(ResizeVolume(cluster_, "vm", 2 * kGiB)));
+  StartController();
+  simulation_.RunFor(10s);
+  ASSERT_EQ(ListReplacements().size(), 1);
+  EXPECT_NE(ListReplacements()[0].members.back().store, full_member.store);
+  EXPECT_EQ(simulation_.GetEventCount("controller.learner_added"), 1);
+}
+
 TEST_F(ControllerTest, MassOutageAndPartitionFromEtcdStartNoRepair) {
   AddNodes(12);
   CreateMany(100);
