@@ -23,6 +23,17 @@ bool MatchesChecksums(const Buffer& payload, const BlockChecksums& checksums) {
 }  // namespace
 
 Status ValidateEntry(const LogEntry& entry, LogPosition previous, uint64_t block_count) {
+  Status status = ValidateEntryFields(entry, previous, block_count);
+  if (!status || HasIntactPayload(entry)) return status;
+  return MakeError(ErrorCode::kCorruption, "entry ({}, {}) fails its checksum",
+                   entry.position.epoch, entry.position.seq);
+}
+
+bool HasIntactPayload(const LogEntry& entry) {
+  return MatchesChecksums(entry.payload, entry.checksums);
+}
+
+Status ValidateEntryFields(const LogEntry& entry, LogPosition previous, uint64_t block_count) {
   const auto reject = [&entry](std::string_view cause) {
     return MakeError(ErrorCode::kCorruption, "entry ({}, {}) {}", entry.position.epoch,
                      entry.position.seq, cause);
@@ -42,7 +53,6 @@ Status ValidateEntry(const LogEntry& entry, LogPosition previous, uint64_t block
       entry.payload.size() != data_block_count * kBlockSize) {
     return reject("has a payload or checksum list of the wrong size");
   }
-  if (!MatchesChecksums(entry.payload, entry.checksums)) return reject("fails its checksum");
   return {};
 }
 

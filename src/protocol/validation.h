@@ -17,6 +17,10 @@ inline constexpr uint64_t kMaxLogCounter = uint64_t{1} << 62;
 // payload matches its checksums.
 Status ValidateEntry(const LogEntry& entry, LogPosition previous, uint64_t block_count);
 
+// The two halves of ValidateEntry.
+Status ValidateEntryFields(const LogEntry& entry, LogPosition previous, uint64_t block_count);
+bool HasIntactPayload(const LogEntry& entry);
+
 // Checks that epochs and first seqs ascend strictly.
 bool IsValidHistory(const EpochHistory& epochs);
 

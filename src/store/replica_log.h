@@ -82,9 +82,10 @@ class ReplicaLog {
   // Raises the commit seq to `seq`, at most the last seq. The mark joins the next journal write,
   // and starts one itself only after 10 ms or when admission or another mutation waits for it.
   virtual void Commit(uint64_t seq) = 0;
-  // States that no peer needs the entries up to `seq`. Later entries are retained within the
-  // store's budget, and recorded for ListChangedBlocks when they are freed regardless. `seq` may
-  // decrease, and may exceed the last seq. It is persisted lazily and out of order.
+  // States that no peer needs the entries up to `seq`. When a later entry is flushed, its blocks
+  // are recorded durably for ListChangedBlocks, and it stays readable until the journal overwrites
+  // it or the store restarts. `seq` may decrease, may exceed the last seq, and is 0 after a
+  // restart.
   virtual void Release(uint64_t seq) = 0;
   // Drops the entries above `last_seq`, which is at least the commit seq.
   virtual void Truncate(uint64_t last_seq) = 0;

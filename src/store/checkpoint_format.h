@@ -1,0 +1,93 @@
+#pragma once
+
+// A checkpoint describes the store as of a journal position. Recovery applies the journal from
+// there.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/log_entry.h"
+#include "store/checksum_table.h"
+
+namespace walbd {
+
+inline constexpr uint64_t kCheckpointMagic = 0x5043'6462'6c61'77ULL;  // "walbdCP"
+inline constexpr uint64_t kRootMagic = 0x5452'6462'6c61'77ULL;        // "walbdRT"
+inline constexpr uint32_t kNoExtent = UINT32_MAX;
+
+// What control records change in a replica.
+struct ReplicaSettings {
+  uint64_t block_count = 0;
+  bool is_suspect = false;
+  std::vector<uint8_t> metadata;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.block_count, self.is_suspect, self.metadata);
+  }
+};
+
+// Unstable entries whose journal space was freed. Their payloads fill `extents`, in order.
+struct Spill {
+  std::vector<LogEntry> entries;
+  std::vector<uint32_t> extents;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.entries, self.extents); }
+};
+
+struct ExtentMapping {
+  uint32_t logical_index = 0;
+  uint32_t extent = kNoExtent;  // kNoExtent removes the mapping.
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.logical_index, self.extent); }
+};
+
+// An absent optional is unchanged from the previous checkpoint.
+struct ReplicaCheckpoint {
+  uint64_t replica_id = 0;
+  std::optional<ReplicaSettings> settings;
+  uint64_t flushed_seq = 0;
+  EpochRecord flushed_epoch;
+  std::optional<Spill> spill;
+  std::vector<ExtentMapping> mappings;  // Changes, in order.
+  // The change record covers the entries in (changed_after_seq, flushed_seq].
+  uint64_t changed_after_seq = 0;
+  bool is_change_record_cleared = false;
+  std::vector<BlockRange> changed_blocks;  // Added after any clearing.
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.settings, self.flushed_seq, self.flushed_epoch, self.spill,
+          self.mappings, self.changed_after_seq, self.is_change_record_cleared,
+          self.changed_blocks);
+  }
+};
+
+// What the journal's own records change.
+struct JournalState {
+  uint64_t position = 0;
+  uint32_t previous_checksum = 0;  // Of the batch that ends at `position`.
+  uint64_t boot_count = 0;
+  uint64_t progress_offset = 0;
+  bool is_closed = true;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.position, self.previous_checksum, self.boot_count, self.progress_offset,
+          self.is_closed);
+  }
+};
+
+struct Checkpoint {
+  // A snapshot lists every replica in full. Its checksum updates are still only changes.
+  bool is_snapshot = false;
+  JournalState journal;
+  std::vector<uint64_t> deleted_replica_ids;  // Applied first.
+  std::vector<ReplicaCheckpoint> replicas;
+  std::vector<ChecksumUpdate> checksum_updates;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.is_snapshot, self.journal, self.deleted_replica_ids, self.replicas,
+          self.checksum_updates);
+  }
+};
+
+}  // namespace walbd

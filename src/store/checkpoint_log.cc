@@ -1,0 +1,176 @@
+#include "store/checkpoint_log.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "store/sealed_record.h"
+
+namespace walbd {
+namespace {
+
+// Compaction may add this fraction to the bytes that checkpoints write.
+constexpr uint64_t kLogBytesPerCompactionByte = 2;
+constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
+
+}  // namespace
+
+Task<Status> FormatCheckpointLog(Device& device, Superblock superblock) {
+  constexpr auto kDurability = Device::Durability::kOnCompletion;
+  constexpr uint64_t kPosition = 0;
+  const Buffer snapshot =
+      SealRecord(kCheckpointMagic, superblock.salt, kPosition, Checkpoint{.is_snapshot = true});
+  const Buffer root = SealRecord(kRootMagic, superblock.salt, kPosition);
+  Status status;
+  for (size_t mirror = 0; status && mirror < kRootOffsets.size(); ++mirror) {
+    status = co_await WriteDevice(device, superblock.GetCheckpointLog(mirror).offset, snapshot,
+                                  kDurability);
+    if (status) status = co_await WriteDevice(device, kRootOffsets[mirror], root, kDurability);
+  }
+  co_return status;
+}
+
+CheckpointLog::CheckpointLog(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                             ChecksumTable& table)
+    : loop_(loop), device_(device), superblock_(superblock), table_(table), compacted_(loop) {}
+
+// The log before a root is reused only after both copies have moved on, so either copy is usable.
+Task<std::optional<uint64_t>> CheckpointLog::ReadRoot() {
+  std::optional<uint64_t> newest_position;
+  for (const uint64_t offset : kRootOffsets) {
+    const Buffer block = co_await device_.ReadOrZero(offset, kBlockSize);
+    const std::optional<ByteSpan> body = UnsealRecord(block.span(), kRootMagic);
+    uint64_t salt = 0;
+    uint64_t position = 0;
+    if (body && Decode(*body, salt, position) && salt == superblock_.salt &&
+        position % kBlockSize == 0) {
+      newest_position = std::max(newest_position.value_or(0), position);
+    }
+  }
+  co_return newest_position;
+}
+
+Task<> CheckpointLog::WriteRoot(uint64_t position) {
+  const Buffer root = SealRecord(kRootMagic, superblock_.salt, position);
+  for (const uint64_t offset : kRootOffsets) {
+    Future<> written;
+    device_.Write(offset, {root}, Device::Durability::kOnCompletion, written.MakeCallback());
+    co_await written;
+  }
+  root_position_ = position;
+}
+
+Task<std::optional<Checkpoint>> CheckpointLog::ReadCheckpoint(size_t mirror, Buffer& record) {
+  const RingRegion region = superblock_.GetCheckpointLog(mirror);
+  record = co_await device_.ReadRing(region, written_position_, kBlockSize);
+  const std::optional<Envelope> envelope =
+      PeekEnvelope(record.span(), kCheckpointMagic, region.size / 2);
+  if (!envelope) co_return std::nullopt;
+  const uint64_t size = envelope->GetPaddedSize();
+  if (size > kBlockSize) record = co_await device_.ReadRing(region, written_position_, size);
+  const std::optional<ByteSpan> body = UnsealRecord(record.span(), kCheckpointMagic);
+  uint64_t salt = 0;
+  uint64_t position = 0;
+  Checkpoint checkpoint;
+  if (!body || !Decode(*body, salt, position, checkpoint) || salt != superblock_.salt ||
+      position != written_position_) {
+    co_return std::nullopt;
+  }
+  co_return checkpoint;
+}
+
+Task<Status> CheckpointLog::Recover(std::function<Status(Checkpoint&)> apply) {
+  const std::optional<uint64_t> root_position = co_await ReadRoot();
+  if (!root_position)
+    co_return MakeError(ErrorCode::kCorruption, "both checkpoint roots are damaged");
+  co_await WriteRoot(*root_position);
+  written_position_ = root_position_;
+  while (true) {
+    std::array<Buffer, 2> records;
+    std::optional<Checkpoint> first = co_await ReadCheckpoint(0, records[0]);
+    std::optional<Checkpoint> second = co_await ReadCheckpoint(1, records[1]);
+    std::optional<Checkpoint>& checkpoint = first ? first : second;
+    const bool is_at_root = written_position_ == root_position_;
+    if (!checkpoint && !is_at_root) break;
+    if (!checkpoint || (is_at_root && !checkpoint->is_snapshot)) {
+      co_return MakeError(ErrorCode::kCorruption,
+                          "both copies of the first checkpoint are damaged");
+    }
+    const Buffer& record = records[first ? 0 : 1];
+    if (!first || !second) {
+      loop_.CountEvent("store.checkpoint_mirror_repaired");
+      Future<> written;
+      device_.WriteRing(superblock_.GetCheckpointLog(first ? 1 : 0), written_position_, {record},
+                        written.MakeCallback());
+      co_await written;
+    }
+    if (checkpoint->is_snapshot) {
+      snapshot_position_ = written_position_;
+      snapshot_size_ = record.size();
+    }
+    if (Status applied = apply(*checkpoint); !applied) co_return applied;
+    written_position_ += record.size();
+  }
+  prepared_position_ = written_position_;
+  co_return Status();
+}
+
+void CheckpointLog::ResumeCompaction() {
+  if (snapshot_position_ == root_position_) return;
+  loop_.CountEvent("store.compaction_resumed");
+  tasks_.Spawn(Compact(snapshot_position_));
+}
+
+bool CheckpointLog::NeedsSnapshot() const {
+  const uint64_t compaction_size = snapshot_size_ + table_.CountDirtyPages() * kBlockSize;
+  return snapshot_position_ == root_position_ &&
+         prepared_position_ - snapshot_position_ - snapshot_size_ >
+             std::clamp(kLogBytesPerCompactionByte * compaction_size, kMinCompactedLogSize,
+                        superblock_.checkpoint_log_size / 8);
+}
+
+Buffer CheckpointLog::Prepare(const Checkpoint& checkpoint) {
+  Buffer record = SealRecord(kCheckpointMagic, superblock_.salt, prepared_position_, checkpoint);
+  if (checkpoint.is_snapshot) {
+    snapshot_position_ = prepared_position_;
+    snapshot_size_ = record.size();
+  }
+  prepared_position_ += record.size();
+  return record;
+}
+
+Task<> CheckpointLog::Write(Buffer record) {
+  const uint64_t log_size = superblock_.checkpoint_log_size;
+  const uint64_t end_position = written_position_ + record.size();
+  // While compacting, half of the log stays free for the next snapshot.
+  const auto must_wait = [&] {
+    return end_position - root_position_ > log_size ||
+           end_position - snapshot_position_ > log_size / 2;
+  };
+  while (tasks_.GetTaskCount() > 0 && must_wait()) co_await compacted_.Wait();
+  if (record.size() > log_size / 2 || end_position - root_position_ > log_size) {
+    device_.Fail({ErrorCode::kNoSpace,
+                  fmt::format("a checkpoint of {} bytes does not fit its log", record.size())});
+  }
+  OperationCounter writes;
+  for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
+    device_.WriteRing(superblock_.GetCheckpointLog(mirror), written_position_, {record},
+                      writes.Start());
+    written_bytes_ += record.size();
+  }
+  co_await writes.WaitUntilAtMost(0);
+  if (std::exchange(written_position_, end_position) == snapshot_position_) {
+    tasks_.Spawn(Compact(snapshot_position_));
+  }
+}
+
+Task<> CheckpointLog::Compact(uint64_t snapshot_position) {
+  const uint64_t page_bytes = co_await table_.WriteDirtyPages();
+  written_bytes_ += page_bytes;
+  co_await device_.Sync();
+  co_await WriteRoot(snapshot_position);
+  loop_.CountEvent("store.compaction");
+  compacted_.NotifyAll();
+}
+
+}  // namespace walbd

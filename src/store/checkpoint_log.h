@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "store/checkpoint_format.h"
+#include "store/checksum_table.h"
+#include "store/device_io.h"
+
+namespace walbd {
+
+Task<Status> FormatCheckpointLog(Device& device, Superblock superblock);
+
+// A circular log of checkpoints, kept in two mirrors so that damage to one cannot roll the store
+// back. The root names the snapshot at which it starts. After a new snapshot, a background
+// compaction writes the checksum pages home, syncs and moves the root there.
+class CheckpointLog {
+ public:
+  CheckpointLog(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                ChecksumTable& table);
+
+  // Passes each checkpoint to `apply`, in order, and repairs a mirror that lacks one.
+  Task<Status> Recover(std::function<Status(Checkpoint&)> apply);
+  // Resumes a compaction that a crash interrupted.
+  void ResumeCompaction();
+
+  // Whether the next checkpoint must be a snapshot.
+  bool NeedsSnapshot() const;
+  // Gives `checkpoint` the next position. Its record must be passed to Write, in the same order.
+  Buffer Prepare(const Checkpoint& checkpoint);
+  Task<> Write(Buffer record);
+
+  uint64_t GetWrittenBytes() const { return written_bytes_; }
+
+ private:
+  Task<std::optional<uint64_t>> ReadRoot();
+  Task<std::optional<Checkpoint>> ReadCheckpoint(size_t mirror, Buffer& record);
+  Task<> WriteRoot(uint64_t position);
+  Task<> Compact(uint64_t snapshot_position);
+
+  EventLoop& loop_;
+  StoreDevice& device_;
+  const Superblock& superblock_;
+  ChecksumTable& table_;
+  uint64_t root_position_ = 0;
+  uint64_t snapshot_position_ = 0;  // Of the newest snapshot, written or prepared.
+  uint64_t snapshot_size_ = 0;
+  uint64_t written_position_ = 0;
+  uint64_t prepared_position_ = 0;
+  uint64_t written_bytes_ = 0;
+  Condition compacted_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

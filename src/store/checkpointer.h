@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "store/store_core.h"
+
+namespace walbd {
+
+// What a flush round leaves to be made durable, and what may be reused afterwards.
+struct RoundResult {
+  Checkpoint checkpoint;  // Without its replicas.
+  std::vector<ReplicaRecord*> changed_replicas;
+  bool needs_sync = false;
+  std::vector<uint32_t> freed_extents;
+  uint64_t freed_spill_extent_count = 0;
+  std::vector<Callback<>> callbacks;
+};
+
+// Finishes flush rounds in order, while the next round writes: syncs the block region, writes the
+// checkpoint, and only then frees journal space and extents.
+class Checkpointer {
+ public:
+  Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished)
+      : core_(core), on_finished_(std::move(on_finished)), finished_(core.loop) {}
+
+  // Encodes the checkpoint from the replicas' current base state.
+  void Add(RoundResult round);
+  size_t GetPendingCount() const { return pending_.size(); }
+  Task<> WaitUntilIdle();
+
+ private:
+  struct Pending {
+    Buffer record;
+    RoundResult round;
+  };
+
+  void AddSnapshot(Checkpoint& checkpoint);
+  Task<> FinishRounds();
+  Task<> FreeExtents(std::vector<uint32_t> extents);
+
+  StoreCore& core_;
+  std::move_only_function<void()> on_finished_;
+  std::deque<Pending> pending_;
+  Condition finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "base/task.h"
+#include "io/device.h"
+#include "io/event_loop.h"
+#include "store/superblock.h"
+
+namespace walbd {
+
+Task<Result<Buffer>> ReadDevice(Device& device, uint64_t offset, uint64_t size);
+Task<Status> WriteDevice(Device& device, uint64_t offset, Buffer data,
+                         Device::Durability durability);
+Task<Status> SyncDevice(Device& device);
+
+// Counts operations, so that a task can wait until at most some number are outstanding.
+class OperationCounter {
+ public:
+  Callback<> Start() {
+    ++state_->count;
+    return [state = state_] {
+      if (--state->count <= state->limit && state->wake) std::exchange(state->wake, nullptr)();
+    };
+  }
+  size_t GetCount() const { return state_->count; }
+  Task<> WaitUntilAtMost(size_t limit);
+
+ private:
+  struct State {
+    size_t count = 0;
+    size_t limit = 0;
+    Callback<> wake;
+  };
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+// The device of an open store. A failed write or sync fails the store: no operation completes
+// afterwards, so nothing can rest on data that may be lost. A write that found the file system full
+// has lost nothing, and is repeated until it succeeds.
+class StoreDevice {
+ public:
+  StoreDevice(EventLoop& loop, std::unique_ptr<Device> device);
+
+  Device& GetRawDevice() { return *device_; }
+
+  // Blocks that cannot be read are returned as zeros, which fail their checksums.
+  void Read(uint64_t offset, const Buffer& destination, Callback<> done);
+  void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
+  void Discard(uint64_t offset, uint64_t size, Callback<> done);
+  Task<> Sync();
+
+  Task<Buffer> ReadOrZero(uint64_t offset, uint64_t size);
+  void ReadRing(RingRegion region, uint64_t position, const Buffer& destination,
+                OperationCounter& reads);
+  Task<Buffer> ReadRing(RingRegion region, uint64_t position, uint64_t size);
+  // The write is durable when it completes.
+  void WriteRing(RingRegion region, uint64_t position, BufferList data, Callback<> done);
+
+  void Fail(Error error);
+  bool HasFailed() const { return error_.has_value(); }
+  // Replaces the handler. It runs from the event loop.
+  void SetFailureHandler(Callback<Error> on_failure);
+
+ private:
+  struct PendingWrite {
+    uint64_t offset = 0;
+    BufferList data;
+    Device::Durability durability = Device::Durability::kAfterSync;
+    Callback<> done;
+  };
+
+  void Submit(std::unique_ptr<PendingWrite> write);
+
+  EventLoop& loop_;
+  std::optional<Error> error_;
+  Callback<Error> on_failure_;
+  std::deque<std::unique_ptr<PendingWrite>> delayed_writes_;
+  Timer retry_timer_;
+  Timer failure_timer_;
+  std::unique_ptr<Device> device_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "store/checkpointer.h"
+#include "store/store_core.h"
+
+namespace walbd {
+
+// Moves a prefix of the journal to the block region (journal/flush-order.md).
+//
+// - Only stable entries are flushed. The others in the prefix are spilled.
+// - A block is written once in a round, and a round starts writing after the previous round's
+// writes
+//   and all earlier block-region reads have completed.
+// - An entry leaves the dirty map only after its blocks and checksums are in place.
+class FlushRound {
+ public:
+  FlushRound(StoreCore& core, Checkpointer& checkpointer, uint32_t flusher_count)
+      : core_(core), checkpointer_(checkpointer), flusher_count_(flusher_count) {}
+
+  // Batches are added in journal order.
+  void AddBatch(const Batch& batch);
+  // Serves the replica's copy and flush requests too.
+  void AddReplica(ReplicaRecord& replica);
+  void AddCallback(Callback<> done) { result_.callbacks.push_back(std::move(done)); }
+
+  // Ends by handing the round to the checkpointer.
+  Task<> Run();
+
+ private:
+  struct ReplicaWork {
+    std::shared_ptr<ReplicaRecord> replica;
+    uint64_t flush_through_seq = 0;
+    std::vector<LogEntry> unstable_entries;
+    std::vector<BlockCopyRequest> copies;
+  };
+
+  struct BlockWrite {
+    uint64_t offset = 0;
+    uint32_t order = 0;  // The last write of an offset wins.
+    uint32_t source_offset = 0;
+    const Buffer* source = nullptr;
+  };
+
+  void RemoveReplica(ReplicaRecord& replica);
+  void SelectEntries(ReplicaWork& work) const;
+  Task<> PlanEntries(ReplicaWork& work);
+  Task<> PlanSpill(ReplicaWork& work);
+  void PlanCopies(ReplicaWork& work);
+  void PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t checksum, const Buffer& source,
+                 size_t source_offset);
+  void PlanDiscard(ReplicaRecord& replica, BlockRange blocks);
+  void AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source, size_t source_offset);
+  Task<> WriteBlocks();
+  Task<> RetireEntries(ReplicaWork& work);
+  Task<> FreeEmptyExtents(ReplicaRecord& replica);
+  void CollectCallbacks(ReplicaWork& work);
+  // Returns true when the round has done enough work to yield to the event loop.
+  bool CountWork(uint64_t unit_count);
+
+  StoreCore& core_;
+  Checkpointer& checkpointer_;
+  const uint32_t flusher_count_;
+  std::vector<ReplicaWork> work_;
+  std::vector<BlockWrite> writes_;
+  // By extent: the number of planned writes when it was last discarded whole.
+  absl::flat_hash_map<uint32_t, size_t> discard_orders_;
+  uint64_t unyielded_work_ = 0;
+  RoundResult result_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,123 @@
+#include "store/flusher.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "store/flush_round.h"
+
+namespace walbd {
+namespace {
+
+// A round waits for this much data or time, which amortizes its sync and absorbs overwrites.
+constexpr uint64_t kMinRoundSize = 16 * kMiB;
+constexpr Duration kMaxFlushDelay = 100ms;
+// Rounds are small next to the journal, so that the throttle's input moves in small steps.
+constexpr uint64_t kMinRoundsPerJournal = 32;
+constexpr uint64_t kMaxRoundSize = 64 * kMiB;
+// How long an unstable entry may hold up the flusher while the journal has space.
+constexpr Duration kSpillDelay = 300ms;
+constexpr size_t kMaxPendingCheckpoints = 2;
+
+bool HasUnstableEntry(const Batch& batch) {
+  return std::ranges::any_of(batch.touches, [](const Batch::Touch& touch) {
+    return std::min(touch.last_seq, touch.replica->GetLastSeq()) > touch.replica->stable_seq;
+  });
+}
+
+}  // namespace
+
+Flusher::Flusher(StoreCore& core, uint32_t flusher_count)
+    : core_(core),
+      flusher_count_(std::max<uint32_t>(flusher_count, 1)),
+      checkpointer_(core, [this] { check_timer_.Defer(); }),
+      check_timer_(core.loop, [this] { StartRoundIfDue(); }) {}
+
+void Flusher::Start() {
+  is_started_ = true;
+  OnRequest();
+}
+
+Duration Flusher::GetBusyTime() const {
+  return busy_time_ + core_.loop.GetTime() - round_start_time_.value_or(core_.loop.GetTime());
+}
+
+bool Flusher::CanServeCopies(const ReplicaRecord& replica) const {
+  if (replica.copy_requests.empty() || !replica.base.exists) return false;
+  const BlockCopyRequest& request = replica.copy_requests.front();
+  return request.copier->is_destroyed || core_.CanMapExtents(replica, request.GetWrittenRanges());
+}
+
+Flusher::Urgency Flusher::GetRequestUrgency() {
+  Urgency urgency = Urgency::kNone;
+  if (!std::exchange(may_have_requests_, false)) return urgency;
+  for (const auto& replica : core_.replicas) {
+    const bool has_copies = !replica->copy_requests.empty();
+    may_have_requests_ |= has_copies || !replica->flush_requests.empty() || replica->is_deleted;
+    const auto is_ready = [&replica](const FlushRequest& request) {
+      return request.seq <= replica->stable_seq;
+    };
+    const bool has_flush = std::ranges::any_of(replica->flush_requests, is_ready);
+    // These are behind batches that the flusher has yet to take.
+    if ((has_flush || replica->is_deleted || (has_copies && !replica->base.exists)) &&
+        core_.journal.PeekBatch() != nullptr) {
+      return Urgency::kWholePrefix;
+    }
+    if ((has_flush && replica->base.exists) || CanServeCopies(*replica))
+      urgency = Urgency::kStablePrefix;
+  }
+  return urgency;
+}
+
+void Flusher::StartRoundIfDue() {
+  if (!is_started_ || tasks_.GetTaskCount() > 0 || core_.device.HasFailed()) return;
+  const TimePoint now = core_.loop.GetTime();
+  if (checkpointer_.GetPendingCount() >= kMaxPendingCheckpoints) {
+    stall_start_time_ = stall_start_time_.value_or(now);
+    return;
+  }
+  const Urgency urgency = GetRequestUrgency();
+  bool is_due = urgency != Urgency::kNone;
+  bool may_spill = urgency == Urgency::kWholePrefix;
+  if (const Batch* batch = core_.journal.PeekBatch()) {
+    const uint64_t journal_size = core_.superblock.journal_size;
+    const Duration age = now - batch->submit_time;
+    const bool is_unstable = HasUnstableEntry(*batch);
+    may_spill |= is_unstable && (age >= kSpillDelay ||
+                                 core_.journal.GetHead() - batch->position > journal_size / 2);
+    const bool is_large = core_.journal.GetDurablePosition() - batch->position >=
+                          std::min(kMinRoundSize, journal_size / kMinRoundsPerJournal);
+    is_due |= may_spill || (!is_unstable && (is_large || age >= kMaxFlushDelay));
+    if (!is_due)
+      check_timer_.StartOrKeepEarlier((age < kMaxFlushDelay ? kMaxFlushDelay : kSpillDelay) - age);
+  }
+  const TimePoint start_time = std::exchange(stall_start_time_, std::nullopt).value_or(now);
+  if (!is_due) return;
+  round_start_time_ = start_time;
+  tasks_.Spawn(RunRound(may_spill));
+}
+
+Task<> Flusher::RunRound(bool may_spill) {
+  FlushRound round(core_, checkpointer_, flusher_count_);
+  const uint64_t start_position = core_.flushed_state.position;
+  // A round's checksum updates also have to fit the checkpoint log.
+  const uint64_t max_size =
+      std::min(kMaxRoundSize, core_.superblock.journal_size / kMinRoundsPerJournal);
+  while (const Batch* batch = core_.journal.PeekBatch()) {
+    if (batch->position - start_position >= max_size || (!may_spill && HasUnstableEntry(*batch)))
+      break;
+    round.AddBatch(core_.journal.TakeBatch());
+  }
+  for (const auto& replica : core_.replicas) {
+    if (!replica->copy_requests.empty() || !replica->flush_requests.empty())
+      round.AddReplica(*replica);
+  }
+  co_await round.Run();
+  const Duration duration = GetBusyTime() - busy_time_;
+  busy_time_ += duration;
+  round_start_time_.reset();
+  const uint64_t size = core_.flushed_state.position - start_position;
+  if (size > 0) core_.throttle.RecordFlush(size, duration);
+  check_timer_.Defer();
+}
+
+}  // namespace walbd

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "store/checkpointer.h"
+#include "store/store_core.h"
+
+namespace walbd {
+
+// Decides when the next flush round starts and how much of the journal it takes. It needs no peer,
+// no writer and no journal space to free the journal, and drains it without being asked.
+class Flusher {
+ public:
+  Flusher(StoreCore& core, uint32_t flusher_count);
+
+  void Start();
+  // The journal's durable position advanced.
+  void OnDurable() {
+    if (tasks_.GetTaskCount() == 0) check_timer_.Defer();
+  }
+  // A replica has a copy request, a flush request or a deletion to complete.
+  void OnRequest() {
+    may_have_requests_ = true;
+    check_timer_.Defer();
+  }
+
+  Duration GetBusyTime() const;
+
+ private:
+  enum class Urgency : uint8_t { kNone, kStablePrefix, kWholePrefix };
+
+  Urgency GetRequestUrgency();
+  bool CanServeCopies(const ReplicaRecord& replica) const;
+  void StartRoundIfDue();
+  Task<> RunRound(bool may_spill);
+
+  StoreCore& core_;
+  const uint32_t flusher_count_;
+  bool is_started_ = false;
+  bool may_have_requests_ = false;
+  std::optional<TimePoint> round_start_time_;
+  std::optional<TimePoint>
+      stall_start_time_;  // Since when a round has waited for the checkpointer.
+  Duration busy_time_{};
+  Checkpointer checkpointer_;
+  Timer check_timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "store/device_io.h"
+#include "store/journal_format.h"
+#include "store/replica_record.h"
+
+namespace walbd {
+
+// One journal write, from its first record until the flusher has passed it.
+struct Batch {
+  // The state of a replica as of the end of the batch.
+  struct Touch {
+    ReplicaRecord* replica = nullptr;
+    uint64_t last_seq = 0;
+    uint64_t commit_seq = 0;
+  };
+  struct Control {
+    ReplicaRecord* replica = nullptr;  // Null for a record of the whole store.
+    ControlRecord record;
+  };
+
+  uint64_t position = 0;
+  uint64_t end_position = 0;
+  uint64_t boot_count = 0;
+  uint32_t checksum = 0;
+  bool is_written = false;
+  TimePoint submit_time;
+  absl::InlinedVector<Touch, 2> touches;
+  std::vector<Control> controls;  // Without the commit marks.
+  Buffer header;                  // Until it is submitted.
+  size_t body_size = 0;
+  Buffer payload;
+};
+
+// Group-commits records to the circular journal. Positions only grow:
+//
+//   tail <= flushed position <= durable position <= submitted position <= head
+//
+// Records are always accepted, and wait in memory while the journal is full. The space below the
+// tail keeps its content until it is overwritten, which is how entries are retained for peers.
+class Journal {
+ public:
+  // `on_durable` runs after the durable position has advanced.
+  Journal(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+          std::move_only_function<void()> on_durable);
+
+  // Recovery passes the checkpoint's state, then each batch that it reads.
+  void StartRecovery(const JournalState& state);
+  Batch& AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size);
+  static void Touch(Batch& batch, ReplicaRecord& replica);
+  void SetBootCount(uint64_t boot_count) { boot_count_ = boot_count; }
+
+  // Copies the payload. The caller adds the result to the replica and then calls TouchOpenBatch.
+  StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry);
+  void TouchOpenBatch(ReplicaRecord& replica) { Touch(batches_.back(), replica); }
+  // `record` has been applied to `replica`.
+  void AddControl(ReplicaRecord* replica, ControlRecord record);
+  // The replica's commit seq has grown.
+  void ScheduleCommit(ReplicaRecord& replica);
+  // Writes the pending commit marks without delay.
+  void AddPendingCommits();
+  void WhenDurable(Callback<> done);
+
+  uint64_t GetTail() const { return tail_; }
+  uint64_t GetHead() const;
+  uint64_t GetDurablePosition() const { return durable_position_; }
+  // The batches from this position on have not been overwritten.
+  uint64_t GetIntactPosition() const;
+  void AdvanceTail(uint64_t position);
+
+  // The oldest durable batch that the flusher has not taken, or null.
+  const Batch* PeekBatch() const { return durable_count_ > 0 ? &batches_.front() : nullptr; }
+  Batch TakeBatch();
+
+  uint64_t GetBatchCount() const { return batch_count_; }
+  uint64_t GetWrittenBytes() const { return written_bytes_; }
+
+ private:
+  Batch& GetOpenBatch(size_t record_size, size_t payload_size);
+  void AppendRecord(Batch& batch, const auto&... values);
+  void AddCommitRecord(ReplicaRecord& replica);
+  void Submit();
+  void SubmitBatch(Batch& batch);
+  void OnBatchWritten(Batch& batch);
+  void RunDurableCallbacks();
+  void StartPayloadChunk();
+
+  EventLoop& loop_;
+  StoreDevice& device_;
+  const Superblock& superblock_;
+  std::move_only_function<void()> on_durable_;
+  std::deque<Batch> batches_;  // Durable, then submitted, then waiting. The last may take records.
+  size_t durable_count_ = 0;
+  size_t submitted_count_ = 0;
+  uint64_t tail_ = 0;
+  uint64_t durable_position_ = 0;
+  uint64_t submitted_position_ = 0;
+  uint32_t previous_checksum_ = 0;
+  uint64_t boot_count_ = 0;
+  std::deque<Buffer> payload_chunks_;  // Oldest first. The last one is being filled.
+  size_t chunk_used_size_ = 0;
+  std::vector<std::shared_ptr<ReplicaRecord>> pending_commits_;
+  std::vector<ReplicaRecord*> advanced_replicas_;
+  std::deque<std::pair<uint64_t, Callback<>>> durable_callbacks_;  // With the position they await.
+  uint64_t batch_count_ = 0;
+  uint64_t written_bytes_ = 0;
+  Timer submit_timer_;
+  Timer commit_timer_;
+  Timer callback_timer_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,255 @@
+#include "store/recovery.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/validation.h"
+#include "store/journal_scanner.h"
+
+namespace walbd {
+namespace {
+
+bool IsLegalBlockCount(uint64_t block_count) {
+  return block_count > 0 && block_count <= kMaxVolumeSize / kBlockSize;
+}
+
+std::unexpected<Error> MakeInconsistencyError(std::string_view what, uint64_t replica_id) {
+  return MakeError(ErrorCode::kCorruption, "{} of replica {:016x} is inconsistent", what,
+                   replica_id);
+}
+
+class Recovery {
+ public:
+  explicit Recovery(StoreCore& core) : core_(core) {}
+
+  Task<Result<RecoveryResult>> Run();
+
+ private:
+  Status ApplyCheckpoint(Checkpoint& checkpoint);
+  Status ApplyReplicaCheckpoint(ReplicaCheckpoint& changes);
+  Status ClaimExtents();
+  Task<Status> LoadSpill(ReplicaRecord& replica);
+  Status ApplyBatch(ScannedBatch& scanned, JournalState& state);
+  Status ApplyControl(const ControlRecord& record, Batch& batch);
+  Status AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
+
+  StoreCore& core_;
+  absl::btree_map<uint64_t, ReplicaRecord*> replicas_;  // Those that are not deleted.
+  Roaring updated_extents_;
+};
+
+Status Recovery::ApplyCheckpoint(Checkpoint& checkpoint) {
+  if (checkpoint.journal.position % kBlockSize != 0 ||
+      checkpoint.journal.position > kMaxLogCounter) {
+    return MakeError(ErrorCode::kCorruption, "a checkpoint has an illegal journal position");
+  }
+  core_.flushed_state = checkpoint.journal;
+  if (checkpoint.is_snapshot) {
+    replicas_.clear();
+    core_.replicas.clear();
+  }
+  for (const uint64_t id : checkpoint.deleted_replica_ids) {
+    replicas_.erase(id);
+    core_.replicas.remove_if([id](const auto& replica) { return replica->id == id; });
+  }
+  for (ReplicaCheckpoint& changes : checkpoint.replicas) {
+    if (Status applied = ApplyReplicaCheckpoint(changes); !applied) return applied;
+  }
+  for (const ChecksumUpdate& update : checkpoint.checksum_updates) {
+    if (update.extent >= core_.superblock.extent_count ||
+        uint32_t{update.index} + update.count > kExtentBlocks) {
+      return MakeError(ErrorCode::kCorruption, "a checkpoint has an out-of-range checksum update");
+    }
+    core_.checksums.Apply(update);
+    updated_extents_.add(update.extent);
+  }
+  return {};
+}
+
+Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
+  ReplicaRecord*& slot = replicas_[changes.replica_id];
+  if (slot == nullptr) slot = &core_.AddReplica(changes.replica_id);
+  ReplicaRecord::Base& base = slot->base;
+  base.exists = true;
+  if (changes.settings) base.settings = std::move(*changes.settings);
+  if (changes.spill) base.spill = std::move(*changes.spill);
+  base.flushed_seq = changes.flushed_seq;
+  base.flushed_epoch = changes.flushed_epoch;
+  base.changed_after_seq = changes.changed_after_seq;
+  const uint64_t block_count = base.settings.block_count;
+  const auto is_in_range = [block_count](const BlockRange& range) {
+    return range.IsWithin(block_count);
+  };
+  if (!IsLegalBlockCount(block_count) || base.flushed_seq > kMaxLogCounter ||
+      base.flushed_epoch.first_seq > base.flushed_seq ||
+      (base.flushed_seq > 0 && !IsValidHistory({base.flushed_epoch})) ||
+      !std::ranges::all_of(changes.changed_blocks, is_in_range)) {
+    return MakeInconsistencyError("the checkpoint", changes.replica_id);
+  }
+  if (changes.is_change_record_cleared) base.changed_blocks = Roaring();
+  for (const BlockRange& range : changes.changed_blocks) AddRange(base.changed_blocks, range);
+  for (const auto& [logical_index, extent] : changes.mappings) {
+    slot->extents.erase(logical_index);
+    if (extent != kNoExtent)
+      slot->extents[logical_index] = {.extent = extent, .is_checkpointed = true};
+  }
+  return {};
+}
+
+Status Recovery::ClaimExtents() {
+  for (const auto& replica : core_.replicas) {
+    bool is_valid = replica->base.spill.extents.size() <= kSpillExtentCount / 2;
+    for (const auto& [logical_index, mapped] : replica->extents) {
+      is_valid &= core_.allocator.Claim(mapped.extent);
+      updated_extents_.remove(mapped.extent);
+    }
+    for (const uint32_t extent : replica->base.spill.extents)
+      is_valid &= core_.allocator.Claim(extent);
+    if (!is_valid) return MakeInconsistencyError("the extent map", replica->id);
+    core_.spill_extent_count += replica->base.spill.extents.size();
+  }
+  for (const uint32_t extent : updated_extents_) core_.checksums.Remove(extent);
+  return {};
+}
+
+Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
+  const ReplicaRecord::Base& base = replica.base;
+  replica.settings = base.settings;
+  if (base.flushed_seq > 0) replica.epochs = {base.flushed_epoch};
+  replica.freed_seq = replica.flushed_seq = replica.stable_seq = replica.commit_seq =
+      replica.journaled_commit_seq = base.flushed_seq;
+  const Buffer payloads = Buffer::Allocate(base.spill.extents.size() * kExtentSize);
+  uint64_t size = 0;
+  for (const LogEntry& entry : base.spill.entries) size += entry.checksums.size() * kBlockSize;
+  if (size > payloads.size()) co_return MakeInconsistencyError("the spill", replica.id);
+  OperationCounter reads;
+  for (uint64_t offset = 0; offset < size; offset += kExtentSize) {
+    core_.device.Read(core_.superblock.GetExtentOffset(base.spill.extents[offset / kExtentSize]),
+                      payloads.Slice(offset, std::min(kExtentSize, size - offset)), reads.Start());
+  }
+  co_await reads.WaitUntilAtMost(0);
+  uint64_t offset = 0;
+  for (const LogEntry& entry : base.spill.entries) {
+    core_.loop.CountEvent("store.spill_recovered");
+    StoredEntry stored{.entry = entry, .is_in_journal = false};
+    stored.entry.payload = payloads.Slice(offset, entry.checksums.size() * kBlockSize);
+    offset += stored.entry.payload.size();
+    stored.has_damage = !HasIntactPayload(stored.entry);
+    if (Status added = AddEntry(replica, std::move(stored)); !added) co_return added;
+  }
+  co_return Status();
+}
+
+Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
+  const LogEntry& entry = stored.entry;
+  if (!ValidateEntryFields(entry, replica.GetLastPosition(), replica.settings.block_count) ||
+      (entry.kind == EntryKind::kWrite &&
+       core_.CountUnmappedExtents(replica, {&entry.blocks, 1}) > core_.allocator.GetFreeCount())) {
+    return MakeInconsistencyError("an entry", replica.id);
+  }
+  core_.AddEntry(replica, std::move(stored));
+  return {};
+}
+
+Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
+  Batch& batch = core_.journal.AddRecoveredBatch(scanned.header, scanned.checksum, scanned.size);
+  for (ScannedBatch::Record& record : scanned.records) {
+    if (record.control.kind != RecordKind::kEntry) {
+      if (Status applied = ApplyControl(record.control, batch); !applied) return applied;
+      continue;
+    }
+    const auto replica = replicas_.find(record.control.replica_id);
+    if (replica == replicas_.end())
+      return MakeInconsistencyError("an entry", record.control.replica_id);
+    // The checkpoint omits entries that were truncated by then. The rest of that tail is skipped.
+    if (record.stored.entry.position.seq > replica->second->GetLastSeq() + 1) continue;
+    if (Status added = AddEntry(*replica->second, std::move(record.stored)); !added) return added;
+    Journal::Touch(batch, *replica->second);
+  }
+  AdvanceJournalState(batch, state);
+  return {};
+}
+
+Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
+  if (record.kind >= RecordKind::kBoot) {
+    for (const auto& [id, replica] : replicas_) replica->Apply(record);
+    batch.controls.push_back({nullptr, record});
+    return {};
+  }
+  if ((record.kind == RecordKind::kCreate) == replicas_.contains(record.replica_id)) {
+    return MakeInconsistencyError("a journal record", record.replica_id);
+  }
+  if (record.kind == RecordKind::kCreate)
+    replicas_[record.replica_id] = &core_.AddReplica(record.replica_id);
+  ReplicaRecord& replica = *replicas_.at(record.replica_id);
+  bool is_valid = true;
+  if (record.kind == RecordKind::kCreate || record.kind == RecordKind::kGrow) {
+    is_valid = IsLegalBlockCount(record.value) && record.value >= replica.settings.block_count;
+  } else if (record.kind == RecordKind::kTruncate) {
+    is_valid = record.value >= replica.commit_seq;
+  } else if (record.kind == RecordKind::kReset) {
+    is_valid = replica.flushed_seq == replica.GetLastSeq() && record.value > replica.flushed_seq &&
+               record.value <= kMaxLogCounter && !record.epochs.empty() &&
+               IsValidHistory(record.epochs) && record.epochs.back().first_seq <= record.value;
+  }
+  if (!is_valid) return MakeInconsistencyError("a journal record", record.replica_id);
+  if (record.kind == RecordKind::kCommit) {
+    replica.Commit(std::min(record.value, replica.GetLastSeq()));
+    replica.journaled_commit_seq = replica.commit_seq;
+    replica.MarkStable(replica.commit_seq);
+  } else {
+    replica.Apply(record);
+    batch.controls.push_back({&replica, record});
+  }
+  Journal::Touch(batch, replica);
+  if (record.kind == RecordKind::kDelete) {
+    replica.is_deleted = true;
+    replicas_.erase(record.replica_id);
+  }
+  return {};
+}
+
+Task<Result<RecoveryResult>> Recovery::Run() {
+  auto apply_checkpoint = [this](Checkpoint& checkpoint) { return ApplyCheckpoint(checkpoint); };
+  Status status = co_await core_.checkpoints.Recover(apply_checkpoint);
+  if (status) status = ClaimExtents();
+  for (const auto& replica : core_.replicas) {
+    if (status) status = co_await LoadSpill(*replica);
+  }
+  RecoveryResult result{.state = core_.flushed_state};
+  JournalState& state = result.state;
+  core_.journal.StartRecovery(state);
+  JournalScanner scanner(core_.device, core_.superblock, state.position);
+  const uint64_t max_position = state.position + core_.superblock.journal_size;
+  while (status) {
+    std::optional<ScannedBatch> batch = co_await scanner.ReadBatch(state.position);
+    const bool is_linked = batch && batch->header.previous_checksum == state.previous_checksum &&
+                           batch->header.boot_count >= state.boot_count &&
+                           state.position + batch->size <= max_position;
+    if (!is_linked || batch->has_damaged_payload) {
+      const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
+      result.has_lost_header = is_durable && !is_linked;
+      if (is_linked)
+        core_.loop.CountEvent(is_durable ? "store.damaged_payload" : "store.torn_batch");
+      if (!is_durable || !is_linked) break;
+    }
+    status = ApplyBatch(*batch, state);
+  }
+  if (status && core_.allocator.GetFreeCount() < core_.GetUnusedSpillReserve()) {
+    status = MakeError(ErrorCode::kCorruption, "the replicas exceed the block region");
+  }
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  for (const auto& replica : core_.replicas) replica->durable_seq = replica->GetLastSeq();
+  co_return result;
+}
+
+}  // namespace
+
+Task<Result<RecoveryResult>> RecoverStore(StoreCore& core) {
+  Recovery recovery(core);
+  co_return co_await recovery.Run();
+}
+
+}  // namespace walbd

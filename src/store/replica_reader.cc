@@ -1,0 +1,252 @@
+#include "store/replica_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "protocol/validation.h"
+
+namespace walbd {
+namespace {
+
+// Bound the time that one page of a block list takes.
+constexpr uint64_t kMaxListedIndexes = 32768;
+constexpr size_t kMaxListedExtents = 128;
+// A journal read continues across this much data of other replicas.
+constexpr uint64_t kMaxJournalReadGap = 16 * kKiB;
+constexpr uint64_t kMaxJournalReadSize = kMiB;
+
+}  // namespace
+
+ReplicaReader::ReplicaReader(StoreCore& core, ReplicaRecord& replica)
+    : core_(core), replica_(replica), delivery_timer_(core.loop, [this] {
+        StoreCore& store = core_;  // A callback may delete the replica, and this reader with it.
+        for (const auto& read : std::exchange(memory_reads_, {})) FinishRead(store, *read);
+      }) {}
+
+std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> ranges,
+                                                    Locations& locations) {
+  for (const BlockRange& range : ranges) {
+    for (uint64_t block = range.first; block < range.GetEnd(); ++block) {
+      Location& location = locations.emplace_back();
+      if (const uint64_t seq = replica_.dirty_map.Find(block); seq != 0) {
+        const LogEntry& entry = replica_.GetEntry(seq).entry;
+        const uint64_t index = block - entry.blocks.first;
+        if (entry.kind == EntryKind::kWrite)
+          location = {entry.checksums[index], &entry.payload, index * kBlockSize};
+        continue;
+      }
+      const auto mapped = replica_.extents.find(static_cast<uint32_t>(block / kExtentBlocks));
+      if (mapped == replica_.extents.end()) continue;
+      const uint32_t extent = mapped->second.extent;
+      const ChecksumTable::Checksums* checksums = core_.checksums.Find(extent);
+      if (checksums == nullptr) return extent;
+      const uint64_t index = block % kExtentBlocks;
+      location = {(*checksums)[index], nullptr,
+                  core_.superblock.GetExtentOffset(extent) + index * kBlockSize};
+    }
+  }
+  return std::nullopt;
+}
+
+void ReplicaReader::Read(std::span<const BlockRange> ranges, Callback<BlockData>&& done) {
+  Locations locations;
+  if (const std::optional<uint32_t> extent = LocateBlocks(ranges, locations)) {
+    tasks_.Spawn(LoadPageAndRead(*extent, {ranges.begin(), ranges.end()}, std::move(done)));
+  } else {
+    StartRead(locations, std::move(done));
+  }
+}
+
+Task<> ReplicaReader::LoadPageAndRead(uint32_t extent, std::vector<BlockRange> ranges,
+                                      Callback<BlockData> done) {
+  co_await core_.checksums.Load(extent);
+  Read(ranges, std::move(done));
+}
+
+void ReplicaReader::StartRead(const Locations& locations, Callback<BlockData>&& done) {
+  auto read = std::make_shared<PendingRead>();
+  read->done = std::move(done);
+  read->replica = replica_.shared_from_this();
+  size_t size = 0;
+  for (const Location& location : locations) {
+    read->data.checksums.push_back(location.checksum);
+    if (location.checksum != kHoleChecksum) size += kBlockSize;
+  }
+  core_.statistics.read_blocks += locations.size();
+  const Buffer& payload = read->data.payload = Buffer::Allocate(size);
+  size_t offset = 0;
+  for (size_t first = 0, end = 1; first < locations.size(); first = end++) {
+    const Location& location = locations[first];
+    if (location.checksum == kHoleChecksum) continue;
+    while (location.payload == nullptr && end < locations.size() &&
+           locations[end].payload == nullptr && locations[end].checksum != kHoleChecksum &&
+           locations[end].offset == location.offset + (end - first) * kBlockSize) {
+      ++end;
+    }
+    const size_t run_offset = std::exchange(offset, offset + (end - first) * kBlockSize);
+    if (location.payload != nullptr) {
+      std::copy_n(location.payload->data() + location.offset, kBlockSize,
+                  payload.data() + run_offset);
+      continue;
+    }
+    if (read->remaining_count++ == 0) read->on_device_done = core_.block_reads.Start();
+    const Buffer run = payload.Slice(run_offset, offset - run_offset);
+    core_.device.Read(location.offset, run, [&core = core_, read] {
+      if (--read->remaining_count > 0) return;
+      read->on_device_done();
+      FinishRead(core, *read);
+    });
+  }
+  if (read->remaining_count > 0) return;
+  memory_reads_.push_back(std::move(read));
+  delivery_timer_.Defer();
+}
+
+void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
+  if (read.replica->is_deleted || core.device.HasFailed()) return;
+  BlockData& data = read.data;
+  const uint8_t* input = data.payload.data();
+  uint8_t* output = data.payload.data();
+  for (uint32_t index = 0; index < data.checksums.size(); ++index) {
+    if (data.checksums[index] == kHoleChecksum) continue;
+    if (ComputeBlockChecksum(input) == data.checksums[index]) {
+      if (output != input) std::copy_n(input, kBlockSize, output);
+      output += kBlockSize;
+    } else {
+      core.loop.CountEvent("store.checksum_error");
+      ++core.statistics.checksum_error_count;
+      data.checksums[index] = kHoleChecksum;
+      data.damaged_indexes.push_back(index);
+    }
+    input += kBlockSize;
+  }
+  if (output != input) data.payload = data.payload.Slice(0, output - data.payload.data());
+  read.done(std::move(data));
+}
+
+void ReplicaReader::ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+                                Callback<Result<std::vector<LogEntry>>> done) {
+  tasks_.Spawn(RunReadEntries(after_seq, max_blocks, std::move(done)));
+}
+
+// Flushed entries are read back from journal space that appends are free to overwrite. The result
+// counts only if the journal's head has still not reached that space after the reads.
+Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
+                                     Callback<Result<std::vector<LogEntry>>> done) {
+  co_await Sleep(core_.loop, Duration::zero());
+  replica_.FreeEntries(core_.journal.GetIntactPosition());
+  bool is_freed = after_seq < replica_.freed_seq;
+  struct Run {
+    uint64_t position = 0;
+    Buffer data;
+  };
+  std::vector<LogEntry> entries;
+  std::vector<Run> runs;
+  std::vector<std::pair<size_t, uint64_t>> flushed_entries;  // Index and journal position.
+  uint64_t cost = 0;
+  for (uint64_t seq = after_seq + 1; !is_freed && seq <= replica_.durable_seq; ++seq) {
+    const StoredEntry& stored = replica_.GetEntry(seq);
+    cost += std::max<uint32_t>(stored.entry.GetCost(), 1);
+    if (cost > max_blocks && !entries.empty()) break;
+    if (stored.entry.kind == EntryKind::kWrite && stored.entry.payload.empty()) {
+      flushed_entries.emplace_back(entries.size(), stored.batch_position + stored.payload_offset);
+    }
+    entries.push_back(stored.entry);
+  }
+  OperationCounter reads;
+  for (size_t first = 0, end = 0; first < flushed_entries.size(); first = end) {
+    const uint64_t position = flushed_entries[first].second;
+    uint64_t end_position = position;
+    for (; end < flushed_entries.size() &&
+           flushed_entries[end].second - end_position <= kMaxJournalReadGap &&
+           end_position - position < kMaxJournalReadSize;
+         ++end) {
+      end_position = flushed_entries[end].second +
+                     entries[flushed_entries[end].first].blocks.count * kBlockSize;
+    }
+    const Buffer run = Buffer::Allocate(end_position - position);
+    core_.device.ReadRing(core_.superblock.GetJournal(), position, run, reads);
+    for (size_t index = first; index < end; ++index) {
+      LogEntry& entry = entries[flushed_entries[index].first];
+      entry.payload =
+          run.Slice(flushed_entries[index].second - position, entry.blocks.count * kBlockSize);
+    }
+  }
+  co_await reads.WaitUntilAtMost(0);
+  if (!flushed_entries.empty()) {
+    core_.loop.CountEvent("store.retained_entries_read");
+    is_freed = flushed_entries.front().second < core_.journal.GetIntactPosition();
+  }
+  if (core_.device.HasFailed()) co_return;
+  if (is_freed) co_return done(MakeError(ErrorCode::kNotFound, "seq {} is freed", after_seq + 1));
+  const auto damaged = std::ranges::find_if_not(entries, HasIntactPayload);
+  if (damaged != entries.end() && damaged == entries.begin()) {
+    co_return done(MakeError(ErrorCode::kCorruption, "seq {} fails its checksum", after_seq + 1));
+  }
+  entries.erase(damaged, entries.end());
+  done(std::move(entries));
+}
+
+void ReplicaReader::AddUnflushedBlocks(uint64_t through_seq, bool includes_zeros,
+                                       uint64_t first_block, uint64_t end_block, Roaring& blocks) {
+  for (uint64_t seq = replica_.flushed_seq + 1; seq <= through_seq; ++seq) {
+    const LogEntry& entry = replica_.GetEntry(seq).entry;
+    if ((includes_zeros || entry.kind == EntryKind::kWrite) && entry.blocks.first < end_block &&
+        entry.blocks.GetEnd() > first_block) {
+      AddRange(blocks, entry.blocks);
+    }
+  }
+}
+
+void ReplicaReader::ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
+                                        Callback<BlockList> done) {
+  tasks_.Spawn(RunListAllocatedBlocks(first_block, end_block, std::move(done)));
+}
+
+Task<> ReplicaReader::RunListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
+                                             Callback<BlockList> done) {
+  co_await Sleep(core_.loop, Duration::zero());
+  std::vector<uint32_t> logical_indexes;
+  const uint64_t first_index = first_block / kExtentBlocks;
+  for (uint64_t index = first_index; !replica_.extents.empty() && index * kExtentBlocks < end_block;
+       ++index) {
+    if (index - first_index == kMaxListedIndexes || logical_indexes.size() == kMaxListedExtents) {
+      end_block = index * kExtentBlocks;
+    } else if (replica_.extents.contains(static_cast<uint32_t>(index))) {
+      logical_indexes.push_back(static_cast<uint32_t>(index));
+    }
+  }
+  // Blocks move from the journal to the block region, so the journal is listed first.
+  Roaring blocks;
+  AddUnflushedBlocks(replica_.commit_seq, false, first_block, end_block, blocks);
+  for (const uint32_t logical_index : logical_indexes) {
+    const ChecksumTable::Checksums* checksums = nullptr;
+    while (checksums == nullptr && replica_.extents.contains(logical_index)) {
+      const uint32_t extent = replica_.extents.at(logical_index).extent;
+      checksums = core_.checksums.Find(extent);
+      if (checksums == nullptr) co_await core_.checksums.Load(extent);
+    }
+    for (uint32_t first = 0, end = 0; checksums != nullptr && first < kExtentBlocks;
+         first = ++end) {
+      while (end < kExtentBlocks && (*checksums)[end] != kHoleChecksum) ++end;
+      AddRange(blocks, {uint64_t{logical_index} * kExtentBlocks + first, end - first});
+    }
+  }
+  if (!core_.device.HasFailed())
+    done(ListRanges(blocks, first_block, end_block, kMaxBlockListRanges));
+}
+
+std::optional<BlockList> ReplicaReader::ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
+                                                          uint64_t first_block) {
+  const uint64_t block_count = replica_.settings.block_count;
+  // Flushed entries are in the change record, unless they were released when they were flushed.
+  if (after_seq < std::max(replica_.base.changed_after_seq, replica_.reset_seq))
+    return std::nullopt;
+  Roaring blocks;
+  AddUnflushedBlocks(through_seq, true, first_block, block_count, blocks);
+  if (after_seq < replica_.flushed_seq) blocks |= replica_.base.changed_blocks;
+  return ListRanges(blocks, first_block, block_count, kMaxBlockListRanges);
+}
+
+}  // namespace walbd

@@ -1,0 +1,134 @@
+#include "store/replica_record.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+void ApplyToSettings(const ControlRecord& record, ReplicaSettings& settings) {
+  const RecordKind kind = record.kind;
+  if (kind == RecordKind::kCreate || kind == RecordKind::kGrow) settings.block_count = record.value;
+  if (kind == RecordKind::kCreate || kind == RecordKind::kMetadata || kind == RecordKind::kReset) {
+    settings.metadata = record.metadata;
+  }
+  if (kind == RecordKind::kSuspect) settings.is_suspect = record.value != 0;
+  if (kind == RecordKind::kSuspectBoot) settings.is_suspect = true;
+}
+
+}  // namespace
+
+void ReplicaRecord::AddEntry(StoredEntry&& stored) {
+  const LogEntry& entry = entries.emplace_back(std::move(stored)).entry;
+  WALBD_CHECK(entry.position.seq == GetLastSeq());
+  unstable_cost += entry.GetCost();
+  if (entry.kind == EntryKind::kEpochStart) epochs.push_back(MakeEpochRecord(entry));
+}
+
+void ReplicaRecord::Apply(const ControlRecord& record) {
+  ApplyToSettings(record, settings);
+  if (record.kind == RecordKind::kTruncate) {
+    WALBD_CHECK(record.value >= commit_seq);
+    for (; GetLastSeq() > record.value; entries.pop_back()) {
+      const LogEntry& entry = entries.back().entry;
+      unstable_cost -= entry.GetCost();
+      ReleaseExtents(entry);
+      if (entry.kind == EntryKind::kEpochStart) epochs.pop_back();
+      if (entry.kind != EntryKind::kWrite) continue;
+      VisitExtents(entry.blocks, [this](uint32_t logical_index, uint16_t, uint16_t) {
+        possibly_empty_indexes.push_back(logical_index);
+      });
+    }
+    durable_seq = std::min(durable_seq, record.value);
+  } else if (record.kind == RecordKind::kReset) {
+    WALBD_CHECK(flushed_seq == GetLastSeq() && record.value > flushed_seq &&
+                !record.epochs.empty());
+    entries.clear();
+    epochs = {record.epochs.back()};
+    freed_seq = flushed_seq = stable_seq = commit_seq = journaled_commit_seq = durable_seq =
+        reset_seq = record.value;
+  }
+}
+
+void ReplicaRecord::Commit(uint64_t seq) {
+  while (commit_seq < seq) dirty_map.Add(GetEntry(++commit_seq).entry);
+}
+
+void ReplicaRecord::MarkStable(uint64_t seq) {
+  while (stable_seq < seq) {
+    const LogEntry& entry = GetEntry(++stable_seq).entry;
+    unstable_cost -= entry.GetCost();
+    for (const auto& copier : copiers) AddRange(copier->overwritten_blocks, entry.blocks);
+  }
+  while (epochs.size() > 1 && epochs[1].first_seq <= stable_seq) epochs.erase(epochs.begin());
+}
+
+void ReplicaRecord::ApplyToBase(const ControlRecord& record) {
+  if (record.kind == RecordKind::kTruncate) return;
+  ApplyToSettings(record, base.settings);
+  base.changes.settings = base.settings;
+  if (record.kind == RecordKind::kCreate) base.exists = true;
+  if (record.kind == RecordKind::kReset) {
+    base.flushed_seq = base.changed_after_seq = record.value;
+    base.flushed_epoch = record.epochs.back();
+    base.changed_blocks = Roaring();
+    base.changes.is_change_record_cleared = true;
+    base.changes.changed_blocks.clear();
+  }
+}
+
+void ReplicaRecord::ReleaseExtents(const LogEntry& entry) {
+  if (entry.kind != EntryKind::kWrite) return;
+  VisitExtents(entry.blocks, [this](uint32_t logical_index, uint16_t, uint16_t) {
+    --extents.at(logical_index).pending_write_count;
+  });
+}
+
+void ReplicaRecord::FreeEntries(uint64_t min_journal_position) {
+  for (; freed_seq < flushed_seq; ++freed_seq, entries.pop_front()) {
+    const StoredEntry& stored = entries.front();
+    if (freed_seq >= released_seq && stored.is_in_journal &&
+        stored.batch_position >= min_journal_position) {
+      break;
+    }
+  }
+}
+
+void AddRange(Roaring& blocks, BlockRange range) {
+  if (range.count == 1) {
+    blocks.add(static_cast<uint32_t>(range.first));
+  } else if (range.count > 1) {
+    blocks.addRange(range.first, range.GetEnd());
+  }
+}
+
+BlockList ListRanges(const Roaring& blocks, uint64_t first_block, uint64_t end_block,
+                     size_t max_range_count) {
+  constexpr uint64_t kRunProbeBlocks = 4096;
+  BlockList list{.end_block = end_block};
+  auto position = blocks.begin();
+  position.equalorlarger(static_cast<uint32_t>(first_block));
+  while (position != blocks.end() && *position < end_block) {
+    const uint64_t block = *position;
+    const bool is_adjacent = !list.ranges.empty() && list.ranges.back().GetEnd() == block &&
+                             list.ranges.back().count < UINT32_MAX / 2;
+    if (!is_adjacent && list.ranges.size() == max_range_count) {
+      list.end_block = block;
+      break;
+    }
+    if (!is_adjacent) list.ranges.push_back({.first = block});
+    // A long discard is a run of millions of blocks.
+    const uint64_t probe_end = block + kRunProbeBlocks;
+    if (block % kRunProbeBlocks == 0 && probe_end < end_block &&
+        blocks.containsRange(block, probe_end)) {
+      list.ranges.back().count += kRunProbeBlocks;
+      position.equalorlarger(static_cast<uint32_t>(probe_end));
+    } else {
+      ++list.ranges.back().count;
+      ++position;
+    }
+  }
+  return list;
+}
+
+}  // namespace walbd

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <roaring/roaring.hh>
+#include <vector>
+
+#include "store/checkpoint_format.h"
+#include "store/dirty_map.h"
+#include "store/journal_format.h"
+#include "store/replica_log.h"
+
+namespace walbd {
+
+// Extents that a replica's unstable entries may occupy: the current spill and the one it replaces.
+inline constexpr uint32_t kSpillExtentCount =
+    2 * DivideRoundingUp(kMaxUnstableBlocks, kExtentBlocks);
+
+inline uint64_t CountReservedExtents(uint64_t block_count) {
+  return DivideRoundingUp(block_count, kExtentBlocks) + kSpillExtentCount;
+}
+
+inline EpochRecord MakeEpochRecord(const LogEntry& epoch_start) {
+  return {epoch_start.position.epoch, epoch_start.position.seq, epoch_start.session_id,
+          epoch_start.generation};
+}
+
+struct StoredEntry {
+  LogEntry entry;  // Its payload is dropped when it is flushed.
+  uint64_t batch_position = 0;
+  uint32_t payload_offset = 0;  // From the start of the batch.
+  bool is_in_journal = true;    // False if it was recovered from a spill.
+  bool has_damage = false;
+};
+
+struct MappedExtent {
+  uint32_t extent = 0;
+  uint32_t pending_write_count = 0;  // Unflushed entries that write to it.
+  bool is_checkpointed = false;      // A checkpoint has, or is about to get, the mapping.
+};
+
+struct CopierState {
+  Roaring overwritten_blocks;
+  bool is_destroyed = false;
+};
+
+struct BlockCopyRequest {
+  std::shared_ptr<CopierState> copier;
+  std::vector<BlockRange> ranges;
+  BlockData data;
+  Callback<> done;
+
+  // The ranges whose extents have to be mapped.
+  std::span<const BlockRange> GetWrittenRanges() const {
+    return data.payload.empty() ? std::span<const BlockRange>() : ranges;
+  }
+};
+
+struct FlushRequest {
+  uint64_t seq = 0;
+  Callback<> done;
+};
+
+// One replica in memory, at two points of the journal: at its head, where mutations apply, and at
+// the position that the flusher has reached, which the next checkpoint records.
+struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
+  uint64_t GetLastSeq() const { return freed_seq + entries.size(); }
+  LogPosition GetLastPosition() const {
+    return {.epoch = epochs.empty() ? 0 : epochs.back().epoch, .seq = GetLastSeq()};
+  }
+  StoredEntry& GetEntry(uint64_t seq) {
+    WALBD_CHECK(seq - freed_seq - 1 < entries.size());
+    return entries[seq - freed_seq - 1];
+  }
+
+  // The entry's extents are mapped.
+  void AddEntry(StoredEntry&& stored);
+  // Applies a record at the head. The caller has validated it.
+  void Apply(const ControlRecord& record);
+  void Commit(uint64_t seq);
+  void MarkStable(uint64_t seq);
+  // Applies a record at the flusher's position.
+  void ApplyToBase(const ControlRecord& record);
+  // Called when `entry` is in the block region or leaves the log.
+  void ReleaseExtents(const LogEntry& entry);
+  // Forgets flushed entries that no peer needs or that start below `min_journal_position`.
+  void FreeEntries(uint64_t min_journal_position);
+
+  uint64_t id = 0;
+  ReplicaLog::Observer* observer = nullptr;
+  bool is_deleted = false;
+  Callback<> on_deleted;  // Runs when its extents are free.
+  bool is_in_round = false;
+
+  // At the head.
+  ReplicaSettings settings;
+  EpochHistory epochs;
+  std::deque<StoredEntry> entries;  // After freed_seq.
+  uint64_t freed_seq = 0;
+  uint64_t flushed_seq = 0;
+  uint64_t stable_seq = 0;
+  uint64_t commit_seq = 0;
+  uint64_t journaled_commit_seq = 0;
+  uint64_t durable_seq = 0;
+  uint64_t released_seq = 0;
+  uint64_t reset_seq = 0;  // The base of the last ResetLog.
+  uint64_t unstable_cost = 0;
+  DirtyMap dirty_map;
+  absl::flat_hash_map<uint32_t, MappedExtent> extents;  // By logical index.
+  std::vector<uint32_t> possibly_empty_indexes;
+  std::vector<std::shared_ptr<CopierState>> copiers;
+  std::deque<BlockCopyRequest> copy_requests;
+  std::vector<FlushRequest> flush_requests;
+
+  // At the flusher's position.
+  struct Base {
+    bool exists = false;
+    ReplicaSettings settings;
+    uint64_t flushed_seq = 0;
+    EpochRecord flushed_epoch;
+    Spill spill;
+    uint64_t changed_after_seq = 0;
+    Roaring changed_blocks;
+    ReplicaCheckpoint changes;  // The optional parts of the next checkpoint.
+  } base;
+
+  // For the journal.
+  uint64_t touched_batch_position = UINT64_MAX;
+  size_t touch_index = 0;
+  bool has_pending_commit = false;
+  bool has_pending_notification = false;
+
+  // For admission.
+  uint64_t virtual_time = 0;
+  bool is_throttled = false;
+  bool is_blocked = false;
+};
+
+// Calls `visit(logical_index, index_in_extent, count)` for each extent that `blocks` overlaps.
+void VisitExtents(BlockRange blocks, auto visit) {
+  for (uint64_t block = blocks.first; block < blocks.GetEnd();) {
+    const auto index = static_cast<uint16_t>(block % kExtentBlocks);
+    const auto count =
+        static_cast<uint16_t>(std::min<uint64_t>(kExtentBlocks - index, blocks.GetEnd() - block));
+    visit(static_cast<uint32_t>(block / kExtentBlocks), index, count);
+    block += count;
+  }
+}
+
+void AddRange(Roaring& blocks, BlockRange range);
+// Returns the blocks in [first_block, end_block) as at most `max_range_count` ranges.
+BlockList ListRanges(const Roaring& blocks, uint64_t first_block, uint64_t end_block,
+                     size_t max_range_count);
+
+}  // namespace walbd

@@ -1,0 +1,44 @@
+#pragma once
+
+// The envelope of every on-disk record: a magic number, the format version, the size of the body
+// and a CRC32C of all three and the body, padded with zeros to whole blocks.
+
+#include <cstdint>
+#include <optional>
+
+#include "base/buffer.h"
+#include "base/codec.h"
+#include "base/units.h"
+
+namespace walbd {
+
+inline constexpr uint32_t kDiskFormatVersion = 1;
+
+struct Envelope {
+  uint32_t checksum = 0;
+  uint32_t version = 0;
+  uint64_t magic = 0;
+  uint64_t body_size = 0;
+
+  uint64_t GetPaddedSize() const { return RoundUp(sizeof(Envelope) + body_size, kBlockSize); }
+};
+static_assert(sizeof(Envelope) == 24);
+
+// Returns the envelope at the start of `bytes` if it has `magic` and fits in `max_size` bytes.
+std::optional<Envelope> PeekEnvelope(ByteSpan bytes, uint64_t magic, uint64_t max_size);
+
+// Returns the body of the record in `bytes` if its version is current and its checksum matches.
+std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic);
+
+// Fills in the envelope and padding of `record`, which holds a body of `body_size` bytes.
+void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size);
+
+Buffer SealRecord(uint64_t magic, const auto&... values) {
+  const Envelope envelope{.body_size = GetEncodedSize(values...)};
+  Buffer record = Buffer::Allocate(envelope.GetPaddedSize());
+  EncodeTo(record.data() + sizeof(Envelope), values...);
+  SealInPlace(record, magic, envelope.body_size);
+  return record;
+}
+
+}  // namespace walbd

@@ -1,0 +1,211 @@
+#include "store/store.h"
+
+#include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "store/flusher.h"
+#include "store/recovery.h"
+#include "store/store_core.h"
+#include "store/stored_replica.h"
+
+namespace walbd {
+namespace {
+
+// A snapshot with every replica's spill at its limit still fits in a quarter of the checkpoint log.
+constexpr uint64_t kCheckpointLogBytesPerReplica = 512 * kKiB;
+
+class DiskStore final : public Store {
+ public:
+  DiskStore(EventLoop& loop, std::unique_ptr<Device> device, const Superblock& superblock,
+            const StoreOptions& options)
+      : core_(loop, std::move(device), superblock, [this] { OnDurable(); }),
+        flusher_(core_, options.flusher_count) {
+    core_.overcommit_ratio = options.overcommit_ratio;
+  }
+
+  Task<Status> Boot(std::optional<StoreProgress> published);
+  // Returns when `task` has finished or the store has failed.
+  Task<Status> RunUntilFailure(Task<Status> task);
+
+  void SetFailureHandler(Callback<Error> on_failure) override {
+    core_.device.SetFailureHandler(std::move(on_failure));
+  }
+  StoreIdentity GetIdentity() const override {
+    return {.cluster_id = core_.superblock.cluster_id, .store_id = core_.superblock.store_id};
+  }
+  StoreProgress GetProgress() const override {
+    return {.boot_count = boot_count_,
+            .durable_position = core_.journal.GetDurablePosition() + progress_offset_};
+  }
+  StoreStatistics GetStatistics() const override;
+  bool WasClosedCleanly() const override { return was_closed_cleanly_; }
+  std::vector<ReplicaLog*> GetReplicas() override;
+  Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,
+                                    ByteSpan metadata) override;
+  void DeleteReplica(uint64_t replica_id, Callback<> done) override;
+  Task<Status> Close() override {
+    return RunUntilFailure(JournalStoreRecord(RecordKind::kClose, 0));
+  }
+
+ private:
+  void OnDurable() {
+    flusher_.OnDurable();
+    if (!core_.blocked_replicas.empty()) core_.WakeBlockedReplicas();
+  }
+  StoredReplica& AddLog(ReplicaRecord& record) {
+    return *(logs_[record.id] = std::make_unique<StoredReplica>(core_, flusher_, record));
+  }
+  Task<Status> JournalStoreRecord(RecordKind kind, uint64_t value);
+
+  StoreCore core_;
+  Flusher flusher_;
+  absl::btree_map<uint64_t, std::unique_ptr<StoredReplica>> logs_;
+  uint64_t boot_count_ = 0;
+  uint64_t progress_offset_ = 0;
+  bool was_closed_cleanly_ = false;
+};
+
+Task<> ForwardStatus(EventLoop& loop, Task<Status> task, Callback<Status> done) {
+  Status status = co_await std::move(task);
+  // The caller may destroy the store, so it must not resume inside one of the store's callbacks.
+  co_await Sleep(loop, Duration::zero());
+  done(std::move(status));
+}
+
+Task<Status> DiskStore::RunUntilFailure(Task<Status> task) {
+  Future<Status> result;
+  SetFailureHandler(
+      [done = result.MakeCallback()](Error error) { done(std::unexpected(std::move(error))); });
+  TaskGroup tasks;
+  tasks.Spawn(ForwardStatus(core_.loop, std::move(task), result.MakeCallback()));
+  Status status = co_await result;
+  co_await Sleep(core_.loop, Duration::zero());  // Lets the task finish before it is destroyed.
+  SetFailureHandler(nullptr);
+  co_return status;
+}
+
+Task<Status> DiskStore::JournalStoreRecord(RecordKind kind, uint64_t value) {
+  const ControlRecord record{.kind = kind, .value = value};
+  for (const auto& replica : core_.replicas) replica->Apply(record);
+  core_.journal.AddPendingCommits();
+  core_.journal.AddControl(nullptr, record);
+  Future<> durable;
+  core_.journal.WhenDurable(durable.MakeCallback());
+  co_await durable;
+  co_return Status();
+}
+
+Task<Status> DiskStore::Boot(std::optional<StoreProgress> published) {
+  // After a crash of the process alone, what it wrote last may be readable and not durable.
+  co_await core_.device.Sync();
+  const Result<RecoveryResult> recovered = co_await RecoverStore(core_);
+  if (!recovered) co_return std::unexpected(recovered.error());
+  Status repaired = co_await WriteSuperblock(core_.device.GetRawDevice(), core_.superblock);
+  if (!repaired) co_return repaired;
+
+  const JournalState& state = recovered->state;
+  const StoreProgress expected = published.value_or(StoreProgress());
+  const uint64_t position = state.position + state.progress_offset;
+  const bool is_old_copy =
+      state.boot_count < expected.boot_count || position < expected.durable_position;
+  const bool is_suspect = is_old_copy || recovered->has_lost_header;
+  if (is_suspect) {
+    core_.loop.CountEvent(recovered->has_lost_header ? "store.lost_header" : "store.old_copy");
+    spdlog::error("store {:016x} {}; every replica on it will be replaced",
+                  core_.superblock.store_id,
+                  recovered->has_lost_header ? "has a damaged journal header"
+                                             : "is behind its published progress");
+  }
+  was_closed_cleanly_ = state.is_closed;
+  boot_count_ = std::max(state.boot_count, expected.boot_count) + 1;
+  progress_offset_ = std::max(position, expected.durable_position) - state.position;
+  for (const auto& record : core_.replicas) {
+    if (!record->is_deleted) AddLog(*record);
+  }
+  core_.journal.SetBootCount(boot_count_);
+  core_.checkpoints.ResumeCompaction();
+  flusher_.Start();
+  co_return co_await JournalStoreRecord(is_suspect ? RecordKind::kSuspectBoot : RecordKind::kBoot,
+                                        progress_offset_);
+}
+
+StoreStatistics DiskStore::GetStatistics() const {
+  StoreStatistics statistics = core_.statistics;
+  const uint64_t extent_count = core_.superblock.extent_count;
+  const Journal& journal = core_.journal;
+  statistics.capacity_bytes = extent_count * kExtentSize;
+  statistics.reserved_bytes = core_.GetReservedExtentCount() * kExtentSize;
+  statistics.allocated_bytes = (extent_count - core_.allocator.GetFreeCount()) * kExtentSize;
+  statistics.journal_size_bytes = core_.superblock.journal_size;
+  statistics.journal_unflushed_bytes = journal.GetHead() - journal.GetTail();
+  uint64_t retained_position = journal.GetTail();
+  for (const auto& replica : core_.replicas) {
+    if (std::max(replica->freed_seq, replica->released_seq) < replica->flushed_seq) {
+      retained_position = std::min(retained_position, replica->entries.front().batch_position);
+    }
+    for (const LogEntry& entry : replica->base.spill.entries) {
+      statistics.spilled_bytes += entry.checksums.size() * kBlockSize;
+    }
+  }
+  statistics.journal_retained_bytes =
+      journal.GetTail() - std::max(retained_position, journal.GetIntactPosition());
+  statistics.journal_batch_count = journal.GetBatchCount();
+  statistics.journal_written_bytes = journal.GetWrittenBytes();
+  statistics.metadata_written_bytes = core_.checkpoints.GetWrittenBytes();
+  statistics.throttle_delay_ns = core_.throttle.GetTotalDelay().count();
+  statistics.flusher_busy_ns = flusher_.GetBusyTime().count();
+  return statistics;
+}
+
+std::vector<ReplicaLog*> DiskStore::GetReplicas() {
+  std::vector<ReplicaLog*> logs;
+  logs.reserve(logs_.size());
+  for (const auto& [id, log] : logs_) logs.push_back(log.get());
+  return logs;
+}
+
+Result<ReplicaLog*> DiskStore::CreateReplica(uint64_t replica_id, uint64_t block_count,
+                                             ByteSpan metadata) {
+  if (logs_.contains(replica_id)) {
+    return MakeError(ErrorCode::kAlreadyExists, "replica {:016x} exists", replica_id);
+  }
+  const uint64_t max_count = core_.superblock.checkpoint_log_size / kCheckpointLogBytesPerReplica;
+  if (core_.replicas.size() >= max_count) {
+    return MakeError(ErrorCode::kNoSpace, "the store already holds its maximum of {} replicas",
+                     max_count);
+  }
+  if (Status reserved = core_.CheckReservation(CountReservedExtents(block_count)); !reserved) {
+    return std::unexpected(std::move(reserved.error()));
+  }
+  if (core_.allocator.GetFreeCount() < core_.GetUnusedSpillReserve() + kSpillExtentCount) {
+    return MakeError(ErrorCode::kNoSpace, "the block region is full");
+  }
+  StoredReplica& log = AddLog(core_.AddReplica(replica_id));
+  log.Mutate({.kind = RecordKind::kCreate,
+              .value = block_count,
+              .metadata = {metadata.begin(), metadata.end()}});
+  return &log;
+}
+
+void DiskStore::DeleteReplica(uint64_t replica_id, Callback<> done) {
+  auto log = logs_.extract(replica_id);
+  log ? log.mapped()->Delete(std::move(done)) : core_.journal.WhenDurable(std::move(done));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Store>>> Store::Open(EventLoop& loop, std::unique_ptr<Device> device,
+                                                 StoreOptions options) {
+  const Result<Superblock> superblock = co_await ReadSuperblock(*device);
+  co_await Sleep(loop, Duration::zero());  // The device is not destroyed inside its own callback.
+  if (!superblock) co_return std::unexpected(superblock.error());
+  auto store = std::make_unique<DiskStore>(loop, std::move(device), *superblock, options);
+  Status status = co_await store->RunUntilFailure(store->Boot(options.published_progress));
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  co_return std::unique_ptr<Store>(std::move(store));
+}
+
+}  // namespace walbd

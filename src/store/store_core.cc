@@ -1,0 +1,104 @@
+#include "store/store_core.h"
+
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace walbd {
+
+StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
+                     const Superblock& stored_superblock,
+                     std::move_only_function<void()> on_durable)
+    : loop(event_loop),
+      superblock(stored_superblock),
+      device(loop, std::move(raw_device)),
+      checksums(loop, device, superblock),
+      checkpoints(loop, device, superblock, checksums),
+      journal(loop, device, superblock, std::move(on_durable)),
+      throttle(loop, journal, superblock.journal_size),
+      allocator(superblock.extent_count) {}
+
+ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {
+  ReplicaRecord& replica = *replicas.emplace_back(std::make_shared<ReplicaRecord>());
+  replica.id = replica_id;
+  return replica;
+}
+
+bool StoreCore::CanMapExtents(const ReplicaRecord& replica,
+                              std::span<const BlockRange> blocks) const {
+  const uint64_t unmapped_count = CountUnmappedExtents(replica, blocks);
+  return unmapped_count == 0 ||
+         allocator.GetFreeCount() >= GetUnusedSpillReserve() + unmapped_count;
+}
+
+uint64_t StoreCore::CountUnmappedExtents(const ReplicaRecord& replica,
+                                         std::span<const BlockRange> blocks) {
+  uint64_t unmapped_count = 0;
+  uint32_t previous_index = kNoExtent;
+  for (const BlockRange& range : blocks) {
+    VisitExtents(range, [&](uint32_t logical_index, uint16_t, uint16_t) {
+      if (std::exchange(previous_index, logical_index) == logical_index) return;
+      if (!replica.extents.contains(logical_index)) ++unmapped_count;
+    });
+  }
+  return unmapped_count;
+}
+
+uint64_t StoreCore::GetReservedExtentCount() const {
+  uint64_t extent_count = 0;
+  for (const auto& replica : replicas)
+    extent_count += CountReservedExtents(replica->settings.block_count);
+  return extent_count;
+}
+
+Status StoreCore::CheckReservation(uint64_t extent_count) const {
+  const auto limit = static_cast<uint64_t>(superblock.extent_count * overcommit_ratio);
+  const uint64_t reserved_count = GetReservedExtentCount();
+  if (reserved_count + extent_count <= limit) return {};
+  return MakeError(ErrorCode::kNoSpace,
+                   "the store cannot reserve {} more bytes: {} of {} are reserved",
+                   extent_count * kExtentSize, reserved_count * kExtentSize, limit * kExtentSize);
+}
+
+MappedExtent& StoreCore::MapExtent(ReplicaRecord& replica, uint32_t logical_index) {
+  const auto [position, is_new] = replica.extents.try_emplace(logical_index);
+  if (is_new) {
+    position->second.extent = allocator.Allocate();
+    checksums.Apply({position->second.extent, 0, kExtentBlocks, kHoleChecksum});
+  }
+  return position->second;
+}
+
+void StoreCore::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
+  if (stored.entry.kind == EntryKind::kWrite) {
+    VisitExtents(stored.entry.blocks, [&](uint32_t logical_index, uint16_t, uint16_t) {
+      ++MapExtent(replica, logical_index).pending_write_count;
+    });
+  }
+  replica.AddEntry(std::move(stored));
+}
+
+void StoreCore::BlockReplica(ReplicaRecord& replica) {
+  if (!std::exchange(replica.is_blocked, true))
+    blocked_replicas.push_back(replica.shared_from_this());
+}
+
+void StoreCore::WakeBlockedReplicas() {
+  for (const auto& replica : std::exchange(blocked_replicas, {})) {
+    replica->is_blocked = false;
+    if (replica->observer != nullptr) replica->observer->OnAdmissionReady();
+  }
+}
+
+void AdvanceJournalState(const Batch& batch, JournalState& state) {
+  state.position = batch.end_position;
+  state.previous_checksum = batch.checksum;
+  state.boot_count = batch.boot_count;
+  for (const auto& [replica, record] : batch.controls) {
+    if (replica != nullptr) continue;
+    state.is_closed = record.kind == RecordKind::kClose;
+    if (!state.is_closed) state.progress_offset = record.value;
+  }
+}
+
+}  // namespace walbd

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "store/checkpoint_log.h"
+#include "store/checksum_table.h"
+#include "store/device_io.h"
+#include "store/extent_allocator.h"
+#include "store/journal.h"
+#include "store/replica_record.h"
+#include "store/throttle.h"
+
+namespace walbd {
+
+// The state that the parts of an open store share.
+struct StoreCore {
+  StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
+            const Superblock& stored_superblock, std::move_only_function<void()> on_durable);
+
+  ReplicaRecord& AddReplica(uint64_t replica_id);
+
+  // Whether the extents that `blocks` lacks can be allocated without using the spill reserve.
+  bool CanMapExtents(const ReplicaRecord& replica, std::span<const BlockRange> blocks) const;
+  // `blocks` is ascending.
+  static uint64_t CountUnmappedExtents(const ReplicaRecord& replica,
+                                       std::span<const BlockRange> blocks);
+  uint64_t GetReservedExtentCount() const;
+  // Checks that `extent_count` more extents can be promised to replicas.
+  Status CheckReservation(uint64_t extent_count) const;
+  uint64_t GetUnusedSpillReserve() const {
+    const uint64_t reserve = replicas.size() * kSpillExtentCount;
+    return reserve - std::min(reserve, spill_extent_count);
+  }
+  MappedExtent& MapExtent(ReplicaRecord& replica, uint32_t logical_index);
+  // Maps the entry's extents and appends it to the replica in memory.
+  void AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
+
+  // `replica` was refused for its spill reserve or for lack of extents.
+  void BlockReplica(ReplicaRecord& replica);
+  void WakeBlockedReplicas();
+
+  EventLoop& loop;
+  const Superblock superblock;
+  // In order of creation. A deleted replica stays until the flusher has passed its deletion.
+  std::list<std::shared_ptr<ReplicaRecord>> replicas;
+  StoreDevice device;
+  ChecksumTable checksums;
+  CheckpointLog checkpoints;
+  Journal journal;
+  Throttle throttle;
+  ExtentAllocator allocator;
+  double overcommit_ratio = 1;
+  uint64_t spill_extent_count = 0;
+  JournalState flushed_state;  // At the flusher's position.
+  OperationCounter
+      block_reads;  // Of the block region. Each flush round waits for the earlier ones.
+  std::vector<std::shared_ptr<ReplicaRecord>> blocked_replicas;
+  StoreStatistics statistics;
+};
+
+// Applies a batch's records of the whole store.
+void AdvanceJournalState(const Batch& batch, JournalState& state);
+
+}  // namespace walbd

@@ -1,0 +1,118 @@
+#include "store/stored_replica.h"
+
+#include <utility>
+
+namespace walbd {
+namespace {
+
+class StoredCopier final : public ReplicaLog::Copier {
+ public:
+  StoredCopier(ReplicaRecord& record, Flusher& flusher) : record_(record), flusher_(flusher) {
+    record_.copiers.push_back(state_);
+  }
+  StoredCopier(const StoredCopier&) = delete;
+  StoredCopier& operator=(const StoredCopier&) = delete;
+  ~StoredCopier() override {
+    state_->is_destroyed = true;
+    std::erase(record_.copiers, state_);
+  }
+
+  bool IsOverwritten(uint64_t block) const override {
+    return state_->overwritten_blocks.contains(static_cast<uint32_t>(block));
+  }
+
+  void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) override {
+    if (reinterpret_cast<uintptr_t>(data.payload.data()) % kBlockSize != 0) {
+      data.payload = Buffer::CopyFrom(data.payload.span());  // Direct I/O needs the alignment.
+    }
+    record_.copy_requests.push_back({state_, std::move(ranges), std::move(data), std::move(done)});
+    flusher_.OnRequest();
+  }
+
+ private:
+  ReplicaRecord& record_;
+  Flusher& flusher_;
+  std::shared_ptr<CopierState> state_ = std::make_shared<CopierState>();
+};
+
+}  // namespace
+
+void StoredReplica::Mutate(ControlRecord record) {
+  record_.Apply(record);
+  core_.journal.AddControl(&record_, std::move(record));
+}
+
+void StoredReplica::Delete(Callback<> done) {
+  Mutate({.kind = RecordKind::kDelete});
+  record_.is_deleted = true;
+  record_.on_deleted = std::move(done);
+  record_.observer = nullptr;
+  record_.copy_requests.clear();
+  record_.flush_requests.clear();
+  core_.throttle.Remove(record_);
+  flusher_.OnRequest();
+}
+
+bool StoredReplica::TryAdmit(const LogEntry& entry) {
+  const uint32_t cost = entry.GetCost();
+  if (cost == 0) return true;
+  if (record_.unstable_cost + cost > kMaxUnstableBlocks) {
+    core_.loop.CountEvent("store.unstable_limit");
+    core_.journal.AddPendingCommits();
+  } else if (entry.kind == EntryKind::kWrite && !core_.CanMapExtents(record_, {&entry.blocks, 1})) {
+    core_.loop.CountEvent("store.no_free_extent");
+  } else {
+    return core_.throttle.TryAdmit(record_, cost);
+  }
+  core_.BlockReplica(record_);
+  return false;
+}
+
+void StoredReplica::Append(const LogEntry& entry) {
+  core_.AddEntry(record_, core_.journal.AddEntry(record_.id, entry));
+  core_.journal.TouchOpenBatch(record_);
+  core_.statistics.appended_blocks += entry.checksums.size();
+}
+
+void StoredReplica::Commit(uint64_t seq) {
+  if (seq <= record_.commit_seq) return;
+  record_.Commit(seq);
+  core_.journal.ScheduleCommit(record_);
+  if (record_.is_blocked) core_.journal.AddPendingCommits();
+}
+
+Status StoredReplica::Grow(uint64_t block_count) {
+  if (block_count <= GetBlockCount()) return {};
+  const uint64_t extent_count =
+      CountReservedExtents(block_count) - CountReservedExtents(GetBlockCount());
+  if (Status reserved = core_.CheckReservation(extent_count); !reserved) return reserved;
+  Mutate({.kind = RecordKind::kGrow, .value = block_count});
+  return {};
+}
+
+void StoredReplica::WhenDurable(Callback<> done) {
+  core_.journal.WhenDurable(
+      [record = record_.shared_from_this(), done = std::move(done)]() mutable {
+        if (!record->is_deleted) done();
+      });
+}
+
+void StoredReplica::Flush(Callback<> done) {
+  record_.flush_requests.push_back({record_.commit_seq, std::move(done)});
+  core_.journal.AddPendingCommits();
+  flusher_.OnRequest();
+}
+
+void StoredReplica::ResetLog(uint64_t base_seq, EpochHistory epochs, ByteSpan metadata) {
+  WALBD_CHECK(record_.copiers.empty() && !epochs.empty());
+  Mutate({.kind = RecordKind::kReset,
+          .value = base_seq,
+          .metadata = {metadata.begin(), metadata.end()},
+          .epochs = {epochs.back()}});
+}
+
+std::unique_ptr<ReplicaLog::Copier> StoredReplica::CreateCopier() {
+  return std::make_unique<StoredCopier>(record_, flusher_);
+}
+
+}  // namespace walbd

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "store/flusher.h"
+#include "store/replica_log.h"
+#include "store/replica_reader.h"
+#include "store/store_core.h"
+
+namespace walbd {
+
+// The ReplicaLog of a replica in a store: turns each mutation into a journal record.
+class StoredReplica final : public ReplicaLog {
+ public:
+  StoredReplica(StoreCore& core, Flusher& flusher, ReplicaRecord& record)
+      : core_(core), flusher_(flusher), record_(record), reader_(core, record) {}
+
+  // Applies `record` to the replica and journals it.
+  void Mutate(ControlRecord record);
+  // The object is destroyed next.
+  void Delete(Callback<> done);
+
+  void SetObserver(Observer* observer) override { record_.observer = observer; }
+  uint64_t GetReplicaId() const override { return record_.id; }
+  uint64_t GetBlockCount() const override { return record_.settings.block_count; }
+  LogPosition GetLastPosition() const override { return record_.GetLastPosition(); }
+  uint64_t GetDurableSeq() const override { return record_.durable_seq; }
+  uint64_t GetCommitSeq() const override { return record_.commit_seq; }
+  uint64_t GetStableSeq() const override { return record_.stable_seq; }
+  uint64_t GetFreedSeq() const override { return record_.freed_seq; }
+  const EpochHistory& GetEpochs() const override { return record_.epochs; }
+  ByteSpan GetMetadata() const override { return record_.settings.metadata; }
+  bool IsSuspect() const override { return record_.settings.is_suspect; }
+
+  bool TryAdmit(const LogEntry& entry) override;
+  void Append(const LogEntry& entry) override;
+  uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
+  void Commit(uint64_t seq) override;
+  void Release(uint64_t seq) override { record_.released_seq = seq; }
+  void Truncate(uint64_t last_seq) override {
+    Mutate({.kind = RecordKind::kTruncate, .value = last_seq});
+  }
+  void SetMetadata(ByteSpan metadata) override {
+    Mutate({.kind = RecordKind::kMetadata, .metadata = {metadata.begin(), metadata.end()}});
+  }
+  void SetSuspect(bool is_suspect) override {
+    Mutate({.kind = RecordKind::kSuspect, .value = is_suspect ? 1U : 0U});
+  }
+  Status Grow(uint64_t block_count) override;
+  void WhenDurable(Callback<> done) override;
+  void Flush(Callback<> done) override;
+  void ResetLog(uint64_t base_seq, EpochHistory epochs, ByteSpan metadata) override;
+  std::unique_ptr<Copier> CreateCopier() override;
+
+  void Read(std::span<const BlockRange> ranges, Callback<BlockData> done) override {
+    reader_.Read(ranges, std::move(done));
+  }
+  void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
+                   Callback<Result<std::vector<LogEntry>>> done) override {
+    reader_.ReadEntries(after_seq, max_blocks, std::move(done));
+  }
+  void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
+                           Callback<BlockList> done) override {
+    reader_.ListAllocatedBlocks(first_block, end_block, std::move(done));
+  }
+  std::optional<BlockList> ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
+                                             uint64_t first_block) override {
+    return reader_.ListChangedBlocks(after_seq, through_seq, first_block);
+  }
+
+ private:
+  StoreCore& core_;
+  Flusher& flusher_;
+  ReplicaRecord& record_;
+  ReplicaReader reader_;
+};
+
+}  // namespace walbd

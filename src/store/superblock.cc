@@ -1,0 +1,157 @@
+#include "store/superblock.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "store/checkpoint_log.h"
+#include "store/device_io.h"
+#include "store/sealed_record.h"
+
+namespace walbd {
+namespace {
+
+constexpr uint64_t kMaxJournalSize = 64 * kGiB;
+constexpr uint64_t kMinCheckpointLogSize = 4 * kMiB;
+constexpr uint64_t kMaxCheckpointLogSize = 2 * kGiB;
+constexpr uint32_t kMaxExtentCount = uint32_t{1} << 28;
+constexpr uint32_t kMinExtentCount = 8;
+
+bool IsZero(const Buffer& buffer) {
+  return std::ranges::all_of(buffer.span(), [](uint8_t byte) { return byte == 0; });
+}
+
+bool IsLegalSize(uint64_t size, uint64_t min_size, uint64_t max_size) {
+  return size % kBlockSize == 0 && size >= min_size && size <= max_size;
+}
+
+Status ValidateGeometry(const Superblock& superblock, uint64_t device_size) {
+  if (!IsLegalSize(superblock.journal_size, kMinJournalSize, kMaxJournalSize) ||
+      !IsLegalSize(superblock.checkpoint_log_size, kMinCheckpointLogSize, kMaxCheckpointLogSize) ||
+      superblock.extent_count > kMaxExtentCount) {
+    return MakeError(ErrorCode::kCorruption, "the superblock has an illegal geometry");
+  }
+  const uint64_t size = superblock.GetExtentOffset(superblock.extent_count);
+  if (size <= device_size) return {};
+  return MakeError(ErrorCode::kCorruption, "the device has {} bytes, but was formatted with {}",
+                   device_size, size);
+}
+
+Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
+  if (!IsLegalSize(journal_size, kMinJournalSize, kMaxJournalSize)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "journal size {} is not a multiple of 4 KiB between 4 MiB and 64 GiB",
+                     journal_size);
+  }
+  Superblock superblock{
+      .journal_size = journal_size,
+      .checkpoint_log_size = std::clamp(RoundUp(device_size / 128, kMiB), kMinCheckpointLogSize,
+                                        kMaxCheckpointLogSize)};
+  const uint64_t fixed_size = superblock.GetChecksumPageOffset(0);
+  const uint64_t min_size = fixed_size + kMinExtentCount * (kExtentSize + kBlockSize);
+  if (device_size < min_size) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the device has {} bytes; a journal of {} bytes needs at least {}",
+                     device_size, journal_size, min_size);
+  }
+  superblock.extent_count =
+      std::min<uint64_t>((device_size - fixed_size) / (kExtentSize + kBlockSize), kMaxExtentCount);
+  return superblock;
+}
+
+// Writing every block once means that no later journal write has to allocate space.
+Task<Status> ZeroJournal(Device& device, RingRegion journal) {
+  const Buffer zeros = Buffer::AllocateZeroed(kMinJournalSize);
+  for (uint64_t position = 0; position < journal.size; position += zeros.size()) {
+    Buffer data = zeros.Slice(0, std::min(zeros.size(), journal.size - position));
+    Status status = co_await WriteDevice(device, journal.offset + position, std::move(data),
+                                         Device::Durability::kAfterSync);
+    if (!status) co_return status;
+  }
+  co_return co_await SyncDevice(device);
+}
+
+}  // namespace
+
+Task<Result<Superblock>> ReadSuperblock(Device& device) {
+  if (device.GetSize() < kHeaderRegionSize) {
+    co_return MakeError(ErrorCode::kInvalidArgument, "the device has only {} bytes",
+                        device.GetSize());
+  }
+  bool is_format_interrupted = false;
+  std::optional<uint32_t> found_version;
+  for (const uint64_t offset : kSuperblockOffsets) {
+    const Result<Buffer> block = co_await ReadDevice(device, offset, kBlockSize);
+    if (!block) continue;
+    if (const auto envelope = PeekEnvelope(block->span(), kSuperblockMagic, kBlockSize)) {
+      found_version = envelope->version;
+    }
+    const std::optional<ByteSpan> body = UnsealRecord(block->span(), kSuperblockMagic);
+    Superblock superblock;
+    if (!body || !Decode(*body, superblock)) continue;
+    is_format_interrupted = !superblock.is_formatted;
+    if (is_format_interrupted) continue;
+    if (Status valid = ValidateGeometry(superblock, device.GetSize()); !valid) {
+      co_return std::unexpected(std::move(valid.error()));
+    }
+    co_return superblock;
+  }
+  if (is_format_interrupted) co_return MakeError(ErrorCode::kNotFound, "a format was interrupted");
+  if (found_version && *found_version > kDiskFormatVersion) {
+    co_return MakeError(ErrorCode::kUnsupported,
+                        "the store has the newer disk format version {}; this program supports {}",
+                        *found_version, kDiskFormatVersion);
+  }
+  if (found_version)
+    co_return MakeError(ErrorCode::kCorruption, "every superblock copy is damaged");
+  // Partition tables, file systems and RAID members have signatures at one of the ends.
+  for (uint64_t offset = 0; offset < device.GetSize();
+       offset = std::max(offset + kHeaderRegionSize, device.GetSize() - kHeaderRegionSize)) {
+    const Result<Buffer> region =
+        co_await ReadDevice(device, offset, std::min(kHeaderRegionSize, device.GetSize() - offset));
+    if (!region) co_return std::unexpected(region.error());
+    if (!IsZero(*region)) {
+      co_return MakeError(ErrorCode::kCorruption,
+                          "the device holds foreign data, not a walbd store");
+    }
+  }
+  co_return MakeError(ErrorCode::kNotFound, "the device is blank");
+}
+
+Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
+  const Buffer record = SealRecord(kSuperblockMagic, superblock);
+  for (const uint64_t offset : kSuperblockOffsets) {
+    Status status = co_await WriteDevice(device, offset, record, Device::Durability::kOnCompletion);
+    if (!status) co_return status;
+  }
+  co_return Status();
+}
+
+Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device) {
+  const Result<Superblock> superblock = co_await ReadSuperblock(device);
+  if (!superblock) co_return std::unexpected(superblock.error());
+  co_return StoreIdentity{.cluster_id = superblock->cluster_id, .store_id = superblock->store_id};
+}
+
+Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatOptions options) {
+  Result<Superblock> superblock = PlanGeometry(device.GetSize(), options.journal_size);
+  if (!superblock) co_return std::unexpected(superblock.error());
+  if (!options.force) {
+    const Result<Superblock> existing = co_await ReadSuperblock(device);
+    if (existing)
+      co_return MakeError(ErrorCode::kAlreadyExists, "the device already holds a store");
+    if (existing.error().code != ErrorCode::kNotFound) co_return std::unexpected(existing.error());
+  }
+  superblock->cluster_id = options.cluster_id;
+  superblock->store_id = loop.GenerateRandom() | 1;
+  superblock->salt = loop.GenerateRandom();
+  Status status = co_await WriteSuperblock(device, *superblock);
+  if (status) status = co_await ZeroJournal(device, superblock->GetJournal());
+  if (status) status = co_await FormatCheckpointLog(device, *superblock);
+  superblock->is_formatted = true;
+  if (status) status = co_await WriteSuperblock(device, *superblock);
+  if (!status) co_return std::unexpected(std::move(status.error()));
+  co_return StoreIdentity{.cluster_id = superblock->cluster_id, .store_id = superblock->store_id};
+}
+
+}  // namespace walbd

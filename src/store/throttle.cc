@@ -1,0 +1,102 @@
+#include "store/throttle.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace walbd {
+namespace {
+
+constexpr double kStartFill = 0.3;
+constexpr double kStopFill = 0.9;
+constexpr double kMaxSlowdown = 16;
+constexpr double kRateMemorySeconds = 1;
+// Admissions may run this far ahead of the rate, so that they share journal writes.
+constexpr Duration kBurstTime = 1ms;
+// Shared among the delayed replicas.
+constexpr uint32_t kTotalWindowBlocks = 8192;
+
+}  // namespace
+
+Throttle::Throttle(EventLoop& loop, const Journal& journal, uint64_t journal_size)
+    : loop_(loop),
+      journal_(journal),
+      journal_size_(journal_size),
+      grant_timer_(loop, [this] { GrantTurns(); }) {}
+
+// The rest of the journal takes the admitted entry and control records.
+bool Throttle::HasSpace() const {
+  return journal_.GetHead() - journal_.GetTail() < journal_size_ / 8 * 7;
+}
+
+Duration Throttle::GetBlockTime() const {
+  const double fill = static_cast<double>(journal_.GetHead() - journal_.GetTail()) /
+                      static_cast<double>(journal_size_);
+  if (fill <= kStartFill || flushed_bytes_ == 0) return Duration::zero();
+  const double slowdown = std::min((fill - kStartFill) / (kStopFill - fill), kMaxSlowdown);
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(slowdown * kBlockSize * flush_seconds_ / flushed_bytes_));
+}
+
+bool Throttle::TryAdmit(ReplicaRecord& replica, uint32_t cost) {
+  if (replica.is_throttled) return false;
+  const TimePoint now = loop_.GetTime();
+  const bool has_turn = granted_replica_ == &replica || replica.virtual_time < virtual_time_ ||
+                        (waiting_.empty() && next_admission_time_ <= now + kBurstTime);
+  replica.virtual_time = std::max(replica.virtual_time, virtual_time_);
+  if (has_turn && HasSpace()) {
+    if (granted_replica_ == &replica) granted_replica_ = nullptr;
+    if (waiting_.empty()) virtual_time_ = replica.virtual_time;
+    replica.virtual_time += cost;
+    next_admission_time_ = std::max(next_admission_time_, now) + cost * GetBlockTime();
+    return true;
+  }
+  if (waiting_.empty() && granted_replica_ == nullptr) waiting_since_ = now;
+  replica.is_throttled = true;
+  waiting_.emplace(std::pair(replica.virtual_time, replica.id), &replica);
+  if (!grant_timer_.IsPending()) grant_timer_.Defer();
+  return false;
+}
+
+void Throttle::GrantTurns() {
+  const TimePoint now = loop_.GetTime();
+  if (waiting_.empty()) return;
+  loop_.CountEvent(HasSpace() ? "store.throttled" : "store.journal_full");
+  total_delay_ += now - std::exchange(waiting_since_, now);
+  while (!waiting_.empty() && HasSpace() && next_admission_time_ <= now + kBurstTime) {
+    ReplicaRecord& replica = *waiting_.extract(waiting_.begin()).mapped();
+    replica.is_throttled = false;
+    virtual_time_ = std::max(virtual_time_, replica.virtual_time);
+    granted_replica_ = &replica;
+    if (replica.observer != nullptr) replica.observer->OnAdmissionReady();
+    granted_replica_ = nullptr;
+  }
+  grant_timer_.Stop();
+  if (!waiting_.empty() && HasSpace())
+    grant_timer_.Start(next_admission_time_ - now - kBurstTime / 2);
+}
+
+void Throttle::Remove(ReplicaRecord& replica) {
+  if (std::exchange(replica.is_throttled, false))
+    waiting_.erase({replica.virtual_time, replica.id});
+}
+
+uint32_t Throttle::GetWindowBlocks() const {
+  return std::clamp<uint32_t>(kTotalWindowBlocks / (waiting_.size() + 1), kMaxEntryBlocks,
+                              kMaxUnstableBlocks / 2);
+}
+
+void Throttle::RecordFlush(uint64_t journal_bytes, Duration duration) {
+  const double seconds = std::chrono::duration<double>(duration).count();
+  const double decay = std::min(std::exp(-seconds / kRateMemorySeconds), 0.9);
+  flushed_bytes_ = decay * flushed_bytes_ + static_cast<double>(journal_bytes);
+  flush_seconds_ = decay * flush_seconds_ + seconds;
+}
+
+void Throttle::OnSpaceFreed() {
+  // A debt that was run up at a far lower rate must not outlast the shortage.
+  next_admission_time_ = std::min(
+      next_admission_time_, loop_.GetTime() + kBurstTime + 4 * kMaxEntryBlocks * GetBlockTime());
+  if (!waiting_.empty()) grant_timer_.Defer();
+}
+
+}  // namespace walbd
