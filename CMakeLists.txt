@@ -61,7 +61,7 @@ walbd_add_component(cli walbd_controller walbd_gateway walbd_node CLI11::CLI11
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
 
-add_executable(walbd EXCLUDE_FROM_ALL src/cli/main.cc)
+add_executable(walbd src/cli/main.cc)
 # glibc's allocator unmaps large buffers and faults them in again (journal/socket-io.md). The
 # sanitizers bring their own.
 target_link_libraries(walbd PRIVATE walbd_cli $<$<CONFIG:Release>:PkgConfig::jemalloc>)
