@@ -45,6 +45,21 @@ void FaultInjector::InjectFault(std::string_view preferred_host) {
   tasks_.Spawn((this->*random_.ChooseElement(weighted_faults_))());
 }
 
+void FaultInjector::SplitMembers(const CheckedVolume& volume) {
+  const VolumeLayout layout = cluster_.GetLayout(volume);
+  const std::string& minority_address = random_.ChooseElement(layout.members).store.address;
+  const std::string& minority_gateway = random_.ChooseElement(cluster_.GetGateways()).GetName();
+  spdlog::info("partitioning {} and {} from the rest", minority_gateway, minority_address);
+  for (const GatewayHost& gateway : cluster_.GetGateways()) {
+    for (const NodeHost& node : cluster_.GetNodes()) {
+      if ((gateway.GetName() == minority_gateway) == (node.GetAddress() == minority_address))
+        continue;
+      cluster_.GetNetwork().Partition(gateway.GetName(), node.GetName());
+    }
+  }
+  tasks_.Spawn(HealAfterOutage());
+}
+
 Task<> FaultInjector::KillNodes() {
   NodeHost& first_node = ChooseNode();
   for (NodeHost& node : cluster_.GetNodes()) {
@@ -213,6 +228,12 @@ Task<> FaultInjector::FlipBits() {
   if (random_.GenerateBool()) node.Kill(ChooseKillMode());
   damager_.FlipBits(node);
   co_await RestartAfterOutage(node);
+}
+
+Task<> FaultInjector::HealAfterOutage() {
+  co_await WaitForOutageEnd();
+  spdlog::info("healing every partition");
+  cluster_.GetNetwork().HealAll();
 }
 
 Task<> FaultInjector::RestartAfterOutage(Host& host) {

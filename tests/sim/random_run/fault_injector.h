@@ -16,6 +16,8 @@ class FaultInjector {
 
   // Half of the faults go to `preferred_host`, if it is a host that they apply to.
   void InjectFault(std::string_view preferred_host);
+  // Leaves one gateway with only one member of `volume`, and the other gateway with the rest.
+  void SplitMembers(const CheckedVolume& volume);
   bool HasActiveFaults() const { return tasks_.GetTaskCount() > 0; }
   // Leaves the active faults in effect until Cluster::ClearFaults.
   void CancelRecoveries() { tasks_.CancelAll(); }
@@ -41,6 +43,7 @@ class FaultInjector {
   Task<> RollBackDisk();
   Task<> FlipBits();
 
+  Task<> HealAfterOutage();
   Task<> RestartAfterOutage(Host& host);
   Task<> WaitForOutageEnd();
   KillMode ChooseKillMode();

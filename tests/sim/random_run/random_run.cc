@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/fault_injector.h"
@@ -21,7 +22,7 @@ class RandomRun {
         injector_(cluster, damager_),
         nbd_probability_(random_.GenerateBool(0.6) ? 0 : 0.8),
         session_change_probability_(random_.GenerateBool() ? 0.05 : 0.4),
-        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.15) {}
+        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2) {}
 
   void Run() {
     for (uint64_t round = random_.GenerateBetween(1, 2); round > 0; --round) {
@@ -50,7 +51,9 @@ class RandomRun {
       ChangeSessions(*random_.ChooseElement(cluster_.GetVolumes()));
     }
     if (admin_tasks_.GetTaskCount() == 0 && random_.GenerateBool(volume_change_probability_)) {
-      admin_tasks_.Spawn(random_.GenerateBool() ? RecreateVolume() : GrowVolume());
+      constexpr std::array kOperations = {&RandomRun::RecreateVolume, &RandomRun::GrowVolume,
+                                          &RandomRun::CompareReplicas};
+      admin_tasks_.Spawn((this->*random_.ChooseElement(kOperations))());
     }
     injector_.InjectFault(host);
   }
@@ -71,7 +74,11 @@ class RandomRun {
       Session& session = random_.ChooseElement(clients)->session;
       if (!session.GetProcess().IsPaused()) session.Close();
     }
-    if (random_.GenerateBool(0.9)) {
+    if (random_.GenerateBool(0.3)) {
+      injector_.SplitMembers(volume);
+      cluster_.RunFor(GenerateLogUniformDuration(random_, 100us, 10ms));
+      AddClient(volume, AttachMode::kForced);
+    } else if (random_.GenerateBool(0.9)) {
       AddClient(volume, random_.GenerateBool() ? AttachMode::kForced : AttachMode::kClient);
     }
   }
@@ -156,6 +163,17 @@ class RandomRun {
     if (!layout) co_return;
     volume.block_count = block_count;
     simulation_.CountEvent("client.volume_grown");
+  }
+
+  // `volume verify` may fail under faults, but never finds a difference.
+  Task<> CompareReplicas() {
+    const std::string name = random_.ChooseElement(cluster_.GetVolumes())->name;
+    const Result<VerifyReport> report = co_await VerifyVolume(cluster_.GetAdminAccess(), name);
+    if (!report) co_return;
+    simulation_.CountEvent("client.volume_verified");
+    if (report->differing_block_count == 0) co_return;
+    cluster_.GetChecker().Fail(fmt::format("P4: verifying {} found {} differing blocks", name,
+                                           report->differing_block_count));
   }
 
   // Acts as the operator too: restarts failed nodes, and replaces a disk that stays unusable.

@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Shows that the simulator can fail. Applies each deliberate bug to a temporary copy of the source,
+# and expects the checker to report a broken promise. A crash or a timeout does not count.
+#   check_mutations.sh [PATCH...]   default: tests/mutations/*.patch
+# $WALBD_SEEDS is the range of seeds to run. $WALBD_CORES limits the number of cores used.
+set -euo pipefail
+root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
+source "$root/scripts/common.sh"
+
+if (($# == 0)); then set -- "$root"/tests/mutations/*.patch; fi
+mapfile -t patches < <(realpath --canonicalize-existing "$@")
+((${#patches[@]} == $#)) || exit 2
+seeds=${WALBD_SEEDS:-1..1000}
+
+work_directory=$(mktemp --directory)
+trap 'rm -rf "$work_directory"' EXIT
+tar --create --directory="$root" --exclude=./.git --exclude='./build*' . | tar --extract --directory="$work_directory"
+cd "$work_directory"
+
+build_simulator() {
+  build_preset release --target walbd_sim >build.log 2>&1 || { cat build.log >&2 && exit 2; }
+}
+
+run_simulator() { build/walbd_sim --seeds "$seeds" --jobs "$(get_job_count 1 512)" >run.log 2>&1; }
+
+build_simulator
+if ! run_simulator; then
+  grep FAILED run.log >&2
+  echo "error: seeds $seeds fail without a mutation" >&2
+  exit 2
+fi
+
+exit_code=0
+for patch_file in "${patches[@]}"; do
+  patch --strip=1 --quiet --no-backup-if-mismatch --input="$patch_file"
+  build_simulator
+  run_simulator || true
+  name=$(basename "$patch_file" .patch)
+  if grep -E 'FAILED: [^:]*: (wrong hole: )?P[1-6]|FAILED: P[1-6]' run.log >violations.log; then
+    echo "$name: caught by $(wc -l <violations.log) of seeds $seeds"
+    sort --key=2n violations.log | sed --quiet '1s/^\(.\{0,150\}\).*/  \1/p'
+  else
+    echo "$name: NOT CAUGHT by seeds $seeds"
+    exit_code=1
+  fi
+  patch --strip=1 --quiet --no-backup-if-mismatch --reverse --input="$patch_file"
+done
+exit "$exit_code"

@@ -1,0 +1,103 @@
+// Fencing and ownership.
+
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+class SessionTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, SessionTest, ScenarioTest::GetSeeds());
+
+TEST_P(SessionTest, R10FencedWriterReturnsNoStaleRead) {
+  Scenario scenario(GetParam());
+  Client& fenced = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(fenced, 0);
+  scenario.RunFor(1s);
+  scenario.Partition(kFirstGateway, {kA, kB});
+  scenario.Partition(kSecondGateway, {kC});
+  scenario.WriteBlock(scenario.Attach(kSecondGateway, AttachMode::kForced), 0);
+  fenced.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+  scenario.RunFor(20s);
+  scenario.GetNetwork().HealAll();
+  scenario.WaitUntil("the fenced session ends", [&] { return fenced.session.HasEnded(); });
+  EXPECT_EQ(fenced.session.GetCompletedCount(), 1);
+}
+
+TEST_P(SessionTest, R11DelayedWriteNeverLandsOverNewerData) {
+  for (const bool is_gateway_paused : {false, true}) {
+    Scenario scenario(GetParam());
+    Network& network = scenario.GetNetwork();
+    GatewayHost& old_gateway = scenario.GetGateway(kFirstGateway);
+    Client& old_client = scenario.Attach(kFirstGateway);
+    is_gateway_paused ? old_gateway.Pause() : network.Isolate(old_gateway.GetName());
+    scenario.BeginWrite(old_client, 0);
+    scenario.RunFor(GetParam() % 2 == 0 ? 10ms : 10s);
+
+    Client& new_client = scenario.Attach(kSecondGateway, AttachMode::kForced);
+    scenario.WriteBlock(new_client, 0);
+    const uint64_t write_id = scenario.WriteBlock(new_client, 0);
+    new_client.session.Close();
+
+    network.HealAll();
+    for (NodeHost& node : scenario.GetNodes()) {
+      network.PartitionOneWay(node.GetName(), old_gateway.GetName());
+    }
+    old_gateway.Resume();
+    scenario.RunFor(1s);
+    network.ResetConnections(old_gateway.GetName());  // The replies so far are lost.
+    network.HealAll();
+    scenario.WaitUntil("the old session ends", [&] { return old_client.session.HasEnded(); });
+    EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+  }
+}
+
+TEST_P(SessionTest, R12OneOfTwoSimultaneousSessionsWins) {
+  for (uint64_t trial = 0; trial < 10; ++trial) {
+    Scenario scenario((GetParam() * 10) + trial, {.network = {.max_latency = 2ms}});
+    scenario.GetNode(kC).Kill();
+    Client& first = scenario.BeginAttach(kFirstGateway);
+    Client& second = scenario.BeginAttach(kSecondGateway);
+    scenario.WaitUntil("one session is refused",
+                       [&] { return first.session.HasEnded() || second.session.HasEnded(); });
+    scenario.RunWorkload(first.session.HasEnded() ? second : first, 20);
+    EXPECT_EQ(scenario.GetEventCount("client.session_refused"), 1);
+  }
+}
+
+// After an unclean restart with one replica down, an attach takes ten seconds.
+TEST_P(SessionTest, R12LaterOfTwoSlowForcedSessionsWins) {
+  Scenario scenario(GetParam());
+  scenario.Attach(kFirstGateway);
+  scenario.CutAllPower();
+  scenario.StartNodes({kA, kB});
+  Client& first = scenario.BeginAttach(kFirstGateway, AttachMode::kForced);
+  scenario.RunFor(1s);
+  scenario.RunWorkload(scenario.Attach(kSecondGateway, AttachMode::kForced), 20);
+  scenario.WaitUntil("the first session is refused", [&] { return first.session.HasEnded(); });
+}
+
+TEST_P(SessionTest, R13PartialWriteSpansReattach) {
+  // The interruption moves from the read of the block to the acknowledgement of its write.
+  for (Duration delay{}; delay < 1ms; delay += 100us) {
+    Scenario scenario(GetParam(), {.volume_block_counts = {64}});
+    Client& first_client = scenario.Attach(kFirstGateway);
+    const uint64_t write_id = scenario.WriteBlock(first_client, 0);
+    first_client.session.Close();
+    Client& client = scenario.Attach(kFirstGateway);
+    client.session.Submit({RequestKind::kWrite, {1, 3}});
+    client.session.Submit({RequestKind::kWrite, {4, 5}});
+    scenario.RunFor(delay);
+    scenario.GetNetwork().Isolate("gateway0");
+    // A new layout makes the writer attach again.
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(
+        ResizeVolume(scenario.GetAdminAccess(), scenario.GetVolume().name, 128 * kBlockSize)));
+    scenario.GetNetwork().ResetConnections("gateway0");
+    scenario.GetNetwork().HealAll();
+    scenario.WaitUntilIdle(client);
+    EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+    EXPECT_GT(scenario.GetEventCount("writer.reattach"), 0);
+  }
+}
+
+}  // namespace
+}  // namespace walbd::sim

@@ -1,0 +1,170 @@
+// Faults of one store, as the clients of a whole cluster see them.
+
+#include <array>
+
+#include "tests/sim/random_run/disk_damager.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+class StoreFaultTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreFaultTest, ScenarioTest::GetSeeds());
+
+TEST_P(StoreFaultTest, S1FullJournalWithEpochChangesAndResync) {
+  ClusterOptions options;
+  options.node.replica.resync_bytes_per_second = kMiB;
+  Scenario scenario(GetParam(), options);
+  scenario.ForceResync(scenario.Attach(kFirstGateway), kC);
+  for (NodeHost& node : scenario.GetNodes()) {
+    node.GetDisk().GetOptions().get_extra_delay = [](DiskOperation type, uint64_t, uint64_t) {
+      return type == DiskOperation::kSync ? 50ms : 0ms;
+    };
+  }
+  scenario.StartNodes({kC});
+  scenario.WaitUntilResyncing(kC);
+  const uint64_t earlier_delay_ns = scenario.FetchStatistics(kA).throttle_delay_ns;
+  for (size_t epoch = 0; epoch < 6; ++epoch) {
+    Client& client = scenario.Attach(epoch % 2, AttachMode::kForced,
+                                     {.queue_depth = 64, .multi_block_probability = 1});
+    client.workload.AddRequests(1000);
+    scenario.WaitUntil("requests complete in the new epoch",
+                       [&] { return client.session.GetCompletedCount() >= 400; });
+  }
+  EXPECT_GT(scenario.FetchStatistics(kA).throttle_delay_ns, earlier_delay_ns);
+}
+
+TEST_P(StoreFaultTest, S7FileSystemFillsUnderOneStoreAndThenUnderAll) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {8 * kJournalBlocks}});
+  Client& client = scenario.Attach(kFirstGateway, AttachMode::kClient, {.read_probability = 0});
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.GetNode(kC).GetDisk().SetFileSystemFull(true);
+  scenario.WriteBlocks(client, 1, 2 * kJournalBlocks);
+  EXPECT_GT(scenario.GetEventCount("disk.no_space"), 0);
+
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().SetFileSystemFull(true);
+  for (uint64_t block = 2 * kJournalBlocks; block < 4 * kJournalBlocks; ++block) {
+    scenario.BeginWrite(client, block);
+  }
+  scenario.RunFor(20s);
+  ASSERT_GT(client.session.GetPendingCount(), 0);
+  bool has_read = false;
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)}, [&] { has_read = true; });
+  scenario.WaitUntil("a read completes", [&] { return has_read; });
+  EXPECT_EQ(client.session.GetLastReadContent(), write_id);
+
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().SetFileSystemFull(false);
+  scenario.WaitUntilIdle(client);
+}
+
+TEST_P(StoreFaultTest, S8DiscardsRaceWithCrashAndResyncOnFullStore) {
+  ClusterOptions options{.volume_block_counts = {}};
+  options.node.disk_size = 48 * kMiB;
+  options.node.replica.resync_bytes_per_second = 16 * kMiB;
+  Scenario scenario(GetParam(), options);
+  // The largest volume that fits.
+  uint64_t block_count = scenario.FetchStatistics(kA).capacity_bytes / kBlockSize;
+  while (!scenario.GetSimulation().RunTask(scenario.AddVolume(block_count))) {
+    ASSERT_GT(block_count, 256);
+    block_count -= 256;
+  }
+  Client& client = scenario.Attach(kFirstGateway, AttachMode::kClient,
+                                   {.zero_probability = 0.3,
+                                    .unaligned_probability = 0.2,
+                                    .multi_block_probability = 0.5,
+                                    .max_request_blocks = 64});
+  scenario.ForceResync(client, kC);
+  scenario.StartNodes({kC});
+  for (const size_t node_index : {kA, kC, kB, kC}) {
+    client.workload.AddRequests(300);
+    scenario.RunFor(scenario.GetSimulation().GetRandom().GenerateDuration(1ms, 20ms));
+    scenario.GetNode(node_index).Kill();
+    scenario.StartNodes({node_index});
+    scenario.WaitUntilIdle(client);
+  }
+  scenario.WriteBlocks(client, 0, block_count);
+}
+
+// Leaves entries in C's journal that are not flushed, and are older than its published progress.
+void WriteUnflushedEntries(Scenario& scenario, Client& client) {
+  scenario.GetNode(kC).GetDisk().GetOptions().get_extra_delay =
+      [](DiskOperation type, uint64_t, uint64_t) { return type == DiskOperation::kSync ? 1h : 0h; };
+  for (uint64_t block = 0; block < 4; ++block) scenario.WriteBlock(client, block);
+  scenario.RunFor(5s);
+  scenario.GetNode(kC).Kill();
+  scenario.GetNode(kC).ClearDiskFaults();
+}
+
+TEST_P(StoreFaultTest, S9DamagedBlocksAreServedFromPeerAndRepaired) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {64}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, 64);
+  scenario.RunFor(5s);
+  Disk& disk = scenario.GetNode(kC).GetDisk();
+  for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
+    disk.FlipBit(offset + 100);
+  }
+  for (uint64_t block = 0; block < 64; ++block) scenario.ReadBlock(client, block);
+  CheckConvergence(scenario);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value_or(ReplicaStatus()).repaired_block_count, 64);
+}
+
+TEST_P(StoreFaultTest, S9DamagedJournalPayloadIsFetchedFromPeer) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {64}});
+  Client& client = scenario.Attach(kFirstGateway);
+  WriteUnflushedEntries(scenario, client);
+  Disk& disk = scenario.GetNode(kC).GetDisk();
+  const std::vector<uint64_t> offsets = ListBlockOffsets(disk, BlockClass::kGuestData);
+  ASSERT_GE(offsets.size(), 4);
+  for (const uint64_t offset : offsets) disk.FlipBit(offset + 100);
+  scenario.StartNodes({kC});
+  scenario.RunWorkload(client, 100);
+}
+
+// The superblock copies, checkpoints and journal headers are the blocks that hold no guest data.
+TEST_P(StoreFaultTest, S9EachMetadataBlockIsDamagedInTurn) {
+  for (size_t index = 0; !HasFailure(); index += kIsSanitized ? 3 : 1) {
+    Scenario scenario(GetParam(), {.volume_block_counts = {64}});
+    Client& client = scenario.Attach(kFirstGateway);
+    scenario.WriteBlocks(client, 0, 64);
+    scenario.RunFor(5s);
+    WriteUnflushedEntries(scenario, client);
+    Disk& disk = scenario.GetNode(kC).GetDisk();
+    const std::vector<uint64_t> offsets = ListBlockOffsets(disk, BlockClass::kMetadata);
+    ASSERT_GE(offsets.size(), 4);
+    if (index >= offsets.size()) break;
+    SCOPED_TRACE(fmt::format("offset {}", offsets[index]));
+    disk.FlipBit(offsets[index] + (GetParam() * 8) + 1);
+    scenario.GetNode(kC).Start();
+    scenario.RunWorkload(client, 100);
+  }
+}
+
+TEST_P(StoreFaultTest, S11UncommittedTailOutlastsTenJournalWraps) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {64, kJournalBlocks}});
+  scenario.GetControllers().front().Kill();  // It would commit the tail.
+  Client& dying_client = scenario.Attach(kFirstGateway);
+  scenario.Partition(kFirstGateway, {kB, kC});
+  std::array<uint64_t, 32> write_ids{};
+  for (uint64_t block = 0; block < 32; ++block) {
+    write_ids[block] = scenario.BeginWrite(dying_client, block);
+  }
+  scenario.RunFor(1s);
+  scenario.GetGateway(kFirstGateway).Kill();
+
+  Client& busy_client = scenario.Attach(kSecondGateway, AttachMode::kClient, {}, 1);
+  scenario.WriteBlocks(busy_client, 0, kJournalBlocks, 10);
+  EXPECT_LT(busy_client.session.GetMaxLatency(), kMaxStall);
+  EXPECT_GE(scenario.FetchStatistics(kA).spilled_bytes, 32 * kBlockSize);
+
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kA});
+  scenario.GetNode(kC).Kill();  // The quorum must include A.
+  Client& next_client = scenario.Attach(kSecondGateway, AttachMode::kForced);
+  for (uint64_t block = 0; block < 32; ++block) {
+    EXPECT_EQ(scenario.ReadBlock(next_client, block), write_ids[block]);
+  }
+}
+
+}  // namespace
+}  // namespace walbd::sim
