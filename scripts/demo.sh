@@ -56,7 +56,7 @@ trap 'exit 130' INT TERM
 export WALBD_CONFIG=$directory/walbd.toml
 
 print_step "Starting etcd, a controller, three nodes and a gateway in $directory"
-"$walbd" dev up --dir "$directory" --journal-size 256M --volatile-cache \
+"$walbd" dev up --dir "$directory" --journal-size 256M \
   ${WALBD_DEMO_BASE_PORT:+--base-port "$WALBD_DEMO_BASE_PORT"} >/dev/null
 "$walbd" volume create demo --count "$volume_count" --size 64M
 volumes=()
@@ -67,6 +67,10 @@ print_step "Durable 4 KiB random writes with 30% reads; every read is checked"
 "${load[@]}" --duration 10
 
 print_step "The same load while node1 loses power and returns"
+# --volatile-cache makes SIGKILL a power cut. It is slower, so the first run does not use it.
+"$walbd" dev stop node1 --dir "$directory"
+"$walbd" dev up --dir "$directory" --volatile-cache >/dev/null
+wait_until 300 "$walbd" status --check
 "${load[@]}" --duration 10 2> >(tee "$directory/bench.log" >&2) &
 bench_pid=$!
 wait_until 300 is_load_measuring_or_finished

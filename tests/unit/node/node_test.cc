@@ -1,0 +1,283 @@
+// StoreHost and NodeCoordinator with the production store and server, on simulated disks.
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+
+#include "metadata/catalog.h"
+#include "node/node_coordinator.h"
+#include "protocol/store_client.h"
+#include "tests/sim/runtime/disk.h"
+#include "tests/sim/runtime/memory_key_value_store.h"
+#include "tests/sim/runtime/simulation.h"
+
+namespace walbd {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kClusterId = 7;
+constexpr uint64_t kDiskSize = kGiB;
+
+class SimulatedNode {
+ public:
+  SimulatedNode(sim::Simulation& simulation, MemoryKeyValueServer& etcd, const std::string& name,
+                const std::vector<sim::Disk*>& disks, uint64_t cluster_id)
+      : simulation_(simulation),
+        process_(simulation.CreateProcess(name)),
+        metadata_(process_, etcd),
+        coordinator_(
+            process_, metadata_, name, "", disks.size(),
+            [this](size_t index, StoreCommand command) { hosts_[index].Execute(command); }) {
+    for (size_t index = 0; index < disks.size(); ++index) {
+      const std::string address = fmt::format("{}:{}", name, index + 1);
+      StoreHostOptions options = {.cluster_id = cluster_id,
+                                  .disk = {.path = fmt::format("disk{}", index),
+                                           .journal_size = kMinJournalSize,
+                                           .listen_address = address,
+                                           .advertised_address = address}};
+      options.open_device = [this, disk = disks[index]] { return disk->Open(process_); };
+      options.on_report = [this, index](const StoreReport& report) {
+        reports_[index] = report;
+        coordinator_.HandleReport(index, report);
+      };
+      hosts_.emplace_back(process_, metadata_, std::move(options));
+    }
+  }
+  ~SimulatedNode() { process_.Kill(sim::KillMode::kPowerCut); }
+
+  // Returns the error message, which is empty on success.
+  std::string WaitUntilStarted() {
+    const Status status = simulation_.RunTask(coordinator_.WaitUntilStarted());
+    return status ? "" : status.error().message;
+  }
+  Status Stop() { return simulation_.RunTask(coordinator_.Stop()); }
+  StorePhase GetPhase(size_t index = 0) { return reports_[index].phase; }
+  StoreAddress GetStore(size_t index = 0) { return reports_[index].record.store; }
+  StoreProgress GetProgress() { return reports_[0].progress.value(); }
+
+ private:
+  sim::Simulation& simulation_;
+  sim::Process& process_;
+  MemoryKeyValueStore metadata_;
+  NodeCoordinator coordinator_;
+  std::map<size_t, StoreReport> reports_;
+  std::deque<StoreHost> hosts_;
+};
+
+class NodeTest : public testing::Test {
+ protected:
+  sim::Disk& AddDisk() { return disks_.emplace_back(simulation, kDiskSize); }
+
+  std::unique_ptr<SimulatedNode> CreateNode(const std::vector<sim::Disk*>& disks,
+                                            const std::string& name = "node0",
+                                            uint64_t cluster_id = kClusterId) {
+    return std::make_unique<SimulatedNode>(simulation, etcd, name, disks, cluster_id);
+  }
+
+  std::unique_ptr<SimulatedNode> StartNode(const std::vector<sim::Disk*>& disks,
+                                           const std::string& name = "node0") {
+    std::unique_ptr<SimulatedNode> node = CreateNode(disks, name);
+    EXPECT_EQ(node->WaitUntilStarted(), "");
+    return node;
+  }
+
+  Result<GetStatusReply> GetStatus(const StoreAddress& store) {
+    return simulation.RunTask(client_.Call(store, GetStatusRequest(), 1s));
+  }
+
+  // The volume's other members are on `peers`, or on stores that do not exist.
+  static VolumeLayout MakeLayout(const StoreAddress& store, std::vector<StoreAddress> peers = {}) {
+    if (peers.empty()) peers = {{101, "absent:1"}, {102, "absent:2"}};
+    return {.volume_id = 1,
+            .generation = 1,
+            .name = "vm1",
+            .size_bytes = kMiB,
+            .members = {{1, store}, {2, peers.at(0)}, {3, peers.at(1)}}};
+  }
+
+  bool CreateReplica(const VolumeLayout& layout, size_t member_index = 0) {
+    const Member& member = layout.members.at(member_index);
+    const CreateReplicaRequest request = {member.replica_id, layout, /*needs_resync=*/false};
+    return simulation.RunTask(client_.Call(member.store, request, 5s)).has_value();
+  }
+
+  void RecordVolume(const VolumeLayout& layout) {
+    const VolumeRecord record = {.layout = layout, .state = VolumeState::kActive};
+    ASSERT_TRUE(simulation.RunTask(catalog_.UpdateVolume(record)));
+  }
+
+  std::vector<Registered<NodeRecord>> ListNodes() {
+    return simulation.RunTask(catalog_.ListNodes()).value();
+  }
+
+  std::optional<StoreProgress> GetPublishedProgress(const StoreAddress& store) {
+    return simulation.RunTask(catalog_.GetPublishedProgress(store.store_id)).value();
+  }
+
+  // Overwrites every block that has been written, except the copies of the superblock.
+  static void DestroyStoreMetadata(sim::Disk& disk) {
+    const std::vector<uint8_t> superblock_magic = disk.ReadBytes(0, 8);
+    const std::vector<uint8_t> zeros(kBlockSize);
+    const std::vector<uint8_t> garbage(kBlockSize, 0xA5);
+    for (uint64_t offset = 0; offset < kDiskSize; offset += kBlockSize) {
+      const std::vector<uint8_t> block = disk.ReadBytes(offset, kBlockSize);
+      if (block == zeros || disk.ReadBytes(offset, 8) == superblock_magic) continue;
+      disk.WriteBytes(offset, garbage);
+    }
+  }
+
+  sim::Simulation simulation;
+  MemoryKeyValueServer etcd{simulation.CreateProcess("etcd")};
+
+ private:
+  sim::Process& client_process_ = simulation.CreateProcess("client");
+  MemoryKeyValueStore client_metadata_{client_process_, etcd};
+  Catalog catalog_{client_metadata_};
+  StoreClient client_{client_process_, kClusterId};
+  std::deque<sim::Disk> disks_;
+};
+
+TEST_F(NodeTest, BlankDiskIsFormattedOnceAndRegistered) {
+  sim::Disk& disk = AddDisk();
+  const StoreAddress store = StartNode({&disk})->GetStore();
+  const auto restarted = StartNode({&disk});
+  EXPECT_EQ(restarted->GetStore(), store);
+  EXPECT_TRUE(GetStatus(store));
+  EXPECT_EQ(ListNodes().at(0).record.stores.at(0).store, store);
+  EXPECT_EQ(GetPublishedProgress(store)->boot_count, restarted->GetProgress().boot_count);
+}
+
+TEST_F(NodeTest, StoreDoesNotServeUntilEtcdReturns) {
+  sim::Disk& disk = AddDisk();
+  const StoreAddress store = StartNode({&disk})->GetStore();
+  etcd.SetDown(true);
+  const auto node = CreateNode({&disk});
+  simulation.RunFor(60s);
+  EXPECT_FALSE(GetStatus(store));
+  etcd.SetDown(false);
+  EXPECT_EQ(node->WaitUntilStarted(), "");
+  EXPECT_TRUE(GetStatus(store));
+}
+
+TEST_F(NodeTest, StopSucceedsWhileWaitingForEtcd) {
+  etcd.SetDown(true);
+  const auto node = CreateNode({&AddDisk()});
+  simulation.RunFor(10s);
+  EXPECT_TRUE(node->Stop());
+}
+
+TEST_F(NodeTest, CleanStopPublishesFinalProgress) {
+  const auto node = StartNode({&AddDisk()});
+  const StoreProgress initial_progress = node->GetProgress();
+  ASSERT_TRUE(CreateReplica(MakeLayout(node->GetStore())));
+  ASSERT_TRUE(node->Stop());
+  EXPECT_GT(node->GetProgress().durable_position, initial_progress.durable_position);
+  EXPECT_EQ(GetPublishedProgress(node->GetStore()), node->GetProgress());
+  EXPECT_FALSE(ListNodes().at(0).is_live);
+}
+
+TEST_F(NodeTest, DiskRestoredFromAnOldCopyIsSuspect) {
+  sim::Disk& disk = AddDisk();
+  auto node = StartNode({&disk});
+  ASSERT_TRUE(CreateReplica(MakeLayout(node->GetStore())));
+  node.reset();
+  const sim::DiskImage old_copy = disk.TakeSnapshot();
+  node = StartNode({&disk});
+  EXPECT_EQ(GetStatus(node->GetStore())->replicas.at(0).state, ReplicaState::kIdle);
+  node.reset();
+  disk.RestoreSnapshot(old_copy);
+  node = StartNode({&disk});
+  EXPECT_EQ(GetStatus(node->GetStore())->replicas.at(0).state, ReplicaState::kSuspect);
+}
+
+TEST_F(NodeTest, ForeignDataIsRefusedAndLeftUnchanged) {
+  sim::Disk& disk = AddDisk();
+  const std::vector<uint8_t> foreign_data(64 * kKiB, 'x');
+  disk.WriteBytes(0, foreign_data);
+  EXPECT_THAT(CreateNode({&disk})->WaitUntilStarted(), HasSubstr("walbd node format --force"));
+  EXPECT_EQ(disk.ReadBytes(0, foreign_data.size()), foreign_data);
+  EXPECT_TRUE(ListNodes().empty());
+}
+
+TEST_F(NodeTest, StoreOfAnotherClusterIsRefused) {
+  sim::Disk& disk = AddDisk();
+  const StoreAddress store = StartNode({&disk})->GetStore();
+  EXPECT_THAT(CreateNode({&disk}, "node0", kClusterId + 1)->WaitUntilStarted(),
+              HasSubstr("belongs to cluster 0000000000000007"));
+  EXPECT_EQ(StartNode({&disk})->GetStore(), store);
+}
+
+TEST_F(NodeTest, TwoCopiesOfOneStoreAreRefused) {
+  sim::Disk& original = AddDisk();
+  sim::Disk& copy = AddDisk();
+  StartNode({&original});
+  copy.RestoreSnapshot(original.TakeSnapshot());
+  EXPECT_THAT(CreateNode({&original, &copy})->WaitUntilStarted(), HasSubstr("copies of store"));
+}
+
+TEST_F(NodeTest, RefusedDiskDoesNotStopTheOthers) {
+  sim::Disk& foreign = AddDisk();
+  foreign.WriteBytes(0, std::vector<uint8_t>(64 * kKiB, 'x'));
+  const auto node = StartNode({&foreign, &AddDisk()});
+  EXPECT_TRUE(GetStatus(node->GetStore(1)));
+  EXPECT_THAT(ListNodes().at(0).record.stores.at(0).failure, HasSubstr("disk0"));
+}
+
+TEST_F(NodeTest, FailedWriteStopsOnlyItsStore) {
+  sim::Disk& failing = AddDisk();
+  const auto node = StartNode({&failing, &AddDisk()});
+  failing.FailNextWrite();
+  EXPECT_FALSE(CreateReplica(MakeLayout(node->GetStore(0))));
+  simulation.RunFor(5s);
+  EXPECT_FALSE(GetStatus(node->GetStore(0)));
+  EXPECT_TRUE(GetStatus(node->GetStore(1)));
+  const std::vector<StoreRecord> stores = ListNodes().at(0).record.stores;
+  EXPECT_THAT(stores.at(0).failure, HasSubstr("disk0"));
+  EXPECT_EQ(stores.at(1).failure, "");
+  EXPECT_TRUE(node->Stop());
+}
+
+TEST_F(NodeTest, DamagedStoreIsErasedOnlyWhenItsVolumesHaveAQuorumWithoutIt) {
+  sim::Disk& damaged_disk = AddDisk();
+  sim::Disk& peer_disk = AddDisk();
+  auto node = StartNode({&damaged_disk});
+  auto stopped_peer = StartNode({&peer_disk}, "node1");
+  const auto running_peer = StartNode({&AddDisk()}, "node2");
+  const StoreAddress damaged_store = node->GetStore();
+  const VolumeLayout layout =
+      MakeLayout(damaged_store, {stopped_peer->GetStore(), running_peer->GetStore()});
+  for (size_t index = 0; index < kReplicaCount; ++index) ASSERT_TRUE(CreateReplica(layout, index));
+  RecordVolume(layout);
+  node.reset();
+  stopped_peer.reset();
+  DestroyStoreMetadata(damaged_disk);
+
+  node = StartNode({&damaged_disk});
+  simulation.RunFor(120s);
+  EXPECT_EQ(node->GetPhase(), StorePhase::kDamaged);
+  EXPECT_EQ(ListNodes().at(0).record.stores.at(0).store, damaged_store);
+  EXPECT_NE(ListNodes().at(0).record.stores.at(0).failure, "");
+
+  stopped_peer = StartNode({&peer_disk}, "node1");
+  ASSERT_TRUE(simulation.RunUntil([&] { return node->GetPhase() == StorePhase::kServing; }));
+  EXPECT_NE(node->GetStore().store_id, damaged_store.store_id);
+  EXPECT_TRUE(GetStatus(node->GetStore())->replicas.empty());
+  EXPECT_EQ(ListNodes().at(0).record.stores.at(0).store, node->GetStore());
+  EXPECT_EQ(ListNodes().at(0).record.stores.at(0).failure, "");
+}
+
+TEST_F(NodeTest, DamagedStoreIsKeptAfterEtcdLostItsData) {
+  sim::Disk& disk = AddDisk();
+  StartNode({&disk});
+  DestroyStoreMetadata(disk);
+  etcd.Clear();
+  const auto node = StartNode({&disk});
+  simulation.RunFor(120s);
+  EXPECT_EQ(node->GetPhase(), StorePhase::kDamaged);
+}
+
+}  // namespace
+}  // namespace walbd
