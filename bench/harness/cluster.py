@@ -16,7 +16,9 @@ from .model import MIB, BenchmarkError, Context, Json, Load, Topology
 from .processes import run_cleanup, run_command
 
 NODE_NAMES = ("node0", "node1", "node2")
-STATUS_INTERVAL_SECONDS = 0.25
+# A status request costs etcd CPU time, which counts as the servers'. Only plots need the fast rate.
+STATUS_INTERVAL_SECONDS = 1.0
+PLOTTED_STATUS_INTERVAL_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,7 @@ class StatusSample:
     monotonic_seconds: float  # Of the request. Stores that answer at all do so at once.
     health: str
     stores: dict[str, Json]  # The statistics of the stores that answered, by "node0/0".
+    unhealthy_volume: Json | None = None  # The status of one of them.
 
 
 class Cluster:
@@ -74,16 +77,18 @@ class Cluster:
         stores = {f"{node['name']}/{index}": store["statistics"]
                   for node in status["nodes"] for index, store in enumerate(node["stores"])
                   if store["statistics"]}
-        return StatusSample(request_time, status["health"], stores)
+        unhealthy_volumes = (volume for volume in status["volumes"] if volume["health"] != "ok")
+        return StatusSample(request_time, status["health"], stores, next(unhealthy_volumes, None))
 
     @contextmanager
-    def record_status(self) -> Iterator[list[StatusSample]]:
-        """Yields a list to which a thread appends a sample every STATUS_INTERVAL_SECONDS."""
+    def record_status(self, is_plotted: bool = False) -> Iterator[list[StatusSample]]:
+        """Yields a list to which a thread periodically appends a sample."""
+        interval = PLOTTED_STATUS_INTERVAL_SECONDS if is_plotted else STATUS_INTERVAL_SECONDS
         samples: list[StatusSample] = []
         is_done = threading.Event()
 
         def append_samples() -> None:
-            while not is_done.wait(STATUS_INTERVAL_SECONDS):
+            while not is_done.wait(interval):
                 try:
                     samples.append(self.sample_status())
                 except BenchmarkError as error:

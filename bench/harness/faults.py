@@ -83,7 +83,8 @@ def measure_fault(fault: Fault, context: Context, row: Row) -> Measurement:
     with start_cluster(context, row.topology) as cluster:
         options = [*build_checked_options(cluster, row.load, cluster.create_volumes(row.load)),
                    "--warmup", context.warmup_seconds, "--duration", 3600]
-        with cluster.record_status() as samples, start_load(context, row.load, options) as load:
+        with (cluster.record_status(is_plotted=True) as samples,
+              start_load(context, row.load, options) as load):
             load.wait_for_stage("measure")
             time.sleep(LEAD_SECONDS)
             first_status, fault_time = cluster.sample_status(), time.monotonic()
@@ -117,8 +118,8 @@ def measure_fault(fault: Fault, context: Context, row: Row) -> Measurement:
         **compute_interval_metrics(report, "before", 0, events["fault"]),
         **compute_interval_metrics(report, "fault", events["fault"], events["return"]),
         **compute_interval_metrics(report, "return", events["return"], 3600)}
-    measurement.details["timeline"] = {**build_timeline(report, samples), "events": events,
-                                       "is_plotted": True}
+    measurement.details["timeline"] = {**build_timeline(report, samples, is_plotted=True),
+                                       "events": events}
     return measurement
 
 

@@ -115,10 +115,9 @@ def measure_flusher_overload(context: Context, row: Row) -> Measurement:
                                for store in cluster.sample_status().stores.values()),
                    60, "the journals are less than half full")
         measurement = measure_load(replace(context, warmup_seconds=0), cluster, row.load,
-                                   build_volume_options(cluster, volumes))
+                                   build_volume_options(cluster, volumes), is_plotted=True)
         verify_replicas(cluster, measurement)
     timeline = measurement.details["timeline"]
-    timeline["is_plotted"] = True
     rates = timeline["writes_per_second"][1:]  # The first window includes the connections' start.
     median_rate = statistics.median(rates)
     measurement.metrics["worst_window_over_median"] = min(rates) / median_rate if median_rate else 0

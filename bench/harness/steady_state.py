@@ -60,11 +60,14 @@ def add_cluster_conditions(measurement: Measurement, first_status: StatusSample,
                            samples: Sequence[StatusSample]) -> None:
     """`first_status` is from the start of the measurement, and `samples` cover all of it."""
     wrap_count = count_journal_wraps(first_status)
-    unhealthy_values = sorted({sample.health for sample in (first_status, *samples)} - {"ok"})
+    unhealthy_samples = [
+        {"seconds": sample.monotonic_seconds - first_status.monotonic_seconds,
+         "health": sample.health, "volume": sample.unhealthy_volume}
+        for sample in (first_status, *samples) if sample.health != "ok"]
     measurement.metrics["journal_wraps_before"] = wrap_count
     measurement.conditions["journal_wrapped"] = wrap_count >= REQUIRED_JOURNAL_WRAPS
-    measurement.conditions["replicas_current"] = not unhealthy_values
-    measurement.details["unhealthy_status_values"] = unhealthy_values
+    measurement.conditions["replicas_current"] = not unhealthy_samples
+    measurement.details["unhealthy_samples"] = unhealthy_samples
 
 
 def compute_store_metrics(first: StatusSample, last: StatusSample) -> dict[str, float]:
@@ -90,7 +93,7 @@ def compute_memory_metrics(cluster: Cluster, status: StatusSample) -> dict[str, 
     return {"node_memory_gib": peak_bytes / GIB, "memory_over_budget": peak_bytes / budget_bytes}
 
 
-def build_timeline(report: Json, samples: Sequence[StatusSample]) -> Json:
+def build_timeline(report: Json, samples: Sequence[StatusSample], is_plotted: bool) -> Json:
     """Returns the data of a plot over time, in seconds from the start of the measurement."""
     window_seconds = report["window_ms"] / 1000
     windows = report["windows"][:int(report["duration_seconds"] / window_seconds + 1e-6)]
@@ -104,15 +107,16 @@ def build_timeline(report: Json, samples: Sequence[StatusSample]) -> Json:
                 "unflushed": store["journal_unflushed_bytes"] / store["journal_size_bytes"],
                 "retained": store["journal_retained_bytes"] / store["journal_size_bytes"]})
     return {"window_seconds": window_seconds, "journal": journal, "events": {},
+            "is_plotted": is_plotted,
             "writes_per_second": [window["writes"] / window_seconds for window in windows]}
 
 
 def measure_load(context: Context, cluster: Cluster, load: Load,
-                 options: Sequence[object]) -> Measurement:
+                 options: Sequence[object], is_plotted: bool = False) -> Measurement:
     """`options` are those of build_checked_options, or of build_volume_options for writes only."""
     process_ids = cluster.get_process_ids()
     timing = ["--warmup", context.warmup_seconds, "--duration", context.duration_seconds]
-    with (cluster.record_status() as samples,
+    with (cluster.record_status(is_plotted) as samples,
           start_load(context, load, [*options, *timing]) as generator):
         sampled_ids = {**process_ids, "client": generator.process.pid}
         generator.wait_for_stage("measure")
@@ -125,7 +129,7 @@ def measure_load(context: Context, cluster: Cluster, load: Load,
     cores = last_cpu.compute_cores_since(first_cpu)
     measurement.details["client_cores"] = cores.pop("client", None)
     add_cpu_metrics(measurement, cores, process_ids)
-    add_cluster_conditions(measurement, first_status, samples)
+    add_cluster_conditions(measurement, first_status, [*samples, last_status])
     measurement.metrics |= compute_store_metrics(first_status, last_status)
     measurement.metrics |= compute_memory_metrics(cluster, last_status)
     if "--read-back" in options or load.read_percent > 0:
@@ -133,7 +137,7 @@ def measure_load(context: Context, cluster: Cluster, load: Load,
     if load.rate > 0:
         measurement.metrics["unsent_fraction"] = (report["unsent_request_count"]
                                                   / (load.rate * report["duration_seconds"]))
-    measurement.details["timeline"] = build_timeline(report, samples)
+    measurement.details["timeline"] = build_timeline(report, samples, is_plotted)
     return measurement
 
 
