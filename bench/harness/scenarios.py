@@ -154,7 +154,10 @@ def measure_with_fio_client(context: Context, row: Row) -> Measurement:
             metrics, cores = fio.run_client(context, row.load, engines, process_ids)
         measurement = Measurement(metrics=metrics)
         add_cpu_metrics(measurement, cores, process_ids)
-        add_cluster_conditions(measurement, first_status, samples)
+        # A volume is briefly degraded while a client attaches it.
+        attached_time = first_status.monotonic_seconds + max(context.warmup_seconds, 2)
+        add_cluster_conditions(measurement, first_status, [
+            sample for sample in samples if sample.monotonic_seconds >= attached_time])
         verify_replicas(cluster, measurement)
     return measurement
 

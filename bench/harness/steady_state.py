@@ -116,20 +116,20 @@ def measure_load(context: Context, cluster: Cluster, load: Load,
     """`options` are those of build_checked_options, or of build_volume_options for writes only."""
     process_ids = cluster.get_process_ids()
     timing = ["--warmup", context.warmup_seconds, "--duration", context.duration_seconds]
-    with (cluster.record_status(is_plotted) as samples,
-          start_load(context, load, [*options, *timing]) as generator):
+    with start_load(context, load, [*options, *timing]) as generator:
         sampled_ids = {**process_ids, "client": generator.process.pid}
         generator.wait_for_stage("measure")
         first_cpu, first_status = sample_cpu(sampled_ids), cluster.sample_status()
-        generator.wait_for_measurement_end()
-        last_cpu, last_status = sample_cpu(sampled_ids), cluster.sample_status()
+        with cluster.record_status(is_plotted) as samples:
+            generator.wait_for_measurement_end()
+            last_cpu, last_status = sample_cpu(sampled_ids), cluster.sample_status()
         report = generator.wait_for_report()
 
     measurement = Measurement(metrics=extract_metrics(report))
     cores = last_cpu.compute_cores_since(first_cpu)
     measurement.details["client_cores"] = cores.pop("client", None)
     add_cpu_metrics(measurement, cores, process_ids)
-    add_cluster_conditions(measurement, first_status, [*samples, last_status])
+    add_cluster_conditions(measurement, first_status, samples)
     measurement.metrics |= compute_store_metrics(first_status, last_status)
     measurement.metrics |= compute_memory_metrics(cluster, last_status)
     if "--read-back" in options or load.read_percent > 0:
