@@ -94,7 +94,12 @@ void AssessHealth(VolumeStatus& volume) {
   }
   const bool is_unavailable = !problems.empty();
   for (const MemberStatus& member : volume.members) {
-    if (!IsHealthyVoter(member)) problems.push_back(DescribeMember(member));
+    if (!IsHealthyVoter(member)) {
+      problems.push_back(DescribeMember(member));
+    } else if (member.replica->generation < volume.record.layout.generation) {
+      problems.push_back(fmt::format("the replica on {} has not accepted layout generation {}",
+                                     member.node_name, volume.record.layout.generation));
+    }
   }
   if (problems.empty()) return;
   volume.health = is_unavailable ? Health::kUnavailable : Health::kDegraded;

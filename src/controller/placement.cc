@@ -12,6 +12,7 @@ namespace {
 // A store whose journal is full counts as this much fuller than an idle one. A larger weight would
 // let a burst skew a placement that lasts for years.
 constexpr double kLoadWeight = 0.05;
+constexpr Duration kRefusalLifetime = std::chrono::minutes(5);
 
 size_t InternName(std::map<std::string, size_t>& indexes, const std::string& name) {
   return indexes.try_emplace(name, indexes.size()).first->second;
@@ -36,6 +37,7 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
     store.is_candidate = true;
     store.reservable_bytes = location.record.reservable_bytes;
     store.reserved_bytes = statistics.reserved_bytes;
+    store.surveyed_reserved_bytes = statistics.reserved_bytes;
     store.load_factor += kLoadWeight * static_cast<double>(statistics.journal_unflushed_bytes) /
                          static_cast<double>(std::max<uint64_t>(statistics.journal_size_bytes, 1));
   }
@@ -77,15 +79,32 @@ void Placer::ExcludeStore(uint64_t store_id) {
   if (Store* store = FindStore(store_id)) store->is_candidate = false;
 }
 
+void Placer::RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now) {
+  Store* store = FindStore(store_id);
+  if (store == nullptr) return;
+  store->max_size_bytes = std::min(store->max_size_bytes, size_bytes - 1);
+  store->refusal_time = now;
+}
+
+void Placer::InheritRefusals(const Placer& previous, TimePoint now) {
+  for (const Store& old_store : previous.stores_) {
+    Store* store = FindStore(old_store.address.store_id);
+    if (store == nullptr || now >= old_store.refusal_time + kRefusalLifetime ||
+        store->surveyed_reserved_bytes < old_store.surveyed_reserved_bytes) {
+      continue;
+    }
+    store->max_size_bytes = old_store.max_size_bytes;
+    store->refusal_time = old_store.refusal_time;
+  }
+}
+
 Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
                                    std::span<const Store* const> peers, uint64_t seed) {
   std::minstd_rand random(static_cast<uint32_t>(seed));
   Store* best_store = nullptr;
   std::tuple<size_t, bool, bool, double> best_cost;
   for (Store& store : stores_) {
-    if (!store.is_candidate || store.reserved_bytes + request.size_bytes > store.reservable_bytes) {
-      continue;
-    }
+    if (!store.is_candidate || request.size_bytes > store.GetFreeBytes()) continue;
     bool shares_node = false;
     size_t shared_rack_count = 0;
     for (const Store* peer : peers) {
@@ -119,8 +138,7 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
     }
     if (!store.is_candidate) continue;
     uint64_t& free_bytes = free_bytes_by_node[store.node_index];
-    free_bytes = std::max(free_bytes, store.reservable_bytes -
-                                          std::min(store.reserved_bytes, store.reservable_bytes));
+    free_bytes = std::max(free_bytes, store.GetFreeBytes());
   }
   std::vector<uint64_t> free_sizes;
   for (const auto& [node_index, free_bytes] : free_bytes_by_node) {
@@ -133,8 +151,8 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
   }
   std::ranges::sort(free_sizes, std::greater());
   return {ErrorCode::kNoSpace,
-          fmt::format("the cluster is full: {} MiB is needed on each of {} nodes, and {} MiB is "
-                      "the most that fits; add stores or raise their overcommit ratio",
+          fmt::format("the cluster is full: {} MiB is needed on each of {} nodes, and at most {} "
+                      "MiB fits; add stores or raise their overcommit ratio",
                       DivideRoundingUp(request.size_bytes, kMiB), request.replica_count,
                       free_sizes[request.replica_count - 1] / kMiB)};
 }

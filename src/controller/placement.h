@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -39,6 +40,12 @@ class Placer {
   void ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes);
   void ExcludeStore(uint64_t store_id);
 
+  // A store also has limits that its statistics do not show: overhead per replica, a replica count
+  // and free extents. One that has refused a size is not offered that size or a larger one.
+  void RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now);
+  // Keeps the recent refusals of the stores whose reservations have not shrunk since `previous`.
+  void InheritRefusals(const Placer& previous, TimePoint now);
+
  private:
   struct Store {
     StoreAddress address;
@@ -48,7 +55,15 @@ class Placer {
     bool is_candidate = false;
     uint64_t reservable_bytes = 0;
     uint64_t reserved_bytes = 0;
+    uint64_t surveyed_reserved_bytes = 0;
+    uint64_t max_size_bytes = UINT64_MAX;  // Below the smallest size that it has refused.
+    TimePoint refusal_time;
     double load_factor = 1;
+
+    uint64_t GetFreeBytes() const {
+      return std::min(reservable_bytes - std::min(reserved_bytes, reservable_bytes),
+                      max_size_bytes);
+    }
   };
 
   Store* FindStore(uint64_t store_id);

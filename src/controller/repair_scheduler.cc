@@ -49,7 +49,8 @@ Task<> RepairScheduler::RunSurveys() {
     {
       const Survey survey =
           co_await SurveyStores(cluster_.stores, cache_.GetTopology(), std::move(requests));
-      placer_ = Placer(cache_.GetTopology(), survey);
+      const Placer previous_placer = std::exchange(placer_, Placer(cache_.GetTopology(), survey));
+      placer_.InheritRefusals(previous_placer, loop_.GetTime());
       TrackOutages(survey);
       QueueRepairs(survey);
       garbage_collector_.Collect(survey);

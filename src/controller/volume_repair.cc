@@ -181,7 +181,11 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volum
   // If this fails, the next plan finds the learner missing and drops it.
   const MemberResults results = co_await CreateReplicas(context_.cluster.stores, *learners,
                                                         record_.layout, /*needs_resync=*/true);
-  if (!results.front()) context_.placer.ExcludeStore(learner.store.store_id);
+  if (!results.front() && results.front().error().code == ErrorCode::kNoSpace) {
+    context_.placer.RecordRefusal(learner.store.store_id, request.size_bytes, loop_.GetTime());
+  } else if (!results.front()) {
+    context_.placer.ExcludeStore(learner.store.store_id);
+  }
   co_await DistributeLayout(volume);
   co_return GetFirstError(results);
 }

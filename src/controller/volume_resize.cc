@@ -7,6 +7,9 @@
 namespace walbd {
 namespace {
 
+// A store rounds both its limit and each reservation to whole extents.
+constexpr uint64_t kRoundingMargin = 8 * kMiB;
+
 Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
   const std::string& name = inspection.status.record.layout.name;
   std::map<uint64_t, uint64_t> added_bytes_by_store;
@@ -21,7 +24,7 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
     const uint64_t reserved_bytes =
         inspection.survey.FindReply(store_id)->statistics.reserved_bytes;
     const uint64_t free_bytes = reservable_bytes - std::min(reserved_bytes, reservable_bytes);
-    added_bytes_by_store[store_id] += added_bytes;
+    added_bytes_by_store[store_id] += added_bytes + kRoundingMargin;
     if (added_bytes_by_store[store_id] > free_bytes) {
       return MakeError(ErrorCode::kNoSpace,
                        "cannot grow volume {} by {} MiB: its store on {} has {} MiB unreserved",

@@ -117,11 +117,31 @@ TEST_F(ControllerTest, MemberThatCannotGrowIsReplaced) {
     return MakeError(ErrorCode::kNoSpace, "the store is full");
   });
   ASSERT_TRUE(Await(ResizeVolume(cluster_, "vm", 2 * kGiB)));
+  EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm"))->health, Health::kDegraded);
   StartController();
   simulation_.RunFor(10s);
   ASSERT_EQ(ListReplacements().size(), 1);
   EXPECT_NE(ListReplacements()[0].members.back().store, full_member.store);
   EXPECT_EQ(simulation_.GetEventCount("controller.learner_added"), 1);
+}
+
+TEST_F(ControllerTest, StoreThatRefusedALearnerIsAskedAgainOnlyWhenItHasFreedSpace) {
+  AddNodes(3);
+  const Member suspect = Create("vm")->members[0];
+  ASSERT_TRUE(Create("other"));
+  GetReplica(suspect).status.state = ReplicaState::kSuspect;
+  GetStore(suspect).SetRequestHook([&](const Message& message) -> Status {
+    if (!std::holds_alternative<CreateReplicaRequest>(message)) return {};
+    if (GetStore(suspect).GetReplicas().size() < 2) return {};
+    return MakeError(ErrorCode::kNoSpace, "the store already holds its maximum of 2 replicas");
+  });
+  StartController();
+  simulation_.RunFor(200s);
+  EXPECT_EQ(simulation_.GetEventCount("controller.learner_added"), 1);
+  EXPECT_TRUE(ListReplacements().empty());
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, "other")));
+  simulation_.RunFor(70s);
+  EXPECT_EQ(ListReplacements().size(), 1);
 }
 
 TEST_F(ControllerTest, MassOutageAndPartitionFromEtcdStartNoRepair) {

@@ -41,7 +41,7 @@ TEST_F(VolumeCreationTest, FullClusterSaysWhatFits) {
   ASSERT_TRUE(Create("first", 2 * kGiB));
   const Error error = Create("second", 2 * kGiB).error();
   EXPECT_EQ(error.code, ErrorCode::kNoSpace);
-  EXPECT_THAT(error.message, HasSubstr("1024 MiB is the most that fits"));
+  EXPECT_THAT(error.message, HasSubstr("at most 1024 MiB fits"));
   EXPECT_TRUE(Create("second", kGiB));
   EXPECT_EQ(Create("first").error().code, ErrorCode::kAlreadyExists);
 }
