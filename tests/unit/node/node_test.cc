@@ -84,8 +84,15 @@ class NodeTest : public testing::Test {
     return node;
   }
 
+  // Uses a new connection, because one from before a power cut would fail the request.
+  template <typename Request>
+  Result<typename Request::Reply> CallStore(const StoreAddress& store, const Request& request) {
+    StoreClient client(client_process_, kClusterId);
+    return simulation.RunTask(client.Call(store, request, 5s));
+  }
+
   Result<GetStatusReply> GetStatus(const StoreAddress& store) {
-    return simulation.RunTask(client_.Call(store, GetStatusRequest(), 1s));
+    return CallStore(store, GetStatusRequest());
   }
 
   // The volume's other members are on `peers`, or on stores that do not exist.
@@ -101,7 +108,7 @@ class NodeTest : public testing::Test {
   bool CreateReplica(const VolumeLayout& layout, size_t member_index = 0) {
     const Member& member = layout.members.at(member_index);
     const CreateReplicaRequest request = {member.replica_id, layout, /*needs_resync=*/false};
-    return simulation.RunTask(client_.Call(member.store, request, 5s)).has_value();
+    return CallStore(member.store, request).has_value();
   }
 
   void RecordVolume(const VolumeLayout& layout) {
@@ -136,7 +143,6 @@ class NodeTest : public testing::Test {
   sim::Process& client_process_ = simulation.CreateProcess("client");
   MemoryKeyValueStore client_metadata_{client_process_, etcd};
   Catalog catalog_{client_metadata_};
-  StoreClient client_{client_process_, kClusterId};
   std::deque<sim::Disk> disks_;
 };
 
@@ -147,7 +153,7 @@ TEST_F(NodeTest, BlankDiskIsFormattedOnceAndRegistered) {
   EXPECT_EQ(restarted->GetStore(), store);
   EXPECT_TRUE(GetStatus(store));
   EXPECT_EQ(ListNodes().at(0).record.stores.at(0).store, store);
-  EXPECT_EQ(GetPublishedProgress(store)->boot_count, restarted->GetProgress().boot_count);
+  EXPECT_EQ(GetPublishedProgress(store).value().boot_count, restarted->GetProgress().boot_count);
 }
 
 TEST_F(NodeTest, StoreDoesNotServeUntilEtcdReturns) {
@@ -186,11 +192,11 @@ TEST_F(NodeTest, DiskRestoredFromAnOldCopyIsSuspect) {
   node.reset();
   const sim::DiskImage old_copy = disk.TakeSnapshot();
   node = StartNode({&disk});
-  EXPECT_EQ(GetStatus(node->GetStore())->replicas.at(0).state, ReplicaState::kIdle);
+  EXPECT_EQ(GetStatus(node->GetStore()).value().replicas.at(0).state, ReplicaState::kIdle);
   node.reset();
   disk.RestoreSnapshot(old_copy);
   node = StartNode({&disk});
-  EXPECT_EQ(GetStatus(node->GetStore())->replicas.at(0).state, ReplicaState::kSuspect);
+  EXPECT_EQ(GetStatus(node->GetStore()).value().replicas.at(0).state, ReplicaState::kSuspect);
 }
 
 TEST_F(NodeTest, ForeignDataIsRefusedAndLeftUnchanged) {
@@ -264,7 +270,7 @@ TEST_F(NodeTest, DamagedStoreIsErasedOnlyWhenItsVolumesHaveAQuorumWithoutIt) {
   stopped_peer = StartNode({&peer_disk}, "node1");
   ASSERT_TRUE(simulation.RunUntil([&] { return node->GetPhase() == StorePhase::kServing; }));
   EXPECT_NE(node->GetStore().store_id, damaged_store.store_id);
-  EXPECT_TRUE(GetStatus(node->GetStore())->replicas.empty());
+  EXPECT_TRUE(GetStatus(node->GetStore()).value().replicas.empty());
   EXPECT_EQ(ListNodes().at(0).record.stores.at(0).store, node->GetStore());
   EXPECT_EQ(ListNodes().at(0).record.stores.at(0).failure, "");
 }
