@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "metadata/catalog.h"
 
@@ -106,7 +107,7 @@ void DiskDamager::FlipBits(NodeHost& node) {
     disk.FlipBit(byte_offset, random.GenerateBelow(8));
   }
   damaged_node_ = &node;
-  has_flipped_bits_ = true;
+  has_flipped_bits_ = has_ever_flipped_bits_ = true;
   cluster_.GetSimulation().CountEvent("fault.bits_flipped");
   // Damage to the newest journal batch looks like a torn write until that batch is published.
   if (is_serving) {
@@ -135,6 +136,22 @@ void DiskDamager::TakeSnapshot(NodeHost& node) {
 
 void DiskDamager::RecordConvergence() {
   if (!has_flipped_bits_) damaged_node_ = nullptr;
+}
+
+void DiskDamager::CheckEvent(const std::string& host, std::string_view event_name) {
+  constexpr auto kDamageEvents = std::to_array<std::string_view>(
+      {"node.store_damaged", "replica.diverged", "replica.rollback_detected",
+       "store.checksum_sector_damaged", "store.damaged_payload", "store.lost_header",
+       "store.old_copy"});
+  // A resync passes a block's checksum error on to the target.
+  const bool is_unexplained =
+      event_name == "store.checksum_error"
+          ? !has_ever_flipped_bits_
+          : std::ranges::find(kDamageEvents, event_name) != kDamageEvents.end() &&
+                (damaged_node_ == nullptr || damaged_node_->GetName() != host);
+  if (!is_unexplained) return;
+  cluster_.GetChecker().Fail(
+      fmt::format("P1: {} reports {}, and its disk was not damaged", host, event_name));
 }
 
 bool DiskDamager::IsBehindPublishedProgress(const DiskImage& image, uint64_t disk_size) {

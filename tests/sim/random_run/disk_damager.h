@@ -35,6 +35,9 @@ class DiskDamager {
 
   void TakeSnapshot(NodeHost& node);
   void RecordConvergence();
+  // Reports a violation if `host` finds damage that was not injected. Otherwise its peers would
+  // repair what a bug in the store has lost, and no client would notice.
+  void CheckEvent(const std::string& host, std::string_view event_name);
 
  private:
   struct Snapshot {
@@ -46,7 +49,8 @@ class DiskDamager {
 
   Cluster& cluster_;
   NodeHost* damaged_node_ = nullptr;
-  bool has_flipped_bits_ = false;
+  bool has_flipped_bits_ = false;  // On the current disk of `damaged_node_`.
+  bool has_ever_flipped_bits_ = false;
   std::map<std::string, Snapshot> snapshots_;
 };
 

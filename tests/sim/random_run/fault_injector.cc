@@ -238,7 +238,14 @@ Task<> FaultInjector::HealAfterOutage() {
 
 Task<> FaultInjector::RestartAfterOutage(Host& host) {
   co_await WaitForOutageEnd();
-  host.Start();
+  while (!host.IsRunning()) {
+    host.Start();
+    if (!random_.GenerateBool(0.2)) break;
+    // It fails again, usually before it has recovered.
+    co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                   GenerateLogUniformDuration(random_, 100us, 100ms));
+    if (&host != damager_.GetDamagedNode()) host.Kill(ChooseKillMode());
+  }
 }
 
 Task<> FaultInjector::WaitForOutageEnd() {

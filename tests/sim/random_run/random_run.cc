@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <utility>
 
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/fault_injector.h"
@@ -22,7 +24,13 @@ class RandomRun {
         injector_(cluster, damager_),
         nbd_probability_(random_.GenerateBool(0.6) ? 0 : 0.8),
         session_change_probability_(random_.GenerateBool() ? 0.05 : 0.4),
-        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2) {}
+        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2) {
+    simulation_.SetEventObserver(
+        [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
+  }
+  RandomRun(const RandomRun&) = delete;
+  RandomRun& operator=(const RandomRun&) = delete;
+  ~RandomRun() { simulation_.SetEventObserver(nullptr); }
 
   void Run() {
     for (uint64_t round = random_.GenerateBetween(1, 2); round > 0; --round) {
@@ -122,17 +130,17 @@ class RandomRun {
   }
 
   std::string WaitForInfrequentEvent() {
-    std::string host;
-    simulation_.SetEventObserver([&](std::string_view name, uint64_t count) {
-      const Process* process = simulation_.GetRunningProcess();
-      if (process != nullptr && !name.starts_with("client.") &&
-          random_.GenerateBelow((2 * count) + 1) == 0) {
-        host = process->GetHost();
-      }
-    });
-    cluster_.RunUntil([&host] { return !host.empty(); }, 8s);
-    simulation_.SetEventObserver(nullptr);
-    return host;
+    event_host_.emplace();
+    cluster_.RunUntil([this] { return !event_host_->empty(); }, 8s);
+    return *std::exchange(event_host_, std::nullopt);
+  }
+
+  void OnEvent(std::string_view name, uint64_t count) {
+    const Process* process = simulation_.GetRunningProcess();
+    if (process == nullptr || name.starts_with("client.")) return;
+    damager_.CheckEvent(process->GetHost(), name);
+    if (event_host_ && random_.GenerateBelow((2 * count) + 1) == 0)
+      event_host_ = process->GetHost();
   }
 
   Task<> RecreateVolume() {
@@ -224,6 +232,7 @@ class RandomRun {
   double nbd_probability_;
   double session_change_probability_;
   double volume_change_probability_;
+  std::optional<std::string> event_host_;  // Present during WaitForInfrequentEvent.
   TaskGroup admin_tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -26,21 +27,23 @@ void CountWrittenBytes(Disk& disk, uint64_t& written_bytes) {
   };
 }
 
-size_t CountAllocatedBlocks(const Disk& disk) {
-  return disk.GetImage().ListAllocatedBlocks(0, disk.GetSize() / kBlockSize).size();
+size_t CountGuestBlocks(const Disk& disk) {
+  return ListBlockOffsets(disk, BlockClass::kGuestData).size();
 }
 
 // Writes ten journal lengths, and expects disk and memory use to stay level over the last seven.
 void ExpectBoundedResourcesUnderLoad(Scenario& scenario, Client& client) {
   scenario.WriteBlocks(client, 0, kJournalBlocks, 3);
-  const size_t allocated_blocks = CountAllocatedBlocks(scenario.GetNode(kA).GetDisk());
+  const size_t guest_blocks = CountGuestBlocks(scenario.GetNode(kA).GetDisk());
   scenario.RunFor(10s);
+  const uint64_t allocated_bytes = scenario.FetchStatistics(kA).allocated_bytes;
   const size_t heap_bytes = mallinfo2().uordblks;
   scenario.WriteBlocks(client, 0, kJournalBlocks, 7);
-  EXPECT_LT(CountAllocatedBlocks(scenario.GetNode(kA).GetDisk()),
-            allocated_blocks + (kJournalBlocks / 4));
+  EXPECT_LT(CountGuestBlocks(scenario.GetNode(kA).GetDisk()), guest_blocks + (kJournalBlocks / 4));
   EXPECT_LT(mallinfo2().uordblks, heap_bytes + (3 * kMinJournalSize));
   EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.FetchStatistics(kA).allocated_bytes, allocated_bytes);
 }
 
 TEST_P(ResyncTest, F2ThirtySecondPauseStallsNothingAndCopiesOnlyChanges) {
