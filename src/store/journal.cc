@@ -122,7 +122,7 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
   if (size == 0) return stored;
   const Buffer& chunk = payload_chunks_.back();
   stored.entry.payload = chunk.Slice(chunk_used_size_, size);
-  std::ranges::copy(entry.payload.span(), stored.entry.payload.data());
+  std::copy_n(entry.payload.data(), size, stored.entry.payload.data());
   batch.payload = chunk.Slice(chunk_used_size_ - batch.payload.size(), batch.payload.size() + size);
   chunk_used_size_ += size;
   batch.end_position += size;

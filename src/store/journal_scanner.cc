@@ -35,7 +35,7 @@ Task<Buffer> JournalScanner::ReadBytes(uint64_t position, uint64_t size) {
         windows_[index].data.Slice(offset, std::min(size - copied_size, kWindowSize - offset));
     if (piece.size() == size) co_return piece;
     if (joined.empty()) joined = Buffer::Allocate(size);
-    std::ranges::copy(piece.span(), joined.data() + copied_size);
+    std::copy_n(piece.data(), piece.size(), joined.data() + copied_size);
     copied_size += piece.size();
   }
   co_return joined;

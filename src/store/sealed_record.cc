@@ -34,7 +34,8 @@ std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic) {
 
 void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size) {
   EncodeTo(record.data(), uint32_t{0}, kDiskFormatVersion, magic, uint64_t{body_size});
-  std::ranges::fill(record.span().subspan(sizeof(Envelope) + body_size), 0);
+  std::fill(record.data() + sizeof(Envelope) + body_size, record.data() + record.size(),
+            uint8_t{0});
   EncodeTo(record.data(), ComputeRecordChecksum(record.span(), body_size));
 }
 
