@@ -177,6 +177,7 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   if (!flushed_entries.empty()) {
     core_.loop.CountEvent("store.retained_entries_read");
     is_freed = flushed_entries.front().second < core_.journal.GetIntactPosition();
+    replica_.FreeEntries(core_.journal.GetIntactPosition());
   }
   if (core_.device.HasFailed()) co_return;
   if (is_freed) co_return done(MakeError(ErrorCode::kNotFound, "seq {} is freed", after_seq + 1));
