@@ -114,8 +114,8 @@ Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
                                  .force = arguments.force};
   const Result<StoreIdentity> identity = (*loop)->RunTask(FormatStore(**loop, **device, options));
   if (!identity) {
-    return MakeError(identity.error().code, "cannot format '{}': {}", store->path,
-                     identity.error().message);
+    return MakeError(identity.error().code, "cannot format '{}'{}: {}", store->path,
+                     arguments.force ? "" : " without --force", identity.error().message);
   }
   fmt::print("Formatted {} as store {}\n", store->path, FormatId(identity->store_id));
   return {};

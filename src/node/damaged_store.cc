@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "metadata/catalog.h"
-#include "protocol/store_client.h"
 
 namespace walbd {
 namespace {
@@ -70,9 +69,8 @@ Task<Status> CheckStoreIsRedundant(StoreClient& client, Catalog& catalog, uint64
 
 }  // namespace
 
-Task<> WaitUntilStoreIsRedundant(EventLoop& loop, KeyValueStore& metadata, uint64_t cluster_id,
-                                 uint64_t store_id) {
-  StoreClient client(loop, cluster_id);
+Task<> WaitUntilStoreIsRedundant(StoreClient& client, KeyValueStore& metadata, uint64_t store_id) {
+  EventLoop& loop = client.GetLoop();
   Catalog catalog(metadata);
   for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     co_await Sleep(loop, delay);

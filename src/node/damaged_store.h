@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "base/task.h"
-#include "io/event_loop.h"
 #include "metadata/key_value_store.h"
+#include "protocol/store_client.h"
 
 namespace walbd {
 
@@ -12,7 +12,6 @@ namespace walbd {
 // of other replicas that answer and are neither resyncing nor suspect. Such a quorum holds every
 // acknowledged write. It never resumes while etcd has no record of the store, because a missing
 // volume record then proves nothing.
-Task<> WaitUntilStoreIsRedundant(EventLoop& loop, KeyValueStore& metadata, uint64_t cluster_id,
-                                 uint64_t store_id);
+Task<> WaitUntilStoreIsRedundant(StoreClient& client, KeyValueStore& metadata, uint64_t store_id);
 
 }  // namespace walbd

@@ -21,6 +21,7 @@ StoreHost::StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions 
     : loop_(loop),
       metadata_(metadata),
       options_(std::move(options)),
+      peers_(loop, options_.cluster_id),
       report_timer_(loop, [this] { options_.on_report(StoreReport(report_)); }),
       progress_timer_(loop, [this] { SampleProgress(); }),
       failure_timer_(loop, [this] { OnStoreFailure(); }) {
@@ -41,8 +42,7 @@ Task<> StoreHost::OpenOrRebuild() {
   if (is_damaged_) {
     loop_.CountEvent("node.store_damaged");
     SetFailure(StorePhase::kDamaged, status.error());
-    co_await WaitUntilStoreIsRedundant(loop_, metadata_, options_.cluster_id,
-                                       report_.record.store.store_id);
+    co_await WaitUntilStoreIsRedundant(peers_, metadata_, report_.record.store.store_id);
     loop_.CountEvent("node.damaged_store_formatted");
     status = co_await Open(/*forces_format=*/true);
   }

@@ -15,6 +15,7 @@
 #include "metadata/key_value_store.h"
 #include "metadata/records.h"
 #include "node/node_options.h"
+#include "protocol/store_client.h"
 #include "replica/store_server.h"
 #include "store/store.h"
 
@@ -75,6 +76,7 @@ class StoreHost {
   EventLoop& loop_;
   KeyValueStore& metadata_;
   StoreHostOptions options_;
+  StoreClient peers_;
   StoreReport report_;
   bool is_damaged_ = false;  // The last Open found this cluster's store, and could not recover it.
   bool is_stopping_ = false;

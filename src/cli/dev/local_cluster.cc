@@ -187,6 +187,7 @@ Status StopLocalCluster(const fs::path& directory) {
   const Result<DevLayout> layout = LoadDevLayout(directory);
   if (!layout) return std::unexpected(layout.error());
   const DevProcesses processes = ListDevProcesses(*layout);
+  ResumeProcess(processes.etcd.front());  // The others publish their final state there.
   Status status;
   for (const auto* stage : {&processes.clients, &processes.nodes, &processes.etcd}) {
     if (const Status stopped = StopProcesses(*stage); !stopped) status = stopped;

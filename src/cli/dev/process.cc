@@ -224,6 +224,10 @@ Status WaitUntilReady(std::span<const StartedProcess> processes, Duration timeou
   return {};
 }
 
+void ResumeProcess(const ProcessSpec& spec) {
+  if (const auto running = FindRunningProcess(spec)) SendSignal(*running, SIGCONT);
+}
+
 Status StopProcesses(std::span<const ProcessSpec> specs, Duration timeout) {
   Status status;
   std::vector<std::pair<const ProcessSpec*, RunningProcess>> stopping;

@@ -42,6 +42,9 @@ Status StartProcesses(std::span<const ProcessSpec> specs, std::vector<StartedPro
 // exits, or with kTimeout if none becomes ready for `timeout`.
 Status WaitUntilReady(std::span<const StartedProcess> processes, Duration timeout);
 
+// Sends SIGCONT to the process if it is running.
+void ResumeProcess(const ProcessSpec& spec);
+
 // Resumes the running processes, sends them SIGTERM and waits for their exit. One that is still
 // running after `timeout` is killed.
 Status StopProcesses(std::span<const ProcessSpec> specs, Duration timeout = 30s);
