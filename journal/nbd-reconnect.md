@@ -40,8 +40,10 @@ alone: the first reply provoked the reset before the new connection had finished
 All three. They cost a live connection one pause of about one request's latency each time another
 connection to its volume opens.
 
-Two cases remain. A client that never closes the old connection is two concurrent writers. And on
-TCP, an old connection with no outstanding request gets no reply to reveal its close: a large write
-that is only partly received at admission is dropped only if the FIN behind it has arrived by the
-time it is complete. That fails only if more than a receive buffer of further requests follows it.
-Unix sockets have no such case, and the manual recommends them.
+That still left one case on TCP. An old connection with no outstanding request gets no reply to
+reveal its close, so a large write that was only partly received at admission could land later if
+more than a receive buffer of requests followed it. The client is on the same host, so
+`HasPeerClosed` now asks the kernel for the state of the client's socket, which is `FIN_WAIT1` from
+the moment of the close. Options 2 and 3 remain for a client that the kernel cannot look up.
+
+A client that never closes the old connection is two concurrent writers.

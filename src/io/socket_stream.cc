@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "io/connect.h"
+#include "io/local_peer.h"
 #include "io/system_error.h"
 
 namespace walbd {
@@ -107,7 +108,7 @@ bool SocketStream::HasPeerClosed() const {
   do {
     ready_count = ::poll(&request, 1, 0);
   } while (ready_count < 0 && errno == EINTR);
-  return ready_count > 0;
+  return ready_count > 0 || HasLocalTcpPeerClosed(socket_);
 }
 
 void SocketStream::OnEvents(uint32_t events) {

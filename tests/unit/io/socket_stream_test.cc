@@ -184,6 +184,16 @@ TEST_P(SocketStreamTest, ReportsPeerCloseAtOnceAndOnClosedAfterTheBytes) {
   EXPECT_EQ(server_.bytes.size(), 100);
 }
 
+TEST_P(SocketStreamTest, R11CloseIsVisibleBehindFullSocketBuffers) {
+  server_.stream->SetReceivePaused(true);
+  client_.stream->Send(Buffer::AllocateZeroed(64 * kMiB));
+  RunFor(50ms);
+  ASSERT_GT(client_.stream->GetQueuedBytes(), 0);
+  EXPECT_FALSE(server_.stream->HasPeerClosed());
+  client_.stream.reset();
+  EXPECT_TRUE(server_.stream->HasPeerClosed());
+}
+
 TEST_P(SocketStreamTest, FailedSendRaisesNoSignalAndReachesAPausedHandler) {
   server_.stream->SetReceivePaused(true);
   client_.stream.reset();

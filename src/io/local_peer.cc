@@ -1,0 +1,66 @@
+#include "io/local_peer.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace walbd {
+namespace {
+
+// Returns false unless `address` is an IP address.
+bool CopyEndpoint(const sockaddr_storage& address, void* host, uint16_t& port) {
+  if (address.ss_family == AF_INET) {
+    const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address);
+    std::memcpy(host, &ipv4.sin_addr, sizeof(ipv4.sin_addr));
+    port = ipv4.sin_port;
+  } else if (address.ss_family == AF_INET6) {
+    const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address);
+    std::memcpy(host, &ipv6.sin6_addr, sizeof(ipv6.sin6_addr));
+    port = ipv6.sin6_port;
+  }
+  return port != 0;
+}
+
+}  // namespace
+
+bool HasLocalTcpPeerClosed(const FileDescriptor& socket) {
+  sockaddr_storage own_address{};
+  sockaddr_storage peer_address{};
+  socklen_t own_size = sizeof(own_address);
+  socklen_t peer_size = sizeof(peer_address);
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 query;
+  } request{};
+  inet_diag_sockid& id = request.query.id;
+  if (::getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&own_address), &own_size) != 0 ||
+      !CopyEndpoint(own_address, id.idiag_dst, id.idiag_dport) ||
+      ::getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&peer_address), &peer_size) != 0 ||
+      !CopyEndpoint(peer_address, id.idiag_src, id.idiag_sport)) {
+    return false;
+  }
+  request.header = {.nlmsg_len = sizeof(request),
+                    .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+                    .nlmsg_flags = NLM_F_REQUEST};
+  request.query.sdiag_family = own_address.ss_family;
+  request.query.sdiag_protocol = IPPROTO_TCP;
+  id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
+
+  struct {
+    nlmsghdr header;
+    inet_diag_msg peer;
+  } reply{};
+  // The kernel answers inside the send. The reply's attributes are cut off.
+  const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  return ::send(netlink.Get(), &request, sizeof(request), 0) == sizeof(request) &&
+         ::recv(netlink.Get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
+         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
+         (reply.peer.idiag_state == TCP_FIN_WAIT1 || reply.peer.idiag_state == TCP_FIN_WAIT2);
+}
+
+}  // namespace walbd

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "io/file_descriptor.h"
+
+namespace walbd {
+
+// Returns whether the other end of the TCP connection `socket` is on this host and has been closed.
+// TCP itself delivers a close only after the bytes that were sent before it, so the kernel's socket
+// table is asked instead. It returns false for any other socket.
+bool HasLocalTcpPeerClosed(const FileDescriptor& socket);
+
+}  // namespace walbd
