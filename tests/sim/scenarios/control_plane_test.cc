@@ -91,6 +91,17 @@ TEST_P(ControlPlaneTest, SuspectReplicaIsDeletedOnlyAfterItsReplacementIsComplet
   EXPECT_EQ(scenario.FetchClusterStatus()->volumes.at(0).problem, "");
 }
 
+TEST_P(ControlPlaneTest, SuspectReplicaOnAFullStoreIsRebuiltInItsOwnSpace) {
+  Scenario scenario(GetParam(), {.node = {.disk_size = 56 * kMiB}});  // Room for one replica.
+  DiskImage old_copy = scenario.GetNode(kC).GetDisk().TakeSnapshot();
+  FillAndDetach(scenario);
+  ReplaceDisk(scenario, kC, std::move(old_copy));
+  scenario.WaitUntil("the replica is replaced",
+                     [&] { return scenario.GetEventCount("controller.replica_replaced") > 0; });
+  EXPECT_EQ(scenario.GetEventCount("controller.suspect_deleted_for_space"), 1);
+  CheckHealthBecomesOk(scenario);
+}
+
 TEST_P(ControlPlaneTest, DeadNodeIsReplacedAfterTheTimeout) {
   Scenario scenario(GetParam(), {.node_count = 4, .controller = {.node_down_timeout = 60s}});
   FillAndDetach(scenario);
