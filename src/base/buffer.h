@@ -52,6 +52,13 @@ class Buffer {
     return slice;
   }
 
+  // Grows this slice by `next` if that is the following slice of the same allocation.
+  bool TryExtend(const Buffer& next) {
+    if (storage_ != next.storage_ || data_ + size_ != next.data_) return false;
+    size_ += next.size_;
+    return true;
+  }
+
  private:
   struct Storage {
     size_t reference_count;

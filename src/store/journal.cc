@@ -11,7 +11,7 @@ namespace {
 // Records that arrive meanwhile share the next write.
 constexpr size_t kMaxBatchesInFlight = 4;
 constexpr Duration kCommitDelay = 10ms;
-constexpr size_t kMaxIdleChunkCount = 32;
+constexpr Duration kShrinkDelay = 5s;
 
 size_t GetRecordsOffset() { return sizeof(Envelope) + GetEncodedSize(BatchHeader()); }
 
@@ -25,7 +25,8 @@ Journal::Journal(EventLoop& loop, StoreDevice& device, const Superblock& superbl
       on_durable_(std::move(on_durable)),
       submit_timer_(loop, [this] { Submit(); }),
       commit_timer_(loop, [this] { AddPendingCommits(); }),
-      callback_timer_(loop, [this] { RunDurableCallbacks(); }) {}
+      callback_timer_(loop, [this] { RunDurableCallbacks(); }),
+      shrink_timer_(loop, [this] { payload_pool_.Shrink(); }) {}
 
 void Journal::StartRecovery(const JournalState& state) {
   tail_ = durable_position_ = submitted_position_ = state.position;
@@ -59,40 +60,12 @@ uint64_t Journal::GetIntactPosition() const {
   return submitted_position_ - std::min(submitted_position_, superblock_.journal_size);
 }
 
-// Payloads are packed into chunks, which are reused once every entry in them is flushed.
-void Journal::StartPayloadChunk() {
-  Buffer chunk;
-  size_t idle_count = 0;
-  while (idle_count < payload_chunks_.size() && idle_count <= kMaxIdleChunkCount &&
-         payload_chunks_[idle_count].IsUnique()) {
-    ++idle_count;
-  }
-  if (idle_count > 0) {
-    chunk = std::move(payload_chunks_.front());
-    payload_chunks_.pop_front();
-    if (idle_count > kMaxIdleChunkCount) payload_chunks_.pop_front();
-  } else {
-    // A chunk that a slow reader or a spilled entry still holds is freed with its last slice.
-    if (payload_chunks_.size() >
-        (GetHead() - tail_) / (kMaxBatchPayloadSize / 2) + kMaxIdleChunkCount) {
-      payload_chunks_.pop_front();
-    }
-    chunk = Buffer::Allocate(kMaxBatchPayloadSize);
-  }
-  payload_chunks_.push_back(std::move(chunk));
-  chunk_used_size_ = 0;
-}
-
 Batch& Journal::GetOpenBatch(size_t record_size, size_t payload_size) {
   submit_timer_.Defer();
-  const bool needs_chunk =
-      payload_size > 0 &&
-      (payload_chunks_.empty() || chunk_used_size_ + payload_size > kMaxBatchPayloadSize);
-  if (needs_chunk) StartPayloadChunk();
   if (batches_.size() > submitted_count_) {
     Batch& batch = batches_.back();
     if (sizeof(Envelope) + batch.body_size + record_size <= batch.header.size() &&
-        (!needs_chunk || batch.payload.empty())) {
+        batch.payload_size + payload_size <= kMaxBatchPayloadSize) {
       return batch;
     }
   }
@@ -120,11 +93,11 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
                      .batch_position = batch.position,
                      .payload_offset = static_cast<uint32_t>(batch.end_position - batch.position)};
   if (size == 0) return stored;
-  const Buffer& chunk = payload_chunks_.back();
-  stored.entry.payload = chunk.Slice(chunk_used_size_, size);
-  std::copy_n(entry.payload.data(), size, stored.entry.payload.data());
-  batch.payload = chunk.Slice(chunk_used_size_ - batch.payload.size(), batch.payload.size() + size);
-  chunk_used_size_ += size;
+  const Buffer& payload = stored.entry.payload = payload_pool_.Allocate(size);
+  std::copy_n(entry.payload.data(), size, payload.data());
+  if (batch.payloads.empty() || !batch.payloads.back().TryExtend(payload))
+    batch.payloads.push_back(payload);
+  batch.payload_size += size;
   batch.end_position += size;
   return stored;
 }
@@ -194,7 +167,7 @@ void Journal::SubmitBatch(Batch& batch) {
                        .previous_checksum = previous_checksum_,
                        .boot_count = batch.boot_count,
                        .durable_position = durable_position_,
-                       .payload_size = static_cast<uint32_t>(batch.payload.size())});
+                       .payload_size = batch.payload_size});
   SealInPlace(batch.header, kBatchMagic, batch.body_size);
   Decoder(batch.header.span())(batch.checksum);
   previous_checksum_ = batch.checksum;
@@ -203,7 +176,7 @@ void Journal::SubmitBatch(Batch& batch) {
   ++batch_count_;
   written_bytes_ += batch.end_position - batch.position;
   BufferList data = {std::move(batch.header)};
-  if (!batch.payload.empty()) data.push_back(std::move(batch.payload));
+  for (Buffer& payload : std::exchange(batch.payloads, {})) data.push_back(std::move(payload));
   device_.WriteRing(superblock_.GetJournal(), batch.position, std::move(data),
                     [this, &batch] { OnBatchWritten(batch); });
 }
@@ -244,9 +217,8 @@ void Journal::RunDurableCallbacks() {
 void Journal::AdvanceTail(uint64_t position) {
   tail_ = position;
   submit_timer_.Defer();
-  if (tail_ == GetHead() && payload_chunks_.size() > 1) {
-    payload_chunks_.erase(payload_chunks_.begin(), payload_chunks_.end() - 1);
-  }
+  payload_pool_.Collect();
+  if (tail_ == GetHead()) shrink_timer_.Start(kShrinkDelay);
 }
 
 Batch Journal::TakeBatch() {

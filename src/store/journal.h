@@ -9,6 +9,7 @@
 
 #include "store/device_io.h"
 #include "store/journal_format.h"
+#include "store/payload_pool.h"
 #include "store/replica_record.h"
 
 namespace walbd {
@@ -36,7 +37,8 @@ struct Batch {
   std::vector<Control> controls;  // Without the commit marks.
   Buffer header;                  // Until it is submitted.
   size_t body_size = 0;
-  Buffer payload;
+  BufferList payloads;
+  uint32_t payload_size = 0;
 };
 
 // Group-commits records to the circular journal. Positions only grow:
@@ -90,7 +92,6 @@ class Journal {
   void SubmitBatch(Batch& batch);
   void OnBatchWritten(Batch& batch);
   void RunDurableCallbacks();
-  void StartPayloadChunk();
 
   EventLoop& loop_;
   StoreDevice& device_;
@@ -104,8 +105,7 @@ class Journal {
   uint64_t submitted_position_ = 0;
   uint32_t previous_checksum_ = 0;
   uint64_t boot_count_ = 0;
-  std::deque<Buffer> payload_chunks_;  // Oldest first. The last one is being filled.
-  size_t chunk_used_size_ = 0;
+  PayloadPool payload_pool_;
   std::vector<std::shared_ptr<ReplicaRecord>> pending_commits_;
   std::vector<ReplicaRecord*> advanced_replicas_;
   std::deque<std::pair<uint64_t, Callback<>>> durable_callbacks_;  // With the position they await.
@@ -114,6 +114,7 @@ class Journal {
   Timer submit_timer_;
   Timer commit_timer_;
   Timer callback_timer_;
+  Timer shrink_timer_;
 };
 
 }  // namespace walbd
