@@ -59,7 +59,15 @@ run_shellcheck() { shellcheck --external-sources "$@"; }
 
 run_flake8() { /usr/bin/python3 -m flake8 "$@"; }
 
-run_mypy() { /usr/bin/python3 -m mypy --scripts-are-modules --no-error-summary "$@"; }
+# Each top-level directory is a separate program with its own package names.
+run_mypy() {
+  local directory exit_code=0
+  for directory in $(printf '%s\n' "${@%%/*}" | sort -u); do
+    printf '%s\n' "$@" | grep -E "^$directory(/|\$)" |
+      xargs -d '\n' /usr/bin/python3 -m mypy --scripts-are-modules --no-error-summary || exit_code=1
+  done
+  return "$exit_code"
+}
 
 run_clang_tidy() {
   cmake --preset release --log-level=WARNING >/dev/null || return

@@ -176,9 +176,9 @@ def test_device_with_foreign_data_is_formatted_only_when_forced(cluster, directo
         store.write(os.urandom(4 * MIB))
         store.truncate(4 * MIB)
         store.truncate(512 * MIB)
-    assert_store_refused(cluster, directory)
+    assert_store_refused(cluster, directory, "foreign", "--force")
     format_command = ["node", "format", path, "--config", cluster.get_config_path("node0")]
-    assert_refused(cluster.run(*format_command, check=False), "force")
+    assert_refused(cluster.run(*format_command, check=False), "foreign")
     assert filecmp.cmp(path, directory / "original", shallow=False)
     cluster.run(*format_command, "--force")
     cluster.start("node0")
@@ -197,6 +197,15 @@ def test_store_of_another_cluster_is_refused(cluster, directory):
                 config_path)
     config_path.write_text(valid_text)
     assert_store_refused(cluster, directory, "cluster", "1234")
+
+
+@pytest.mark.cluster_options(store_size="512M")
+def test_store_of_newer_format_is_refused(cluster, directory):
+    cluster.stop("node0")
+    with cluster.get_store_path("node0").open("r+b") as store:
+        for superblock_offset in (0, MIB // 2):
+            os.pwrite(store.fileno(), struct.pack("<I", 1000), superblock_offset + 4)
+    assert_store_refused(cluster, directory, "newer", "version 1000")
 
 
 def test_second_opener_of_store_is_refused(cluster, volume, directory):

@@ -81,11 +81,13 @@ def test_f2_resync_copies_only_changed_blocks(cluster, volume):
                     "--rw=write", "--bs=64k", "--refill_buffers", f"--size={size}",
                     f"--loops={loop_count}")
 
-    write_range(32 * MIB, 1)
-    volume.wait_until_healthy()
-    cluster.wait_until_flushed("node2")
-    cluster.stop("node2")
-    write_range(8 * MIB, 10)
+    # Within one session, the peers learn that node2 needs none of the first range.
+    with connect(volume.get_uri()):
+        write_range(32 * MIB, 1)
+        volume.wait_until_healthy()
+        cluster.wait_until_flushed("node2")
+        cluster.stop("node2")
+        write_range(8 * MIB, 10)
     cluster.start("node2")
     assert volume.wait_until_resyncing("node2")["resync_total_blocks"] <= 8 * MIB // BLOCK_SIZE
     volume.wait_until_healthy()
@@ -116,12 +118,10 @@ def test_r3_resync_paused_for_ten_journals(cluster, create_volume):
     volume.check_promises()
 
 
-@pytest.mark.cluster_options(resync_bytes_per_second="256K")
+@pytest.mark.cluster_options(resync_bytes_per_second="1M")
 def test_r4_resyncing_replica_does_not_count_toward_commit(cluster, volume):
     load = start_resync_of_node2(cluster, volume)
-    cluster.pause("node0", "node1")
-    load.assert_blocked()
-    cluster.resume("node1")
+    cluster.pause("node0")
     load.assert_blocked()
     assert volume.get_replica("node2")["state"] == "resyncing"
     cluster.resume("node0")

@@ -1,11 +1,15 @@
 """P6: empty, old, damaged and full disks."""
 
+import errno
 import random
 
+import nbd
 import pytest
 
-from harness.cluster import JOURNAL_SIZE, MIB, NODES
-from harness.disks import copy_store, fill_file_system, find_blocks, flip_bits, mount_tmpfs
+from harness.cluster import BLOCK_SIZE, JOURNAL_SIZE, MIB, NODES
+from harness.disks import (CLIENT_DATA_SIGNATURE, copy_store, fill_file_system, find_blocks,
+                           flip_bits, mount_tmpfs)
+from harness.volume import connect
 
 without_scrub = pytest.mark.cluster_options(scrub_bytes_per_second=0)
 with_fast_scrub = pytest.mark.cluster_options(
@@ -127,29 +131,49 @@ def test_s9_damaged_data_is_served_from_peer(cluster, create_volume):
     volume.history.check()
 
 
+def damage_flushed_blocks(cluster, volume, block_count, *nodes):
+    """Fills the volume, and damages every copy that `nodes` have of its first blocks."""
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(CLIENT_DATA_SIGNATURE.ljust(BLOCK_SIZE, b"a") * block_count, 0)
+        handle.pwrite(b"b" * (volume.size - block_count * BLOCK_SIZE), block_count * BLOCK_SIZE)
+    flush_and_stop(cluster, volume, *nodes)
+    for path in map(cluster.get_store_path, nodes):
+        flip_bits(path, find_blocks(path, with_client_data=True))
+    cluster.start(*nodes)
+
+
 @with_fast_scrub
 def test_s9_scrub_repairs_detached_volume(cluster, create_volume):
     volume = create_volume(size=32 * MIB)
-    volume.write_and_detach(2 * JOURNAL_SIZE)
-    flush_and_stop(cluster, volume, "node0")
-    path = cluster.get_store_path("node0")
-    flip_bits(path, find_blocks(path, with_client_data=True)[-100:])
-    cluster.start("node0")
+    damage_flushed_blocks(cluster, volume, 100, "node0")
     cluster.wait_until(lambda: volume.get_replica("node0")["repaired_block_count"] == 100,
                        "the scrub has repaired every damaged block")
-    volume.check_promises(disk_was_damaged=True)
+    volume.verify()
 
 
 @without_scrub
-def test_verify_fails_on_damaged_replica(cluster, create_volume):
+def test_s9_verify_repairs_damaged_replica(cluster, create_volume):
     volume = create_volume(size=32 * MIB)
-    volume.write_and_detach(2 * JOURNAL_SIZE)
-    flush_and_stop(cluster, volume, "node0")
-    path = cluster.get_store_path("node0")
-    flip_bits(path, find_blocks(path, with_client_data=True)[-1:])
-    cluster.start("node0")
+    damage_flushed_blocks(cluster, volume, 1, "node0")
     volume.wait_until_healthy()
-    assert cluster.run("volume", "verify", volume.name, check=False).returncode == 1
+    volume.verify()
+    assert volume.get_replica("node0")["repaired_block_count"] == 1
+
+
+@without_scrub
+def test_s9_block_damaged_on_all_replicas_fails_until_overwritten(cluster, create_volume):
+    volume = create_volume(size=32 * MIB)
+    damage_flushed_blocks(cluster, volume, 1, *NODES)
+    with connect(volume.get_uri()) as handle:
+        with pytest.raises(nbd.Error) as failure:
+            handle.pread(BLOCK_SIZE, 0)
+        assert failure.value.errnum == errno.EIO
+        assert handle.pread(BLOCK_SIZE, BLOCK_SIZE) == b"b" * BLOCK_SIZE
+        assert cluster.run("volume", "verify", volume.name, check=False).returncode == 1
+        handle.pwrite(b"c" * BLOCK_SIZE, 0)
+        assert handle.pread(BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE
+    volume.wait_until_healthy()
+    volume.verify()
 
 
 @pytest.mark.sanitize
