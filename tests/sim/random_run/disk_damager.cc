@@ -69,7 +69,7 @@ void DiskDamager::WipeDisk(NodeHost& node) {
   cluster_.GetSimulation().CountEvent("fault.disk_wiped");
   node.GetDisk().Wipe();
   damaged_node_ = &node;
-  has_flipped_bits_ = false;
+  has_damaged_blocks_ = false;
 }
 
 void DiskDamager::RollBackDisk(NodeHost& node) {
@@ -83,10 +83,10 @@ void DiskDamager::RollBackDisk(NodeHost& node) {
   cluster_.GetSimulation().CountEvent("fault.disk_rolled_back");
   node.GetDisk().RestoreSnapshot(found->second.image);
   damaged_node_ = &node;
-  has_flipped_bits_ = found->second.has_flipped_bits;
+  has_damaged_blocks_ = found->second.has_damaged_blocks;
 }
 
-void DiskDamager::FlipBits(NodeHost& node) {
+void DiskDamager::DamageBlocks(NodeHost& node) {
   Random& random = cluster_.GetSimulation().GetRandom();
   Disk& disk = node.GetDisk();
   const bool is_serving = node.IsServing();
@@ -101,14 +101,19 @@ void DiskDamager::FlipBits(NodeHost& node) {
   for (uint64_t count = random.GenerateLogUniform(1, 1 + (offsets.size() / 4)); count > 0;
        --count) {
     const uint64_t offset = random.ChooseElement(offsets);
+    if (random.GenerateBool(0.2)) {
+      spdlog::info("making offset {} of {} unreadable", offset, node.GetName());
+      disk.MarkUnreadable(offset);
+      continue;
+    }
     const uint64_t used_size = GetUsedSize(disk.GetImage().GetBlock(offset / kBlockSize));
     const uint64_t byte_offset = offset + random.GenerateBelow(std::max<uint64_t>(used_size, 1));
     spdlog::info("flipping a bit at offset {} of {}", byte_offset, node.GetName());
     disk.FlipBit(byte_offset, random.GenerateBelow(8));
   }
   damaged_node_ = &node;
-  has_flipped_bits_ = has_ever_flipped_bits_ = true;
-  cluster_.GetSimulation().CountEvent("fault.bits_flipped");
+  has_damaged_blocks_ = has_ever_damaged_blocks_ = true;
+  cluster_.GetSimulation().CountEvent("fault.blocks_damaged");
   // Damage to the newest journal batch looks like a torn write until that batch is published.
   if (is_serving) {
     cluster_.GetMetadataServer().SetDown(false);
@@ -123,7 +128,7 @@ void DiskDamager::FlipBits(NodeHost& node) {
   if (recovered && expected && recovered->progress != expected->progress) {
     const DiskImage damaged = disk.TakeSnapshot();
     if (!IsBehindPublishedProgress(damaged, disk.GetSize())) {
-      spdlog::info("undoing the bit flips of {}", node.GetName());
+      spdlog::info("undoing the damage to {}", node.GetName());
       disk.RestoreSnapshot(original);
     }
   }
@@ -131,11 +136,11 @@ void DiskDamager::FlipBits(NodeHost& node) {
 
 void DiskDamager::TakeSnapshot(NodeHost& node) {
   snapshots_[node.GetName()] = {node.GetDisk().TakeSnapshot(),
-                                has_flipped_bits_ && damaged_node_ == &node};
+                                has_damaged_blocks_ && damaged_node_ == &node};
 }
 
 void DiskDamager::RecordConvergence() {
-  if (!has_flipped_bits_) damaged_node_ = nullptr;
+  if (!has_damaged_blocks_) damaged_node_ = nullptr;
 }
 
 void DiskDamager::CheckEvent(const std::string& host, std::string_view event_name) {
@@ -146,7 +151,7 @@ void DiskDamager::CheckEvent(const std::string& host, std::string_view event_nam
   // A resync passes a block's checksum error on to the target.
   const bool is_unexplained =
       event_name == "store.checksum_error"
-          ? !has_ever_flipped_bits_
+          ? !has_ever_damaged_blocks_
           : std::ranges::find(kDamageEvents, event_name) != kDamageEvents.end() &&
                 (damaged_node_ == nullptr || damaged_node_->GetName() != host);
   if (!is_unexplained) return;

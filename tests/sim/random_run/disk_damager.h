@@ -10,7 +10,7 @@ namespace walbd::sim {
 
 // Destroys the content of disks, within what the promises cover:
 // - One node at a time has a lost or damaged disk. Another may follow after the cluster has
-//   converged, unless flipped bits may still lie unnoticed on the first.
+//   converged, unless damaged blocks may still lie unnoticed on the first.
 // - A disk never silently loses what it wrote after its last publication in etcd. That is the one
 //   rollback that the system cannot detect.
 // A node whose disk was replaced is left down.
@@ -29,9 +29,9 @@ class DiskDamager {
   void WipeDisk(NodeHost& node);
   // Does nothing unless the node has a snapshot that is older than its published progress.
   void RollBackDisk(NodeHost& node);
-  // A node that is not serving is left down. For one that is, it runs the simulation until the
-  // damaged blocks are older than the published progress.
-  void FlipBits(NodeHost& node);
+  // Flips bits and makes blocks unreadable. A node that is not serving is left down. For one that
+  // is, it runs the simulation until the damaged blocks are older than the published progress.
+  void DamageBlocks(NodeHost& node);
 
   void TakeSnapshot(NodeHost& node);
   void RecordConvergence();
@@ -42,15 +42,15 @@ class DiskDamager {
  private:
   struct Snapshot {
     DiskImage image;
-    bool has_flipped_bits = false;
+    bool has_damaged_blocks = false;
   };
 
   bool IsBehindPublishedProgress(const DiskImage& image, uint64_t disk_size);
 
   Cluster& cluster_;
   NodeHost* damaged_node_ = nullptr;
-  bool has_flipped_bits_ = false;  // On the current disk of `damaged_node_`.
-  bool has_ever_flipped_bits_ = false;
+  bool has_damaged_blocks_ = false;  // On the current disk of `damaged_node_`.
+  bool has_ever_damaged_blocks_ = false;
   std::map<std::string, Snapshot> snapshots_;
 };
 

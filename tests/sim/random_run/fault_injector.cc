@@ -28,7 +28,7 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
       {&FaultInjector::DisturbMetadataClient, 2},
       {&FaultInjector::WipeDisk, 4},
       {&FaultInjector::RollBackDisk, 4},
-      {&FaultInjector::FlipBits, 3},
+      {&FaultInjector::DamageBlocks, 3},
   });
   while (weighted_faults_.empty()) {
     for (const auto& [fault, max_weight] : max_weights) {
@@ -223,10 +223,10 @@ Task<> FaultInjector::RollBackDisk() {
   co_await RestartAfterOutage(node);
 }
 
-Task<> FaultInjector::FlipBits() {
+Task<> FaultInjector::DamageBlocks() {
   NodeHost& node = damager_.ChooseNode(ChooseNode());
   if (random_.GenerateBool()) node.Kill(ChooseKillMode());
-  damager_.FlipBits(node);
+  damager_.DamageBlocks(node);
   co_await RestartAfterOutage(node);
 }
 

@@ -41,7 +41,7 @@ class FaultInjector {
   Task<> DisturbMetadataClient();
   Task<> WipeDisk();
   Task<> RollBackDisk();
-  Task<> FlipBits();
+  Task<> DamageBlocks();
 
   Task<> HealAfterOutage();
   Task<> RestartAfterOutage(Host& host);

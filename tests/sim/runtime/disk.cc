@@ -162,8 +162,7 @@ class Disk::SimulatedDevice final : public Device {
   Status Apply(const Operation& operation) {
     switch (operation.type) {
       case DiskOperation::kRead:
-        ApplyRead(operation);
-        return {};
+        return ApplyRead(operation);
       case DiskOperation::kWrite:
         CopyToOverlappingReads(operation);
         return ApplyWrite(operation);
@@ -183,8 +182,12 @@ class Disk::SimulatedDevice final : public Device {
     return {};
   }
 
-  void ApplyRead(const Operation& read) {
+  Status ApplyRead(const Operation& read) {
     for (uint64_t index = read.begin_index; index < read.end_index; ++index) {
+      if (!disk_.image_.IsReadable(index)) {
+        return MakeError(ErrorCode::kIo, "the block at offset {} is unreadable",
+                         index * kBlockSize);
+      }
       const auto copied = read.copied_sector_masks.find(index);
       const uint8_t mask = copied == read.copied_sector_masks.end() ? 0xff : ~copied->second;
       CopySectors(disk_.image_.GetBlock(index), read.GetBlock(index), mask);
@@ -192,6 +195,7 @@ class Disk::SimulatedDevice final : public Device {
     ForEachOverlap(read, DiskOperation::kWrite, [&](const Operation& write, uint64_t index) {
       CopySectors(write.GetBlock(index), read.GetBlock(index), GenerateSectorMask(random_));
     });
+    return {};
   }
 
   // Lets pending reads see some of the sectors that `update` is about to replace.

@@ -66,6 +66,8 @@ class Disk {
   std::vector<uint8_t> ReadBytes(uint64_t offset, uint64_t size) const;
   void WriteBytes(uint64_t offset, ByteSpan bytes);
   void FlipBit(uint64_t offset, unsigned bit_index = 0);
+  // A read of the block at `offset` fails with kIo until the block is written again.
+  void MarkUnreadable(uint64_t offset) { image_.MarkUnreadable(offset / kBlockSize); }
 
   // Returns what the disk could hold after a power cut now. It shares blocks with the disk.
   DiskImage TakeSnapshot();

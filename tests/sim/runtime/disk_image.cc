@@ -48,6 +48,7 @@ void DiskImage::WriteBlock(uint64_t index, const uint8_t* bytes, bool is_durable
   Buffer copy = is_zero ? Buffer() : Buffer::CopyFrom({bytes, kBlockSize});
   Block& block = blocks_[index];
   block.is_allocated = true;
+  unreadable_indexes_.erase(index);
   if (is_durable) {
     SetDurableBytes(block, std::move(copy));
     if (!block.unsynced_versions.empty()) unsynced_indexes_.erase(index);

@@ -34,6 +34,10 @@ class DiskImage {
   std::vector<uint64_t> ListAllocatedBlocks(uint64_t begin_index, uint64_t end_index) const;
   size_t GetUnsyncedBlockCount() const { return unsynced_indexes_.size(); }
 
+  // The block stays unreadable until it is next written.
+  void MarkUnreadable(uint64_t index) { unreadable_indexes_.insert(index); }
+  bool IsReadable(uint64_t index) const { return !unreadable_indexes_.contains(index); }
+
   void WriteBlock(uint64_t index, const uint8_t* bytes, bool is_durable);
   // Deallocates the block. Until a sync, it may revert to an earlier version.
   void DiscardBlock(uint64_t index, Random& random);
@@ -62,6 +66,7 @@ class DiskImage {
   DurabilityObserver observer_;
   absl::btree_map<uint64_t, Block> blocks_;
   absl::btree_set<uint64_t> unsynced_indexes_;
+  absl::btree_set<uint64_t> unreadable_indexes_;
   uint64_t last_write_id_ = 0;
 };
 

@@ -10,7 +10,6 @@
 #include <numeric>
 #include <set>
 
-#include "base/codec.h"
 #include "tests/sim/random_run/seed_runner.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -37,15 +36,72 @@ std::vector<uint64_t> ListSeeds(size_t count) {
 }
 
 TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
+  // Each occurs in at least 1 of 200 seeds, so a change that reshuffles the runs still reaches it.
   constexpr auto kRequiredEvents = std::to_array<std::string_view>({
       "client.session_lost",
+      "client.volume_grown",
+      "client.volume_recreated",
+      "client.volume_verified",
+      "controller.joint_reverted",
+      "controller.learner_dropped",
+      "controller.maintenance_writer_started",
+      "controller.orphan_deleted",
+      "controller.replica_replaced",
+      "controller.stopped_leading",
+      "disk.failed_sync",
+      "disk.failed_write",
+      "fault.all_power_cut",
+      "fault.clean_stop",
+      "gateway.session_lost",
+      "gateway.wait_for_closed_connection",
+      "node.damaged_store_formatted",
+      "replica.block_repaired",
+      "replica.entries_replayed",
+      "replica.log_truncated",
+      "replica.resync_full",
+      "replica.resync_hash_matched",
+      "replica.resync_incremental",
+      "replica.resync_restarted",
+      "replica.resync_resumed",
+      "replica.scrub_found_damage",
+      "store.checkpoint_mirror_repaired",
+      "store.compaction",
+      "store.copy_dropped",
+      "store.damaged_payload",
+      "store.extent_freed",
+      "store.journal_full",
+      "store.lost_header",
+      "store.no_space_retry",
+      "store.old_copy",
+      "store.read_error",
+      "store.retained_entries_read",
+      "store.spill",
+      "store.spill_recovered",
+      "store.throttled",
+      "store.torn_batch",
+      "writer.attach_backoff",
+      "writer.entries_resent",
+      "writer.fenced",
+      "writer.read_hedged",
+      "writer.refused",
+      "writer.slow_member_ignored",
+      "writer.start_timeout",
+      "writer.unusable_read_reply",
   });
   std::set<std::string, std::less<>> event_names;
-  for (const auto& [seed, result] : RunSeeds(ListSeeds(kIsSanitized ? 64 : 1000))) {
+  for (const auto& [seed, result] : RunSeeds(ListSeeds(kIsSanitized ? 60 : 1500))) {
     for (const EventCount& event : result.events) event_names.insert(event.name);
   }
   if (kIsSanitized) return;
   EXPECT_THAT(event_names, ::testing::IsSupersetOf(kRequiredEvents));
+}
+
+TEST(RandomRunTest, SeedsThatHaveFailedPass) {
+  const std::vector<uint64_t> regression_seeds = {
+      147,  307,   336, 783, 987, 1071, 1104,  // Two forced sessions displaced each other forever.
+      9624, 13676,                             // A resync waited forever for a commit mark.
+  };
+  EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }
 
 }  // namespace

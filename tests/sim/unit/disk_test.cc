@@ -123,6 +123,14 @@ TEST_F(DiskTest, FullFileSystemRefusesOnlyUnallocatedBlocks) {
   EXPECT_FALSE(WriteBlock(1, Durability::kOnCompletion));
 }
 
+TEST_F(DiskTest, UnreadableBlockFailsReadsUntilItIsWritten) {
+  const auto read_block = [this](auto done) { device_->Read(0, MakeBlock(0), done); };
+  disk_.MarkUnreadable(0);
+  EXPECT_FALSE(WaitForOperation(read_block));
+  ASSERT_TRUE(WriteBlock(1, Durability::kOnCompletion));
+  EXPECT_TRUE(WaitForOperation(read_block));
+}
+
 TEST_F(DiskTest, SnapshotIsUnaffectedByLaterChanges) {
   ASSERT_TRUE(WriteBlock(1, Durability::kOnCompletion));
   const DiskImage snapshot = disk_.TakeSnapshot();
