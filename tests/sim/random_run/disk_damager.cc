@@ -140,6 +140,7 @@ void DiskDamager::TakeSnapshot(NodeHost& node) {
 }
 
 void DiskDamager::RecordConvergence() {
+  resyncing_hosts_.clear();
   if (!has_damaged_blocks_) damaged_node_ = nullptr;
 }
 
@@ -148,10 +149,12 @@ void DiskDamager::CheckEvent(const std::string& host, std::string_view event_nam
       {"node.store_damaged", "replica.diverged", "replica.rollback_detected",
        "store.checksum_sector_damaged", "store.damaged_payload", "store.lost_header",
        "store.old_copy"});
-  // A resync passes a block's checksum error on to the target.
+  // A resync passes a block's checksum error on to the target. One that is interrupted leaves
+  // blocks that do not match their checksums, until it copies them again.
+  if (event_name.starts_with("replica.resync_")) resyncing_hosts_.insert(host);
   const bool is_unexplained =
       event_name == "store.checksum_error"
-          ? !has_ever_damaged_blocks_
+          ? !has_ever_damaged_blocks_ && !resyncing_hosts_.contains(host)
           : std::ranges::find(kDamageEvents, event_name) != kDamageEvents.end() &&
                 (damaged_node_ == nullptr || damaged_node_->GetName() != host);
   if (!is_unexplained) return;

@@ -3,6 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
+#include <string_view>
 
 #include "tests/sim/cluster/cluster.h"
 
@@ -51,6 +54,7 @@ class DiskDamager {
   NodeHost* damaged_node_ = nullptr;
   bool has_damaged_blocks_ = false;  // On the current disk of `damaged_node_`.
   bool has_ever_damaged_blocks_ = false;
+  std::set<std::string> resyncing_hosts_;  // Since the last convergence.
   std::map<std::string, Snapshot> snapshots_;
 };
 
