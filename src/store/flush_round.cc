@@ -101,14 +101,21 @@ Task<> FlushRound::Run() {
 
 void FlushRound::SelectEntries(ReplicaWork& work) const {
   ReplicaRecord& replica = *work.replica;
-  const auto end = std::partition_point(
-      replica.entries.begin(), replica.entries.end(), [this](const StoredEntry& stored) {
-        return stored.batch_position < core_.flushed_state.position || !stored.is_in_journal;
-      });
+  const auto is_passed = [this](const StoredEntry& stored) {
+    return stored.batch_position < core_.flushed_state.position || !stored.is_in_journal;
+  };
+  const auto end = std::ranges::partition_point(replica.entries, is_passed);
   const uint64_t last_seq = replica.freed_seq + (end - replica.entries.begin());
   work.flush_through_seq = std::min(last_seq, replica.stable_seq);
   for (uint64_t seq = work.flush_through_seq + 1; seq <= last_seq; ++seq) {
     work.unstable_entries.push_back(replica.GetEntry(seq).entry);
+  }
+  // A later truncation dropped lower seqs.
+  for (auto tail = replica.truncated_tails.rbegin(); tail != replica.truncated_tails.rend();
+       ++tail) {
+    for (const StoredEntry& stored : *tail) {
+      if (is_passed(stored)) work.unstable_entries.push_back(stored.entry);
+    }
   }
   // After a ResetLog, the log continues beyond the flusher's position.
   if (work.flush_through_seq <= replica.flushed_seq) work.flush_through_seq = 0;

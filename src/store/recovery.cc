@@ -163,8 +163,6 @@ Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
     const auto replica = replicas_.find(record.control.replica_id);
     if (replica == replicas_.end())
       return MakeInconsistencyError("an entry", record.control.replica_id);
-    // The checkpoint omits entries that were truncated by then. The rest of that tail is skipped.
-    if (record.stored.entry.position.seq > replica->second->GetLastSeq() + 1) continue;
     if (Status added = AddEntry(*replica->second, std::move(record.stored)); !added) return added;
     Journal::Touch(batch, *replica->second);
   }
@@ -187,6 +185,8 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
   bool is_valid = true;
   if (record.kind == RecordKind::kCreate || record.kind == RecordKind::kGrow) {
     is_valid = IsLegalBlockCount(record.value) && record.value >= replica.settings.block_count;
+  } else if (record.kind == RecordKind::kCommit) {
+    is_valid = record.value <= replica.GetLastSeq();
   } else if (record.kind == RecordKind::kTruncate) {
     is_valid = record.value >= replica.commit_seq;
   } else if (record.kind == RecordKind::kReset) {
@@ -196,7 +196,7 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
   }
   if (!is_valid) return MakeInconsistencyError("a journal record", record.replica_id);
   if (record.kind == RecordKind::kCommit) {
-    replica.Commit(std::min(record.value, replica.GetLastSeq()));
+    replica.Commit(record.value);
     replica.journaled_commit_seq = replica.commit_seq;
     replica.MarkStable(replica.commit_seq);
   } else {

@@ -29,15 +29,11 @@ void ReplicaRecord::Apply(const ControlRecord& record) {
   ApplyToSettings(record, settings);
   if (record.kind == RecordKind::kTruncate) {
     WALBD_CHECK(record.value >= commit_seq);
+    std::deque<StoredEntry>& tail = truncated_tails.emplace_back();
     for (; GetLastSeq() > record.value; entries.pop_back()) {
-      const LogEntry& entry = entries.back().entry;
+      const LogEntry& entry = tail.emplace_front(std::move(entries.back())).entry;
       unstable_cost -= entry.GetCost();
-      ReleaseExtents(entry);
       if (entry.kind == EntryKind::kEpochStart) epochs.pop_back();
-      if (entry.kind != EntryKind::kWrite) continue;
-      VisitExtents(entry.blocks, [this](uint32_t logical_index, uint16_t, uint16_t) {
-        possibly_empty_indexes.push_back(logical_index);
-      });
     }
     durable_seq = std::min(durable_seq, record.value);
   } else if (record.kind == RecordKind::kReset) {
@@ -64,7 +60,17 @@ void ReplicaRecord::MarkStable(uint64_t seq) {
 }
 
 void ReplicaRecord::ApplyToBase(const ControlRecord& record) {
-  if (record.kind == RecordKind::kTruncate) return;
+  if (record.kind == RecordKind::kTruncate) {
+    for (const StoredEntry& stored : truncated_tails.front()) {
+      ReleaseExtents(stored.entry);
+      if (stored.entry.kind != EntryKind::kWrite) continue;
+      VisitExtents(stored.entry.blocks, [this](uint32_t logical_index, uint16_t, uint16_t) {
+        possibly_empty_indexes.push_back(logical_index);
+      });
+    }
+    truncated_tails.pop_front();
+    return;
+  }
   ApplyToSettings(record, base.settings);
   base.changes.settings = base.settings;
   if (record.kind == RecordKind::kCreate) base.exists = true;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <memory>
 #include <roaring/roaring.hh>
 #include <vector>
@@ -99,6 +100,9 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   ReplicaSettings settings;
   EpochHistory epochs;
   std::deque<StoredEntry> entries;  // After freed_seq.
+  // What each truncation dropped, until the flusher passes its record. Recovery from an earlier
+  // checkpoint needs these entries and their extents.
+  std::list<std::deque<StoredEntry>> truncated_tails;
   uint64_t freed_seq = 0;
   uint64_t flushed_seq = 0;
   uint64_t stable_seq = 0;
