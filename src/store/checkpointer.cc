@@ -72,6 +72,7 @@ Task<> Checkpointer::FinishRounds() {
     core_.throttle.OnSpaceFreed();
     co_await FreeExtents(std::move(round.freed_extents));
     core_.spill_extent_count -= round.freed_spill_extent_count;
+    core_.removed_replica_count -= round.removed_replica_count;
     std::vector<Callback<>> callbacks = std::move(round.callbacks);
     pending_.pop_front();
     core_.WakeBlockedReplicas();

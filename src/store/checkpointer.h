@@ -16,6 +16,7 @@ struct RoundResult {
   bool needs_sync = false;
   std::vector<uint32_t> freed_extents;
   uint64_t freed_spill_extent_count = 0;
+  uint64_t removed_replica_count = 0;
   std::vector<Callback<>> callbacks;
 };
 

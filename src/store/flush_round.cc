@@ -60,6 +60,8 @@ void FlushRound::RemoveReplica(ReplicaRecord& replica) {
   for (const uint32_t extent : replica.base.spill.extents) result_.freed_extents.push_back(extent);
   result_.freed_spill_extent_count += replica.base.spill.extents.size();
   replica.base.exists = false;
+  ++core_.removed_replica_count;
+  ++result_.removed_replica_count;
   result_.checkpoint.deleted_replica_ids.push_back(replica.id);
   if (replica.on_deleted) AddCallback(std::move(replica.on_deleted));
   core_.replicas.remove(replica.shared_from_this());

@@ -33,7 +33,7 @@ struct StoreCore {
   // Checks that `extent_count` more extents can be promised to replicas.
   Status CheckReservation(uint64_t extent_count) const;
   uint64_t GetUnusedSpillReserve() const {
-    const uint64_t reserve = replicas.size() * kSpillExtentCount;
+    const uint64_t reserve = (replicas.size() + removed_replica_count) * kSpillExtentCount;
     return reserve - std::min(reserve, spill_extent_count);
   }
   MappedExtent& MapExtent(ReplicaRecord& replica, uint32_t logical_index);
@@ -56,6 +56,8 @@ struct StoreCore {
   ExtentAllocator allocator;
   double overcommit_ratio = 1;
   uint64_t spill_extent_count = 0;
+  // Replicas that left `replicas` after the last durable checkpoint. Recovery needs their reserve.
+  uint64_t removed_replica_count = 0;
   JournalState flushed_state;  // At the flusher's position.
   OperationCounter
       block_reads;  // Of the block region. Each flush round waits for the earlier ones.
