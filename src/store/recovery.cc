@@ -11,10 +11,6 @@
 namespace walbd {
 namespace {
 
-bool IsLegalBlockCount(uint64_t block_count) {
-  return block_count > 0 && block_count <= kMaxVolumeSize / kBlockSize;
-}
-
 std::unexpected<Error> MakeInconsistencyError(std::string_view what, uint64_t replica_id) {
   return MakeError(ErrorCode::kCorruption, "{} of replica {:016x} is inconsistent", what,
                    replica_id);
@@ -82,7 +78,7 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
   const auto is_in_range = [block_count](const BlockRange& range) {
     return range.IsWithin(block_count);
   };
-  if (!IsLegalBlockCount(block_count) || base.flushed_seq > kMaxLogCounter ||
+  if (!ValidateBlockCount(block_count) || base.flushed_seq > kMaxLogCounter ||
       base.flushed_epoch.first_seq > base.flushed_seq ||
       (base.flushed_seq > 0 && !IsValidHistory({base.flushed_epoch})) ||
       !std::ranges::all_of(changes.changed_blocks, is_in_range)) {
@@ -184,7 +180,7 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
   ReplicaRecord& replica = *replicas_.at(record.replica_id);
   bool is_valid = true;
   if (record.kind == RecordKind::kCreate || record.kind == RecordKind::kGrow) {
-    is_valid = IsLegalBlockCount(record.value) && record.value >= replica.settings.block_count;
+    is_valid = ValidateBlockCount(record.value) && record.value >= replica.settings.block_count;
   } else if (record.kind == RecordKind::kCommit) {
     is_valid = record.value <= replica.GetLastSeq();
   } else if (record.kind == RecordKind::kTruncate) {

@@ -24,6 +24,12 @@ inline uint64_t CountReservedExtents(uint64_t block_count) {
   return DivideRoundingUp(block_count, kExtentBlocks) + kSpillExtentCount;
 }
 
+inline Status ValidateBlockCount(uint64_t block_count) {
+  if (block_count > 0 && block_count <= kMaxVolumeSize / kBlockSize) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "block count {} is not between 1 and {}",
+                   block_count, kMaxVolumeSize / kBlockSize);
+}
+
 inline EpochRecord MakeEpochRecord(const LogEntry& epoch_start) {
   return {epoch_start.position.epoch, epoch_start.position.seq, epoch_start.session_id,
           epoch_start.generation};

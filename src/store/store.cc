@@ -172,6 +172,9 @@ Result<ReplicaLog*> DiskStore::CreateReplica(uint64_t replica_id, uint64_t block
   if (logs_.contains(replica_id)) {
     return MakeError(ErrorCode::kAlreadyExists, "replica {:016x} exists", replica_id);
   }
+  if (Status valid = ValidateBlockCount(block_count); !valid) {
+    return std::unexpected(std::move(valid.error()));
+  }
   const uint64_t max_count = core_.superblock.checkpoint_log_size / kCheckpointLogBytesPerReplica;
   if (core_.replicas.size() >= max_count) {
     return MakeError(ErrorCode::kNoSpace, "the store already holds its maximum of {} replicas",

@@ -83,6 +83,7 @@ void StoredReplica::Commit(uint64_t seq) {
 
 Status StoredReplica::Grow(uint64_t block_count) {
   if (block_count <= GetBlockCount()) return {};
+  if (Status valid = ValidateBlockCount(block_count); !valid) return valid;
   const uint64_t extent_count =
       CountReservedExtents(block_count) - CountReservedExtents(GetBlockCount());
   if (Status reserved = core_.CheckReservation(extent_count); !reserved) return reserved;
