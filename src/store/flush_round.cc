@@ -150,6 +150,7 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
     updates.push_back({mapped.extent, 0, kExtentBlocks, kHoleChecksum});
   }
   updates.push_back({mapped.extent, index, 1, checksum});
+  discarded_extents_.erase(mapped.extent);
   AddBlockWrite(mapped.extent, index, source, source_offset);
 }
 
@@ -166,12 +167,8 @@ void FlushRound::PlanDiscard(ReplicaRecord& replica, BlockRange blocks) {
     const auto mapped = replica.extents.find(logical_index);
     if (mapped == replica.extents.end()) return;
     // Repeated discards of a whole extent add nothing until it is written again.
-    if (count == kExtentBlocks) {
-      const auto [last_discard, is_new] =
-          discard_orders_.try_emplace(mapped->second.extent, writes_.size());
-      if (!is_new && last_discard->second == writes_.size()) return;
-      last_discard->second = writes_.size();
-    }
+    if (discarded_extents_.contains(mapped->second.extent)) return;
+    if (count == kExtentBlocks) discarded_extents_.insert(mapped->second.extent);
     replica.possibly_empty_indexes.push_back(logical_index);
     if (!mapped->second.is_checkpointed) return;
     result_.checkpoint.checksum_updates.push_back(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -66,8 +68,7 @@ class FlushRound {
   const uint32_t flusher_count_;
   std::vector<ReplicaWork> work_;
   std::vector<BlockWrite> writes_;
-  // By extent: the number of planned writes when it was last discarded whole.
-  absl::flat_hash_map<uint32_t, size_t> discard_orders_;
+  absl::flat_hash_set<uint32_t> discarded_extents_;  // Discarded whole, and not written since.
   uint64_t unyielded_work_ = 0;
   RoundResult result_;
 };

@@ -43,10 +43,10 @@ Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
                      "journal size {} is not a multiple of 4 KiB between 4 MiB and 64 GiB",
                      journal_size);
   }
-  Superblock superblock{
-      .journal_size = journal_size,
-      .checkpoint_log_size = std::clamp(RoundUp(device_size / 128, kMiB), kMinCheckpointLogSize,
-                                        kMaxCheckpointLogSize)};
+  Superblock superblock{.journal_size = journal_size,
+                        .checkpoint_log_size =
+                            std::clamp(RoundUp(std::max(device_size / 128, journal_size / 8), kMiB),
+                                       kMinCheckpointLogSize, kMaxCheckpointLogSize)};
   const uint64_t fixed_size = superblock.GetChecksumPageOffset(0);
   const uint64_t min_size = fixed_size + kMinExtentCount * (kExtentSize + kBlockSize);
   if (device_size < min_size) {
