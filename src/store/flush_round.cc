@@ -277,10 +277,11 @@ Task<> FlushRound::RetireEntries(ReplicaWork& work) {
     StoredEntry& stored = replica.GetEntry(replica.flushed_seq + 1);
     LogEntry& entry = stored.entry;
     for (size_t index = 0; stored.has_damage && index < entry.checksums.size(); ++index) {
-      if (replica.observer != nullptr &&
+      const uint64_t block = entry.blocks.first + index;
+      if (replica.dirty_map.Find(block) == entry.position.seq &&
           ComputeBlockChecksum(entry.payload.data() + index * kBlockSize) !=
               entry.checksums[index]) {
-        replica.observer->OnBlockDamaged(entry.blocks.first + index);
+        replica.damaged_blocks.push_back(block);
       }
     }
     replica.dirty_map.Remove(entry);
@@ -291,6 +292,7 @@ Task<> FlushRound::RetireEntries(ReplicaWork& work) {
     replica.base.flushed_seq = ++replica.flushed_seq;
     if (CountWork(entry.GetCost())) co_await Sleep(core_.loop, Duration::zero());
   }
+  replica.ReportDamagedBlocks();
 }
 
 Task<> FlushRound::FreeEmptyExtents(ReplicaRecord& replica) {

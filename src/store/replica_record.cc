@@ -100,6 +100,14 @@ void ReplicaRecord::FreeEntries(uint64_t min_journal_position) {
   }
 }
 
+void ReplicaRecord::ReportDamagedBlocks() {
+  while (observer != nullptr && !damaged_blocks.empty()) {
+    const uint64_t block = damaged_blocks.back();
+    damaged_blocks.pop_back();
+    observer->OnBlockDamaged(block);
+  }
+}
+
 void AddRange(Roaring& blocks, BlockRange range) {
   if (range.count == 1) {
     blocks.add(static_cast<uint32_t>(range.first));

@@ -95,6 +95,8 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   void ReleaseExtents(const LogEntry& entry);
   // Forgets flushed entries that no peer needs or that start below `min_journal_position`.
   void FreeEntries(uint64_t min_journal_position);
+  // Passes `damaged_blocks` to the observer, if there is one.
+  void ReportDamagedBlocks();
 
   uint64_t id = 0;
   ReplicaLog::Observer* observer = nullptr;
@@ -124,6 +126,7 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   std::vector<std::shared_ptr<CopierState>> copiers;
   std::deque<BlockCopyRequest> copy_requests;
   std::vector<FlushRequest> flush_requests;
+  std::vector<uint64_t> damaged_blocks;  // Found by the flusher, and not yet reported.
 
   // At the flusher's position.
   struct Base {

@@ -42,6 +42,12 @@ void StoredReplica::Mutate(ControlRecord record) {
   core_.journal.AddControl(&record_, std::move(record));
 }
 
+void StoredReplica::SetObserver(Observer* observer) {
+  record_.observer = observer;
+  if (observer == nullptr || record_.damaged_blocks.empty()) return;
+  WhenDurable([&record = record_] { record.ReportDamagedBlocks(); });
+}
+
 void StoredReplica::Delete(Callback<> done) {
   Mutate({.kind = RecordKind::kDelete});
   record_.is_deleted = true;

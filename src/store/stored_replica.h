@@ -21,7 +21,7 @@ class StoredReplica final : public ReplicaLog {
   // The object is destroyed next.
   void Delete(Callback<> done);
 
-  void SetObserver(Observer* observer) override { record_.observer = observer; }
+  void SetObserver(Observer* observer) override;
   uint64_t GetReplicaId() const override { return record_.id; }
   uint64_t GetBlockCount() const override { return record_.settings.block_count; }
   LogPosition GetLastPosition() const override { return record_.GetLastPosition(); }
