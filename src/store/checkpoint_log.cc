@@ -79,6 +79,13 @@ Task<std::optional<Checkpoint>> CheckpointLog::ReadCheckpoint(size_t mirror, Buf
   co_return checkpoint;
 }
 
+bool CheckpointLog::StartsCheckpoint(const Buffer& record) const {
+  uint64_t salt = 0;
+  uint64_t position = 0;
+  Decoder(record.span().subspan(sizeof(Envelope)))(salt, position);
+  return salt == superblock_.salt && position == written_position_;
+}
+
 Task<Status> CheckpointLog::Recover(std::function<Status(Checkpoint&)> apply) {
   const std::optional<uint64_t> root_position = co_await ReadRoot();
   if (!root_position)
@@ -91,18 +98,16 @@ Task<Status> CheckpointLog::Recover(std::function<Status(Checkpoint&)> apply) {
     std::optional<Checkpoint> second = co_await ReadCheckpoint(1, records[1]);
     std::optional<Checkpoint>& checkpoint = first ? first : second;
     const bool is_at_root = written_position_ == root_position_;
-    if (!checkpoint && !is_at_root) break;
+    if (!checkpoint && !is_at_root && !StartsCheckpoint(records[1])) break;
     if (!checkpoint || (is_at_root && !checkpoint->is_snapshot)) {
       co_return MakeError(ErrorCode::kCorruption,
-                          "both copies of the first checkpoint are damaged");
+                          "both copies of the checkpoint at position {} are damaged",
+                          written_position_);
     }
     const Buffer& record = records[first ? 0 : 1];
     if (!first || !second) {
       loop_.CountEvent("store.checkpoint_mirror_repaired");
-      Future<> written;
-      device_.WriteRing(superblock_.GetCheckpointLog(first ? 1 : 0), written_position_, {record},
-                        written.MakeCallback());
-      co_await written;
+      co_await WriteMirror(first ? 1 : 0, record);
     }
     if (checkpoint->is_snapshot) {
       snapshot_position_ = written_position_;
@@ -139,6 +144,14 @@ Buffer CheckpointLog::Prepare(const Checkpoint& checkpoint) {
   return record;
 }
 
+Task<> CheckpointLog::WriteMirror(size_t mirror, Buffer record) {
+  written_bytes_ += record.size();
+  Future<> written;
+  device_.WriteRing(superblock_.GetCheckpointLog(mirror), written_position_, {record},
+                    written.MakeCallback());
+  co_await written;
+}
+
 Task<> CheckpointLog::Write(Buffer record) {
   const uint64_t log_size = superblock_.checkpoint_log_size;
   const uint64_t end_position = written_position_ + record.size();
@@ -152,13 +165,10 @@ Task<> CheckpointLog::Write(Buffer record) {
     device_.Fail({ErrorCode::kNoSpace,
                   fmt::format("a checkpoint of {} bytes does not fit its log", record.size())});
   }
-  OperationCounter writes;
+  // One mirror at a time: if the second has any part of the record, the first has all of it.
   for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
-    device_.WriteRing(superblock_.GetCheckpointLog(mirror), written_position_, {record},
-                      writes.Start());
-    written_bytes_ += record.size();
+    co_await WriteMirror(mirror, record);
   }
-  co_await writes.WaitUntilAtMost(0);
   if (std::exchange(written_position_, end_position) == snapshot_position_) {
     tasks_.Spawn(Compact(snapshot_position_));
   }

@@ -36,6 +36,9 @@ class CheckpointLog {
  private:
   Task<std::optional<uint64_t>> ReadRoot();
   Task<std::optional<Checkpoint>> ReadCheckpoint(size_t mirror, Buffer& record);
+  // Whether `record`, which may be damaged, was written at the position that recovery has reached.
+  bool StartsCheckpoint(const Buffer& record) const;
+  Task<> WriteMirror(size_t mirror, Buffer record);
   Task<> WriteRoot(uint64_t position);
   Task<> Compact(uint64_t snapshot_position);
 
