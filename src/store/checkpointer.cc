@@ -70,8 +70,9 @@ Task<> Checkpointer::FinishRounds() {
     co_await core_.checkpoints.Write(std::move(pending_.front().record));
     core_.journal.AdvanceTail(round.checkpoint.journal.position);
     core_.throttle.OnSpaceFreed();
-    co_await FreeExtents(std::move(round.freed_extents));
+    // The freed spill extents return to the reserve before admission can see them as free.
     core_.spill_extent_count -= round.freed_spill_extent_count;
+    co_await FreeExtents(std::move(round.freed_extents));
     core_.removed_replica_count -= round.removed_replica_count;
     std::vector<Callback<>> callbacks = std::move(round.callbacks);
     pending_.pop_front();
