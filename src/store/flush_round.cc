@@ -289,6 +289,7 @@ Task<> FlushRound::RetireEntries(ReplicaWork& work) {
     RecordChange(replica, entry);
     if (entry.kind == EntryKind::kEpochStart) replica.base.flushed_epoch = MakeEpochRecord(entry);
     entry.payload = Buffer();
+    retired_cost_ += entry.GetCost();
     replica.base.flushed_seq = ++replica.flushed_seq;
     if (CountWork(entry.GetCost())) co_await Sleep(core_.loop, Duration::zero());
   }

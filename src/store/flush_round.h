@@ -31,6 +31,8 @@ class FlushRound {
 
   // Ends by handing the round to the checkpointer.
   Task<> Run();
+  // The total cost of the entries that Run flushed or skipped.
+  uint64_t GetRetiredCost() const { return retired_cost_; }
 
  private:
   struct ReplicaWork {
@@ -70,6 +72,7 @@ class FlushRound {
   std::vector<BlockWrite> writes_;
   absl::flat_hash_set<uint32_t> discarded_extents_;  // Discarded whole, and not written since.
   uint64_t unyielded_work_ = 0;
+  uint64_t retired_cost_ = 0;
   RoundResult result_;
 };
 

@@ -115,8 +115,7 @@ Task<> Flusher::RunRound(bool may_spill) {
   const Duration duration = GetBusyTime() - busy_time_;
   busy_time_ += duration;
   round_start_time_.reset();
-  const uint64_t size = core_.flushed_state.position - start_position;
-  if (size > 0) core_.throttle.RecordFlush(size, duration);
+  if (round.GetRetiredCost() > 0) core_.throttle.RecordFlush(round.GetRetiredCost(), duration);
   check_timer_.Defer();
 }
 

@@ -147,7 +147,7 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   bool has_pending_notification = false;
 
   // For admission.
-  uint64_t virtual_time = 0;
+  int64_t virtual_time = 0;
   bool is_throttled = false;
   bool is_blocked = false;
 };

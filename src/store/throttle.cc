@@ -12,6 +12,10 @@ constexpr double kMaxSlowdown = 16;
 constexpr double kRateMemorySeconds = 1;
 // Admissions may run this far ahead of the rate, so that they share journal writes.
 constexpr Duration kBurstTime = 1ms;
+// The virtual time moves by up to one entry, so a quiet replica needs that much credit.
+constexpr int64_t kMaxCreditBlocks = kMaxEntryBlocks;
+// Replicas with credit may run this far ahead of the rate, all together.
+constexpr int64_t kMaxDebtBlocks = 2 * kMaxCreditBlocks;
 // Shared among the delayed replicas.
 constexpr uint32_t kTotalWindowBlocks = 8192;
 
@@ -31,23 +35,29 @@ bool Throttle::HasSpace() const {
 Duration Throttle::GetBlockTime() const {
   const double fill = static_cast<double>(journal_.GetHead() - journal_.GetTail()) /
                       static_cast<double>(journal_size_);
-  if (fill <= kStartFill || flushed_bytes_ == 0) return Duration::zero();
-  const double slowdown = std::min((fill - kStartFill) / (kStopFill - fill), kMaxSlowdown);
+  if (fill <= kStartFill) return Duration::zero();
+  const double slowdown = fill >= kStopFill
+                              ? kMaxSlowdown
+                              : std::min((fill - kStartFill) / (kStopFill - fill), kMaxSlowdown);
   return std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(slowdown * kBlockSize * flush_seconds_ / flushed_bytes_));
+      std::chrono::duration<double>(slowdown * flush_seconds_ / flushed_blocks_));
 }
 
 bool Throttle::TryAdmit(ReplicaRecord& replica, uint32_t cost) {
   if (replica.is_throttled) return false;
   const TimePoint now = loop_.GetTime();
-  const bool has_turn = granted_replica_ == &replica || replica.virtual_time < virtual_time_ ||
+  const Duration block_time = GetBlockTime();
+  replica.virtual_time = std::max(replica.virtual_time, virtual_time_ - kMaxCreditBlocks);
+  const bool is_below_share =
+      replica.virtual_time + cost <= virtual_time_ &&
+      next_admission_time_ <= now + kBurstTime + kMaxDebtBlocks * block_time;
+  const bool has_turn = granted_replica_ == &replica || is_below_share ||
                         (waiting_.empty() && next_admission_time_ <= now + kBurstTime);
-  replica.virtual_time = std::max(replica.virtual_time, virtual_time_);
   if (has_turn && HasSpace()) {
     if (granted_replica_ == &replica) granted_replica_ = nullptr;
-    if (waiting_.empty()) virtual_time_ = replica.virtual_time;
+    if (waiting_.empty()) virtual_time_ = std::max(virtual_time_, replica.virtual_time);
     replica.virtual_time += cost;
-    next_admission_time_ = std::max(next_admission_time_, now) + cost * GetBlockTime();
+    next_admission_time_ = std::max(next_admission_time_, now) + cost * block_time;
     return true;
   }
   if (waiting_.empty() && granted_replica_ == nullptr) waiting_since_ = now;
@@ -85,17 +95,17 @@ uint32_t Throttle::GetWindowBlocks() const {
                               kMaxUnstableBlocks / 2);
 }
 
-void Throttle::RecordFlush(uint64_t journal_bytes, Duration duration) {
+void Throttle::RecordFlush(uint64_t block_count, Duration duration) {
   const double seconds = std::chrono::duration<double>(duration).count();
   const double decay = std::min(std::exp(-seconds / kRateMemorySeconds), 0.9);
-  flushed_bytes_ = decay * flushed_bytes_ + static_cast<double>(journal_bytes);
+  flushed_blocks_ = decay * flushed_blocks_ + static_cast<double>(block_count);
   flush_seconds_ = decay * flush_seconds_ + seconds;
 }
 
 void Throttle::OnSpaceFreed() {
   // A debt that was run up at a far lower rate must not outlast the shortage.
   next_admission_time_ = std::min(
-      next_admission_time_, loop_.GetTime() + kBurstTime + 4 * kMaxEntryBlocks * GetBlockTime());
+      next_admission_time_, loop_.GetTime() + kBurstTime + 2 * kMaxDebtBlocks * GetBlockTime());
   if (!waiting_.empty()) grant_timer_.Defer();
 }
 

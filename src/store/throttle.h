@@ -26,8 +26,8 @@ class Throttle {
   void Remove(ReplicaRecord& replica);
   uint32_t GetWindowBlocks() const;
 
-  // The flusher passed `journal_bytes` in `duration`.
-  void RecordFlush(uint64_t journal_bytes, Duration duration);
+  // The flusher passed entries with a total cost of `block_count` in `duration`.
+  void RecordFlush(uint64_t block_count, Duration duration);
   void OnSpaceFreed();
 
   Duration GetTotalDelay() const { return total_delay_; }
@@ -41,11 +41,13 @@ class Throttle {
   EventLoop& loop_;
   const Journal& journal_;
   const uint64_t journal_size_;
-  double flushed_bytes_ = 0;  // Both decay, so that their ratio is the recent flush rate.
-  double flush_seconds_ = 0;
+  // Both decay, so that their ratio is the recent flush rate. The initial values assume a slow
+  // device, and the first round outweighs them.
+  double flushed_blocks_ = 1;
+  double flush_seconds_ = 1e-4;
   TimePoint next_admission_time_;
-  uint64_t virtual_time_ = 0;
-  absl::btree_map<std::pair<uint64_t, uint64_t>, ReplicaRecord*>
+  int64_t virtual_time_ = 0;
+  absl::btree_map<std::pair<int64_t, uint64_t>, ReplicaRecord*>
       waiting_;  // By virtual time and id.
   ReplicaRecord* granted_replica_ = nullptr;
   TimePoint waiting_since_;
