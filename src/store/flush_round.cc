@@ -208,7 +208,10 @@ void FlushRound::PlanCopies(ReplicaWork& work) {
   for (auto& requests = replica.copy_requests; !requests.empty(); requests.pop_front()) {
     BlockCopyRequest& request = requests.front();
     if (request.copier->is_destroyed) continue;
-    if (!core_.CanMapExtents(replica, request.GetWrittenRanges())) break;
+    if (std::max(replica.base.flushed_seq, work.flush_through_seq) < request.copier->base_seq ||
+        !core_.CanMapExtents(replica, request.GetWrittenRanges())) {
+      break;
+    }
     for (const BlockRange& range : request.GetWrittenRanges()) {
       VisitExtents(range, [&](uint32_t logical_index, uint16_t, uint16_t) {
         if (replica.extents.contains(logical_index)) return;

@@ -18,6 +18,13 @@ constexpr uint64_t kMaxRoundSize = 64 * kMiB;
 constexpr Duration kSpillDelay = 300ms;
 constexpr size_t kMaxPendingCheckpoints = 2;
 
+// Whether the first copy request of `replica` waits for batches that the flusher has yet to take.
+bool IsCopyBehindJournal(const ReplicaRecord& replica) {
+  return !replica.copy_requests.empty() &&
+         (!replica.base.exists ||
+          replica.base.flushed_seq < replica.copy_requests.front().copier->base_seq);
+}
+
 bool HasUnstableEntry(const Batch& batch) {
   return std::ranges::any_of(batch.touches, [](const Batch::Touch& touch) {
     return std::min(touch.last_seq, touch.replica->GetLastSeq()) > touch.replica->stable_seq;
@@ -42,7 +49,7 @@ Duration Flusher::GetBusyTime() const {
 }
 
 bool Flusher::CanServeCopies(const ReplicaRecord& replica) const {
-  if (replica.copy_requests.empty() || !replica.base.exists) return false;
+  if (replica.copy_requests.empty() || IsCopyBehindJournal(replica)) return false;
   const BlockCopyRequest& request = replica.copy_requests.front();
   return request.copier->is_destroyed || core_.CanMapExtents(replica, request.GetWrittenRanges());
 }
@@ -58,7 +65,7 @@ Flusher::Urgency Flusher::GetRequestUrgency() {
     };
     const bool has_flush = std::ranges::any_of(replica->flush_requests, is_ready);
     // These are behind batches that the flusher has yet to take.
-    if ((has_flush || replica->is_deleted || (has_copies && !replica->base.exists)) &&
+    if ((has_flush || replica->is_deleted || IsCopyBehindJournal(*replica)) &&
         core_.journal.PeekBatch() != nullptr) {
       return Urgency::kWholePrefix;
     }

@@ -50,6 +50,7 @@ struct MappedExtent {
 };
 
 struct CopierState {
+  uint64_t base_seq = 0;  // The stable seq at creation. Copies wait until it is flushed.
   Roaring overwritten_blocks;
   bool is_destroyed = false;
 };

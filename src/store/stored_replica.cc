@@ -8,6 +8,7 @@ namespace {
 class StoredCopier final : public ReplicaLog::Copier {
  public:
   StoredCopier(ReplicaRecord& record, Flusher& flusher) : record_(record), flusher_(flusher) {
+    state_->base_seq = record_.stable_seq;
     record_.copiers.push_back(state_);
   }
   StoredCopier(const StoredCopier&) = delete;
