@@ -1,0 +1,169 @@
+// Random operations, crashes and device faults, checked against a model. To run other seeds:
+//   WALBD_FIRST_SEED=1000 WALBD_SEED_COUNT=500 build/store_test --gtest_filter='CrashTest.*'
+
+#include <absl/strings/numbers.h>
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <list>
+
+#include "tests/unit/store/replica_model.h"
+
+namespace walbd {
+namespace {
+
+constexpr int kBootCount = 8;
+constexpr size_t kMaxReplicaCount = 3;
+
+uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): there is one thread.
+  uint64_t value = default_value;
+  WALBD_CHECK(text == nullptr || absl::SimpleAtoi(text, &value));
+  return value;
+}
+
+// Odd seeds use a device that the replicas overcommit.
+HarnessOptions MakeOptions(uint64_t seed) {
+  return {.seed = seed,
+          .device_size = seed % 2 == 0 ? 256 * kMiB : 104 * kMiB,
+          .store = {.flusher_count = 1U << (seed % 7), .overcommit_ratio = 2}};
+}
+
+class CrashRun {
+ public:
+  explicit CrashRun(uint64_t seed) : harness_(MakeOptions(seed)) {}
+
+  void Run() {
+    for (int boot = 0; boot < kBootCount && !testing::Test::HasFailure(); ++boot) {
+      RunOperations();
+      Stop();
+      while (GenerateBelow(3) == 0) CrashDuringRecovery();
+      Recover();
+    }
+    if (!testing::Test::HasFailure()) {
+      for (ReplicaModel& model : models_) model.Verify();
+      harness_.WaitUntilDrained();
+    }
+    for (ReplicaModel& model : models_) model.Detach();
+  }
+
+  const sim::EventCounts& GetEventCounts() const { return harness_.simulation.GetEventCounts(); }
+
+ private:
+  uint64_t GenerateBelow(uint64_t limit) {
+    return harness_.simulation.GetRandom().Generate() % limit;
+  }
+  Duration GenerateDelay(Duration limit) { return Duration(GenerateBelow(limit.count())); }
+
+  void ChangeReplicas() {
+    if (models_.size() >= kMaxReplicaCount) {
+      const uint64_t replica_id = models_.front().GetReplicaId();
+      models_.front().Detach();
+      deleted_models_.splice(deleted_models_.end(), models_, models_.begin());
+      harness_.store->DeleteReplica(replica_id, [this, replica_id] {
+        deleted_models_.remove_if(
+            [replica_id](const ReplicaModel& model) { return model.GetReplicaId() == replica_id; });
+      });
+    }
+    const Result<ReplicaLog*> log = harness_.store->CreateReplica(
+        ++last_replica_id_, 1 + GenerateBelow(ReplicaModel::kMaxBlockCount), {});
+    if (log) models_.emplace_back(harness_, **log);
+  }
+
+  void RunOperations() {
+    harness_.disk.GetOptions().max_latency = GenerateBelow(3) == 0 ? 20ms : 200us;
+    const Duration max_delay = GenerateBelow(2) == 0 ? 200us : 10ms;
+    for (uint64_t count = GenerateBelow(600); count > 0; --count) {
+      if (GenerateBelow(models_.size() < 2 ? 5 : 150) == 0) ChangeReplicas();
+      if (GenerateBelow(200) == 0) harness_.disk.SetFileSystemFull(true);
+      if (GenerateBelow(20) == 0) harness_.disk.SetFileSystemFull(false);
+      if (!models_.empty()) {
+        std::next(models_.begin(), static_cast<ptrdiff_t>(GenerateBelow(models_.size())))
+            ->RunRandomOperation();
+      }
+      if (GenerateBelow(2) == 0) {
+        harness_.simulation.RunFor(GenerateDelay(GenerateBelow(100) == 0 ? 500ms : max_delay));
+      }
+    }
+    harness_.disk.SetFileSystemFull(false);
+  }
+
+  void Kill() {
+    for (ReplicaModel& model : models_) model.Detach();
+    harness_.Kill(GenerateBelow(3) == 0 ? sim::KillMode::kCrash : sim::KillMode::kPowerCut);
+    harness_.disk.CancelFailures();
+  }
+
+  void Stop() {
+    const uint64_t choice = GenerateBelow(8);
+    if (choice == 0) harness_.disk.FailNextSync();
+    if (choice == 1) harness_.disk.FailNextWrite();
+    if (choice < 3) harness_.simulation.RunFor(GenerateDelay(200ms));
+    harness_.store_options.published_progress = harness_.store->GetProgress();
+    Kill();
+  }
+
+  void CrashDuringRecovery() {
+    std::unique_ptr<Store> store;
+    TaskGroup tasks;
+    const auto open = [](StoreHarness& harness, std::unique_ptr<Store>& output) -> Task<> {
+      Result<std::unique_ptr<Store>> opened = co_await harness.StartOpen();
+      EXPECT_TRUE(opened) << opened.error().message;
+      if (opened) output = std::move(*opened);
+    };
+    const uint64_t end_count = harness_.disk.GetOperationCount() + GenerateBelow(150);
+    tasks.Spawn(open(harness_, store));
+    std::ignore = harness_.simulation.RunUntil(
+        [&] { return harness_.disk.GetOperationCount() >= end_count; }, 2s);
+    Kill();
+  }
+
+  void Recover() {
+    const Status opened = harness_.Open();
+    if (!opened) models_.clear();
+    ASSERT_TRUE(opened) << opened.error().message;
+    models_.remove_if([this](const ReplicaModel& model) {
+      const bool is_missing = harness_.FindReplica(model.GetReplicaId()) == nullptr;
+      EXPECT_FALSE(is_missing && model.IsCreationDurable());
+      return is_missing;
+    });
+    deleted_models_.remove_if([this](const ReplicaModel& model) {
+      return harness_.FindReplica(model.GetReplicaId()) == nullptr;
+    });
+    models_.splice(models_.begin(), deleted_models_);
+    ASSERT_EQ(harness_.store->GetReplicas().size(), models_.size());
+    for (ReplicaModel& model : models_) model.Recover(harness_.GetReplica(model.GetReplicaId()));
+    if (testing::Test::HasFailure() || GenerateBelow(2) == 0) return;
+    for (ReplicaModel& model : models_) model.Verify();
+  }
+
+  StoreHarness harness_;
+  std::list<ReplicaModel> models_;
+  std::list<ReplicaModel> deleted_models_;  // Their deletion is not known to be durable.
+  uint64_t last_replica_id_ = 0;
+};
+
+TEST(CrashTest, S4S8S12RecoveryYieldsADurablePrefixOfTheMutations) {
+  spdlog::set_level(spdlog::level::critical);
+  const uint64_t first_seed = GetEnvironmentNumber("WALBD_FIRST_SEED", 1);
+  const uint64_t seed_count = GetEnvironmentNumber("WALBD_SEED_COUNT", 30);
+  sim::EventCounts event_counts;
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CrashRun run(seed);
+    run.Run();
+    if (HasFailure()) return;
+    for (const auto& [name, count] : run.GetEventCounts()) event_counts[name] += count;
+  }
+  if (seed_count < 30) return;
+  for (const char* name :
+       {"store.spill", "store.spill_recovered", "store.torn_batch", "store.compaction",
+        "store.copy_dropped", "store.extent_freed", "store.failed", "store.no_space_retry",
+        "store.no_free_extent", "store.retained_entries_read", "store.throttled"}) {
+    EXPECT_GT(event_counts[name], 0U) << name;
+  }
+}
+
+}  // namespace
+}  // namespace walbd

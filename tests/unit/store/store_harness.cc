@@ -1,0 +1,251 @@
+#include "tests/unit/store/store_harness.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <numeric>
+
+#include "base/checksum.h"
+
+namespace walbd {
+namespace {
+
+// Every sector differs between tags, so a torn block matches none.
+void FillBlock(Tag tag, uint8_t* block) {
+  constexpr size_t kSectorSize = 512;
+  std::memset(block, static_cast<int>(tag % 251), kBlockSize);
+  for (size_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
+    std::memcpy(block + offset, &tag, sizeof(tag));
+  }
+}
+
+bool HasContent(const uint8_t* block, Tag tag) {
+  std::array<uint8_t, kBlockSize> expected{};
+  FillBlock(tag, expected.data());
+  return std::memcmp(block, expected.data(), kBlockSize) == 0;
+}
+
+}  // namespace
+
+BlockData MakeBlockData(Tag first_tag, uint32_t block_count) {
+  BlockData data{.payload = Buffer::Allocate(block_count * kBlockSize)};
+  for (uint32_t index = 0; index < block_count; ++index) {
+    uint8_t* block = data.payload.data() + (index * kBlockSize);
+    FillBlock(first_tag + index, block);
+    data.checksums.push_back(ComputeBlockChecksum(block));
+  }
+  return data;
+}
+
+Tags GetTags(const BlockData& data) {
+  Tags tags(data.checksums.size(), kHoleTag);
+  size_t offset = 0;
+  for (size_t index = 0; index < tags.size(); ++index) {
+    if (data.checksums[index] == kHoleChecksum) continue;
+    const uint8_t* block = data.payload.Slice(offset, kBlockSize).data();
+    std::memcpy(&tags[index], block, sizeof(Tag));
+    EXPECT_TRUE(HasContent(block, tags[index])) << "index " << index;
+    EXPECT_EQ(ComputeBlockChecksum(block), data.checksums[index]);
+    offset += kBlockSize;
+  }
+  EXPECT_EQ(offset, data.payload.size());
+  for (const uint32_t index : data.damaged_indexes) tags.at(index) = kDamagedTag;
+  return tags;
+}
+
+LogEntry MakeWrite(BlockRange blocks, Tag first_tag) {
+  const BlockData data = MakeBlockData(first_tag, blocks.count);
+  return {.blocks = blocks, .checksums = data.checksums, .payload = data.payload};
+}
+
+LogEntry MakeZero(BlockRange blocks) { return {.kind = EntryKind::kZero, .blocks = blocks}; }
+
+LogEntry MakeEpochStart() {
+  return {.kind = EntryKind::kEpochStart, .session_id = 7, .generation = 1};
+}
+
+void AssignPosition(LogEntry& entry, LogPosition last) {
+  entry.position = {.epoch = last.epoch + (entry.kind == EntryKind::kEpochStart ? 1 : 0),
+                    .seq = last.seq + 1};
+}
+
+StoreHarness::StoreHarness(const HarnessOptions& options)
+    : simulation(options.seed),
+      disk(simulation, options.device_size),
+      store_options(options.store),
+      process(&simulation.CreateProcess("node")) {
+  std::unique_ptr<Device> device = disk.Open(*process);
+  const FormatOptions format_options{.cluster_id = 1, .journal_size = options.journal_size};
+  WALBD_CHECK(simulation.RunTask(FormatStore(*process, *device, format_options)));
+  superblock = simulation.RunTask(ReadSuperblock(*device)).value();
+  device.reset();
+  Restart();
+}
+
+Task<Result<std::unique_ptr<Store>>> StoreHarness::StartOpen() {
+  if (process->IsAlive()) Kill();
+  process = &simulation.CreateProcess("node");
+  return Store::Open(*process, disk.Open(*process), store_options);
+}
+
+Status StoreHarness::Open() {
+  Result<std::unique_ptr<Store>> opened = simulation.RunTask(StartOpen());
+  if (!opened) return std::unexpected(opened.error());
+  store = std::move(*opened);
+  return {};
+}
+
+void StoreHarness::Kill(sim::KillMode mode) {
+  process->Kill(mode);
+  store.reset();
+}
+
+void StoreHarness::Restart() {
+  const Status opened = Open();
+  EXPECT_TRUE(opened) << opened.error().message;
+  WALBD_CHECK(opened);
+}
+
+ReplicaLog* StoreHarness::FindReplica(uint64_t replica_id) const {
+  const std::vector<ReplicaLog*> logs = store->GetReplicas();
+  const auto log = std::ranges::find(logs, replica_id, &ReplicaLog::GetReplicaId);
+  return log == logs.end() ? nullptr : *log;
+}
+
+ReplicaLog& StoreHarness::GetReplica(uint64_t replica_id) const {
+  ReplicaLog* log = FindReplica(replica_id);
+  WALBD_CHECK(log != nullptr);
+  return *log;
+}
+
+ReplicaLog& StoreHarness::CreateReplica(uint64_t replica_id, uint64_t block_count) {
+  ReplicaLog& log = *store->CreateReplica(replica_id, block_count, {}).value();
+  AppendStable(log, MakeEpochStart());
+  return log;
+}
+
+void StoreHarness::DeleteReplica(uint64_t replica_id) {
+  Await([&](auto done) { store->DeleteReplica(replica_id, done); });
+}
+
+uint64_t StoreHarness::Append(ReplicaLog& log, LogEntry entry) {
+  AssignPosition(entry, log.GetLastPosition());
+  WaitUntil([&] { return log.TryAdmit(entry); });
+  log.Append(entry);
+  return entry.position.seq;
+}
+
+void StoreHarness::AppendStable(ReplicaLog& log, LogEntry entry) {
+  log.Commit(Append(log, std::move(entry)));
+  WaitUntilDurable(log);
+}
+
+void StoreHarness::WaitUntilDurable(ReplicaLog& log) {
+  Await([&](auto done) { log.WhenDurable(done); });
+}
+
+void StoreHarness::Flush(ReplicaLog& log) {
+  Await([&](auto done) { log.Flush(done); });
+}
+
+void StoreHarness::Copy(ReplicaLog::Copier& copier, BlockRange blocks, Tag first_tag) {
+  Await([&](auto done) { copier.Write({blocks}, MakeBlockData(first_tag, blocks.count), done); });
+}
+
+Tags StoreHarness::Read(ReplicaLog& log, BlockRange blocks) {
+  return GetTags(Await<BlockData>([&](auto done) { log.Read({&blocks, 1}, done); }));
+}
+
+Result<std::vector<LogEntry>> StoreHarness::ReadEntries(ReplicaLog& log, uint64_t after_seq) {
+  return Await<Result<std::vector<LogEntry>>>(
+      [&](auto done) { log.ReadEntries(after_seq, kMaxUnstableBlocks, done); });
+}
+
+void StoreHarness::WaitUntil(const std::function<bool()>& predicate) {
+  // The predicate may have an effect, so it is not evaluated again once it holds.
+  bool is_satisfied = false;
+  WALBD_CHECK(simulation.RunUntil([&] { return is_satisfied = is_satisfied || predicate(); }));
+}
+
+void StoreHarness::WaitUntilDrained() {
+  WaitUntil([this] { return store->GetStatistics().journal_unflushed_bytes == 0; });
+}
+
+uint64_t StoreHarness::FindBlock(RingRegion region, Tag tag) const {
+  for (uint64_t offset = region.offset;; offset += kBlockSize) {
+    WALBD_CHECK(offset < region.offset + region.size);
+    if (HasContent(disk.ReadBytes(offset, kBlockSize).data(), tag)) return offset;
+  }
+}
+
+RingRegion StoreHarness::GetBlockRegion() const {
+  return {superblock.GetExtentOffset(0), superblock.extent_count * kExtentSize};
+}
+
+void StoreHarness::SetDelay(sim::DiskOperation operation, RingRegion region, Duration delay) {
+  disk.GetOptions().get_extra_delay = [=](sim::DiskOperation started, uint64_t offset, uint64_t) {
+    return started == operation && offset - region.offset < region.size ? delay : Duration::zero();
+  };
+}
+
+WriteLoad::WriteLoad(StoreHarness& harness, ReplicaLog& log, LoadOptions options)
+    : harness_(harness),
+      log_(log),
+      options_(options),
+      next_tag_(log.GetReplicaId() << 32),
+      expected_tags_(log.GetBlockCount(), kHoleTag),
+      think_timer_(*harness.process, [this] { AppendWrites(); }) {
+  log_.SetObserver(this);
+  think_timer_.Start(Duration::zero());
+}
+
+WriteLoad::~WriteLoad() { log_.SetObserver(nullptr); }
+
+void WriteLoad::AppendWrites() {
+  const uint32_t count = options_.entry_blocks;
+  const TimePoint now = harness_.simulation.GetTime();
+  while (!is_stopped_ && outstanding_.size() < options_.queue_depth) {
+    const uint64_t first_block =
+        harness_.process->GenerateRandom() % (expected_tags_.size() - count + 1);
+    LogEntry entry = MakeWrite({first_block, count}, next_tag_);
+    AssignPosition(entry, log_.GetLastPosition());
+    const TimePoint start_time = std::exchange(refusal_time_, std::nullopt).value_or(now);
+    if (!log_.TryAdmit(entry)) {
+      refusal_time_ = start_time;
+      return;
+    }
+    log_.Append(entry);
+    outstanding_.push_back({entry.position.seq, first_block, next_tag_, start_time});
+    next_tag_ += count;
+  }
+}
+
+void WriteLoad::OnDurable() {
+  for (; !IsIdle() && outstanding_.front().seq <= log_.GetDurableSeq(); outstanding_.pop_front()) {
+    const Write& write = outstanding_.front();
+    const auto tags = std::span(expected_tags_).subspan(write.first_block, options_.entry_blocks);
+    std::iota(tags.begin(), tags.end(), write.first_tag);
+    completed_blocks += options_.entry_blocks;
+    latencies.push_back(harness_.simulation.GetTime() - write.start_time);
+    log_.Commit(write.seq);
+    log_.Release(write.seq);
+  }
+  think_timer_.StartOrKeepEarlier(options_.think_time);
+}
+
+void WriteLoad::OnBlockDamaged(uint64_t block) { ADD_FAILURE() << "damaged block " << block; }
+
+void WriteLoad::RunUntilWritten(uint64_t size) {
+  const uint64_t end_count = completed_blocks + (size / kBlockSize);
+  harness_.WaitUntil([&] { return completed_blocks >= end_count; });
+}
+
+void WriteLoad::StopAndVerify() {
+  Stop();
+  harness_.WaitUntil([this] { return IsIdle(); });
+  EXPECT_EQ(harness_.Read(log_, {0, static_cast<uint32_t>(expected_tags_.size())}), expected_tags_);
+}
+
+}  // namespace walbd

@@ -1,0 +1,145 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "store/store.h"
+#include "store/superblock.h"
+#include "tests/sim/runtime/disk.h"
+#include "tests/sim/runtime/simulation.h"
+
+namespace walbd {
+
+// A tag is a number that determines the content of a block.
+using Tag = uint64_t;
+using Tags = std::vector<Tag>;
+inline constexpr Tag kHoleTag = 0;
+inline constexpr Tag kDamagedTag = UINT64_MAX;
+
+// The blocks have consecutive tags from `first_tag` on.
+BlockData MakeBlockData(Tag first_tag, uint32_t block_count);
+// Fails the test if a block is not the content of one tag, or does not match its checksum.
+Tags GetTags(const BlockData& data);
+// These entries have no position yet.
+LogEntry MakeWrite(BlockRange blocks, Tag first_tag);
+LogEntry MakeZero(BlockRange blocks);
+LogEntry MakeEpochStart();
+// Gives `entry` the position that follows `last`.
+void AssignPosition(LogEntry& entry, LogPosition last);
+
+struct HarnessOptions {
+  uint64_t seed = 1;
+  uint64_t device_size = 256 * kMiB;
+  uint64_t journal_size = kMinJournalSize;
+  StoreOptions store;
+};
+
+// A formatted, open store on a simulated disk. Its methods run the simulation until their operation
+// completes.
+class StoreHarness {
+ public:
+  explicit StoreHarness(const HarnessOptions& options = {});
+
+  Task<Result<std::unique_ptr<Store>>> StartOpen();
+  Status Open();
+  void Kill(sim::KillMode mode = sim::KillMode::kPowerCut);
+  // Cuts the power and opens the store again.
+  void Restart();
+
+  // Returns null if the store has no such replica.
+  ReplicaLog* FindReplica(uint64_t replica_id) const;
+  ReplicaLog& GetReplica(uint64_t replica_id) const;
+  // The replica is durable, and its log has a committed epoch start at seq 1.
+  ReplicaLog& CreateReplica(uint64_t replica_id, uint64_t block_count);
+  void DeleteReplica(uint64_t replica_id);
+
+  // Appends `entry` as soon as it is admitted, and returns its seq.
+  uint64_t Append(ReplicaLog& log, LogEntry entry);
+  // Appends and commits `entry`, and waits until it is stable.
+  void AppendStable(ReplicaLog& log, LogEntry entry);
+  void WaitUntilDurable(ReplicaLog& log);
+  void Flush(ReplicaLog& log);
+  void Copy(ReplicaLog::Copier& copier, BlockRange blocks, Tag first_tag);
+  Tags Read(ReplicaLog& log, BlockRange blocks);
+  Result<std::vector<LogEntry>> ReadEntries(ReplicaLog& log, uint64_t after_seq);
+  void WaitUntil(const std::function<bool()>& predicate);
+  void WaitUntilDrained();
+
+  // Returns the offset of the first block in `region` that has the content of `tag`.
+  uint64_t FindBlock(RingRegion region, Tag tag) const;
+  RingRegion GetBlockRegion() const;
+  // Delays every operation of one kind that starts in `region`.
+  void SetDelay(sim::DiskOperation operation, RingRegion region, Duration delay);
+
+  sim::Simulation simulation;
+  sim::Disk disk;
+  StoreOptions store_options;
+  Superblock superblock;
+  sim::Process* process = nullptr;
+  std::unique_ptr<Store> store;
+
+ private:
+  // Returns the value that `start` passes to its callback.
+  template <typename T = std::monostate>
+  T Await(auto start) {
+    std::optional<T> value;
+    start([&value](auto... arguments) { value.emplace(std::move(arguments)...); });
+    WaitUntil([&value] { return value.has_value(); });
+    WALBD_CHECK(value.has_value());
+    return std::move(*value);
+  }
+};
+
+struct LoadOptions {
+  uint32_t queue_depth = 16;
+  uint32_t entry_blocks = 1;
+  Duration think_time{};  // Between the completion of a write and the next write.
+};
+
+// A closed-loop writer of random blocks. It commits and releases each entry once it is durable. The
+// log's committed blocks must all be holes at the start.
+class WriteLoad final : public ReplicaLog::Observer {
+ public:
+  WriteLoad(StoreHarness& harness, ReplicaLog& log, LoadOptions options = {});
+  ~WriteLoad() override;
+  WriteLoad(const WriteLoad&) = delete;
+  WriteLoad& operator=(const WriteLoad&) = delete;
+
+  void Stop() { is_stopped_ = true; }
+  bool IsIdle() const { return outstanding_.empty(); }
+  void RunUntilWritten(uint64_t size);
+  // Stops, and compares every block of the replica with the completed writes.
+  void StopAndVerify();
+
+  uint64_t completed_blocks = 0;
+  std::vector<Duration> latencies;
+
+ private:
+  struct Write {
+    uint64_t seq = 0;
+    uint64_t first_block = 0;
+    Tag first_tag = 0;
+    TimePoint start_time;
+  };
+
+  void OnDurable() override;
+  void OnAdmissionReady() override { AppendWrites(); }
+  void OnBlockDamaged(uint64_t block) override;
+  void AppendWrites();
+
+  StoreHarness& harness_;
+  ReplicaLog& log_;
+  LoadOptions options_;
+  bool is_stopped_ = false;
+  Tag next_tag_;
+  Tags expected_tags_;
+  std::optional<TimePoint> refusal_time_;
+  std::deque<Write> outstanding_;
+  Timer think_timer_;
+};
+
+}  // namespace walbd
