@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t kChunkSize = 2 * kMaxEntryBlocks * kBlockSize;
 constexpr size_t kMaxFreeChunkCount = 128 * kMiB / kChunkSize;
-// Chunks are released in order, except for the few that a spilled entry or a reader still holds.
-constexpr size_t kMaxSkippedChunkCount = 4;
 
 }  // namespace
 
@@ -25,16 +23,14 @@ Buffer PayloadPool::Allocate(size_t size) {
 }
 
 void PayloadPool::Collect() {
-  for (size_t index = 0; index + 1 < used_chunks_.size() && index <= kMaxSkippedChunkCount;) {
-    if (!used_chunks_[index].IsUnique()) {
-      ++index;
-      continue;
-    }
-    if (free_chunks_.size() < kMaxFreeChunkCount)
-      free_chunks_.push_back(std::move(used_chunks_[index]));
-    // A skipped chunk is freed with its last slice.
-    used_chunks_.erase(used_chunks_.begin(), used_chunks_.begin() + std::exchange(index, 0) + 1);
+  if (used_chunks_.empty()) return;
+  const auto last = std::prev(used_chunks_.end());
+  for (auto chunk = used_chunks_.begin(); chunk != last; ++chunk) {
+    if (!chunk->IsUnique()) continue;
+    if (free_chunks_.size() < kMaxFreeChunkCount) free_chunks_.push_back(*chunk);
+    *chunk = Buffer();
   }
+  std::erase_if(used_chunks_, [](const Buffer& chunk) { return chunk.empty(); });
 }
 
 void PayloadPool::Shrink() {

@@ -71,6 +71,7 @@ TEST(FlushTest, S2JournalDrainsUnpromptedAndTheStoreGoesIdle) {
     load.Stop();
     harness.simulation.RunFor(5s);
     EXPECT_EQ(harness.store->GetStatistics().journal_unflushed_bytes, 0U);
+    harness.simulation.RunFor(5s);  // The payload pool returns its memory.
     const Duration busy_time = harness.process->GetBusyTime();
     harness.simulation.RunFor(60s);
     EXPECT_EQ(harness.process->GetBusyTime(), busy_time);
