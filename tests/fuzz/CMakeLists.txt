@@ -2,6 +2,10 @@
 # that clang-tidy finds their compile commands.
 add_custom_target(fuzzers)
 
+# Coverage of the simulator would only slow the fuzzers down and distract them.
+target_compile_options(walbd_sim_runtime
+                       PRIVATE $<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=fuzzer-no-link>)
+
 # Builds <name>_fuzzer.cc and the sources in the remaining arguments.
 function(walbd_add_fuzzer name)
   add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cc fuzz_input.cc ${ARGN})

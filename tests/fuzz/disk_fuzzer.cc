@@ -19,6 +19,8 @@ namespace walbd::fuzz {
 namespace {
 
 constexpr int kMaxChangeCount = 8;
+// A record may end with fields that are zero.
+constexpr size_t kTrailingZeroCount = 24;
 
 struct ByteRange {
   uint64_t offset = 0;
@@ -38,7 +40,7 @@ Image TakeImage(FuzzCluster& cluster) {
     ByteSpan block(disk.GetBlock(index), kBlockSize);
     if (std::ranges::count(block, block.front()) == kBlockSize) continue;
     while (block.back() == 0) block = block.first(block.size() - 1);
-    image.metadata_ranges.push_back({index * kBlockSize, block.size()});
+    image.metadata_ranges.push_back({index * kBlockSize, block.size() + kTrailingZeroCount});
   }
   return image;
 }
@@ -75,7 +77,9 @@ std::vector<Image> CreateImages() {
 
 void ChangeInteger(FuzzInput& input, sim::Disk& disk, const std::vector<ByteRange>& ranges) {
   const ByteRange range = ranges[input.Take<uint16_t>() % ranges.size()];
-  const uint64_t offset = range.offset + input.Take<uint16_t>() % range.size;
+  // A record's structure is at its start, and the rest is mostly block checksums.
+  const uint64_t distance = input.TakeBool() ? input.Take() : input.Take<uint16_t>();
+  const uint64_t offset = range.offset + distance % range.size;
   const size_t size = size_t{1} << (input.Take() % 4);
   uint64_t value = 0;
   std::ranges::copy(disk.ReadBytes(offset, size), reinterpret_cast<uint8_t*>(&value));

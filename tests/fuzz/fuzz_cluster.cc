@@ -26,6 +26,18 @@ enum class Step : uint8_t {
 
 std::string GetHostName(size_t index) { return fmt::format("node{}", index); }
 
+// Every run copies and reads the image, most of which is the zero-filled journal.
+sim::DiskImage RemoveZeroBlocks(const sim::DiskImage& image) {
+  sim::DiskImage sparse_image;
+  for (const uint64_t index : image.ListAllocatedBlocks(0, kDiskSize / kBlockSize)) {
+    const uint8_t* block = image.GetBlock(index);
+    if (std::count(block, block + kBlockSize, 0) != kBlockSize) {
+      sparse_image.WriteBlock(index, block, /*is_durable=*/true);
+    }
+  }
+  return sparse_image;
+}
+
 }  // namespace
 
 template <typename Request>
@@ -68,7 +80,7 @@ FuzzCluster::FuzzCluster(const Snapshot& snapshot)
 FuzzCluster::Snapshot FuzzCluster::TakeSnapshot() {
   Snapshot snapshot{.layout = layout_};
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    snapshot.images[index] = GetDisk(index).TakeSnapshot();
+    snapshot.images[index] = RemoveZeroBlocks(GetDisk(index).TakeSnapshot());
   }
   return snapshot;
 }

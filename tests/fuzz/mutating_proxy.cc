@@ -189,10 +189,9 @@ void RunClusterWithMutations(FuzzInput& input, Direction direction) {
     cluster.RunStep(input);
   }
   simulation.RunFor(300ms);
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    cluster.KillNode(index);
-    cluster.StartNode(index).value();
-  }
+  // Recovery takes most of a run's time, so only one store goes through it.
+  cluster.KillNode(0);
+  cluster.StartNode(0).value();
 }
 
 }  // namespace walbd::fuzz
