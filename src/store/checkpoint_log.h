@@ -31,6 +31,7 @@ class CheckpointLog {
   Buffer Prepare(const Checkpoint& checkpoint);
   Task<> Write(Buffer record);
 
+  uint64_t GetDurablePosition() const { return written_position_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
 
  private:

@@ -68,6 +68,7 @@ Task<> Checkpointer::FinishRounds() {
     RoundResult& round = pending_.front().round;
     if (round.needs_sync) co_await core_.device.Sync();
     co_await core_.checkpoints.Write(std::move(pending_.front().record));
+    core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
     core_.journal.AdvanceTail(round.checkpoint.journal.position);
     core_.throttle.OnSpaceFreed();
     // The freed spill extents return to the reserve before admission can see them as free.

@@ -167,6 +167,7 @@ void Journal::SubmitBatch(Batch& batch) {
                        .previous_checksum = previous_checksum_,
                        .boot_count = batch.boot_count,
                        .durable_position = durable_position_,
+                       .checkpoint_position = checkpoint_position_,
                        .payload_size = batch.payload_size});
   SealInPlace(batch.header, kBatchMagic, batch.body_size);
   Decoder(batch.header.span())(batch.checksum);

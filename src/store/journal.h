@@ -76,6 +76,8 @@ class Journal {
   // The batches from this position on have not been overwritten.
   uint64_t GetIntactPosition() const;
   void AdvanceTail(uint64_t position);
+  // The checkpoint log is durable up to `position`. Later batches record it.
+  void SetCheckpointPosition(uint64_t position) { checkpoint_position_ = position; }
 
   // The oldest durable batch that the flusher has not taken, or null.
   const Batch* PeekBatch() const { return durable_count_ > 0 ? &batches_.front() : nullptr; }
@@ -103,6 +105,7 @@ class Journal {
   uint64_t tail_ = 0;
   uint64_t durable_position_ = 0;
   uint64_t submitted_position_ = 0;
+  uint64_t checkpoint_position_ = 0;
   uint32_t previous_checksum_ = 0;
   uint64_t boot_count_ = 0;
   PayloadPool payload_pool_;

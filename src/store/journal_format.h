@@ -20,11 +20,12 @@ struct BatchHeader {
   uint32_t previous_checksum = 0;  // A batch left from before an earlier crash does not match.
   uint64_t boot_count = 0;
   uint64_t durable_position = 0;  // When the batch was submitted. A bad batch below it is damaged.
+  uint64_t checkpoint_position = 0;  // Likewise, of the checkpoint log.
   uint32_t payload_size = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.salt, self.position, self.previous_checksum, self.boot_count, self.durable_position,
-          self.payload_size);
+          self.checkpoint_position, self.payload_size);
   }
 };
 

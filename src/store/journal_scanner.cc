@@ -53,6 +53,7 @@ Task<Buffer> JournalScanner::ReadHeader(uint64_t position, BatchHeader& header) 
   Decoder decoder(*body);
   decoder(header);
   if (!decoder.IsValid() || header.salt != superblock_.salt) co_return Buffer();
+  checkpoint_position_ = std::max(checkpoint_position_, header.checkpoint_position);
   co_return bytes;
 }
 

@@ -35,6 +35,8 @@ class JournalScanner {
   // Returns whether a header near `position`, of at least `min_boot_count`, was submitted when the
   // journal was durable beyond `position`.
   Task<bool> IsKnownDurable(uint64_t position, uint64_t min_boot_count);
+  // The highest checkpoint log position that any header so far knew to be durable.
+  uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
 
  private:
   struct Window {
@@ -50,6 +52,7 @@ class JournalScanner {
   const Superblock& superblock_;
   std::deque<Window> windows_;
   uint64_t first_window_position_;
+  uint64_t checkpoint_position_ = 0;
 };
 
 }  // namespace walbd

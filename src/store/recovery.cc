@@ -217,6 +217,7 @@ Task<Result<RecoveryResult>> Recovery::Run() {
   RecoveryResult result{.state = core_.flushed_state};
   JournalState& state = result.state;
   core_.journal.StartRecovery(state);
+  core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
   JournalScanner scanner(core_.device, core_.superblock, state.position);
   const uint64_t max_position = state.position + core_.superblock.journal_size;
   while (status) {
@@ -232,6 +233,11 @@ Task<Result<RecoveryResult>> Recovery::Run() {
       if (!is_durable || !is_linked) break;
     }
     status = ApplyBatch(*batch, state);
+  }
+  // The journal may still replay from an earlier checkpoint, but copied blocks are not in it.
+  if (scanner.GetCheckpointPosition() > core_.checkpoints.GetDurablePosition()) {
+    core_.loop.CountEvent("store.lost_checkpoint");
+    status = MakeError(ErrorCode::kCorruption, "both copies of a checkpoint are damaged");
   }
   if (status && core_.allocator.GetFreeCount() < core_.GetUnusedSpillReserve()) {
     status = MakeError(ErrorCode::kCorruption, "the replicas exceed the block region");
