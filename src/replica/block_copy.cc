@@ -32,7 +32,8 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
       copier_(core.log.CreateCopier()),
       min_commit_seq_(core.log.GetCommitSeq()) {}
 
-Task<Result<LogPosition>> BlockCopy::Run() {
+Task<Result<LogPosition>> BlockCopy::Run(bool accepts_damage) {
+  accepts_damage_ = accepts_damage;
   Status status;
   if (record_.start_seq > record_.base.seq) status = co_await ListBlocks();
   if (status) status = co_await CopyBlocks();
@@ -130,6 +131,10 @@ Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Pe
   }
   if (!data.damaged_indexes.empty()) {
     core_.loop.CountEvent("replica.resync_source_damaged");
+    if (!accepts_damage_) {
+      co_return done(MakeError(ErrorCode::kCorruption, "the replica at {} has damaged blocks",
+                               source_.store.address));
+    }
     repairer_.AddDamagedBlocks(ranges, data);
     data = MaterializeDamage(data);
   }

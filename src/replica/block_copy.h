@@ -24,8 +24,10 @@ class BlockCopy {
   BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
             CopyProgress& progress);
 
-  // Returns a committed position that no copied block is newer than. The copies are durable.
-  Task<Result<LogPosition>> Run();
+  // Returns a committed position that no copied block is newer than. The copies are durable. A
+  // block that is damaged on the source is copied as damaged if `accepts_damage`, and otherwise
+  // fails the attempt with kCorruption.
+  Task<Result<LogPosition>> Run(bool accepts_damage);
 
  private:
   Task<Status> ListBlocks();
@@ -44,6 +46,7 @@ class BlockCopy {
   CopyProgress& progress_;
   const std::unique_ptr<ReplicaLog::Copier> copier_;
   const uint64_t min_commit_seq_;
+  bool accepts_damage_ = false;
   Roaring blocks_to_copy_;
   Roaring own_blocks_;  // Compared by hash first. Empty if the source listed exactly what changed.
   TimePoint cursor_save_time_;

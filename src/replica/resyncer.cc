@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/codec.h"
@@ -82,14 +83,28 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   size_t peer_index =
       std::ranges::find(first_peers, source_replica_id, &Member::replica_id) - first_peers.begin();
   LogPosition end_position;
+  std::set<uint64_t> exhausted_ids;  // Of the peers that are damaged or no longer exist.
   for (;; ++peer_index) {
     if (core_.log.IsSuspect()) co_return;  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
-    BlockCopy copy(core_, repairer_, peers[peer_index % peers.size()], GetRecord(), progress_);
-    const Result<LogPosition> result = co_await copy.Run();
+    const Member& source = peers[peer_index % peers.size()];
+    BlockCopy copy(core_, repairer_, source, GetRecord(), progress_);
+    // The copy set is a superset, so this replica may hold the last good copy of a block in it.
+    // Damage overwrites its blocks only when no other voter can do better.
+    const auto is_exhausted = [&](const Member& peer) {
+      return peer.role == MemberRole::kLearner || peer == source ||
+             exhausted_ids.contains(peer.replica_id);
+    };
+    const bool accepts_damage =
+        GetRecord().base.seq == 0 || std::ranges::all_of(peers, is_exhausted);
+    const Result<LogPosition> result = co_await copy.Run(accepts_damage);
     if (result) {
       end_position = *result;
       break;
+    }
+    if (result.error().code == ErrorCode::kCorruption ||
+        result.error().code == ErrorCode::kNotFound) {
+      exhausted_ids.insert(source.replica_id);
     }
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);
     co_await Sleep(core_.loop, kRetryDelay);
