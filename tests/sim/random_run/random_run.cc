@@ -184,6 +184,13 @@ class RandomRun {
                                            report->differing_block_count));
   }
 
+  // A node does not erase a damaged store that etcd has no record of.
+  bool NeedsOperator(const NodeHost& node) const {
+    const StoreReport& report = node.GetReport();
+    return node.HasFailed() || (report.phase == StorePhase::kDamaged &&
+                                !cluster_.GetPublishedProgress(report.record.store.store_id));
+  }
+
   // Acts as the operator too: restarts failed nodes, and replaces a disk that stays unusable.
   void StopFaults() {
     spdlog::info("stopping the faults");
@@ -193,7 +200,7 @@ class RandomRun {
     const bool has_recovered = cluster_.PollUntil(
         [&] {
           for (NodeHost& node : cluster_.GetNodes()) {
-            if (!node.HasFailed() || ++restart_count > 10) continue;
+            if (!NeedsOperator(node) || ++restart_count > 10) continue;
             if (restart_count > 3 && &node == damager_.GetDamagedNode()) damager_.WipeDisk(node);
             node.Kill(KillMode::kCrash);
             node.Start();

@@ -98,8 +98,11 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
 
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {
   const std::vector<uint64_t> regression_seeds = {
-      147,  307,   336, 783, 987, 1071, 1104,  // Two forced sessions displaced each other forever.
-      9624, 13676,                             // A resync waited forever for a commit mark.
+      147,   307,   336,   783,
+      987,   1071,  1104,  // Two forced sessions displaced each other forever.
+      9624,  13676,        // A resync waited forever for a commit mark.
+      14065,               // Resyncs overwrote the last good copy of a block with a damaged one.
+      14695, 15792, 18623, 19340,  // Recovery went back to a checkpoint before a damaged one.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }

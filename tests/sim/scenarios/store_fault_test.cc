@@ -1,6 +1,8 @@
 // Faults of one store, as the clients of a whole cluster see them.
 
 #include <array>
+#include <map>
+#include <vector>
 
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
@@ -137,6 +139,45 @@ TEST_P(StoreFaultTest, S9EachMetadataBlockIsDamagedInTurn) {
     disk.FlipBit(offsets[index] + (GetParam() * 8) + 1);
     scenario.GetNode(kC).Start();
     scenario.RunWorkload(client, 100);
+  }
+}
+
+// C resyncs while A, which has the only good copies, is down. Then A must resync too.
+TEST_P(StoreFaultTest, S9DamageDoesNotSpreadThroughTwoResyncs) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, kC);
+  scenario.RunFor(5s);
+  Disk& disk = scenario.GetNode(kB).GetDisk();
+  for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData))
+    disk.FlipBit(offset + 100);
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kC});
+  for (uint64_t count = 0; count < 2 * kJournalBlocks; ++count) scenario.BeginWrite(client, 0);
+  scenario.RunFor(20s);
+}
+
+// A resync's copies are in checkpoints only, so the journal cannot make up for a lost checkpoint.
+TEST_P(StoreFaultTest, S9BothCopiesOfEachCheckpointAreDamagedInTurn) {
+  for (size_t index = 0; !HasFailure(); ++index) {
+    Scenario scenario(GetParam(), {.volume_block_counts = {256}});
+    Client& client = scenario.Attach(kFirstGateway);
+    scenario.ForceResync(client, kC);
+    scenario.StartNodes({kC});
+    scenario.RunFor(5s);
+    scenario.GetNode(kC).Kill();
+    Disk& disk = scenario.GetNode(kC).GetDisk();
+    std::map<std::vector<uint8_t>, std::vector<uint64_t>> offsets_by_content;
+    for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kMetadata)) {
+      // The blocks before the end of the journal are not checkpoints.
+      if (offset > kMinJournalSize)
+        offsets_by_content[disk.ReadBytes(offset, kBlockSize)].push_back(offset);
+    }
+    std::erase_if(offsets_by_content, [](const auto& entry) { return entry.second.size() != 2; });
+    ASSERT_GE(offsets_by_content.size(), 3);
+    if (index == offsets_by_content.size()) break;
+    for (const uint64_t offset : std::next(offsets_by_content.begin(), index)->second)
+      disk.FlipBit(offset + 1);
   }
 }
 
