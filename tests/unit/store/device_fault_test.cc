@@ -245,6 +245,24 @@ TEST_F(DeviceFaultTest, S12CrashAtEveryStepOfACompactionLosesNothing) {
   }
 }
 
+TEST_F(DeviceFaultTest, S12EntryRecoveredAfterAProcessCrashSurvivesAPowerCut) {
+  uint64_t recovered_count = 0;
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    harness.SetDelay(DiskOperation::kWrite, harness.superblock.GetJournal(), 10s);
+    const uint64_t seq = harness.Append(GetLog(), MakeZero({100, 1}));
+    harness.simulation.RunFor(1ms);
+    harness.Kill(sim::KillMode::kCrash);
+    harness.disk.GetOptions().get_extra_delay = nullptr;
+    harness.Restart();
+    const uint64_t durable_seq = GetLog().GetDurableSeq();
+    if (durable_seq == seq) ++recovered_count;
+    harness.Restart();
+    ASSERT_EQ(GetLog().GetDurableSeq(), durable_seq);
+    ASSERT_FALSE(GetLog().IsSuspect());
+  }
+  EXPECT_GT(recovered_count, 0U);
+}
+
 TEST_F(DeviceFaultTest, R9OldCopyOfTheDiskMakesReplicasSuspect) {
   sim::DiskImage old_image = harness.disk.TakeSnapshot();
   harness.AppendStable(GetLog(), MakeWrite({0, 1}, 20));

@@ -32,6 +32,23 @@ TEST(FlushTest, F3S4HotBlockIsNeitherTornNorRolledBack) {
   }
 }
 
+TEST(FlushTest, F3NewestStableVersionIsFlushedBeneathAnUnstableOne) {
+  StoreHarness harness;
+  ReplicaLog& log = harness.CreateReplica(1, 16);
+  for (const Tag tag : {10, 11}) harness.AppendStable(log, MakeWrite({0, 1}, tag));
+  harness.Append(log, MakeWrite({0, 1}, 12));
+  harness.WaitUntilDurable(log);
+  harness.SetDelay(DiskOperation::kWrite, harness.superblock.GetJournal(), 10s);
+  log.Commit(4);
+  harness.simulation.RunFor(2s);
+  const uint64_t mark_offset =
+      harness.superblock.GetJournal().offset + harness.store->GetProgress().durable_position;
+  harness.Kill();
+  harness.disk.WriteBytes(mark_offset, std::vector<uint8_t>(kBlockSize));
+  harness.Restart();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 1}), ElementsAre(11));
+}
+
 TEST(FlushTest, F3OverwritesAreAbsorbed) {
   StoreHarness harness({.journal_size = 64 * kMiB});
   WriteLoad load(harness, harness.CreateReplica(1, 1));
@@ -120,6 +137,18 @@ TEST(FlushTest, S3JournalIsNotReusedBeforeADelayedCheckpoint) {
   }
   harness.Restart();
   EXPECT_EQ(harness.Read(harness.GetReplica(1), {0, 4096}), expected_tags);
+}
+
+TEST(FlushTest, S3ControlRecordsDoNotOverwriteEntriesBeforeADelayedSync) {
+  StoreHarness harness;
+  ReplicaLog& log = harness.CreateReplica(1, 16);
+  harness.SetDelay(DiskOperation::kSync, {0, 1}, 10s);
+  harness.AppendStable(log, MakeWrite({0, 1}, 10));
+  for (int index = 0; index < 300; ++index) log.SetMetadata(std::vector<uint8_t>(16 * kKiB));
+  harness.simulation.RunFor(2s);
+  harness.Restart();
+  EXPECT_FALSE(harness.GetReplica(1).IsSuspect());
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 1}), ElementsAre(10));
 }
 
 TEST(FlushTest, S5NewReplicaDoesNotSeeTheBlocksOfADeletedOne) {
