@@ -1,0 +1,38 @@
+# The journal's format
+
+**Problem.** A depth-1 write must cost one device write, a loaded store must stay near two device bytes
+per byte, and recovery must not accept guest data, an earlier lap or a batch left over from an earlier
+crash. It must also tell a torn tail, which it cuts, from damage to acknowledged data.
+
+Options, compared on paper:
+
+1. **Pack records into the last header block and rewrite it.** It saves space at depth 1, but rewrites a
+   sector that holds acknowledged data.
+2. **Headers in their own ring.** Damage is easy to classify, but each batch takes two writes.
+3. **Write, then sync.** Two operations in sequence, and the sync also waits for the flusher's writes.
+4. **A header block and its payloads in one synchronous write.** This is built.
+
+Records that arrive in one iteration of the event loop share a batch, with no timer. At most four
+batches are in flight, so a slower device gets larger batches. A commit mark joins the next batch, and
+starts its own only after 10 ms.
+
+Measured on the simulated disk (`store_test --gtest_filter='WriteAmplificationTest.*'`): 1,000 depth-1
+writes take at most 1,001 batches, each of two blocks. At depth 256 the journal writes 1.02 bytes and
+the checkpoints 0.006 bytes per appended byte.
+
+**Torn or damaged.** Each header records the durable position at its submission. A bad batch below a
+later header's durable position was acknowledged, so it is damage. This costs no I/O. It cannot classify
+the last batches before a crash, which nothing follows; the progress published in etcd narrows that gap.
+
+**Leftover batches.** With several batches in flight, a valid one can survive beyond a torn one, at a
+position that the next boot will reach. Each header therefore carries the checksum of the one before it
+and the boot count. Test S10 builds that case.
+
+**Payload memory.** A payload is copied once, into an aligned chunk that serves the journal write, dirty
+reads and the flush. Two mistakes were found by review:
+
+- g++ 12 compiles `std::ranges::copy` from a span into a byte loop. `std::copy_n` on pointers becomes
+  `memmove`.
+- The pool assumed that chunks are released in order, apart from at most four. A spilled tail holds 16
+  or more, which stopped all reuse and let memory grow at the write rate. It now checks every chunk at
+  each checkpoint.

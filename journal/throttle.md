@@ -1,0 +1,43 @@
+# The throttle
+
+**Problem.** When the flusher is slower than the journal, writes must slow down without halting (F1):
+the worst 100 ms window must reach 0.7 of the median, and a quiet volume must not wait behind a bulk
+writer.
+
+Options, compared on paper:
+
+1. **Admit until the journal is full.** Space returns one checkpoint at a time, so writes alternate
+   between full speed and a halt.
+2. **Delay each reply by the fill.** The resulting rate depends on the clients' queue depth, and the
+   scale must be set for each device.
+3. **A rate relative to the measured flush rate.** It is unlimited up to a fill of 0.3, and above that
+   the flush rate times (0.9 - fill) / (fill - 0.3). The fill settles at 0.6 on any device. This is built,
+   with start-time fair queueing between replicas.
+
+The figures are in simulated time, with a 32 MiB journal and a block region that takes about 7,300
+writes a second (`store_test --gtest_filter='ThrottleTest.*'`). They include the transition from the
+unthrottled rate.
+
+| Worst 100 ms window / median | 4 replicas at depth 32 | 100 replicas at depth 1 | 30 ms syncs |
+|---|--:|--:|--:|
+| First version | 0.43 | 0.26 | 0.81 |
+| With bounded credit | 0.47 | 0.26 | not recorded |
+| With an initial rate, measured in blocks | 0.85 | 0.83 | 0.81 |
+
+The steady state was flat in every version. The dip came at the start, and the first version had two
+flaws there, which were fixed together:
+
+- It delayed nothing before the first round had been timed, so a burst overshot the target fill and was
+  then slowed to half the flush rate or less. It now assumes 10,000 blocks a second until then.
+- It measured journal bytes and charged payload blocks. Headers are half the journal at depth 1 and 2% of
+  it in a burst, so the unit changed just when throttling began.
+
+**Quiet volumes.** Plain fair queueing lets an idle replica skip the queue once per step of the virtual
+time, and a bulk writer moves that time in steps of 64 blocks. The quiet volume's second write then
+waited for the bulk writer's next turn: a p99 of 2,223 µs against 201 µs alone. A replica may now keep
+64 blocks of credit, which gave 343 to 481 µs. All credit together may run at most 128 blocks ahead of
+the rate, so that many idle replicas cannot cause a halt by waking at once.
+
+What remains is queueing in the device, which the throttle does not control: the simulated disk moves
+2 GiB/s through one queue, and the flusher submits a 1 MiB round at once. With transfer time removed the
+p99 is 198 µs in both cases, and that is what the test asserts.
