@@ -28,3 +28,13 @@ Ten wraps of a 2 GiB journal are 5.2 million writes: 35 s at 150,000 writes/s, a
 disk's target. The suite reaches them with the sequential prefill, then warms up with the row's own
 load. Most rows also shrink the journal and the volumes by the same factor. Shrinking the journal
 alone would change how much the flusher can merge, which decides the rate on a disk.
+
+## Making the flusher fall behind
+
+The first `overload` row ran random writes on ext4 with default settings, and the journal never
+passed 6% full: on a shared device, 128 block-region writes in flight slow the journal's own writes
+instead. With `flusher_count = 1` it reached 71%. The row now sets that, and does not count unless
+the journal fills.
+
+The first `restart` row skipped the prefill. Random first writes left the sparse store files so
+fragmented that deleting them, on an ext4 mounted with `discard`, took about ten minutes.

@@ -13,7 +13,7 @@ from pathlib import Path
 import tomllib
 
 from .model import MIB, BenchmarkError, Context, Json, Load, Topology
-from .processes import run_cleanup, run_command
+from .processes import run_cleanup, run_command, wait_until
 
 NODE_NAMES = ("node0", "node1", "node2")
 # A status request costs etcd CPU time, which counts as the servers'. Only plots need the fast rate.
@@ -27,6 +27,12 @@ class StatusSample:
     health: str
     stores: dict[str, Json]  # The statistics of the stores that answered, by "node0/0".
     unhealthy_volume: Json | None = None  # The status of one of them.
+
+
+def compute_journal_fill(store_statistics: Json) -> float:
+    """Returns the fraction of the journal that is not flushed."""
+    return float(store_statistics["journal_unflushed_bytes"]
+                 / store_statistics["journal_size_bytes"])
 
 
 class Cluster:
@@ -71,6 +77,11 @@ class Cluster:
             list(executor.map(lambda name: self.run_admin_command("volume", "verify", name),
                               self.volume_names))
 
+    def wait_until_flushed(self) -> None:
+        wait_until(lambda: all(compute_journal_fill(store) < 0.15
+                               for store in self.sample_status().stores.values()),
+                   60, "the journals are flushed")
+
     def sample_status(self) -> StatusSample:
         request_time = time.monotonic()
         status = json.loads(self.run_admin_command("status", "--json"))
@@ -103,10 +114,9 @@ class Cluster:
             thread.join()
 
 
-def set_gateway_threads(config_path: Path, thread_count: int) -> None:
-    lines = [line for line in config_path.read_text().splitlines()
-             if not line.startswith("threads")]
-    lines.insert(lines.index("[gateway]") + 1, f"threads = {thread_count}")
+def set_config_value(config_path: Path, section: str, key: str, value: int) -> None:
+    lines = [line for line in config_path.read_text().splitlines() if not line.startswith(key)]
+    lines.insert(lines.index(f"[{section}]") + 1, f"{key} = {value}")
     config_path.write_text("\n".join(lines) + "\n")
 
 
@@ -118,9 +128,11 @@ def start_cluster(context: Context, topology: Topology) -> Iterator[Cluster]:
     cluster.run_dev_command("up", "--no-start", "--stores-per-node", topology.stores_per_node,
                             "--gateways", topology.gateway_count,
                             "--journal-size", topology.journal_mib * MIB, *port_options)
-    if topology.gateway_threads:
-        for name in cluster.list_gateway_names():
-            set_gateway_threads(directory / name / "walbd.toml", topology.gateway_threads)
+    for section, key, value in (("gateway", "threads", topology.gateway_threads),
+                                ("node", "flusher_count", topology.flusher_count)):
+        if value is not None:
+            for config_path in directory.glob(f"{section}*/walbd.toml"):
+                set_config_value(config_path, section, key, value)
     try:
         cluster.run_dev_command("up")
         yield cluster

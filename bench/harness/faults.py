@@ -6,18 +6,19 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from . import fio
-from .cluster import NODE_NAMES, StatusSample, start_cluster
+from .cluster import NODE_NAMES, StatusSample, compute_journal_fill, start_cluster
 from .load_generator import build_volume_options, extract_metrics, start_load
 from .model import GIB, MIB, REQUIRED_JOURNAL_WRAPS, Context, Json, Measurement, Row
 from .processes import wait_until
 from .steady_state import (build_checked_options, build_timeline, count_journal_wraps,
-                           verify_replicas, were_all_reads_verified)
+                           prefill_volumes, verify_replicas, were_all_reads_verified)
 
 FAULTY_NODE = NODE_NAMES[1]
 LEAD_SECONDS = 2  # Of measurement before the fault.
 STABLE_HEALTH_SECONDS = 2
 RECOVERY_TIMEOUT_SECONDS = 180
-JOURNAL_FILL_SECONDS = 20
+JOURNAL_FILL_SECONDS = 30
+FULL_JOURNAL_FILL = 0.55  # The throttle holds an overloaded journal at 60%.
 
 SignalSender = Callable[[int], None]
 
@@ -124,18 +125,22 @@ def measure_fault(fault: Fault, context: Context, row: Row) -> Measurement:
 
 
 def measure_restart(context: Context, row: Row) -> Measurement:
-    """Kills all nodes when the first one's journal stops filling, and restarts that one alone."""
+    """Kills all nodes when the first one's journal is full, and restarts that one alone."""
     node = NODE_NAMES[0]
     with start_cluster(context, row.topology) as cluster:
-        options = [*build_volume_options(cluster, cluster.create_volumes(row.load)),
+        volumes = cluster.create_volumes(row.load)
+        prefill_volumes(context, cluster, volumes, pass_count=1)
+        cluster.wait_until_flushed()
+        options = [*build_volume_options(cluster, volumes),
                    "--read-back", "--warmup", 0, "--duration", 3600]
         with start_load(context, row.load, options) as load:
             load.wait_for_stage("measure")
             deadline = time.monotonic() + JOURNAL_FILL_SECONDS
             fill = 0.0
-            while fill < 0.8 and time.monotonic() < deadline:
+            while fill < FULL_JOURNAL_FILL and time.monotonic() < deadline:
+                time.sleep(0.1)
                 store = cluster.sample_status().stores[f"{node}/0"]
-                fill = store["journal_unflushed_bytes"] / store["journal_size_bytes"]
+                fill = compute_journal_fill(store)
             for name in NODE_NAMES:
                 cluster.send_signal(name, signal.SIGKILL)
             time.sleep(1)  # The killed processes finish their I/O and exit.
@@ -150,7 +155,7 @@ def measure_restart(context: Context, row: Row) -> Measurement:
             load.wait_for_report()
         wait_until(lambda: cluster.sample_status().health == "ok", RECOVERY_TIMEOUT_SECONDS,
                    "the cluster is healthy")
-        measurement = Measurement(conditions={"journal_half_full": fill >= 0.5})
+        measurement = Measurement(conditions={"journal_filled": fill >= FULL_JOURNAL_FILL})
         verify_replicas(cluster, measurement)
     measurement.metrics = {
         "restart_over_read": restart_seconds / (journal_read_seconds * max(fill, 0.01)),

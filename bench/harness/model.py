@@ -44,7 +44,9 @@ class Topology:
     journal_mib: int = DEFAULT_JOURNAL_MIB
     stores_per_node: int = 1
     gateway_count: int = 1
-    gateway_threads: int | None = None  # None for the gateway's default.
+    # None for the server's default.
+    gateway_threads: int | None = None
+    flusher_count: int | None = None
 
 
 @dataclass(frozen=True)

@@ -8,9 +8,9 @@ from . import fio
 from .cluster import Cluster, start_cluster
 from .load_generator import build_volume_options, extract_metrics, run_on_null_server, start_load
 from .model import MIB, Context, Load, Measurement, Row
-from .processes import count_tcp_connections, run_command, wait_until
+from .processes import count_tcp_connections, run_command
 from .steady_state import (add_cluster_conditions, add_cpu_metrics, build_checked_options,
-                           measure_load, prefill_volumes, verify_replicas)
+                           compute_prefill_passes, measure_load, prefill_volumes, verify_replicas)
 
 BULK_LOAD = Load(volume_count=1, pattern="sequential", block_size=MIB, depth=8)
 SWEEP_RATE_FRACTIONS = (0.1, 0.3, 0.5, 0.7, 0.9)
@@ -110,10 +110,8 @@ def measure_flusher_overload(context: Context, row: Row) -> Measurement:
     """Starts the load on flushed journals, so that the series includes the onset of throttling."""
     with start_cluster(context, row.topology) as cluster:
         volumes = cluster.create_volumes(row.load)
-        prefill_volumes(context, cluster, row.load, volumes)
-        wait_until(lambda: all(store["journal_unflushed_bytes"] < store["journal_size_bytes"] / 2
-                               for store in cluster.sample_status().stores.values()),
-                   60, "the journals are less than half full")
+        prefill_volumes(context, cluster, volumes, compute_prefill_passes(cluster, row.load))
+        cluster.wait_until_flushed()
         measurement = measure_load(replace(context, warmup_seconds=0), cluster, row.load,
                                    build_volume_options(cluster, volumes), is_plotted=True)
         verify_replicas(cluster, measurement)
@@ -123,6 +121,7 @@ def measure_flusher_overload(context: Context, row: Row) -> Measurement:
     measurement.metrics["worst_window_over_median"] = min(rates) / median_rate if median_rate else 0
     measurement.metrics["peak_journal_fill"] = max(
         (sample["unflushed"] for sample in timeline["journal"]), default=0)
+    measurement.conditions["flusher_fell_behind"] = measurement.metrics["peak_journal_fill"] > 0.4
     return measurement
 
 
@@ -146,7 +145,7 @@ def measure_against_device_latency(context: Context, row: Row) -> Measurement:
 def measure_with_fio_client(context: Context, row: Row) -> Measurement:
     with start_cluster(context, row.topology) as cluster:
         volumes = cluster.create_volumes(row.load)
-        prefill_volumes(context, cluster, row.load, volumes)
+        prefill_volumes(context, cluster, volumes, compute_prefill_passes(cluster, row.load))
         uris = [cluster.run_admin_command("volume", "uri", name).strip() for name in volumes]
         engines = [{"ioengine": "nbd", "uri": uri} for uri in uris]
         process_ids, first_status = cluster.get_process_ids(), cluster.sample_status()

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from .cluster import NODE_NAMES, Cluster, StatusSample
+from .cluster import NODE_NAMES, Cluster, StatusSample, compute_journal_fill
 from .load_generator import build_volume_options, extract_metrics, run_load, start_load
 from .model import (BLOCK_SIZE, GIB, MIB, REQUIRED_JOURNAL_WRAPS, Context, Json, Load,
                     Measurement)
@@ -32,11 +32,12 @@ def build_checked_options(cluster: Cluster, load: Load, volumes: Sequence[str]) 
             "--prefill-passes", compute_prefill_passes(cluster, load)]
 
 
-def prefill_volumes(context: Context, cluster: Cluster, load: Load, volumes: Sequence[str]) -> None:
+def prefill_volumes(context: Context, cluster: Cluster, volumes: Sequence[str],
+                    pass_count: float) -> None:
     """Prefills for a client that does not prefill by itself."""
     run_load(context, Load(read_percent=100), [
         *build_volume_options(cluster, volumes), "--warmup", 0, "--duration", 0.1,
-        "--prefill-passes", compute_prefill_passes(cluster, load)])
+        "--prefill-passes", pass_count])
 
 
 def were_all_reads_verified(report: Json) -> bool:
@@ -104,7 +105,7 @@ def build_timeline(report: Json, samples: Sequence[StatusSample], is_plotted: bo
         if store and 0 <= seconds <= report["duration_seconds"]:
             journal.append({
                 "seconds": seconds,
-                "unflushed": store["journal_unflushed_bytes"] / store["journal_size_bytes"],
+                "unflushed": compute_journal_fill(store),
                 "retained": store["journal_retained_bytes"] / store["journal_size_bytes"]})
     return {"window_seconds": window_seconds, "journal": journal, "events": {},
             "is_plotted": is_plotted,
