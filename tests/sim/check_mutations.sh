@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail. Applies each deliberate bug to a temporary copy of the source,
-# and expects the checker to report a broken promise. A crash or a timeout does not count.
+# and expects a random seed to report a broken promise. A crash or a timeout does not count. It also
+# lists the directed scenarios that fail.
 #   check_mutations.sh [PATCH...]   default: tests/mutations/*.patch
 # $WALBD_SEEDS is the range of seeds to run. $WALBD_CORES limits the number of cores used.
 set -euo pipefail
@@ -18,10 +19,16 @@ tar --create --directory="$root" --exclude=./.git --exclude='./build*' . | tar -
 cd "$work_directory"
 
 build_simulator() {
-  build_preset release --target walbd_sim >build.log 2>&1 || { cat build.log >&2 && exit 2; }
+  build_preset release --target walbd_sim sim_scenario_test >build.log 2>&1 || { cat build.log >&2 && exit 2; }
 }
 
 run_simulator() { build/walbd_sim --seeds "$seeds" --jobs "$(get_job_count 1 512)" >run.log 2>&1; }
+
+list_failing_scenarios() {
+  { build/sim_scenario_test --gtest_filter='*/0' --gtest_brief=1 2>&1 || true; } |
+    sed --quiet --regexp-extended 's|^\[  FAILED  \] [^.]*\.([A-Z][0-9]+).*|\1|p' | sort --unique --version-sort |
+    paste --serial --delimiters=' '
+}
 
 build_simulator
 if ! run_simulator; then
@@ -43,6 +50,7 @@ for patch_file in "${patches[@]}"; do
     echo "$name: NOT CAUGHT by seeds $seeds"
     exit_code=1
   fi
+  echo "  failing scenarios: $(list_failing_scenarios)"
   patch --strip=1 --quiet --no-backup-if-mismatch --reverse --input="$patch_file"
 done
 exit "$exit_code"

@@ -75,6 +75,11 @@ std::vector<Client*> Cluster::ListClients(const CheckedVolume* volume) {
   return clients;
 }
 
+void Cluster::RaiseLoadTo(uint64_t block_count) {
+  const std::vector<Client*> clients = ListClients();
+  for (Client* client : clients) client->workload.RaiseLoadTo(block_count / clients.size());
+}
+
 std::string Cluster::DescribeSessions() {
   std::string description;
   for (const Client* client : ListClients())

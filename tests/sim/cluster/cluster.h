@@ -55,6 +55,8 @@ class Cluster {
 
   // Returns the clients whose sessions have not ended: all, or those of `volume`.
   std::vector<Client*> ListClients(const CheckedVolume* volume = nullptr);
+  // Divides `block_count` among their workloads.
+  void RaiseLoadTo(uint64_t block_count);
   // Returns one indented line for each of those sessions, each after a newline.
   std::string DescribeSessions();
 

@@ -25,6 +25,7 @@ class NodeHost final : public Host {
   NodeHost(Simulation& simulation, MemoryKeyValueServer& metadata_server, std::string name,
            NodeHostOptions options);
 
+  const NodeHostOptions& GetOptions() const { return options_; }
   Disk& GetDisk() { return disk_; }
   std::string GetAddress() const { return GetName() + ":1"; }
   // The last report of the running or the previous process.

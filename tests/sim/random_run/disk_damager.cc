@@ -120,7 +120,9 @@ void DiskDamager::DamageBlocks(NodeHost& node) {
     node.SetMetadataFaults({});
     node.ClearDiskFaults();
     node.Resume();
+    is_waiting_for_publication_ = true;
     cluster_.RunFor(kPublicationDelay);
+    is_waiting_for_publication_ = false;
     return;
   }
   const auto expected = RecoverStore(original, disk.GetSize());

@@ -36,6 +36,9 @@ class DiskDamager {
   // is, it runs the simulation until the damaged blocks are older than the published progress.
   void DamageBlocks(NodeHost& node);
 
+  // True during that time, in which the node must keep running.
+  bool IsWaitingForPublication() const { return is_waiting_for_publication_; }
+
   void TakeSnapshot(NodeHost& node);
   void RecordConvergence();
   // Reports a violation if `host` finds damage that was not injected. Otherwise its peers would
@@ -54,6 +57,7 @@ class DiskDamager {
   NodeHost* damaged_node_ = nullptr;
   bool has_damaged_blocks_ = false;  // On the current disk of `damaged_node_`.
   bool has_ever_damaged_blocks_ = false;
+  bool is_waiting_for_publication_ = false;
   std::set<std::string> resyncing_hosts_;  // Since the last convergence.
   std::map<std::string, Snapshot> snapshots_;
 };

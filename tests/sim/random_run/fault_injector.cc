@@ -29,6 +29,8 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
       {&FaultInjector::WipeDisk, 4},
       {&FaultInjector::RollBackDisk, 4},
       {&FaultInjector::DamageBlocks, 3},
+      {&FaultInjector::CutPowerWithFullJournal, 3},
+      {&FaultInjector::LoseDiskOfLastQuorum, 4},
   });
   while (weighted_faults_.empty()) {
     for (const auto& [fault, max_weight] : max_weights) {
@@ -45,10 +47,9 @@ void FaultInjector::InjectFault(std::string_view preferred_host) {
   tasks_.Spawn((this->*random_.ChooseElement(weighted_faults_))());
 }
 
-void FaultInjector::SplitMembers(const CheckedVolume& volume) {
+void FaultInjector::SplitMembers(const CheckedVolume& volume, const std::string& minority_gateway) {
   const VolumeLayout layout = cluster_.GetLayout(volume);
   const std::string& minority_address = random_.ChooseElement(layout.members).store.address;
-  const std::string& minority_gateway = random_.ChooseElement(cluster_.GetGateways()).GetName();
   spdlog::info("partitioning {} and {} from the rest", minority_gateway, minority_address);
   for (const GatewayHost& gateway : cluster_.GetGateways()) {
     for (const NodeHost& node : cluster_.GetNodes()) {
@@ -230,6 +231,37 @@ Task<> FaultInjector::DamageBlocks() {
   co_await RestartAfterOutage(node);
 }
 
+// The journal wraps up to the entries whose flush has not been synced.
+Task<> FaultInjector::CutPowerWithFullJournal() {
+  NodeHost& node = ChooseNode();
+  spdlog::info("stalling the syncs of {}", node.GetName());
+  node.GetDisk().GetOptions().get_extra_delay = [](DiskOperation type, uint64_t, uint64_t) {
+    return type == DiskOperation::kSync ? 2s : 0s;
+  };
+  co_await RunLoad(node.GetOptions().journal_size / kBlockSize * 3 / 2,
+                   GenerateLogUniformDuration(random_, 200ms, 2s));
+  node.ClearDiskFaults();
+  if (!damager_.IsWaitingForPublication()) node.Kill(KillMode::kPowerCut);
+  co_await RestartAfterOutage(node);
+}
+
+// One node misses some writes, and one of the two that have them loses its disk in a power cut.
+Task<> FaultInjector::LoseDiskOfLastQuorum() {
+  NodeHost& lagging_node = ChooseNode();
+  lagging_node.Kill(ChooseKillMode());
+  tasks_.Spawn(RestartAfterOutage(lagging_node));
+  co_await RunLoad(64, GenerateLogUniformDuration(random_, 2ms, 50ms));
+  if (damager_.IsWaitingForPublication()) co_return;
+  co_await CutAllPower();
+  NodeHost& node = damager_.ChooseNode(random_.ChooseElement(cluster_.GetNodes()));
+  random_.GenerateBool() ? damager_.WipeDisk(node) : damager_.RollBackDisk(node);
+}
+
+Task<> FaultInjector::RunLoad(uint64_t block_count, Duration duration) {
+  cluster_.RaiseLoadTo(block_count);
+  co_await Sleep(cluster_.GetAdmin().GetProcess(), duration);
+}
+
 Task<> FaultInjector::HealAfterOutage() {
   co_await WaitForOutageEnd();
   spdlog::info("healing every partition");
@@ -244,7 +276,7 @@ Task<> FaultInjector::RestartAfterOutage(Host& host) {
     // It fails again, usually before it has recovered.
     co_await Sleep(cluster_.GetAdmin().GetProcess(),
                    GenerateLogUniformDuration(random_, 100us, 100ms));
-    if (&host != damager_.GetDamagedNode()) host.Kill(ChooseKillMode());
+    if (!damager_.IsWaitingForPublication()) host.Kill(ChooseKillMode());
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,8 +17,8 @@ class FaultInjector {
 
   // Half of the faults go to `preferred_host`, if it is a host that they apply to.
   void InjectFault(std::string_view preferred_host);
-  // Leaves one gateway with only one member of `volume`, and the other gateway with the rest.
-  void SplitMembers(const CheckedVolume& volume);
+  // Leaves `minority_gateway` with only one member of `volume`, and other gateways with the rest.
+  void SplitMembers(const CheckedVolume& volume, const std::string& minority_gateway);
   bool HasActiveFaults() const { return tasks_.GetTaskCount() > 0; }
   // Leaves the active faults in effect until Cluster::ClearFaults.
   void CancelRecoveries() { tasks_.CancelAll(); }
@@ -42,10 +43,13 @@ class FaultInjector {
   Task<> WipeDisk();
   Task<> RollBackDisk();
   Task<> DamageBlocks();
+  Task<> CutPowerWithFullJournal();
+  Task<> LoseDiskOfLastQuorum();
 
   Task<> HealAfterOutage();
   Task<> RestartAfterOutage(Host& host);
   Task<> WaitForOutageEnd();
+  Task<> RunLoad(uint64_t block_count, Duration duration);
   KillMode ChooseKillMode();
   Host& ChooseHost();
   NodeHost& ChooseNode();

@@ -67,36 +67,55 @@ class RandomRun {
   }
 
   void AddClient(CheckedVolume& volume, AttachMode mode = AttachMode::kClient) {
-    GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+    AddClient(volume, mode, random_.ChooseElement(cluster_.GetGateways()));
+  }
+
+  // Returns null if the gateway cannot open a session now.
+  Client* AddClient(CheckedVolume& volume, AttachMode mode, GatewayHost& gateway) {
     const bool uses_nbd = mode == AttachMode::kClient && random_.GenerateBool(nbd_probability_);
-    if (!gateway.IsRunning() || (gateway.IsPaused() && !uses_nbd)) return;
+    if (!gateway.IsRunning() || (gateway.IsPaused() && !uses_nbd)) return nullptr;
     const WorkloadOptions options = GenerateWorkloadOptions(random_);
     Client& client = uses_nbd ? gateway.AddNbdClient(volume, options)
                               : gateway.AddWriterClient(volume, mode, options);
     client.workload.AddRequests(random_.GenerateLogUniform(1, 63));
+    return &client;
+  }
+
+  // Another gateway takes the volume behind a partition and writes. Then `owner` reads.
+  void FenceBehindPartition(Session& owner) {
+    CheckedVolume& volume = owner.GetVolume();
+    const std::string& owner_host = owner.GetProcess().GetHost();
+    injector_.SplitMembers(volume, owner_host);
+    cluster_.RunFor(GenerateLogUniformDuration(random_, 100us, 10ms));
+    GatewayHost& gateway = *std::ranges::find_if(
+        cluster_.GetGateways(),
+        [&](const GatewayHost& other) { return other.GetName() != owner_host; });
+    Client* client = AddClient(volume, AttachMode::kForced, gateway);
+    if (client == nullptr ||
+        !cluster_.RunUntil([client] { return client->session.IsAttached(); }, 1s))
+      return;
+    const CellRange cells = CellRange::FromBlocks(random_.GenerateBelow(8));
+    client->session.Submit({RequestKind::kWrite, cells}, [&owner, cells] {
+      if (owner.IsAttached()) owner.Submit({RequestKind::kRead, cells});
+    });
   }
 
   void ChangeSessions(CheckedVolume& volume) {
     const std::vector<Client*> clients = cluster_.ListClients(&volume);
-    if (!clients.empty() && random_.GenerateBool(0.3)) {
+    if (!clients.empty()) {
       Session& session = random_.ChooseElement(clients)->session;
-      if (!session.GetProcess().IsPaused()) session.Close();
+      if (random_.GenerateBool(0.3)) return FenceBehindPartition(session);
+      if (random_.GenerateBool(0.3) && !session.GetProcess().IsPaused()) session.Close();
     }
-    if (random_.GenerateBool(0.3)) {
-      injector_.SplitMembers(volume);
-      cluster_.RunFor(GenerateLogUniformDuration(random_, 100us, 10ms));
-      AddClient(volume, AttachMode::kForced);
-    } else if (random_.GenerateBool(0.9)) {
+    if (random_.GenerateBool(0.9)) {
       AddClient(volume, random_.GenerateBool() ? AttachMode::kForced : AttachMode::kClient);
     }
   }
 
   // Mostly a short burst, and sometimes enough to wrap the journal.
   void AddLoad() {
-    const std::vector<Client*> clients = cluster_.ListClients();
-    const uint64_t block_count = random_.GenerateBool(0.12) ? random_.GenerateBetween(800, 2400)
-                                                            : random_.GenerateLogUniform(4, 255);
-    for (Client* client : clients) client->workload.RaiseLoadTo(block_count / clients.size());
+    cluster_.RaiseLoadTo(random_.GenerateBool(0.1) ? random_.GenerateBetween(800, 2400)
+                                                   : random_.GenerateLogUniform(4, 255));
   }
 
   // Returns the host on which an infrequent event has just occurred, or an empty name.
@@ -123,7 +142,7 @@ class RandomRun {
         host = WaitForInfrequentEvent();
     }
     if (random_.GenerateBool(0.7)) {
-      for (Client* client : cluster_.ListClients()) client->workload.RaiseLoadTo(32);
+      cluster_.RaiseLoadTo(64);
       cluster_.RunFor(GenerateLogUniformDuration(random_, 20us, 8ms));
     }
     return host;

@@ -25,7 +25,7 @@
 namespace walbd::sim {
 namespace {
 
-// A child reuses its heap for this many seeds. Faulting in a new one costs as much as a run.
+// A child reuses its heap for this many seeds. That saves the page faults of a new one.
 constexpr size_t kMaxSeedsPerChild = 32;
 
 struct Child {

@@ -48,6 +48,28 @@ TEST_P(DurabilityTest, R1SingleReplicaRefusesToServe) {
   ExpectServiceOnlyAfterStarting(scenario, {kA}, write_id);
 }
 
+// Large batches make a flush round so large that freeing it early lets the journal overwrite it.
+TEST_P(DurabilityTest, P1PowerFailsWhileFullJournalsWaitForASync) {
+  constexpr uint64_t kVolumeBlocks = 2 * kJournalBlocks;
+  Scenario scenario(GetParam(), {.volume_block_counts = {kVolumeBlocks}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunFor(1s);
+  for (NodeHost& node : scenario.GetNodes()) {
+    node.GetDisk().GetOptions().get_extra_delay = [](DiskOperation type, uint64_t, uint64_t) {
+      return type == DiskOperation::kSync ? 1h : 0h;
+    };
+  }
+  scenario.GetNetwork().GetOptions() = {
+      .bytes_per_second = 100 * kGiB, .socket_buffer_bytes = 4 * kMiB, .split_probability = 0};
+  for (uint64_t block = 0; block < kVolumeBlocks; block += kMaxEntryBlocks) {
+    client.session.Submit({RequestKind::kWrite, CellRange::FromBlocks(block, kMaxEntryBlocks)});
+  }
+  scenario.RunFor(10s);
+  EXPECT_GT(client.session.GetCompletedCount(), 0);
+  EXPECT_GE(scenario.FetchStatistics(kA).journal_unflushed_bytes, kMinJournalSize / 8 * 7);
+  scenario.CutAllPower();
+}
+
 TEST_P(DurabilityTest, R2EveryOrderOfStopAndRejoin) {
   std::array stop_order = {kA, kB, kC};
   std::array rejoin_order = stop_order;

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <numeric>
@@ -88,8 +89,10 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.start_timeout",
       "writer.unusable_read_reply",
   });
+  // About a minute on a machine with several cores.
+  const size_t seed_count = kIsSanitized ? 60 : std::max<size_t>(1500, 250 * GetUsableCoreCount());
   std::set<std::string, std::less<>> event_names;
-  for (const auto& [seed, result] : RunSeeds(ListSeeds(kIsSanitized ? 60 : 1500))) {
+  for (const auto& [seed, result] : RunSeeds(ListSeeds(seed_count))) {
     for (const EventCount& event : result.events) event_names.insert(event.name);
   }
   if (kIsSanitized) return;
@@ -97,12 +100,14 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
 }
 
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {
+  // A seed stops reproducing its bug when the order of events changes, so each has a scenario too.
   const std::vector<uint64_t> regression_seeds = {
-      147,   307,   336,   783,
-      987,   1071,  1104,  // Two forced sessions displaced each other forever.
-      9624,  13676,        // A resync waited forever for a commit mark.
-      14065,               // Resyncs overwrote the last good copy of a block with a damaged one.
-      14695, 15792, 18623, 19340,  // Recovery went back to a checkpoint before a damaged one.
+      147,   307,   336,   783,   987,   1071,
+      1104,          // Two forced sessions displaced each other forever.
+      9624,  13676,  // A resync waited forever for a commit mark.
+      14065, 23424,  // Resyncs overwrote the last good copy of a block with a damaged one.
+      14695, 15792, 18623, 19340, 28112,  // Recovery went back to a checkpoint before a damaged
+                                          // one.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }

@@ -1,0 +1,63 @@
+# A seeded simulator for the whole cluster
+
+## Problem
+
+The dangerous bugs need three or four faults in a particular order, within milliseconds of each
+other. A test on real processes tries a few hundred fault sequences an hour and cannot repeat one.
+
+## Decisions
+
+**Simulate below the engine, not the engine.** `EventLoop`, `Stream`, `Device` and `KeyValueStore`
+are replaced. Everything above them is production code. A process is an `EventLoop` whose iterations
+take random time, so batching happens as it does under load.
+
+**Check linearizability by constraints, not by search.** A search over orders is exponential in the
+queue depth on a hot block, and the workload goes to depth 64. Because written values are unique, a
+read is wrong exactly when another write must lie between the value's write and the read, which is one
+pass over the block's live writes. Zeros are not unique, so a read of zeros is accepted if any write of
+zeros explains it, and teaches the checker nothing when several do. That makes it slightly lenient, and
+a unit test feeds it 20,000 requests of a correct register to show that it is never too strict.
+
+**Check durability at the acknowledgement.** A client history shows a missing sync only if the power
+fails in the window and the block is read before it is overwritten. The simulated disk reports each
+block that becomes durable, and the checker requires two nodes at the moment of the reply. Both "one
+replica" and "no journal sync" then fail almost every seed at its first write.
+
+**Treat unexplained repair as a failure.** Replication hides store bugs: a store that loses data in a
+power cut is marked suspect and rebuilt, and no client notices. A store that reports damage when none
+was injected fails the seed. The first version of this rule was too strict: an interrupted resync
+leaves blocks that do not match their checksums until they are copied again.
+
+**Run seeds in child processes, 32 at a time.** A failed assertion then costs one seed. With one
+process per seed, a third of the processor time went to the kernel, mostly for faulting in a new heap.
+
+## Uniform random faults were not enough
+
+The deliberate bugs measured the fault generator. Three were nearly invisible, because each needs a
+conjunction that independent faults rarely produce. Each got a combined fault.
+
+| Deliberate bug | Independent faults | Combined fault | With it |
+|---|---|---|---|
+| Read without epoch confirmation | 1 of 500 seeds | a forced session writes behind a partition, then the old one reads | 37 of 300 |
+| Empty disk votes | 4 of 500 | one node misses writes, power fails, another disk is lost | 8 of 300 |
+| Journal freed before the checkpoint sync | 0 of 500 | syncs stall until the journal is full, then power fails | 1 of 300 |
+
+The fenced reader was rare because its queue was full of writes that could not commit, so it never
+issued a read. The early free is still rare: admission stops at seven eighths of the journal, so only a
+flush round of more than an eighth is overwritten. Its patch was also changed between the two columns,
+to free at the end of the round instead of just before the sync. A directed scenario catches it with
+every seed.
+
+## Bugs that it found
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| Two forced sessions displaced each other forever when an attach took longer than a retry. | 7 in 1,500 | A displaced session stops forcing. |
+| A writer died after sending its last commit mark to only one side of a resync, with the third replica down. The next writer needed the resync, and the resync needed the mark. | 1 in 6,000 | Members report their commit seq, and a new writer passes it on. |
+| The same, with the informed source dying after the last copy. | 1 in 9,000 | The target commits the source's position itself if its log has that entry. |
+| Both mirrors of one checkpoint were damaged. Recovery stopped there and replayed the journal, which lacks a resync's copies. The replica served old data as current. | 5 in 25,000 | Batch headers record the durable end of the checkpoint log. |
+| With one damaged disk, two resyncs in a row copied the damage over both good copies. | 2 in 25,000 | See [resync-from-damaged-source.md](resync-from-damaged-source.md). |
+
+The first three were found with an in-memory stand-in for the store. Profiling the simulator also showed
+that g++ 12 compiles `std::ranges::copy` from a span to a pointer into a loop over single bytes, which
+was 14% of its time and was on the engine's data path too.
