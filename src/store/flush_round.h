@@ -14,8 +14,7 @@ namespace walbd {
 // Moves a prefix of the journal to the block region (journal/flush-order.md).
 //
 // - Only stable entries are flushed. The others in the prefix are spilled.
-// - A block is written once in a round, and a round starts writing after the previous round's
-// writes
+// - A block is written once in a round. A round starts writing after the previous round's writes
 //   and all earlier block-region reads have completed.
 // - An entry leaves the dirty map only after its blocks and checksums are in place.
 class FlushRound {

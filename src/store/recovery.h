@@ -12,12 +12,9 @@ struct RecoveryResult {
 // Rebuilds the store in memory from its checkpoints and journal. It writes only what repeats
 // existing metadata, so a crash during recovery changes nothing.
 //
-//   The next batch                       A later header has a higher durable_position   Action
-//   is valid                             -                                              apply it
-//   has a payload that fails a checksum  yes: damage                                    apply it as
-//   damaged has a payload that fails a checksum  no: a torn write                               end
-//   before it has no valid header                  yes: damage end; has_lost_header has no valid
-//   header                  no                                             end
+//   The next batch has     A later header proves it durable    Otherwise (a torn write)
+//   a damaged payload      apply it, marked as damaged         end before it
+//   no valid header        end, with has_lost_header           end
 Task<Result<RecoveryResult>> RecoverStore(StoreCore& core);
 
 }  // namespace walbd
