@@ -12,9 +12,9 @@ source scripts/common.sh
 declare -A tests_of_mutation=(
   [acknowledge-after-one-replica]='r1_one_replica or gateway_in_minority'
   [empty-disk-votes]='r9_disk_that_forgot or two_lost_disks'
-  [flush-older-version-over-newer]='f3_s4_s12 or s2_journal or qemu_io'
-  [free-journal-before-checkpoint-sync]='s4_s12'
-  [missing-journal-sync]='s4_s12 or then_loss_of_one_disk'
+  [flush-older-version-over-newer]='s2_journal'
+  [free-journal-before-checkpoint-sync]='stalled_checkpoint'
+  [missing-journal-sync]='then_loss_of_one_disk'
   [read-without-epoch-confirmation]='r10_fenced_gateway'
   [skip-replay-entry]='briefly_absent_replica'
 )

@@ -18,15 +18,13 @@ def get_resident_bytes(cluster, name):
     return int(re.search(r"RssAnon:\s+(\d+) kB", status)[1]) * 1024
 
 
-def start_resync_of_node2(cluster, volume):
-    load = volume.start_load()
+def start_resync_of_node2(cluster, volume, load):
     load.wait_for_writes(MIB)
     cluster.kill("node2")
     load.wait_for_writes(4 * JOURNAL_SIZE)
     cluster.start("node2")
     replica = volume.wait_until_resyncing("node2")
     assert not replica["current"]
-    return load
 
 
 @pytest.mark.sanitize
@@ -97,7 +95,8 @@ def test_f2_resync_copies_only_changed_blocks(cluster, volume):
 @with_slow_resync
 @pytest.mark.sanitize
 def test_r5_r6_interrupted_resync_finishes_under_load(cluster, volume):
-    load = start_resync_of_node2(cluster, volume)
+    load = volume.start_load()
+    start_resync_of_node2(cluster, volume, load)
     for name in ("node2", "gateway0", "node0", "node1", "node2"):
         load.wait_for_writes(JOURNAL_SIZE // 2)
         cluster.kill(name)
@@ -110,7 +109,8 @@ def test_r5_r6_interrupted_resync_finishes_under_load(cluster, volume):
 @with_slow_resync
 def test_r3_resync_paused_for_ten_journals(cluster, create_volume):
     volume = create_volume(size=64 * MIB)
-    load = start_resync_of_node2(cluster, volume)
+    load = volume.start_load()
+    start_resync_of_node2(cluster, volume, load)
     cluster.pause("node2")
     load.wait_for_writes(10 * JOURNAL_SIZE)
     cluster.resume("node2")
@@ -120,7 +120,8 @@ def test_r3_resync_paused_for_ten_journals(cluster, create_volume):
 
 @pytest.mark.cluster_options(resync_bytes_per_second="1M")
 def test_r4_resyncing_replica_does_not_count_toward_commit(cluster, volume):
-    load = start_resync_of_node2(cluster, volume)
+    load = volume.start_writes()
+    start_resync_of_node2(cluster, volume, load)
     cluster.pause("node0")
     load.assert_blocked()
     assert volume.get_replica("node2")["state"] == "resyncing"
@@ -135,7 +136,8 @@ def test_r4_resyncing_replica_does_not_count_toward_commit(cluster, volume):
 @pytest.mark.parametrize("lost_node", ["node0", "node1"])
 def test_r4_loss_of_current_disk_during_resync(cluster, create_volume, lost_node):
     volume = create_volume(size=64 * MIB)
-    load = start_resync_of_node2(cluster, volume)
+    load = volume.start_load()
+    start_resync_of_node2(cluster, volume, load)
     cluster.kill(*NODES, "gateway0")
     load.stop()
     cluster.get_store_path(lost_node).unlink()

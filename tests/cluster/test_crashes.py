@@ -77,7 +77,7 @@ def test_r1_write_on_two_replicas_survives_with_any_pair(cluster, volume, surviv
 
 
 def test_r1_one_replica_neither_acknowledges_nor_serves(cluster, volume):
-    load = volume.start_load()
+    load = volume.start_writes()
     load.wait_for_writes(JOURNAL_SIZE)
     cluster.pause("node0", "node1")
     load.assert_blocked()
@@ -145,7 +145,7 @@ def test_s5_new_volume_never_shows_data_of_deleted_volume(cluster, create_volume
 def test_s11_uncommitted_tail_does_not_stall_other_volumes(cluster, create_volume):
     abandoned_volume, busy_volume = create_volume("abandoned"), create_volume("busy")
     cluster.stop("controller0")
-    load = abandoned_volume.start_load(depth=256, read_percent=0)
+    load = abandoned_volume.start_writes(depth=256)
     load.wait_for_writes(JOURNAL_SIZE)
     cluster.pause("node1", "node2")
     load.assert_blocked()

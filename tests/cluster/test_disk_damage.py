@@ -60,7 +60,7 @@ def test_r9_disk_that_forgot_a_write_does_not_vote(cluster, volume, directory, d
 
 def test_r9_disk_is_rolled_back_within_one_boot(cluster, volume, directory):
     path = cluster.get_store_path("node0")
-    load = volume.start_load()
+    load = volume.start_writes()
     load.wait_for_writes(JOURNAL_SIZE)
     cluster.pause("node0")
     copy_store(path, directory / "old.img")

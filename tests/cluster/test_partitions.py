@@ -78,7 +78,7 @@ def test_r10_fenced_gateway_returns_no_stale_read(network, create_volume, stale_
 
 
 def test_gateway_in_minority_acknowledges_nothing(network, volume):
-    load = volume.start_load()
+    load = volume.start_writes()
     load.wait_for_writes(JOURNAL_SIZE)
     network.partition(["gateway0", "node0"])
     load.assert_blocked()

@@ -6,8 +6,13 @@ import time
 import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB, NODES
+from harness.processes import run_command
+from harness.recording import BLOCKED_SECONDS
 
 pytestmark = pytest.mark.root
+
+JOURNAL_OFFSET = MIB  # The checkpoint log follows the journal (docs/disk-format.md).
+SMALL_JOURNAL_SIZE = 4 * MIB
 
 
 @pytest.fixture
@@ -22,11 +27,12 @@ def volume(cluster, create_volume):
 
 def cut_power(cluster, disks, nodes, trigger, effect):
     """Kills `nodes` and the gateway at once, in the next `trigger` on the first node's disk."""
-    names = [*nodes, "gateway0"]
+    names = [*nodes, "gateway0"]  # The gateway is last: when it has exited, the nodes are killed.
     disks[nodes[0]].send_command("cut", trigger, effect, *map(cluster.get_pid, names))
-    cluster.wait_for_exit(*names)
+    cluster.wait_for_exit("gateway0")
     for node in nodes[1:]:
         disks[node].send_command("cut", "now", effect)
+    cluster.wait_for_exit(*nodes)
 
 
 @pytest.mark.parametrize("effect", ["discard", "tear"])
@@ -39,6 +45,29 @@ def test_s4_s12_power_cuts_of_all_nodes(cluster, disks, volume, trigger, effect)
         volume.assert_undamaged()
         cut_power(cluster, disks, random.sample(NODES, 3), trigger, effect)
         cluster.start_all()
+    volume.check_promises()
+
+
+@pytest.mark.cluster_options(journal_size=SMALL_JOURNAL_SIZE)
+def test_p5_s3_journal_fills_behind_stalled_checkpoint(cluster, disks, volume, create_volume):
+    def is_attach_blocked():
+        command = ["timeout", BLOCKED_SECONDS, "nbdinfo", "--size", idle_volume.get_uri()]
+        return run_command(*command, check=False).returncode != 0
+
+    idle_volume = create_volume("idle", MIB)
+    load = volume.start_writes()
+    for _ in range(2):
+        load.wait_for_writes(SMALL_JOURNAL_SIZE + random.randrange(SMALL_JOURNAL_SIZE))
+        volume.wait_until_healthy()
+        for disk in disks.values():
+            disk.send_command("stall", JOURNAL_OFFSET + SMALL_JOURNAL_SIZE)
+        load.wait_until_blocked()
+        # The end of the journal is reserved for control records, which each attach appends.
+        cluster.wait_until(is_attach_blocked, "the journals are full to the last block", 0)
+        cut_power(cluster, disks, NODES, "now", "tear")
+        cluster.start_all()
+        volume.scan()
+        volume.assert_undamaged()
     volume.check_promises()
 
 
@@ -56,7 +85,7 @@ def test_power_cut_of_all_nodes_then_loss_of_one_disk(cluster, disks, volume, lo
 @pytest.mark.sanitize
 @pytest.mark.parametrize("trigger", ["write", "sync"])
 def test_s6_failed_sync_fails_store(cluster, disks, volume, trigger):
-    load = volume.start_load()
+    load = volume.start_writes()
     load.wait_for_writes(JOURNAL_SIZE)
     cluster.kill("node2")
     disks["node0"].send_command("fail", trigger)

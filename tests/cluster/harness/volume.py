@@ -52,6 +52,10 @@ class Volume:
     def start_load(self, gateways: tuple[str, ...] = ("gateway0",), **options: object) -> Load:
         return self.history.start_load([self.get_uri(gateway) for gateway in gateways], **options)
 
+    def start_writes(self, **options: object) -> Load:
+        """Starts a load that needs no read. Waiting reads would hide a wrong acknowledgement."""
+        return self.start_load(("gateway0",), read_percent=0, whole_blocks=True, **options)
+
     def write_and_detach(self, byte_count: int) -> None:
         load = self.start_load()
         load.wait_for_writes(byte_count)

@@ -111,7 +111,8 @@ class LoadClient {
                        "the volume has {} bytes; expected at least 1 MiB and under 16 TiB", size);
     }
     sector_count_ = block_count * kSectorsPerBlock;
-    workload_.emplace(block_count, options_.read_percent, next_write_id_);
+    workload_.emplace(block_count, options_.read_percent, options_.has_whole_blocks_only,
+                      next_write_id_);
     return {};
   }
 

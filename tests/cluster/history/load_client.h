@@ -22,6 +22,7 @@ struct LoadOptions {
   uint32_t connection_count = 2;
   uint32_t queue_depth = 32;  // Over all connections.
   uint32_t read_percent = 40;
+  bool has_whole_blocks_only = false;
   // The client drops its connections when no reply or handshake has completed for this long.
   double timeout_seconds = 600;
   // The client drops its connections, with requests in flight, after this long.

@@ -45,6 +45,7 @@ void AddRecordOptions(CLI::App& command, LoadOptions& options) {
   command.add_option("--connections", options.connection_count)->check(CLI::Range(1, 64));
   command.add_option("--depth", options.queue_depth, "In total")->check(CLI::Range(1, 1024));
   command.add_option("--read-percent", options.read_percent)->check(CLI::Range(0, 100));
+  command.add_flag("--whole-blocks", options.has_whole_blocks_only, "No sub-block requests");
   command.add_option("--timeout", options.timeout_seconds, "Seconds without a reply to reconnect")
       ->check(CLI::PositiveNumber);
   command

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/units.h"
+
 namespace walbd::history {
 
-Workload::Workload(uint64_t block_count, uint32_t read_percent, uint64_t seed)
+Workload::Workload(uint64_t block_count, uint32_t read_percent, bool has_whole_blocks_only,
+                   uint64_t seed)
     : half_block_count_(block_count / 2),
       read_percent_(read_percent),
+      has_whole_blocks_only_(has_whole_blocks_only),
       random_(seed),
       sequential_block_(DrawBelow(half_block_count_)) {}
 
@@ -39,6 +43,10 @@ Request Workload::ChooseRange(RequestType type) {
     request.sector_count *= 2 + DrawBelow(3);
   } else if (shape < 21) {
     request.sector_count = 1 + DrawBelow(kMaxRequestSectors);
+  }
+  if (has_whole_blocks_only_) {
+    request.first_sector = block * kSectorsPerBlock;
+    request.sector_count = RoundUp(request.sector_count, kSectorsPerBlock);
   }
   return request;
 }

@@ -29,7 +29,7 @@ inline constexpr uint64_t kMinVolumeBlocks = 256;
 class Workload {
  public:
   // `block_count` is at least kMinVolumeBlocks.
-  Workload(uint64_t block_count, uint32_t read_percent, uint64_t seed);
+  Workload(uint64_t block_count, uint32_t read_percent, bool has_whole_blocks_only, uint64_t seed);
 
   Request ChooseRequest();
 
@@ -39,6 +39,7 @@ class Workload {
 
   uint64_t half_block_count_;
   uint32_t read_percent_;
+  bool has_whole_blocks_only_;
   std::mt19937_64 random_;
   uint64_t sequential_block_;
   std::array<Request, 256> recent_writes_{};

@@ -13,6 +13,8 @@
 //   discards
 //                                all unsynced data. Later operations succeed.
 //   delay MICROSECONDS           Adds this time to each write and sync. Operations are serial.
+//   stall OFFSET                 Holds each synchronous write at or beyond OFFSET until the next
+//                                power cut, for at most kMaxStallTime. Other operations go on.
 
 #define FUSE_USE_VERSION 31
 
@@ -23,11 +25,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <condition_variable>
 #include <csignal>
 #include <iostream>
 #include <iterator>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <sstream>
 #include <string>
@@ -39,6 +43,8 @@
 namespace walbd::power_cut_fs {
 namespace {
 
+constexpr std::chrono::seconds kMaxStallTime(120);
+
 struct Fault {
   std::string trigger;
   bool is_power_cut = false;
@@ -48,6 +54,9 @@ struct Fault {
 
 struct FileSystem {
   int directory_descriptor = -1;
+  std::mutex mutex;  // Held during every operation, except while a write is stalled.
+  std::condition_variable_any power_cut;
+  std::optional<off_t> stall_offset;
   std::map<std::string, std::unique_ptr<VolatileFile>> files;  // By path. Those ever opened.
   uint64_t power_cut_count = 0;  // A file handle holds the value from when it was opened.
   std::optional<Fault> pending_fault;
@@ -80,7 +89,11 @@ bool InjectPendingFault(std::string_view trigger) {
       file->DiscardUnsyncedWrites();
     }
   }
-  if (fault.is_power_cut) ++file_system.power_cut_count;
+  if (fault.is_power_cut) {
+    ++file_system.power_cut_count;
+    file_system.stall_offset.reset();
+    file_system.power_cut.notify_all();
+  }
   return true;
 }
 
@@ -97,6 +110,7 @@ int RunCommand(const char* /*path*/, const char* name, const char* value, size_t
     file_system.delay = std::chrono::microseconds(delay_us);
     return 0;
   }
+  if (command == "stall") return words >> file_system.stall_offset.emplace() ? 0 : -EINVAL;
   Fault fault{.is_power_cut = command == "cut"};
   std::string effect = "discard";
   words >> fault.trigger >> effect;
@@ -157,11 +171,17 @@ int ReadFile(const char* path, char* data, size_t size, off_t offset, fuse_file_
 
 int WriteFile(const char* path, const char* data, size_t size, off_t offset,
               fuse_file_info* handle) {
+  FileSystem& file_system = GetFileSystem();
+  const bool is_synchronous = (handle->flags & O_DSYNC) != 0;
+  if (is_synchronous && file_system.stall_offset && offset >= *file_system.stall_offset) {
+    file_system.power_cut.wait_for(file_system.mutex, kMaxStallTime,
+                                   [&] { return !file_system.stall_offset; });
+  }
   VolatileFile* file = FindFile(path, handle);
   if (file == nullptr) return -EIO;
-  std::this_thread::sleep_for(GetFileSystem().delay);
+  std::this_thread::sleep_for(file_system.delay);
   const int result = file->Write(offset, {data, size});
-  if (result > 0 && (handle->flags & O_DSYNC) != 0) {
+  if (result > 0 && is_synchronous) {
     if (InjectPendingFault("write")) return -EIO;
     file->Sync(offset, result);
   }
@@ -176,25 +196,30 @@ int SyncFile(const char* path, int /*is_data_only*/, fuse_file_info* handle) {
   return 0;
 }
 
+template <auto kOperation, typename... Args>
+int RunLocked(Args... args) {
+  const std::lock_guard lock(GetFileSystem().mutex);
+  return kOperation(args...);
+}
+
 int Serve(char* program, const char* backing_directory, char* mount_point) {
   FileSystem file_system{.directory_descriptor = open(backing_directory, O_DIRECTORY)};
   if (file_system.directory_descriptor < 0) {
     perror(backing_directory);
     return 1;
   }
-  const fuse_operations operations{.getattr = GetAttributes,
-                                   .unlink = RemoveFile,
-                                   .truncate = ResizeFile,
-                                   .open = OpenFile,
-                                   .read = ReadFile,
-                                   .write = WriteFile,
-                                   .fsync = SyncFile,
-                                   .setxattr = RunCommand,
-                                   .create = CreateFile,
-                                   .fallocate = AllocateRange};
+  const fuse_operations operations{.getattr = RunLocked<GetAttributes>,
+                                   .unlink = RunLocked<RemoveFile>,
+                                   .truncate = RunLocked<ResizeFile>,
+                                   .open = RunLocked<OpenFile>,
+                                   .read = RunLocked<ReadFile>,
+                                   .write = RunLocked<WriteFile>,
+                                   .fsync = RunLocked<SyncFile>,
+                                   .setxattr = RunLocked<RunCommand>,
+                                   .create = RunLocked<CreateFile>,
+                                   .fallocate = RunLocked<AllocateRange>};
   std::string foreground = "-f";
-  std::string single_thread = "-s";
-  std::array arguments{program, foreground.data(), single_thread.data(), mount_point};
+  std::array arguments{program, foreground.data(), mount_point};
   return fuse_main(arguments.size(), arguments.data(), &operations, &file_system);
 }
 
