@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds, and runs the tests and linters. See docs/testing.md.
-#   test.sh [STAGE...]   stages: unit, sanitize, cluster, lint (default: all)
+#   test.sh [STAGE...]   stages: unit, sanitize, cluster, fuzz, lint (default: all)
 # Every stage runs even if an earlier one fails. $WALBD_CORES limits the number of cores used.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
@@ -21,17 +21,18 @@ run_stage() {
     sanitize) run_ctest sanitize ;;
     cluster)
       build_preset release && build_preset sanitize &&
-        run_pytest --walbd build-sanitize/walbd -m sanitize && run_pytest --walbd build/walbd
+        run_pytest --walbd=build-sanitize/walbd -m sanitize && run_pytest --walbd=build/walbd
       ;;
+    fuzz) scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)
-      echo "error: unknown stage '$1'; expected unit, sanitize, cluster or lint" >&2
+      echo "error: unknown stage '$1'; expected unit, sanitize, cluster, fuzz or lint" >&2
       exit 2
       ;;
   esac
 }
 
-if (($# == 0)); then set -- unit sanitize cluster lint; fi
+if (($# == 0)); then set -- unit sanitize cluster fuzz lint; fi
 scripts/install-dependencies.sh test
 
 summary=()

@@ -1,0 +1,51 @@
+# The black-box fault suite
+
+## Problem
+
+The simulator replaces the sockets, the devices and the processes, so it cannot find a bug in them,
+and it shares its idea of a power cut with the engine. The promises also need a check on real
+processes that knows walbd only through NBD.
+
+## Checking a history
+
+| Option | Result |
+|---|---|
+| fio with `--verify` | Kept for healthy clusters. It has no verdict for overlapping requests, or for a write whose connection was lost. Those are the interesting ones. |
+| Search for a linearization of each block | Exponential in the concurrent requests of a block, and the hot blocks have many. It is used only in a unit test, as the reference. |
+| Unique values and the zone test of Gibbons and Korach | Chosen. O(n log n), and equal to the search on 20,000 random histories of six requests. |
+
+Zeros are not unique, so a read of zeros only needs some write of zeros that can explain it. A write
+without a reply was first going to be allowed to take effect at any later time. Then one abandoned
+write of zeros would excuse every later loss of that block, and R11 could not be checked. The client
+therefore closes all its connections before it opens new ones, and an abandoned write must precede
+every write sent after that.
+
+Load hides loss, because a lost block is soon overwritten. So the client reads the whole volume after
+the server drops a connection, and writes half of the volume slowly and sequentially.
+
+Redundancy hides bugs too: a store that loses data in a crash is repaired from its peers, and the
+history stays correct. Tests that damage no disk therefore fail on any checksum error or replaced
+replica.
+
+## A power cut beneath the executable
+
+The expectation was that FUSE shows a `RWF_DSYNC` write as a write and an `fsync`. Every journal
+write would then sync the block region as well, and hide a missing sync there. With `direct_io` the
+kernel passes `O_DSYNC` in the write's flags instead, so the file system can make that range alone
+durable. The file system kills the node itself, because a node that first sees EIO is testing a failed
+disk, not a power cut.
+
+## What the deliberate bugs showed
+
+The first version caught six of the seven.
+
+**Freeing the journal before the checkpoint is durable** survived about 50 power cuts of all three
+nodes. Stalling the checkpoint writes until the journal was full did not catch it either. A flush
+round frees 1/32 of the journal and data appends stop at 7/8, so the wrongly freed space is not
+reached by data. Control records may use the last eighth. With the checkpoint stalled, the test now
+attaches another volume until that blocks too, and then cuts the power. The faulty build comes back
+with a damaged journal header on all three stores.
+
+**Acknowledging after one replica** was caught by the partition test, but not by the test written for
+it, which pauses two nodes and expects no acknowledgement. Reads still waited for a quorum and filled
+the client's queue, so no write was sent. Such tests now send whole-block writes only.
