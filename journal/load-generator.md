@@ -37,4 +37,4 @@ instead. With `flusher_count = 1` it reached 71%. The row now sets that, and doe
 the journal fills.
 
 The first `restart` row skipped the prefill. Random first writes left the sparse store files so
-fragmented that deleting them, on an ext4 mounted with `discard`, took about ten minutes.
+fragmented that deleting them, on an ext4 mounted with `discard`, took over seven minutes.
