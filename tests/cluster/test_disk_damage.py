@@ -2,6 +2,7 @@
 
 import errno
 import random
+import time
 
 import nbd
 import pytest
@@ -96,6 +97,40 @@ def test_r14_crashes_during_disk_replacement(cluster, create_volume):
             cluster.start_all()
         volume.wait_until_healthy()
     volume.check_promises(disk_was_damaged=True)
+
+
+@pytest.mark.sanitize
+@pytest.mark.cluster_options(nodes=4, gateways=2, journal_size=8 * MIB, store_size="2G")
+def test_s8_random_disk_faults_and_crashes(cluster, create_volume, directory, request):
+    volumes = [create_volume(f"volume{index}", 16 * MIB) for index in range(4)]
+    for volume in volumes[1:]:
+        volume.start_load(("gateway0", "gateway1"), depth=8, reconnect_interval=1)
+    volumes[0].write_and_detach(JOURNAL_SIZE)
+    for _ in range(request.config.getoption("--fault-count") // 5):
+        node = f"node{random.randrange(4)}"
+        path = cluster.get_store_path(node)
+        cluster.kill(node)
+        if random.random() < 0.5:
+            path.unlink()
+        else:
+            copy_store(path, directory / "old.img")
+            cluster.start(node)
+            time.sleep(random.uniform(0, 1))
+            cluster.kill(node)
+            copy_store(directory / "old.img", path)
+        cluster.start(node)
+        for _ in range(4):
+            time.sleep(random.uniform(0, 0.4))
+            names = random.sample(cluster.list_processes()[1:], random.randint(1, 3))
+            print("kill", *names)
+            cluster.kill(*names)
+            cluster.start(*names)
+        for volume in volumes:
+            volume.wait_until_healthy()
+    for volume in volumes:
+        volume.history.stop_loads()
+    for volume in volumes:
+        volume.check_promises(disk_was_damaged=True)
 
 
 def test_two_lost_disks_need_forced_recovery(cluster, volume):

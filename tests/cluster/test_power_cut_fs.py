@@ -48,6 +48,22 @@ def test_s4_s12_power_cuts_of_all_nodes(cluster, disks, volume, trigger, effect)
     volume.check_promises()
 
 
+def test_s12_power_cut_during_recovery_from_process_crash(cluster, disks, volume):
+    load = volume.start_load()
+    for _ in range(8):
+        load.wait_for_writes(random.randrange(JOURNAL_SIZE))
+        volume.assert_undamaged()
+        cluster.kill(*NODES)  # The unsynced writes stay readable, so recovery may rely on them.
+        for node in NODES:
+            cluster.start(node, wait=False)
+            time.sleep(random.uniform(0, 0.15))
+            disks[node].send_command("cut", "now", "tear", cluster.get_pid(node))
+            cluster.wait_for_exit(node)
+        cluster.start(*NODES)
+    load.wait_for_writes(MIB)
+    volume.check_promises()
+
+
 @pytest.mark.cluster_options(journal_size=SMALL_JOURNAL_SIZE)
 def test_p5_s3_journal_fills_behind_stalled_checkpoint(cluster, disks, volume, create_volume):
     def is_attach_blocked():
@@ -94,9 +110,7 @@ def test_s6_failed_sync_fails_store(cluster, disks, volume, trigger):
     load.assert_blocked()
     cluster.kill("node0", "node1", "gateway0")
     load.stop()
-    cluster.start("node0", "node2", "gateway0")
-    time.sleep(1)
-    cluster.start("node1")
+    cluster.start_all()
     volume.check_promises(disk_was_damaged=True)
 
 

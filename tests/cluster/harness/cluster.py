@@ -88,10 +88,11 @@ class Cluster:
         for name in self.list_processes():
             self._track_process(name)
 
-    def start(self, *names: str) -> None:
+    def start(self, *names: str, wait: bool = True) -> None:
         for name in names:
             run_command(*self.process_prefixes.get(name, self.command_prefix), self.executable,
-                        "dev", "start", name, "--dir", self.directory)
+                        "dev", "start", name, "--dir", self.directory,
+                        *([] if wait else ["--no-wait"]))
             self._track_process(name)
 
     def stop(self, *names: str) -> None:
