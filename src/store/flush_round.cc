@@ -1,6 +1,7 @@
 #include "store/flush_round.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -113,9 +114,8 @@ void FlushRound::SelectEntries(ReplicaWork& work) const {
     work.unstable_entries.push_back(replica.GetEntry(seq).entry);
   }
   // A later truncation dropped lower seqs.
-  for (auto tail = replica.truncated_tails.rbegin(); tail != replica.truncated_tails.rend();
-       ++tail) {
-    for (const StoredEntry& stored : *tail) {
+  for (const auto& tail : replica.truncated_tails | std::views::reverse) {
+    for (const StoredEntry& stored : tail) {
       if (is_passed(stored)) work.unstable_entries.push_back(stored.entry);
     }
   }
