@@ -15,19 +15,23 @@ constexpr uint64_t kMaxWriteSize = 512 * kKiB;
 // Bounds how long a journal write can queue behind the flusher in the device.
 constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
 
-// Records the blocks of `entry` for a peer that has not released it.
+// Records the blocks of `entry` for a peer that has not released it. The record is dropped as soon
+// as every entry in it is released, or a later resync would copy those blocks too.
 void RecordChange(ReplicaRecord& replica, const LogEntry& entry) {
   ReplicaRecord::Base& base = replica.base;
-  if (entry.position.seq > replica.released_seq) {
-    if (entry.blocks.count == 0) return;
+  const uint64_t seq = entry.position.seq;
+  if (seq - 1 <= replica.released_seq && base.changed_after_seq != seq - 1) {
+    base.changed_after_seq = seq - 1;
+    base.changed_blocks = Roaring();
+    base.changes.is_change_record_cleared = true;
+    base.changes.changed_blocks.clear();
+  }
+  if (seq <= replica.released_seq) {
+    base.changed_after_seq = seq;
+  } else if (entry.blocks.count > 0) {
     AddRange(base.changed_blocks, entry.blocks);
     base.changes.changed_blocks.push_back(entry.blocks);
-    return;
   }
-  if (std::exchange(base.changed_after_seq, entry.position.seq) + 1 == entry.position.seq) return;
-  base.changed_blocks = Roaring();
-  base.changes.is_change_record_cleared = true;
-  base.changes.changed_blocks.clear();
 }
 
 }  // namespace
