@@ -66,8 +66,9 @@ Request Workload::GenerateRequest() {
   const bool carries_data =
       request.kind == RequestKind::kWrite || request.kind == RequestKind::kRead;
   if (random_.GenerateBool(options_.multi_block_probability) || !carries_data) {
-    const uint64_t limit =
-        carries_data || random_.GenerateBool(0.95) ? options_.max_request_blocks : volume_blocks;
+    const uint64_t limit = carries_data || random_.GenerateBool(1 - options_.long_range_probability)
+                               ? options_.max_request_blocks
+                               : volume_blocks;
     block_count = random_.GenerateLogUniform(1, std::min(limit, volume_blocks - first_block));
   }
   request.cells = CellRange::FromBlocks(first_block, block_count);

@@ -19,6 +19,8 @@ struct WorkloadOptions {
   double unaligned_probability = 0;
   double multi_block_probability = 0;
   uint64_t max_request_blocks = 8;
+  // A zero request or an allocation query ignores that limit with this probability.
+  double long_range_probability = 0.05;
   // If set, one more request is allowed this often.
   std::optional<Duration> background_interval;
 };

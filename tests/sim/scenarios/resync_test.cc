@@ -163,7 +163,10 @@ TEST_P(ResyncTest, R4ResyncEndsAfterLosingTheOnlyReplicaWithTheLastCommitMark) {
 TEST_P(ResyncTest, R5WritesCrossTheCursorAndAnUncommittedOneIsTruncated) {
   constexpr uint64_t kUncopiedBlock = 1000;
   Scenario scenario(GetParam(), MakeSlowResyncOptions());
-  const WorkloadOptions load{.zero_probability = 0.1, .hot_block_count = 900, .hot_probability = 1};
+  const WorkloadOptions load{.zero_probability = 0.1,
+                             .hot_block_count = 900,
+                             .hot_probability = 1,
+                             .long_range_probability = 0};
   Client& client = scenario.Attach(kFirstGateway, AttachMode::kClient, load);
   scenario.WriteBlock(client, kUncopiedBlock + 1);  // It stays unflushed on the target.
   scenario.ForceResync(client, kC);

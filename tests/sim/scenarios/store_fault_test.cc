@@ -98,7 +98,8 @@ void WriteUnflushedEntries(Scenario& scenario, Client& client) {
 }
 
 TEST_P(StoreFaultTest, S9DamagedBlocksAreServedFromPeerAndRepaired) {
-  Scenario scenario(GetParam(), {.volume_block_counts = {64}});
+  // The convergence check writes the last block, so that one is left out.
+  Scenario scenario(GetParam(), {.volume_block_counts = {65}});
   Client& client = scenario.Attach(kFirstGateway);
   scenario.WriteBlocks(client, 0, 64);
   scenario.RunFor(5s);
