@@ -25,7 +25,7 @@ build_simulator() {
 run_simulator() { build/walbd_sim --seeds "$seeds" --jobs "$(get_job_count 1 512)" >run.log 2>&1; }
 
 list_failing_scenarios() {
-  { build/sim_scenario_test --gtest_filter='*/0' --gtest_brief=1 2>&1 || true; } |
+  { build/sim_scenario_test --gtest_filter='*/0' --gtest_brief=1 || true; } 2>&1 |
     sed --quiet --regexp-extended 's|^\[  FAILED  \] [^.]*\.([A-Z][0-9]+).*|\1|p' | sort --unique --version-sort |
     paste --serial --delimiters=' '
 }
@@ -34,6 +34,11 @@ build_simulator
 if ! run_simulator; then
   grep FAILED run.log >&2
   echo "error: seeds $seeds fail without a mutation" >&2
+  exit 2
+fi
+failing_scenarios=$(list_failing_scenarios)
+if [[ -n $failing_scenarios ]]; then
+  echo "error: scenarios $failing_scenarios fail without a mutation" >&2
   exit 2
 fi
 
