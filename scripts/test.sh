@@ -11,8 +11,9 @@ run_ctest() {
     ctest --preset "$1" --parallel "$(get_job_count 1 1024)" --no-tests=error --timeout 1200
 }
 
+# The extra worker uses the time that the others spend waiting for timeouts.
 run_pytest() {
-  /usr/bin/python3 -m pytest tests/cluster --numprocesses "$(get_job_count 3 4096)" "$@"
+  /usr/bin/python3 -m pytest tests/cluster --numprocesses $(($(get_job_count 3 4096) + 1)) "$@"
 }
 
 run_stage() {
