@@ -24,3 +24,11 @@ is below 50% because a member that catches up runs at twice the write rate.
 Back-pressure is by credit, one new entry for two acknowledged, not a stop until the lag is gone. A
 member that rejoins with 16 MiB of lag on each of eight volumes would otherwise hold every write for
 about 200 ms.
+
+## What the first version got wrong
+
+With 1 MiB sequential writes and no fault, a replica fell out of the writer's window in both of two
+runs. Credit was counted in entries and also earned while the member did not lag, so it had a stock
+of 256 entries, which is 64 MiB of large entries against a window of 16 MiB. It is now earned only
+while lagging. And a store with 32 MiB queued answers each volume about every 50 ms, which a fixed
+40 ms took for silence. The timeout now includes twice the member's own latency.

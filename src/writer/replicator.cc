@@ -181,7 +181,8 @@ void Replicator::NumberEntries() {
   bool was_held = std::exchange(holding_member_, nullptr) != nullptr;
   absl::InlinedVector<MemberSession*, kMaxMemberCount> lagging_members;
   for (const auto& member : members_) {
-    if (IsLagging(*member, now)) lagging_members.push_back(member.get());
+    IsLagging(*member, now) ? lagging_members.push_back(member.get())
+                            : member->GetLagLimiter().OnNotLagging();
   }
   while (window_.CountUnnumbered() > 0 &&
          window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
