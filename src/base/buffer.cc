@@ -6,8 +6,6 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kDirectIoAlignment = 4096;
-
 std::align_val_t GetAlignment(size_t size) {
   return std::align_val_t{size >= kDirectIoAlignment ? kDirectIoAlignment
                                                      : alignof(std::max_align_t)};

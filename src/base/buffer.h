@@ -13,6 +13,8 @@ namespace walbd {
 
 using ByteSpan = std::span<const uint8_t>;
 
+inline constexpr size_t kDirectIoAlignment = 4096;
+
 // A reference-counted slice of a heap allocation. Copying shares the bytes. The count is not
 // atomic: all slices of one allocation belong to one thread. Bytes are not modified after a slice
 // of them has been handed to another component.
@@ -41,6 +43,9 @@ class Buffer {
   bool empty() const { return size_ == 0; }
   std::span<uint8_t> span() const { return {data_, size_}; }
 
+  bool IsAlignedForDirectIo() const {
+    return reinterpret_cast<uintptr_t>(data_) % kDirectIoAlignment == 0;
+  }
   // True if no other slice refers to the allocation, so that it may be overwritten.
   bool IsUnique() const { return storage_ != nullptr && storage_->reference_count == 1; }
 

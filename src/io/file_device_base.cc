@@ -57,7 +57,7 @@ void FileDeviceBase::Discard(uint64_t offset, uint64_t size, Callback<Status> do
 void FileDeviceBase::ValidateAndExecute(FileOperation operation) {
   // tmpfs accepts misaligned requests that a disk rejects, so the kernel cannot be left to check.
   for (const Buffer& buffer : operation.buffers) {
-    WALBD_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
+    WALBD_CHECK(buffer.IsAlignedForDirectIo());
     WALBD_CHECK(buffer.size() % kBlockSize == 0);
     operation.size += buffer.size();
   }

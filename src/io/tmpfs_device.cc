@@ -18,7 +18,7 @@ constexpr uint64_t kForegroundBytesPerIteration = 2 * kMiB;
 // About 30 us of 4 KiB writes. The budget grows with the durable writes, so that a flusher can
 // always keep up with its journal.
 constexpr uint64_t kMinBackgroundBytesPerIteration = 64 * kKiB;
-constexpr uint64_t kBackgroundBytesPerDurableByte = 2;
+constexpr uint64_t kBackgroundBytesPerDurableByte = 3;
 
 }  // namespace
 
@@ -29,22 +29,33 @@ TmpfsDevice::TmpfsDevice(EventLoop& loop, DeviceFile file)
       background_timer_(loop, [this] { RunBackgroundOperations(); }) {}
 
 void TmpfsDevice::Execute(FileOperation operation) {
-  if (operation.type == Type::kRead || operation.type == Type::kDurableWrite) {
-    if (operation.type == Type::kDurableWrite && !background_queue_.empty()) {
-      recent_durable_bytes_ += operation.size;
-    }
+  // A sync has nothing to wait for on tmpfs.
+  if (operation.type != Type::kWrite && operation.type != Type::kDiscard) {
     foreground_queue_.push_back(std::move(operation));
     if (!foreground_timer_.IsPending()) foreground_timer_.Defer();
-  } else {
-    background_queue_.push_back(std::move(operation));
-    if (!background_timer_.IsPending()) background_timer_.Start(Duration::zero());
+    return;
   }
+  background_queue_.push_back(std::move(operation));
+  if (background_timer_.IsPending()) return;
+  // Writes that the completions of a portion start belong to that portion.
+  const bool has_budget = iteration_time_ == loop_.GetTime() && iteration_background_bytes_ > 0 &&
+                          iteration_background_bytes_ < GetBackgroundBudget();
+  has_budget ? background_timer_.Defer() : background_timer_.Start(Duration::zero());
+}
+
+void TmpfsDevice::UpdateIteration() {
+  if (std::exchange(iteration_time_, loop_.GetTime()) == loop_.GetTime()) return;
+  iteration_foreground_bytes_ = 0;
+  iteration_background_bytes_ = 0;
+  recent_durable_bytes_ /= 2;
+}
+
+uint64_t TmpfsDevice::GetBackgroundBudget() const {
+  return kMinBackgroundBytesPerIteration + kBackgroundBytesPerDurableByte * recent_durable_bytes_;
 }
 
 void TmpfsDevice::RunForegroundOperations() {
-  if (std::exchange(iteration_time_, loop_.GetTime()) != loop_.GetTime()) {
-    iteration_foreground_bytes_ = 0;
-  }
+  UpdateIteration();
   if (iteration_foreground_bytes_ < kForegroundBytesPerIteration) {
     iteration_foreground_bytes_ += RunOperations(
         foreground_queue_, kForegroundBytesPerIteration - iteration_foreground_bytes_);
@@ -53,9 +64,11 @@ void TmpfsDevice::RunForegroundOperations() {
 }
 
 void TmpfsDevice::RunBackgroundOperations() {
-  const uint64_t durable_bytes = std::exchange(recent_durable_bytes_, 0);
-  RunOperations(background_queue_,
-                kMinBackgroundBytesPerIteration + kBackgroundBytesPerDurableByte * durable_bytes);
+  UpdateIteration();
+  if (iteration_background_bytes_ < GetBackgroundBudget()) {
+    iteration_background_bytes_ +=
+        RunOperations(background_queue_, GetBackgroundBudget() - iteration_background_bytes_);
+  }
   if (!background_queue_.empty()) background_timer_.Start(Duration::zero());
 }
 
@@ -66,6 +79,7 @@ uint64_t TmpfsDevice::RunOperations(std::deque<FileOperation>& queue, uint64_t b
     const int64_t result = MakeSystemCall(operation);
     if (!ApplyResult(operation, result < 0 ? -errno : result)) continue;
     total_bytes += operation.size;
+    if (operation.type == Type::kDurableWrite) recent_durable_bytes_ += operation.size;
     queue.pop_front();
   }
   return total_bytes;

@@ -17,6 +17,8 @@ class TmpfsDevice final : public FileDeviceBase {
 
  private:
   void Execute(FileOperation operation) override;
+  void UpdateIteration();
+  uint64_t GetBackgroundBudget() const;
   void RunForegroundOperations();
   void RunBackgroundOperations();
   // Runs operations from `queue` until their sizes reach `budget_bytes`, and returns their total.
@@ -28,7 +30,8 @@ class TmpfsDevice final : public FileDeviceBase {
   std::deque<FileOperation> background_queue_;
   TimePoint iteration_time_;
   uint64_t iteration_foreground_bytes_ = 0;  // Transferred in the iteration at iteration_time_.
-  uint64_t recent_durable_bytes_ = 0;        // Started since background operations last ran.
+  uint64_t iteration_background_bytes_ = 0;
+  uint64_t recent_durable_bytes_ = 0;  // Halved in each iteration.
   Timer foreground_timer_;
   Timer background_timer_;
 };

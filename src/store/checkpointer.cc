@@ -66,9 +66,11 @@ void Checkpointer::AddSnapshot(Checkpoint& checkpoint) {
 Task<> Checkpointer::FinishRounds() {
   while (!pending_.empty()) {
     RoundResult& round = pending_.front().round;
+    const TimePoint start_time = core_.loop.GetTime();
     if (round.needs_sync) co_await core_.device.Sync();
     co_await core_.checkpoints.Write(std::move(pending_.front().record));
     core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
+    last_duration_ = core_.loop.GetTime() - start_time;
     core_.journal.AdvanceTail(round.checkpoint.journal.position);
     core_.throttle.OnSpaceFreed();
     // The freed spill extents return to the reserve before admission can see them as free.

@@ -30,6 +30,8 @@ class Checkpointer {
   // Encodes the checkpoint from the replicas' current base state.
   void Add(RoundResult round);
   size_t GetPendingCount() const { return pending_.size(); }
+  // Of the last sync and checkpoint write.
+  Duration GetLastDuration() const { return last_duration_; }
   Task<> WaitUntilIdle();
 
  private:
@@ -45,6 +47,7 @@ class Checkpointer {
   StoreCore& core_;
   std::move_only_function<void()> on_finished_;
   std::deque<Pending> pending_;
+  Duration last_duration_{};
   Condition finished_;
   TaskGroup tasks_;
 };

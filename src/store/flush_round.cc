@@ -10,7 +10,11 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kWorkPerYield = 512;
+// The work between two yields grows with the appends of one loop iteration. A fixed amount lets the
+// flusher fall behind a saturated thread, and its data then leaves the processor's cache.
+constexpr uint64_t kWorkPerYield = 1024;
+constexpr uint64_t kWorkPerAppendedBlock = 8;
+constexpr uint64_t kMaxWorkPerYield = 8192;
 constexpr uint64_t kMaxWriteSize = 512 * kKiB;
 // Bounds how long a journal write can queue behind the flusher in the device.
 constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
@@ -74,8 +78,12 @@ void FlushRound::RemoveReplica(ReplicaRecord& replica) {
 
 bool FlushRound::CountWork(uint64_t unit_count) {
   unyielded_work_ += unit_count;
-  if (unyielded_work_ < kWorkPerYield) return false;
+  const uint64_t appended_count = core_.statistics.appended_blocks - appended_blocks_at_yield_;
+  if (unyielded_work_ <
+      kWorkPerYield + std::min(kWorkPerAppendedBlock * appended_count, kMaxWorkPerYield))
+    return false;
   unyielded_work_ = 0;
+  appended_blocks_at_yield_ = core_.statistics.appended_blocks;
   return true;
 }
 

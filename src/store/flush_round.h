@@ -71,6 +71,7 @@ class FlushRound {
   std::vector<BlockWrite> writes_;
   absl::flat_hash_set<uint32_t> discarded_extents_;  // Discarded whole, and not written since.
   uint64_t unyielded_work_ = 0;
+  uint64_t appended_blocks_at_yield_ = core_.statistics.appended_blocks;
   uint64_t retired_cost_ = 0;
   RoundResult result_;
 };

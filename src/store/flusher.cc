@@ -9,8 +9,12 @@ namespace walbd {
 namespace {
 
 // A round waits for this much data or time, which amortizes its sync and absorbs overwrites.
-constexpr uint64_t kMinRoundSize = 16 * kMiB;
+constexpr uint64_t kLargeRoundSize = 16 * kMiB;
 constexpr Duration kMaxFlushDelay = 100ms;
+// Where a checkpoint takes next to no time, a small round is cheaper: its data is still in the
+// cache.
+constexpr uint64_t kMinRoundSize = 512 * kKiB;
+constexpr int kFlushDelayPerCheckpointTime = 50;
 // Rounds are small next to the journal, so that the throttle's input moves in small steps.
 constexpr uint64_t kMinRoundsPerJournal = 32;
 constexpr uint64_t kMaxRoundSize = 64 * kMiB;
@@ -91,8 +95,10 @@ void Flusher::StartRoundIfDue() {
     const bool is_unstable = HasUnstableEntry(*batch);
     may_spill |= is_unstable && (age >= kSpillDelay ||
                                  core_.journal.GetHead() - batch->position > journal_size / 2);
-    const bool is_large = core_.journal.GetDurablePosition() - batch->position >=
-                          std::min(kMinRoundSize, journal_size / kMinRoundsPerJournal);
+    const uint64_t size = core_.journal.GetDurablePosition() - batch->position;
+    const bool is_large = size >= std::min(kLargeRoundSize, journal_size / kMinRoundsPerJournal) ||
+                          (size >= kMinRoundSize &&
+                           age >= kFlushDelayPerCheckpointTime * checkpointer_.GetLastDuration());
     is_due |= may_spill || (!is_unstable && (is_large || age >= kMaxFlushDelay));
     if (!is_due)
       check_timer_.StartOrKeepEarlier((age < kMaxFlushDelay ? kMaxFlushDelay : kSpillDelay) - age);

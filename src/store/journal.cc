@@ -10,6 +10,8 @@ namespace {
 
 // Records that arrive meanwhile share the next write.
 constexpr size_t kMaxBatchesInFlight = 4;
+// A payload this large was received into memory of its own, so keeping it pins nothing else.
+constexpr size_t kMinRetainedPayloadSize = 128 * kKiB;
 constexpr Duration kCommitDelay = 10ms;
 constexpr Duration kShrinkDelay = 5s;
 
@@ -93,8 +95,11 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
                      .batch_position = batch.position,
                      .payload_offset = static_cast<uint32_t>(batch.end_position - batch.position)};
   if (size == 0) return stored;
-  const Buffer& payload = stored.entry.payload = payload_pool_.Allocate(size);
-  std::copy_n(entry.payload.data(), size, payload.data());
+  Buffer& payload = stored.entry.payload;
+  if (size < kMinRetainedPayloadSize || !payload.IsAlignedForDirectIo()) {
+    payload = payload_pool_.Allocate(size);
+    std::copy_n(entry.payload.data(), size, payload.data());
+  }
   if (batch.payloads.empty() || !batch.payloads.back().TryExtend(payload))
     batch.payloads.push_back(payload);
   batch.payload_size += size;

@@ -59,7 +59,7 @@ class Journal {
   static void Touch(Batch& batch, ReplicaRecord& replica);
   void SetBootCount(uint64_t boot_count) { boot_count_ = boot_count; }
 
-  // Copies the payload. The caller adds the result to the replica and then calls TouchOpenBatch.
+  // The caller adds the result to the replica and then calls TouchOpenBatch.
   StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry);
   void TouchOpenBatch(ReplicaRecord& replica) { Touch(batches_.back(), replica); }
   // `record` has been applied to `replica`.

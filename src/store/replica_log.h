@@ -73,7 +73,8 @@ class ReplicaLog {
   // always admitted.
   virtual bool TryAdmit(const LogEntry& entry) = 0;
   // `entry` was just admitted, is valid, has verified checksums and has the next seq. Its payload,
-  // which need not be aligned, is copied. Appends of one loop iteration share a journal write.
+  // which need not be aligned, is copied or kept. Appends of one loop iteration share a journal
+  // write.
   virtual void Append(const LogEntry& entry) = 0;
   // The cost that this replica's writer may have outstanding: at least kMaxEntryBlocks, and at most
   // kMaxUnstableBlocks / 2.

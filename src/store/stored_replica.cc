@@ -23,9 +23,7 @@ class StoredCopier final : public ReplicaLog::Copier {
   }
 
   void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) override {
-    if (reinterpret_cast<uintptr_t>(data.payload.data()) % kBlockSize != 0) {
-      data.payload = Buffer::CopyFrom(data.payload.span());  // Direct I/O needs the alignment.
-    }
+    if (!data.payload.IsAlignedForDirectIo()) data.payload = Buffer::CopyFrom(data.payload.span());
     record_.copy_requests.push_back({state_, std::move(ranges), std::move(data), std::move(done)});
     flusher_.OnRequest();
   }
