@@ -60,3 +60,12 @@ first survey, and counts a follower as current only once it has reached that seq
 writes they never do. It re-reads a differing block at the highest seq seen. A write that one replica
 has shown must appear on the others in the next round, so a block that has not matched after 32
 rounds is different, unless it changed on all three, which only the live log can cause.
+
+## A suspect replica on a full store
+
+In a three-node cluster the replacement of a suspect replica goes to the same store, which may have
+no room for a second reservation. Deleting the suspect replica first, while both other voters were
+current, was built (commit 8739bd4) and taken out again: it is the only copy left if those two fail
+during the rebuild, and nothing may be deleted before its replacement is complete. A suspect replica
+now reserves only the extents that it has. That is not enough if its data leaves no room for the
+volume. The full answer, not built, is for the replacement to take over the suspect replica's blocks.

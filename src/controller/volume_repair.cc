@@ -159,8 +159,6 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volum
   }
   Result<std::vector<Member>> learners = context_.placer.PlaceReplicas(loop_, request);
   if (!learners) {
-    if (learners.error().code == ErrorCode::kNoSpace)
-      co_await DeleteSuspectForSpace(replaced, volume);
     co_return MakeError(learners.error().code, "{}, and no store can replace it: {}", reason,
                         learners.error().message);
   }
@@ -190,24 +188,6 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volum
   }
   co_await DistributeLayout(volume);
   co_return GetFirstError(results);
-}
-
-// A store that is too full to hold a suspect replica beside its replacement would otherwise leave
-// the volume on two copies for good. The suspect one is given up only while both others are
-// current.
-Task<> VolumeRepair::DeleteSuspectForSpace(Member suspect, const VolumeStatus& volume) {
-  const auto is_expected = [&suspect](const MemberStatus& member) {
-    return member.condition == (member.member.replica_id == suspect.replica_id
-                                    ? MemberCondition::kSuspect
-                                    : MemberCondition::kCurrent);
-  };
-  if (!std::ranges::all_of(volume.members, is_expected)) co_return;
-  loop_.CountEvent("controller.suspect_deleted_for_space");
-  spdlog::warn("volume {}: deleting its suspect replica to make room for a new one",
-               record_.layout.name);
-  std::vector<Member> members = {std::move(suspect)};
-  const DeleteReplicaRequest request{.generation = record_.layout.generation};
-  co_await DeleteReplicas(context_.cluster.stores, std::move(members), request);
 }
 
 // Usually the cache is merely behind, and the compare-and-swap fails.

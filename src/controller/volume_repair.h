@@ -41,7 +41,6 @@ class VolumeRepair {
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
   Task<Status> ResendLayout(std::vector<Member> members);
   Task<Status> AddLearner(Member replaced, const VolumeStatus& volume);
-  Task<> DeleteSuspectForSpace(Member suspect, const VolumeStatus& volume);
   Task<Status> AdoptLayout(Member source);
   Task<Status> CommitLayout(VolumeLayout layout);
   Task<Status> ChangeMembers(std::vector<Member> members);

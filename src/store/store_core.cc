@@ -46,8 +46,12 @@ uint64_t StoreCore::CountUnmappedExtents(const ReplicaRecord& replica,
 
 uint64_t StoreCore::GetReservedExtentCount() const {
   uint64_t extent_count = 0;
-  for (const auto& replica : replicas)
-    extent_count += CountReservedExtents(replica->settings.block_count);
+  for (const auto& replica : replicas) {
+    // A suspect replica takes no more writes, and its replacement may need the space.
+    extent_count += replica->settings.is_suspect
+                        ? replica->extents.size() + kSpillExtentCount
+                        : CountReservedExtents(replica->settings.block_count);
+  }
   return extent_count;
 }
 

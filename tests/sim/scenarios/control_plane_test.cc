@@ -91,14 +91,19 @@ TEST_P(ControlPlaneTest, SuspectReplicaIsDeletedOnlyAfterItsReplacementIsComplet
   EXPECT_EQ(scenario.FetchClusterStatus()->volumes.at(0).problem, "");
 }
 
-TEST_P(ControlPlaneTest, SuspectReplicaOnAFullStoreIsRebuiltInItsOwnSpace) {
-  Scenario scenario(GetParam(), {.node = {.disk_size = 56 * kMiB}});  // Room for one replica.
+TEST_P(ControlPlaneTest, SuspectReplicaGivesItsUnusedReservationToItsReplacement) {
+  // The disk has room for one reservation of this volume, not for two.
+  Scenario scenario(GetParam(),
+                    {.volume_block_counts = {32768}, .node = {.disk_size = 240 * kMiB}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
   DiskImage old_copy = scenario.GetNode(kC).GetDisk().TakeSnapshot();
-  FillAndDetach(scenario);
+  scenario.WriteBlock(client, 1);
+  client.session.Close();
+  scenario.RunFor(3s);
   ReplaceDisk(scenario, kC, std::move(old_copy));
   scenario.WaitUntil("the replica is replaced",
                      [&] { return scenario.GetEventCount("controller.replica_replaced") > 0; });
-  EXPECT_EQ(scenario.GetEventCount("controller.suspect_deleted_for_space"), 1);
   CheckHealthBecomesOk(scenario);
 }
 

@@ -113,24 +113,6 @@ TEST_P(DurabilityTest, R9OldCopyOfDiskDoesNotVote) {
   ExpectServiceOnlyAfterStarting(scenario, {kB}, write_id);
 }
 
-// The store has no space for a second replica of the volume beside the suspect one.
-TEST_P(DurabilityTest, R9OldCopyIsReplacedOnAStoreThatIsMoreThanHalfFull) {
-  Scenario scenario(GetParam(), {.volume_block_counts = {}, .node = {.disk_size = 64 * kMiB}});
-  ASSERT_TRUE(scenario.GetSimulation().RunTask(scenario.AddVolume(2048)));
-  const StoreStatistics statistics = scenario.FetchStatistics(kA);
-  ASSERT_GT(statistics.reserved_bytes, statistics.capacity_bytes / 2);
-  Client& client = scenario.Attach(kFirstGateway);
-  const DiskImage old_copy = scenario.GetNode(kA).GetDisk().TakeSnapshot();
-  scenario.RunWorkload(client, 100);
-  scenario.RunFor(5s);
-  scenario.GetNode(kA).Kill();
-  scenario.GetNode(kA).GetDisk().RestoreSnapshot(old_copy);
-  scenario.GetNode(kB).Kill();
-  scenario.StartNodes({kA});
-  scenario.RunFor(60s);
-  EXPECT_TRUE(scenario.FetchReplicaStatus(kA)) << "it was deleted while one other copy was down";
-}
-
 // etcd cannot reveal these two rollbacks. The writer's memory and the third replica must.
 TEST_P(DurabilityTest, R9UnpublishedRollbackIsCaughtByTheWriterOrTheOtherCopy) {
   for (const bool keeps_writer : {true, false}) {
