@@ -31,4 +31,6 @@ With 1 MiB sequential writes and no fault, a replica fell out of the writer's wi
 runs. Credit was counted in entries and also earned while the member did not lag, so it had a stock
 of 256 entries, which is 64 MiB of large entries against a window of 16 MiB. It is now earned only
 while lagging. And a store with 32 MiB queued answers each volume about every 50 ms, which a fixed
-40 ms took for silence. The timeout now includes twice the member's own latency.
+40 ms took for silence. Adding twice the member's own latency failed the flapping-link scenario: each outage counted as
+latency, and a dead link then held writes for over 100 ms. The timeout now includes twice the
+quorum's commit latency, which one member cannot inflate.

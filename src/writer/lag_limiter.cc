@@ -7,9 +7,8 @@ namespace {
 
 constexpr uint64_t kCreditPerEntry = 2;
 constexpr uint64_t kMaxCredit = 512;
-// Twice the member's latency is added, since a store with a deep queue answers a volume rarely.
+// Twice the commit latency is added, since a store with a deep queue answers a volume rarely.
 constexpr Duration kSilenceTimeout = 40ms;
-constexpr Duration kMaxCountedLatency = 200ms;
 constexpr Duration kSamplePeriod = 250ms;
 // A member that is catching up at its peers' speed keeps them at least half utilized.
 constexpr uint8_t kIdlePeerPercent = 40;
@@ -18,25 +17,17 @@ constexpr Duration kMaxIgnorePeriod = 16s;
 
 }  // namespace
 
-void LagLimiter::OnSent(uint64_t last_seq, TimePoint now) {
-  if (timed_seq_ != 0 && timed_seq_ <= last_seq) return;
-  timed_seq_ = last_seq;
-  timed_send_time_ = now;
-}
-
-void LagLimiter::OnAcknowledged(uint64_t previous_seq, uint64_t durable_seq, TimePoint now) {
-  if (timed_seq_ != 0 && durable_seq >= timed_seq_) {
-    timed_seq_ = 0;
-    latency_ = std::min(std::max(now - timed_send_time_, latency_ * 7 / 8), kMaxCountedLatency);
-  }
-  credit_ = std::min(credit_ + (durable_seq - previous_seq), kMaxCredit);
-  silent_time_ = now + kSilenceTimeout + 2 * latency_;
+void LagLimiter::OnAcknowledged(uint64_t entry_count, TimePoint now) {
+  credit_ = std::min(credit_ + entry_count, kMaxCredit);
+  acknowledgement_time_ = now;
 }
 
 void LagLimiter::OnEntryNumbered() { credit_ -= std::min(credit_, kCreditPerEntry); }
 
-bool LagLimiter::ShouldHold(TimePoint now) const {
-  return credit_ < kCreditPerEntry && now < silent_time_ && now >= ignored_until_;
+bool LagLimiter::ShouldHold(Duration commit_latency, TimePoint now) const {
+  return credit_ < kCreditPerEntry &&
+         now - acknowledgement_time_ < kSilenceTimeout + 2 * commit_latency &&
+         now >= ignored_until_;
 }
 
 bool LagLimiter::RecordHold(Duration duration, uint8_t peer_utilization_percent, TimePoint now) {

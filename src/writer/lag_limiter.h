@@ -21,15 +21,15 @@ class LagLimiter {
   // The floor of the write rate: one entry is numbered after this long, whatever the lag.
   static constexpr Duration kMaxHoldTime = 20ms;
 
-  void OnSent(uint64_t last_seq, TimePoint now);
-  void OnAcknowledged(uint64_t previous_seq, uint64_t durable_seq, TimePoint now);
+  void OnAcknowledged(uint64_t entry_count, TimePoint now);
   // Requires that the member lags.
   void OnEntryNumbered();
   // Credit is earned only while lagging. A stock of it would let large entries overrun the window.
   void OnNotLagging() { credit_ = 0; }
 
-  // Returns whether the next entry must wait, given that the member lags.
-  bool ShouldHold(TimePoint now) const;
+  // Returns whether the next entry must wait, given that the member lags. `commit_latency` is
+  // the recent time that a quorum takes for an entry.
+  bool ShouldHold(Duration commit_latency, TimePoint now) const;
 
   // Accounts for `duration` during which this member held writes. Returns true if that starts a
   // period of ignoring the member.
@@ -37,10 +37,7 @@ class LagLimiter {
 
  private:
   uint64_t credit_ = 0;  // In acknowledged entries.
-  TimePoint silent_time_;
-  uint64_t timed_seq_ = 0;  // The entry whose latency is being measured, or 0.
-  TimePoint timed_send_time_;
-  Duration latency_{};  // Rises at once and falls slowly.
+  TimePoint acknowledgement_time_;
   TimePoint sample_start_;
   Duration sample_hold_time_{};
   TimePoint ignored_until_;

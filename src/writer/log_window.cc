@@ -13,8 +13,8 @@ void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done) {
   slot.done = std::move(done);
 }
 
-void LogWindow::NumberNext(uint64_t epoch) {
-  ++last_seq_;
+void LogWindow::NumberNext(uint64_t epoch, TimePoint now) {
+  GetSlot(++last_seq_).time = now;
   GetRequest(last_seq_).entry.position = {.epoch = epoch, .seq = last_seq_};
 }
 
@@ -22,7 +22,7 @@ void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
   WALBD_CHECK(seq <= last_seq_);
   while (completed_seq_ < seq) {
     Slot& slot = GetSlot(++completed_seq_);
-    slot.completion_time = now;
+    commit_latency_ += (now - std::exchange(slot.time, now) - commit_latency_) / 16;
     if (slot.done) std::exchange(slot.done, nullptr)(Status());
   }
 }
@@ -31,7 +31,7 @@ void LogWindow::TrimThrough(uint64_t seq) {
   for (; first_seq_ <= std::min(seq, completed_seq_); ++first_seq_) slots_.pop_front();
 }
 
-void LogWindow::StartEpoch(LogEntry epoch_start) {
+void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now) {
   TrimThrough(completed_seq_);
   uint64_t resend_count = last_seq_ - completed_seq_;
   if (resend_count > 0 && slots_.front().request.entry.kind == EntryKind::kEpochStart) {
@@ -43,10 +43,11 @@ void LogWindow::StartEpoch(LogEntry epoch_start) {
   Slot& slot = slots_.emplace_front();
   slot.request.entry = std::move(epoch_start);
   slot.cost_before = cost_before;
+  slot.time = now;
   first_seq_ = start.seq;
   completed_seq_ = start.seq - 1;
   last_seq_ = start.seq;
-  for (; resend_count > 0; --resend_count) NumberNext(start.epoch);
+  for (; resend_count > 0; --resend_count) NumberNext(start.epoch, now);
 }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {

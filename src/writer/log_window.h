@@ -24,7 +24,9 @@ class LogWindow {
   size_t CountUnnumbered() const { return slots_.size() - (last_seq_ + 1 - first_seq_); }
 
   AppendRequest& GetRequest(uint64_t seq) { return GetSlot(seq).request; }
-  TimePoint GetCompletionTime(uint64_t seq) { return GetSlot(seq).completion_time; }
+  TimePoint GetCompletionTime(uint64_t seq) { return GetSlot(seq).time; }
+  // The recent mean time from the numbering of an entry to its completion.
+  Duration GetCommitLatency() const { return commit_latency_; }
   // Returns the cost of the entries in (after_seq, through_seq].
   uint64_t GetCost(uint64_t after_seq, uint64_t through_seq) const {
     return GetCostBefore(through_seq + 1) - GetCostBefore(after_seq + 1);
@@ -32,14 +34,14 @@ class LogWindow {
 
   // Queues an unnumbered write or zero entry. `done` may be empty.
   void Push(LogEntry&& entry, Callback<Status>&& done);
-  void NumberNext(uint64_t epoch);
+  void NumberNext(uint64_t epoch, TimePoint now);
   // Runs the callbacks of the entries up to `seq`.
   void CompleteThrough(uint64_t seq, TimePoint now);
   // Drops the completed entries up to `seq`.
   void TrimThrough(uint64_t seq);
   // Continues after an adopted log: drops the completed entries, puts `epoch_start` first, and
   // numbers the entries that were waiting for a quorum again, in the same order.
-  void StartEpoch(LogEntry epoch_start);
+  void StartEpoch(LogEntry epoch_start, TimePoint now);
 
   // Returns the content that the newest entry for `block` gives it, if there is such an entry.
   std::optional<Buffer> FindBlock(uint64_t block) const;
@@ -49,7 +51,7 @@ class LogWindow {
     AppendRequest request;
     Callback<Status> done;
     uint64_t cost_before = 0;  // Of all entries that were pushed earlier.
-    TimePoint completion_time;
+    TimePoint time;            // When it was numbered, and later when it completed.
   };
 
   Slot& GetSlot(uint64_t seq) {
@@ -66,6 +68,7 @@ class LogWindow {
   uint64_t completed_seq_ = 0;
   uint64_t last_seq_ = 0;
   uint64_t total_cost_ = 0;
+  Duration commit_latency_{};
 };
 
 // Returns the content that the write or zero `entry` gives `block`, which it covers.

@@ -121,7 +121,6 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
     exchange_->Send(request);
     in_flight_cost += request.entry.GetCost();
   }
-  lag_limiter_.OnSent(sent_seq_, client_.GetLoop().GetTime());
   return false;
 }
 
@@ -166,7 +165,7 @@ void MemberSession::OnProgress(const Progress& progress) {
     retry_delay_ = {};
     is_catch_up_current_ = false;
   } else if (progress.durable_seq > progress_.durable_seq) {
-    lag_limiter_.OnAcknowledged(progress_.durable_seq, progress.durable_seq,
+    lag_limiter_.OnAcknowledged(progress.durable_seq - progress_.durable_seq,
                                 client_.GetLoop().GetTime());
     is_catch_up_current_ = false;
   }

@@ -99,7 +99,8 @@ void Replicator::OnLogAdopted(const EpochHistory& epochs) {
   window_.StartEpoch({.position = {.epoch = epoch.epoch, .seq = epoch.first_seq},
                       .kind = EntryKind::kEpochStart,
                       .session_id = epoch.session_id,
-                      .generation = epoch.generation});
+                      .generation = epoch.generation},
+                     loop_.GetTime());
   last_resent_seq_ = window_.GetLastSeq();
   if (last_resent_seq_ > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
   holding_member_ = nullptr;
@@ -186,8 +187,8 @@ void Replicator::NumberEntries() {
   }
   while (window_.CountUnnumbered() > 0 &&
          window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
-    const auto holder = std::ranges::find_if(lagging_members, [now](MemberSession* member) {
-      return member->GetLagLimiter().ShouldHold(now);
+    const auto holder = std::ranges::find_if(lagging_members, [&](MemberSession* member) {
+      return member->GetLagLimiter().ShouldHold(window_.GetCommitLatency(), now);
     });
     if (holder != lagging_members.end()) {
       if (!was_held) hold_start_time_ = now;
@@ -200,7 +201,7 @@ void Replicator::NumberEntries() {
       }
     }
     was_held = false;
-    window_.NumberNext(attacher_.GetEpoch().epoch);
+    window_.NumberNext(attacher_.GetEpoch().epoch, now);
     for (MemberSession* member : lagging_members) member->GetLagLimiter().OnEntryNumbered();
   }
 }

@@ -17,32 +17,31 @@ bool HoldContinuously(LagLimiter& limiter, Duration duration, uint8_t peer_utili
 
 TEST(LagLimiterTest, AdmitsOneEntryForTwoAcknowledged) {
   LagLimiter limiter;
-  limiter.OnAcknowledged(0, 6, kStart);
+  limiter.OnAcknowledged(6, kStart);
   int entry_count = 0;
-  for (; !limiter.ShouldHold(kStart); ++entry_count) limiter.OnEntryNumbered();
+  for (; !limiter.ShouldHold({}, kStart); ++entry_count) limiter.OnEntryNumbered();
   EXPECT_EQ(entry_count, 3);
 }
 
 TEST(LagLimiterTest, SilentMemberHoldsNothing) {
   LagLimiter limiter;
-  limiter.OnAcknowledged(0, 1, kStart);
-  EXPECT_TRUE(limiter.ShouldHold(kStart + 10ms));
-  EXPECT_FALSE(limiter.ShouldHold(kStart + 50ms));
+  limiter.OnAcknowledged(1, kStart);
+  EXPECT_TRUE(limiter.ShouldHold({}, kStart + 10ms));
+  EXPECT_FALSE(limiter.ShouldHold({}, kStart + 50ms));
 }
 
 TEST(LagLimiterTest, MemberWithADeepQueueIsNotTakenForSilent) {
   LagLimiter limiter;
-  limiter.OnSent(1, kStart);
-  limiter.OnAcknowledged(0, 1, kStart + 60ms);
-  EXPECT_TRUE(limiter.ShouldHold(kStart + 180ms));
-  EXPECT_FALSE(limiter.ShouldHold(kStart + 230ms));
+  limiter.OnAcknowledged(1, kStart + 60ms);
+  EXPECT_TRUE(limiter.ShouldHold(60ms, kStart + 180ms));
+  EXPECT_FALSE(limiter.ShouldHold(60ms, kStart + 230ms));
 }
 
 TEST(LagLimiterTest, CreditFromBeforeTheLagIsNotKept) {
   LagLimiter limiter;
-  limiter.OnAcknowledged(0, 100, kStart);
+  limiter.OnAcknowledged(100, kStart);
   limiter.OnNotLagging();
-  EXPECT_TRUE(limiter.ShouldHold(kStart));
+  EXPECT_TRUE(limiter.ShouldHold({}, kStart));
 }
 
 TEST(LagLimiterTest, SlowMemberOfASaturatedClusterIsKept) {
@@ -53,10 +52,10 @@ TEST(LagLimiterTest, SlowMemberOfASaturatedClusterIsKept) {
 TEST(LagLimiterTest, MemberThatKeepsIdlePeersWaitingIsIgnoredForAWhile) {
   LagLimiter limiter;
   ASSERT_TRUE(HoldContinuously(limiter, 1s, 10));
-  limiter.OnAcknowledged(0, 1, kStart + 1s);
-  EXPECT_FALSE(limiter.ShouldHold(kStart + 1s));
-  limiter.OnAcknowledged(0, 0, kStart + 3s);
-  EXPECT_TRUE(limiter.ShouldHold(kStart + 3s));
+  limiter.OnAcknowledged(1, kStart + 1s);
+  EXPECT_FALSE(limiter.ShouldHold({}, kStart + 1s));
+  limiter.OnAcknowledged(0, kStart + 3s);
+  EXPECT_TRUE(limiter.ShouldHold({}, kStart + 3s));
 }
 
 }  // namespace

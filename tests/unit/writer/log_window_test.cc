@@ -10,7 +10,7 @@ namespace {
 class LogWindowTest : public testing::Test {
  protected:
   void StartEpoch(uint64_t epoch, uint64_t seq) {
-    window_.StartEpoch({.position = {epoch, seq}, .kind = EntryKind::kEpochStart});
+    window_.StartEpoch({.position = {epoch, seq}, .kind = EntryKind::kEpochStart}, {});
   }
   void PushZero(uint64_t block) {
     window_.Push({.kind = EntryKind::kZero, .blocks = {block, 1}},
@@ -24,8 +24,8 @@ class LogWindowTest : public testing::Test {
 TEST_F(LogWindowTest, NewEpochRenumbersOnlyTheEntriesThatAwaitAQuorum) {
   StartEpoch(1, 1);
   for (const uint64_t block : {10, 11, 12}) PushZero(block);
-  window_.NumberNext(1);
-  window_.NumberNext(1);
+  window_.NumberNext(1, {});
+  window_.NumberNext(1, {});
   window_.CompleteThrough(2, {});
 
   StartEpoch(2, 4);
@@ -48,7 +48,7 @@ TEST_F(LogWindowTest, UncommittedEpochStartIsNotSentAgain) {
 TEST_F(LogWindowTest, TrimKeepsEntriesThatAwaitAQuorum) {
   StartEpoch(1, 1);
   PushZero(10);
-  window_.NumberNext(1);
+  window_.NumberNext(1, {});
   window_.CompleteThrough(1, {});
   window_.TrimThrough(2);
   EXPECT_EQ(window_.GetFirstSeq(), 2);
