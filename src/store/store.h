@@ -33,7 +33,7 @@ struct StoreOptions {
   // marked suspect, and the store's own progress is raised to at least this value.
   std::optional<StoreProgress> published_progress;
   // The most block-region writes in flight.
-  uint32_t flusher_count = 128;
+  uint32_t flusher_count = 32;
   // Replicas may reserve this multiple of the capacity.
   double overcommit_ratio = 1.0;
 };
