@@ -58,6 +58,11 @@ def test_replica_catches_up_while_one_peer_is_unreachable(cluster, network, volu
         network.partition(["node2"], [unreachable_node])
         cluster.start("node2")
         volume.wait_until_healthy()
+        # It falls behind again, and now asks the reachable peer before the unreachable one.
+        cluster.pause("node2")
+        load.wait_for_writes(10 * JOURNAL_SIZE)
+        cluster.resume("node2")
+        volume.wait_until_healthy()
         network.heal()
     volume.check_promises()
 
