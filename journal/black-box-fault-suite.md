@@ -49,3 +49,10 @@ with a damaged journal header on all three stores.
 **Acknowledging after one replica** was caught by the partition test, but not by the test written for
 it, which pauses two nodes and expects no acknowledgement. Reads still waited for a quorum and filled
 the client's queue, so no write was sent. Such tests now send whole-block writes only.
+
+## What it found in the engine
+
+With one peer unreachable, a replica under load restarted its resync 24 times in 180 s. It took a
+resync offer from the reachable peer, waited up to 8 s for the other, and then started from an offer
+whose entries were already freed. The test met that order in one of its first two runs, and now forces
+it with a second pause.
