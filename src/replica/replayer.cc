@@ -1,7 +1,6 @@
 #include "replica/replayer.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "protocol/validation.h"
@@ -42,21 +41,26 @@ Task<> Replayer::Replay() {
   }
 }
 
+Task<Result<FetchEntriesReply>> Replayer::Fetch(uint64_t source_id, Duration timeout) {
+  const Member* source = core_.metadata.layout.FindMember(source_id);
+  if (source == nullptr) co_return MakeError(ErrorCode::kNotFound, "the source is not a member");
+  const FetchEntriesRequest request{.replica_id = source_id,
+                                    .writer_epoch = writer_epoch_,
+                                    .after_seq = queue_.GetLastPosition().seq};
+  co_return co_await core_.context.GetPeers().Call(source->store, request, timeout);
+}
+
 Task<bool> Replayer::FetchFromAnySource() {
   std::vector<uint64_t> source_ids = source_replica_ids_;
   std::ranges::stable_partition(source_ids,
                                 [this](uint64_t id) { return id == working_source_id_; });
   const uint64_t after_seq = queue_.GetLastPosition().seq;
-  std::optional<FetchEntriesReply> offer;
   uint64_t offering_source_id = 0;
   bool has_timed_out = false;
   for (const uint64_t source_id : source_ids) {
-    const Member* source = core_.metadata.layout.FindMember(source_id);
-    if (source == nullptr) continue;
-    const FetchEntriesRequest request{
-        .replica_id = source_id, .writer_epoch = writer_epoch_, .after_seq = after_seq};
+    // Once a resync is on offer, a source that is slow to answer is not worth waiting for.
     Result<FetchEntriesReply> reply =
-        co_await core_.context.GetPeers().Call(source->store, request, fetch_timeout_);
+        co_await Fetch(source_id, offering_source_id != 0 ? kFetchTimeout : fetch_timeout_);
     if (queue_.GetLastPosition().seq != after_seq) co_return true;  // The writer supplied it.
     has_timed_out = has_timed_out || (!reply && reply.error().code == ErrorCode::kTimeout);
     if (!reply) continue;
@@ -64,19 +68,28 @@ Task<bool> Replayer::FetchFromAnySource() {
       working_source_id_ = source_id;
       co_return true;
     }
-    if (!offer && IsValidResyncOffer(*reply)) {
-      offer = std::move(*reply);
-      offering_source_id = source_id;
-    }
+    if (offering_source_id == 0 && IsValidResyncOffer(*reply)) offering_source_id = source_id;
   }
-  if (has_timed_out) fetch_timeout_ = std::min(2 * fetch_timeout_, kMaxFetchTimeout);
-  const TimePoint now = core_.loop.GetTime();
-  if (!offer || !queue_.IsEmpty() || now < next_resync_time_) co_return false;
+  if (offering_source_id == 0) {
+    if (has_timed_out) fetch_timeout_ = std::min(2 * fetch_timeout_, kMaxFetchTimeout);
+    co_return false;
+  }
+  working_source_id_ = offering_source_id;
+  co_return co_await StartResync(offering_source_id);
+}
+
+// The offer is requested again, because the source keeps freeing entries: a resync that started at
+// the seq of an offer from before the wait for the other sources could not follow the log from it.
+Task<bool> Replayer::StartResync(uint64_t source_id) {
+  if (core_.loop.GetTime() < next_resync_time_) co_return false;
+  const uint64_t after_seq = queue_.GetLastPosition().seq;
+  Result<FetchEntriesReply> offer = co_await Fetch(source_id, fetch_timeout_);
+  if (queue_.GetLastPosition().seq != after_seq) co_return true;
+  if (!offer || !IsValidResyncOffer(*offer) || !queue_.IsEmpty()) co_return false;
   resync_interval_ = std::clamp(core_.IsResyncing() ? 2 * resync_interval_ : Duration::zero(),
                                 kMinResyncInterval, kMaxResyncInterval);
-  next_resync_time_ = now + resync_interval_;
-  working_source_id_ = offering_source_id;
-  resyncer_.Start(offer->commit_seq, std::move(offer->epochs), offering_source_id);
+  next_resync_time_ = core_.loop.GetTime() + resync_interval_;
+  resyncer_.Start(offer->commit_seq, std::move(offer->epochs), source_id);
   co_return true;
 }
 

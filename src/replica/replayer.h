@@ -23,8 +23,11 @@ class Replayer {
 
  private:
   Task<> Replay();
-  // Returns whether the replica got further.
+  // Asks for the entries after the last one in the queue.
+  Task<Result<FetchEntriesReply>> Fetch(uint64_t source_id, Duration timeout);
+  // These return whether the replica got further.
   Task<bool> FetchFromAnySource();
+  Task<bool> StartResync(uint64_t source_id);
   bool PushEntries(FetchEntriesReply& reply);
   bool IsValidResyncOffer(const FetchEntriesReply& reply) const;
 
