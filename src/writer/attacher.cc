@@ -29,6 +29,10 @@ bool IsRejectedFor(const MemberSession& member, RejectionReason reason) {
   return member.GetRejection() != nullptr && member.GetRejection()->reason == reason;
 }
 
+bool IsOwned(const std::unique_ptr<MemberSession>& member) {
+  return IsRejectedFor(*member, RejectionReason::kOwned);
+}
+
 bool IsHeldByEstablishedOwner(const MemberSession& member) {
   return IsRejectedFor(member, RejectionReason::kOwned) &&
          member.GetRejection()->is_owner_established;
@@ -66,6 +70,7 @@ void Attacher::Restart() {
 void Attacher::SendRequests(Phase phase, uint64_t epoch) {
   phase_ = phase;
   requested_epoch_ = epoch;
+  may_hold_claims_ |= epoch != 0;
   phase_timer_.Stop();
   phase_event_time_.reset();
   quorum_time_.reset();
@@ -153,6 +158,12 @@ void Attacher::EvaluateProbes() {
   }
   const auto owned = std::ranges::find_if(
       members_, [](const auto& member) { return IsHeldByEstablishedOwner(*member); });
+  // Two new sessions may each have kept part of a quorum from their last requests.
+  if (owned == members_.end() && committed_epoch_ == 0 && may_hold_claims_ &&
+      std::ranges::any_of(members_, IsOwned)) {
+    BackOff();
+    return;
+  }
   // A session that has attached before waits: the other one is established only if it committed
   // an epoch, which IsSuperseded reports.
   if (owned == members_.end() || committed_epoch_ != 0) return;
@@ -169,10 +180,7 @@ void Attacher::EvaluatePromises() {
   const TimePoint now = loop_.GetTime();
   if (!HasQuorum(HasPromised)) {
     // Two sessions may each hold part of a quorum.
-    const auto is_owned = [](const auto& member) {
-      return IsRejectedFor(*member, RejectionReason::kOwned);
-    };
-    if (!phase_event_time_ && std::ranges::any_of(members_, is_owned)) phase_event_time_ = now;
+    if (!phase_event_time_ && std::ranges::any_of(members_, IsOwned)) phase_event_time_ = now;
     if (!phase_event_time_) return;
     const Duration remaining = *phase_event_time_ + contention_timeout_ - now;
     remaining > Duration::zero() ? phase_timer_.Start(remaining) : BackOff();
@@ -289,6 +297,7 @@ void Attacher::CheckLayout() {
 void Attacher::BackOff() {
   loop_.CountEvent("writer.attach_backoff");
   phase_ = Phase::kBackoff;
+  may_hold_claims_ = false;
   for (const auto& member : members_) member->Detach(handler_.GetMarks());
   phase_timer_.Start(Duration(loop_.GenerateRandom() % (4 * contention_timeout_).count()));
   contention_timeout_ = std::min(2 * contention_timeout_, kMaxContentionTimeout);

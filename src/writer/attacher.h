@@ -78,6 +78,7 @@ class Attacher {
   Phase phase_ = Phase::kBackoff;
   uint64_t highest_epoch_ = 0;  // That any member has promised, as far as the writer knows.
   uint64_t requested_epoch_ = 0;
+  bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
   EpochHistory epochs_;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
