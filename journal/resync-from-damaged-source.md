@@ -20,10 +20,15 @@ None was benchmarked; they differ in what they risk.
 | Never accept damage | Rejected. A block that is damaged on both peers would keep the replica resyncing forever, and a forced recovery from a damaged survivor could not finish. |
 | Accept damage only after every other voter is found damaged or gone | Chosen. |
 
-A replica that has never held data accepts damage at once, because it has nothing to lose.
+The first version let a replica that had never held data accept damage at once, since it has nothing to
+overwrite. That was a wrong guess, and 1 in 100,000 seeds showed it: such a replica and a learner both
+inherited the damage, and the controller then replaced the unreachable voter with the last good copy. An
+empty replica now waits too, except for a peer that is suspect or is itself empty and resyncing.
 
 ## Cost
 
 With one node down, a second marked for resync, and a damaged block in the copy set on the third, the
 volume now waits for the first node. Before, it served everything except that block. If the node never
-returns, `volume force-recover` is needed. Time is the price that P6 allows, and data is not.
+returns, `volume force-recover` is needed. Likewise, a replacement does not finish while a block is
+damaged on both remaining voters and the third is unreachable, until a client overwrites that block.
+Time is the price that P6 allows, and data is not.
