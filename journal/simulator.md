@@ -57,7 +57,11 @@ every seed.
 | The same, with the informed source dying after the last copy. | 1 in 9,000 | The target commits the source's position itself if its log has that entry. |
 | Both mirrors of one checkpoint were damaged. Recovery stopped there and replayed the journal, which lacks a resync's copies. The replica served old data as current. | 5 in 25,000 | Batch headers record the durable end of the checkpoint log. |
 | With one damaged disk, two resyncs in a row copied the damage over both good copies. | 2 in 25,000 | See [resync-from-damaged-source.md](resync-from-damaged-source.md). |
+| An empty replica and a learner inherited damage, and the voter with the last good copy was replaced. | 1 in 100,000 | The same entry. |
+| A layout change sent two new sessions back to probing, each with one claim, and neither released it. | 1 in 100,000 | A new session that may hold claims backs off when a probe meets another. |
 
 The first three were found with an in-memory stand-in for the store. Profiling the simulator also showed
 that g++ 12 compiles `std::ranges::copy` from a span to a pointer into a loop over single bytes, which
-was 14% of its time and was on the engine's data path too.
+was 14% of its time and was on the engine's data path too. Two scenarios found that a resync copied
+blocks that had been released long before, and that a store more than half full could not replace its own
+suspect replica.

@@ -11,10 +11,6 @@ namespace {
 class AvailabilityTest : public ScenarioTest {};
 INSTANTIATE_TEST_SUITE_P(Seeds, AvailabilityTest, ScenarioTest::GetSeeds());
 
-NodeHost& GetMemberNode(Scenario& scenario, const Member& member) {
-  return *std::ranges::find(scenario.GetNodes(), member.store.address, &NodeHost::GetAddress);
-}
-
 // Calls `before_burst(index)` and submits a burst of requests, every 100 ms.
 void RunBursts(Scenario& scenario, Client& client, int burst_count,
                const std::function<void(int)>& before_burst = nullptr) {
@@ -45,10 +41,10 @@ void InterruptMembershipChange(Scenario& scenario, Interruption interruption) {
       scenario.CutAllPower();
       break;
     case Interruption::kNewMemberCrash:
-      GetMemberNode(scenario, layout.members.back()).Kill();
+      scenario.GetMemberNode(layout.members.back()).Kill();
       break;
     case Interruption::kMemberPartition:
-      scenario.GetNetwork().Isolate(GetMemberNode(scenario, layout.members[1]).GetName());
+      scenario.GetNetwork().Isolate(scenario.GetMemberNode(layout.members[1]).GetName());
       break;
     case Interruption::kMetadataOutage:
       scenario.GetMetadataServer().SetDown(true);
@@ -72,7 +68,7 @@ TEST_P(AvailabilityTest, R14MembershipChangeIsInterruptedAtEachStep) {
           scenario.Attach(kFirstGateway, AttachMode::kClient, {.background_interval = 20ms});
       scenario.RunWorkload(client, 100);
       const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
-      NodeHost& replaced_node = GetMemberNode(scenario, layout.members.front());
+      NodeHost& replaced_node = scenario.GetMemberNode(layout.members.front());
       replaced_node.Kill();
       while (scenario.GetLayout(scenario.GetVolume()).generation < layout.generation + step) {
         ASSERT_LT(scenario.GetSimulation().GetElapsedTime(), kConvergenceTimeout);

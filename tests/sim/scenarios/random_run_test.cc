@@ -102,12 +102,14 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {
   // A seed stops reproducing its bug when the order of events changes, so each has a scenario too.
   const std::vector<uint64_t> regression_seeds = {
-      147,   307,   336,   783,   987,   1071,
+      147, 307, 336, 783, 987, 1071,
       1104,          // Two forced sessions displaced each other forever.
-      9624,  13676,  // A resync waited forever for a commit mark.
+      9624, 13676,   // A resync waited forever for a commit mark.
       14065, 23424,  // Resyncs overwrote the last good copy of a block with a damaged one.
       14695, 15792, 18623, 19340, 28112,  // Recovery went back to a checkpoint before a damaged
                                           // one.
+      76433,                              // Two probing sessions each kept one claim.
+      79239,  // The last good copy of a block was replaced while its node was down.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }

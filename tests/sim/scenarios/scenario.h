@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -36,6 +37,9 @@ class Scenario : public Cluster {
   ~Scenario();
 
   NodeHost& GetNode(size_t index) { return GetNodes()[index]; }
+  NodeHost& GetMemberNode(const Member& member) {
+    return *std::ranges::find(GetNodes(), member.store.address, &NodeHost::GetAddress);
+  }
   GatewayHost& GetGateway(size_t index) { return GetGateways()[index]; }
   CheckedVolume& GetVolume(size_t index = 0) { return *GetVolumes().at(index); }
   uint64_t GetEventCount(std::string_view name) { return GetSimulation().GetEventCount(name); }

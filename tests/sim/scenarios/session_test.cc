@@ -64,6 +64,22 @@ TEST_P(SessionTest, R12OneOfTwoSimultaneousSessionsWins) {
   }
 }
 
+// A new layout sends both sessions back to probing while each holds one claim.
+TEST_P(SessionTest, R12SplitClaimsSurviveALayoutChange) {
+  for (Duration delay{}; delay < 8ms; delay += 250us) {
+    Scenario scenario(GetParam(), {.volume_block_counts = {8}, .network = {.max_latency = 2ms}});
+    scenario.Partition(kFirstGateway, {kC});
+    scenario.Partition(kSecondGateway, {kC});
+    Client& first = scenario.BeginAttach(kFirstGateway);
+    Client& second = scenario.BeginAttach(kSecondGateway);
+    scenario.RunFor(delay);
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(
+        ResizeVolume(scenario.GetAdminAccess(), scenario.GetVolume().name, 16 * kBlockSize)));
+    scenario.WaitUntil("a session attaches",
+                       [&] { return first.session.IsAttached() || second.session.IsAttached(); });
+  }
+}
+
 // After an unclean restart with one replica down, an attach takes ten seconds.
 TEST_P(SessionTest, R12LaterOfTwoSlowForcedSessionsWins) {
   Scenario scenario(GetParam());

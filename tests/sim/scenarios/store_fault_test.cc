@@ -158,6 +158,48 @@ TEST_P(StoreFaultTest, S9DamageDoesNotSpreadThroughTwoResyncs) {
   scenario.RunFor(20s);
 }
 
+// One replica has never held data. The only good copies are on a node that is down for longer than
+// `node_down_timeout`.
+TEST_P(StoreFaultTest, S9LastGoodCopyIsNotReplacedWhileItsNodeIsDown) {
+  Scenario scenario(GetParam(), {.node_count = 4, .controller = {.node_down_timeout = 20s}});
+  const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  NodeHost& good_node = scenario.GetMemberNode(layout.members[0]);
+  NodeHost& empty_node = scenario.GetMemberNode(layout.members[1]);
+  Disk& damaged_disk = scenario.GetMemberNode(layout.members[2]).GetDisk();
+  empty_node.Kill();
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, kJournalBlocks, 2);
+  scenario.RunFor(2s);
+  for (const uint64_t offset : ListBlockOffsets(damaged_disk, BlockClass::kGuestData))
+    damaged_disk.FlipBit(offset + 100);
+  good_node.Kill();
+  empty_node.Start();
+  scenario.RunFor(120s);
+}
+
+TEST_P(StoreFaultTest, S9ForcedRecoveryFinishesFromADamagedSurvivor) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, kJournalBlocks, 2);
+  client.session.Close();
+  scenario.RunFor(5s);
+  scenario.CutAllPower();
+  Disk& disk = scenario.GetNode(kA).GetDisk();
+  for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
+    if (offset > 2 * kMinJournalSize) disk.FlipBit(offset + 100);  // In the block region.
+  }
+  for (const size_t index : {kB, kC}) scenario.GetNode(index).GetDisk().Wipe();
+  scenario.StartNodes({kA, kB, kC});
+  scenario.RunFor(10s);  // The operator's connections from before the power cut time out.
+  Simulation& simulation = scenario.GetSimulation();
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  ASSERT_TRUE(plan);
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  scenario.WriteBlocks(scenario.Attach(kFirstGateway), 0, kJournalBlocks);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_source_damaged"), 0);
+}
+
 // A resync's copies are in checkpoints only, so the journal cannot make up for a lost checkpoint.
 TEST_P(StoreFaultTest, S9BothCopiesOfEachCheckpointAreDamagedInTurn) {
   for (size_t index = 0; !HasFailure(); ++index) {
