@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <cstdlib>
 
 namespace walbd {
 
@@ -18,7 +17,6 @@ using Duration = std::chrono::nanoseconds;
 using TimePoint = std::chrono::steady_clock::time_point;
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
-inline uint64_t GetKnob(const char* name, uint64_t value) { const char* text = getenv(name); return text ? strtoull(text, nullptr, 10) : value; }
 constexpr uint64_t DivideRoundingUp(uint64_t value, uint64_t divisor) {
   return (value + divisor - 1) / divisor;
 }

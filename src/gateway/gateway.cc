@@ -21,7 +21,6 @@ constexpr Duration kClusterIdRetryDelay = 200ms;
 
 // A gateway shares its host with the VMs that it serves, and fewer threads batch better.
 size_t GetDefaultThreadCount() {
-  if (GetKnob("X_GW", 0) != 0) return GetKnob("X_GW", 0);
   constexpr size_t kCoresPerThread = 8;
   constexpr size_t kMaxDefaultThreadCount = 8;
   return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/units.h"
 namespace walbd {
 namespace {
 
@@ -13,7 +12,7 @@ constexpr size_t kMinReadAheadSize = 32 * kKiB;
 // Space after a large message for the next header, so that the next large one is received in place.
 constexpr size_t kLargeMessageSlack = 4 * kKiB;
 // Bounds the time that one stream takes from an iteration.
-const size_t kMaxReceiveSize = 1024 * static_cast<int64_t>(GetKnob("X_RECV", (256 * kKiB) / 1024));
+constexpr size_t kMaxReceiveSize = 256 * kKiB;
 // A remainder up to this size is copied, so that a stalled stream does not pin a large allocation.
 constexpr size_t kMaxCopiedRemainderSize = 8 * kKiB;
 

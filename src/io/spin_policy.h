@@ -14,16 +14,16 @@ namespace walbd {
 // polls is bounded by the time that successful ones save, and a loop at a low rate never polls.
 class SpinPolicy {
  public:
-  static inline const Duration kSpinLimit = 1us * static_cast<int64_t>(GetKnob("X_SPIN", (200us) / 1us));
+  static constexpr Duration kSpinLimit = 200us;
 
   bool ShouldSpin(TimePoint now) const { return credit_ >= kSpinLimit && now >= suspended_until_; }
 
   // Records a wait of `duration` that ended with an event, with or without sleeping.
   void RecordWait(Duration duration) {
-    if (duration <= std::max<Duration>(kSpinLimit, 200us)) {
+    if (duration <= kSpinLimit) {
       credit_ = std::min(credit_ + kWakeupCost, kMaxCredit);
     } else {
-      credit_ = std::max(credit_ - 200us, Duration::zero());
+      credit_ = std::max(credit_ - kSpinLimit, Duration::zero());
     }
   }
 
@@ -36,8 +36,8 @@ class SpinPolicy {
 
  private:
   static constexpr Duration kWakeupCost = 50us;
-  static constexpr Duration kMaxCredit = 1000us;
-  static constexpr Duration kPreemptionThreshold = 900us;
+  static constexpr Duration kMaxCredit = 5 * kSpinLimit;
+  static constexpr Duration kPreemptionThreshold = 3 * kSpinLimit;
   static constexpr int kSuspensionFactor = 32;
   static constexpr Duration kMaxSuspension = 200ms;
 

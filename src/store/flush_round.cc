@@ -6,21 +6,18 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "protocol/validation.h"
 
-#include "base/units.h"
 namespace walbd {
 namespace {
 
 // The work between two yields grows with the appends of one loop iteration. A fixed amount lets the
 // flusher fall behind a saturated thread, and its data then leaves the processor's cache.
-size_t GetFlushers() { static const size_t count = GetKnob("X_FLUSHERS", 32); return count; }
 constexpr uint64_t kWorkPerYield = 1024;
 constexpr uint64_t kWorkPerAppendedBlock = 8;
 constexpr uint64_t kMaxWorkPerYield = 8192;
 constexpr uint64_t kMaxWriteSize = 512 * kKiB;
 // Bounds how long a journal write can queue behind the flusher in the device.
-const uint64_t kMaxWritingBytes = 1024 * static_cast<int64_t>(GetKnob("X_WRITING", (4 * kMiB) / 1024));
+constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
 
 // Records the blocks of `entry` for a peer that has not released it. The record is dropped as soon
 // as every entry in it is released, or a later resync would copy those blocks too.
@@ -98,31 +95,6 @@ Task<> FlushRound::Run() {
     co_await PlanEntries(work);
     co_await PlanSpill(work);
     PlanCopies(work);
-  }
-  static const bool reads_back = GetKnob("X_READBACK", 0) != 0;
-  if (reads_back) {
-    // Replaces each payload with a copy that is read from the journal and verified.
-    uint64_t start = core_.flushed_state.position;
-    for (ReplicaWork& work : work_) {
-      if (work.flush_through_seq > work.replica->flushed_seq) {
-        start = std::min(start, work.replica->GetEntry(work.replica->flushed_seq + 1).batch_position);
-      }
-    }
-    start = std::max(start, core_.journal.GetTail());
-    const Buffer journal = Buffer::Allocate(core_.flushed_state.position - start);
-    OperationCounter reads;
-    for (uint64_t offset = 0; offset < journal.size(); offset += kMiB) {
-      core_.device.ReadRing(core_.superblock.GetJournal(), start + offset, journal.Slice(offset, std::min(kMiB, journal.size() - offset)), reads);
-    }
-    co_await reads.WaitUntilAtMost(0);
-    for (ReplicaWork& work : work_) {
-      for (uint64_t seq = work.replica->flushed_seq + 1; seq <= work.flush_through_seq; ++seq) {
-        StoredEntry& stored = work.replica->GetEntry(seq);
-        if (stored.entry.payload.empty() || stored.batch_position < start) continue;
-        stored.entry.payload = journal.Slice(stored.batch_position + stored.payload_offset - start, stored.entry.payload.size());
-        stored.has_damage = !HasIntactPayload(stored.entry);
-      }
-    }
   }
   OperationCounter earlier_reads = std::exchange(core_.block_reads, {});
   co_await earlier_reads.WaitUntilAtMost(0);
@@ -285,7 +257,6 @@ Task<> FlushRound::WriteBlocks() {
   });
   const auto superseded = std::ranges::unique(writes_, {}, &BlockWrite::offset);
   writes_.erase(superseded.begin(), superseded.end());
-  if (GetKnob("X_UNORDERED", 0) != 0) std::ranges::sort(writes_, {}, &BlockWrite::order);
   result_.needs_sync = !writes_.empty();
   core_.statistics.flushed_bytes += writes_.size() * kBlockSize;
   OperationCounter flushers;
@@ -306,7 +277,7 @@ Task<> FlushRound::WriteBlocks() {
       }
     }
     const size_t limit =
-        std::min<size_t>(GetFlushers(), kMaxWritingBytes / ((end - first) * kBlockSize));
+        std::min<size_t>(flusher_count_, kMaxWritingBytes / ((end - first) * kBlockSize));
     // Refilling a quarter at a time keeps the queue deep at a fraction of the resumptions.
     if (flushers.GetCount() >= limit) co_await flushers.WaitUntilAtMost(limit * 3 / 4);
     core_.device.Write(writes_[first].offset, std::move(data), Device::Durability::kAfterSync,

@@ -5,22 +5,21 @@
 
 #include "store/flush_round.h"
 
-#include "base/units.h"
 namespace walbd {
 namespace {
 
 // A round waits for this much data or time, which amortizes its sync and absorbs overwrites.
-const uint64_t kLargeRoundSize = 1048576 * static_cast<int64_t>(GetKnob("X_LARGE", (16 * kMiB) / 1048576));
-const Duration kMaxFlushDelay = 1ms * static_cast<int64_t>(GetKnob("X_DELAY", (100ms) / 1ms));
+constexpr uint64_t kLargeRoundSize = 16 * kMiB;
+constexpr Duration kMaxFlushDelay = 100ms;
 // Where a checkpoint takes next to no time, a small round is cheaper: its data is still in the
 // cache.
-const uint64_t kMinRoundSize = 1024 * static_cast<int64_t>(GetKnob("X_ROUND", (512 * kKiB) / 1024));
+constexpr uint64_t kMinRoundSize = 512 * kKiB;
 constexpr int kFlushDelayPerCheckpointTime = 50;
 // Rounds are small next to the journal, so that the throttle's input moves in small steps.
-const uint64_t kMinRoundsPerJournal = GetKnob("X_ROUNDS", 32);
+constexpr uint64_t kMinRoundsPerJournal = 32;
 constexpr uint64_t kMaxRoundSize = 64 * kMiB;
 // How long an unstable entry may hold up the flusher while the journal has space.
-const Duration kSpillDelay = 1ms * static_cast<int64_t>(GetKnob("X_SPILL", (300ms) / 1ms));
+constexpr Duration kSpillDelay = 300ms;
 constexpr size_t kMaxPendingCheckpoints = 2;
 
 // Whether the first copy request of `replica` waits for batches that the flusher has yet to take.

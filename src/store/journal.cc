@@ -5,12 +5,11 @@
 
 #include "store/sealed_record.h"
 
-#include "base/units.h"
 namespace walbd {
 namespace {
 
 // Records that arrive meanwhile share the next write.
-const size_t kMaxBatchesInFlight = 1 * static_cast<int64_t>(GetKnob("X_INFLIGHT", (4) / 1));
+constexpr size_t kMaxBatchesInFlight = 4;
 // A payload this large was received into memory of its own, so keeping it pins nothing else.
 constexpr size_t kMinRetainedPayloadSize = 128 * kKiB;
 constexpr Duration kCommitDelay = 10ms;
