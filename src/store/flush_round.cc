@@ -19,25 +19,6 @@ constexpr uint64_t kMaxWriteSize = 512 * kKiB;
 // Bounds how long a journal write can queue behind the flusher in the device.
 constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
 
-// Records the blocks of `entry` for a peer that has not released it. The record is dropped as soon
-// as every entry in it is released, or a later resync would copy those blocks too.
-void RecordChange(ReplicaRecord& replica, const LogEntry& entry) {
-  ReplicaRecord::Base& base = replica.base;
-  const uint64_t seq = entry.position.seq;
-  if (seq - 1 <= replica.released_seq && base.changed_after_seq != seq - 1) {
-    base.changed_after_seq = seq - 1;
-    base.changed_blocks = Roaring();
-    base.changes.is_change_record_cleared = true;
-    base.changes.changed_blocks.clear();
-  }
-  if (seq <= replica.released_seq) {
-    base.changed_after_seq = seq;
-  } else if (entry.blocks.count > 0) {
-    AddRange(base.changed_blocks, entry.blocks);
-    base.changes.changed_blocks.push_back(entry.blocks);
-  }
-}
-
 }  // namespace
 
 void FlushRound::AddBatch(const Batch& batch) {
@@ -301,7 +282,7 @@ Task<> FlushRound::RetireEntries(ReplicaWork& work) {
     }
     replica.dirty_map.Remove(entry);
     replica.ReleaseExtents(entry);
-    RecordChange(replica, entry);
+    replica.RecordChange(entry);
     if (entry.kind == EntryKind::kEpochStart) replica.base.flushed_epoch = MakeEpochRecord(entry);
     entry.payload = Buffer();
     retired_cost_ += entry.GetCost();

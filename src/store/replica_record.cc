@@ -75,12 +75,34 @@ void ReplicaRecord::ApplyToBase(const ControlRecord& record) {
   base.changes.settings = base.settings;
   if (record.kind == RecordKind::kCreate) base.exists = true;
   if (record.kind == RecordKind::kReset) {
-    base.flushed_seq = base.changed_after_seq = record.value;
+    base.flushed_seq = record.value;
     base.flushed_epoch = record.epochs.back();
-    base.changed_blocks = Roaring();
-    base.changes.is_change_record_cleared = true;
-    base.changes.changed_blocks.clear();
+    ClearChangeRecord(record.value);
   }
+}
+
+// The change record is dropped as soon as all of it is released, or a later resync would copy those
+// blocks too. The next flush is too late: a new writer releases nothing while a member is absent.
+void ReplicaRecord::Release(uint64_t seq) {
+  released_seq = seq;
+  if (seq >= base.flushed_seq && base.changed_after_seq < base.flushed_seq)
+    ClearChangeRecord(base.flushed_seq);
+}
+
+void ReplicaRecord::RecordChange(const LogEntry& entry) {
+  if (entry.position.seq <= released_seq) {
+    base.changed_after_seq = entry.position.seq;  // Release has emptied the record.
+  } else if (entry.blocks.count > 0) {
+    AddRange(base.changed_blocks, entry.blocks);
+    base.changes.changed_blocks.push_back(entry.blocks);
+  }
+}
+
+void ReplicaRecord::ClearChangeRecord(uint64_t seq) {
+  base.changed_after_seq = seq;
+  base.changed_blocks = Roaring();
+  base.changes.is_change_record_cleared = true;
+  base.changes.changed_blocks.clear();
 }
 
 void ReplicaRecord::ReleaseExtents(const LogEntry& entry) {

@@ -92,6 +92,11 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   void MarkStable(uint64_t seq);
   // Applies a record at the flusher's position.
   void ApplyToBase(const ControlRecord& record);
+  void Release(uint64_t seq);
+  // Records the blocks of `entry`, the next one flushed, for a peer that has not released it.
+  void RecordChange(const LogEntry& entry);
+  // Empties the change record, which then starts after `seq`.
+  void ClearChangeRecord(uint64_t seq);
   // Called when `entry` is in the block region or leaves the log.
   void ReleaseExtents(const LogEntry& entry);
   // Forgets flushed entries that no peer needs or that start below `min_journal_position`.

@@ -37,7 +37,7 @@ class StoredReplica final : public ReplicaLog {
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
   void Commit(uint64_t seq) override;
-  void Release(uint64_t seq) override { record_.released_seq = seq; }
+  void Release(uint64_t seq) override { record_.Release(seq); }
   void Truncate(uint64_t last_seq) override {
     Mutate({.kind = RecordKind::kTruncate, .value = last_seq});
   }

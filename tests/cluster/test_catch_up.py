@@ -79,13 +79,14 @@ def test_f2_resync_copies_only_changed_blocks(cluster, volume):
                     "--rw=write", "--bs=64k", "--refill_buffers", f"--size={size}",
                     f"--loops={loop_count}")
 
-    # Within one session, the peers learn that node2 needs none of the first range.
+    # The session stays open until the peers have learned that node2 has all of the first range.
     with connect(volume.get_uri()):
         write_range(32 * MIB, 1)
         volume.wait_until_healthy()
         cluster.wait_until_flushed("node2")
-        cluster.stop("node2")
-        write_range(8 * MIB, 10)
+    cluster.wait_until(lambda: volume.get_info()["owner"] is None, "the volume is detached")
+    cluster.stop("node2")
+    write_range(8 * MIB, 10)
     cluster.start("node2")
     assert volume.wait_until_resyncing("node2")["resync_total_blocks"] <= 8 * MIB // BLOCK_SIZE
     volume.wait_until_healthy()
