@@ -8,7 +8,7 @@ Options, compared on paper:
 1. **Independent workers with a lock per block.** Every block needs state, the tail moves only as fast
    as the slowest worker, and adjacent blocks are rarely merged.
 2. **Rounds over a prefix of the journal.** A round picks each block's newest stable version, sorts by
-   device offset, merges neighbours and keeps up to 128 writes in flight. Each block is written once,
+   device offset, merges neighbours and keeps up to 32 writes in flight. Each block is written once,
    and the next round starts when all have completed, so no lock is needed. This is built.
 
 The cost is that the device queue drains between rounds. The sync and the checkpoint of one round
