@@ -22,7 +22,8 @@ enum class ErrorCode : uint8_t {
   kCorruption,
   kUnsupported,
   kIo,
-  kLast = kIo,
+  kReadOnly,
+  kLast = kReadOnly,
 };
 
 struct Error {

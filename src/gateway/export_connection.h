@@ -43,6 +43,8 @@ class ExportConnection {
   virtual void CloseIfPeerClosed() = 0;
   // Another connection to the volume has arrived, and may be this client's replacement.
   virtual void OnConnectionAdded() = 0;
+  // The volume's GetSize has increased. It is called on an open connection, started or not.
+  virtual void OnSizeChanged() {}
 
   // Drops the unread requests and all replies. Outstanding requests continue.
   void Close();

@@ -13,6 +13,8 @@ namespace walbd {
 
 struct ExportInfo {
   uint64_t size_bytes = 0;
+  // For the front end to advertise. The volume itself fails writes with kReadOnly.
+  bool is_read_only = false;
 };
 
 // Keeps a volume attached on behalf of a client that has no connection to it yet.
