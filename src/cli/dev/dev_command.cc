@@ -38,6 +38,8 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
   command.add_option("--nodes", options.node_count, "Number of storage nodes")
       ->check(CLI::Range(uint32_t{kReplicaCount}, kMaxDevNodeCount))
       ->default_str(std::to_string(defaults.node_count));
+  command.add_option("--nodes-per-rack", options.nodes_per_rack, "Rack size (default: no racks)")
+      ->check(CLI::Range(1U, kMaxDevNodeCount));
   command.add_option("--stores-per-node", options.stores_per_node, "Number of stores on each node")
       ->check(CLI::Range(1U, kMaxDevStoresPerNode))
       ->default_str(std::to_string(defaults.stores_per_node));

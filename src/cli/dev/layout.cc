@@ -53,6 +53,9 @@ log-level: error
 std::string MakeNodeConfig(const DevLayout& layout, uint32_t node_index) {
   std::string text = fmt::format("{}\n[node]\nname = \"{}\"\n", MakeClusterSection(layout),
                                  GetNodeName(node_index));
+  if (layout.nodes_per_rack != 0) {
+    text += fmt::format("rack = \"rack{}\"\n", node_index / layout.nodes_per_rack);
+  }
   const uint32_t first_port_index =
       kEtcdPortCount + layout.gateway_count + node_index * layout.stores_per_node;
   for (uint32_t index = 0; index < layout.stores_per_node; ++index) {
@@ -92,6 +95,7 @@ Result<DevLayout> LoadDevLayout(const fs::path& directory) {
     table.RequireKeys({"cluster_id", "base_port"});
     table.ReadString("cluster_id", StoreParsed(ParseClusterId, layout.cluster_id));
     table.ReadInteger("nodes", layout.node_count, 1, kMaxDevNodeCount);
+    table.ReadInteger("nodes_per_rack", layout.nodes_per_rack, 0, kMaxDevNodeCount);
     table.ReadInteger("stores_per_node", layout.stores_per_node, 1, kMaxDevStoresPerNode);
     table.ReadInteger("gateways", layout.gateway_count, 0, kMaxDevGatewayCount);
     table.ReadInteger("base_port", layout.base_port, 1, UINT16_MAX);
@@ -109,9 +113,10 @@ Status SaveDevLayout(const DevLayout& layout) {
   const std::string text = fmt::format(
       "# The options of `walbd dev up`. Each process has its own configuration file.\n"
       "cluster_id = \"{}\"\nnodes = {}\nstores_per_node = {}\ngateways = {}\nbase_port = {}\n"
-      "journal_size = {}\nstore_size = {}\nvolatile_cache = {}\n",
+      "journal_size = {}\nstore_size = {}\nvolatile_cache = {}\nnodes_per_rack = {}\n",
       FormatId(layout.cluster_id), layout.node_count, layout.stores_per_node, layout.gateway_count,
-      layout.base_port, layout.journal_size, layout.store_size, layout.volatile_cache);
+      layout.base_port, layout.journal_size, layout.store_size, layout.volatile_cache,
+      layout.nodes_per_rack);
   return WriteTextFile(layout.GetLayoutPath(), text);
 }
 

@@ -20,6 +20,7 @@ struct DevLayout {
   std::filesystem::path directory;  // Absolute.
   uint64_t cluster_id = 0;
   uint32_t node_count = 3;
+  uint32_t nodes_per_rack = 0;  // 0 if the nodes have no rack.
   uint32_t stores_per_node = 1;
   uint32_t gateway_count = 1;
   uint32_t base_port = 0;

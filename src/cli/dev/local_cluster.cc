@@ -62,6 +62,7 @@ Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout)
   };
   apply("--nodes", options.node_count, layout.node_count,
         is_new || options.node_count > layout.node_count);
+  apply("--nodes-per-rack", options.nodes_per_rack, layout.nodes_per_rack, is_new);
   apply("--stores-per-node", options.stores_per_node, layout.stores_per_node, is_new);
   apply("--gateways", options.gateway_count, layout.gateway_count, is_new);
   apply("--base-port", options.base_port, layout.base_port, is_new);

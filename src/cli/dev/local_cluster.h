@@ -15,6 +15,7 @@ namespace walbd {
 // An absent value is the existing cluster's, or the default for a new cluster.
 struct DevUpOptions {
   std::optional<uint32_t> node_count;
+  std::optional<uint32_t> nodes_per_rack;
   std::optional<uint32_t> stores_per_node;
   std::optional<uint32_t> gateway_count;
   std::optional<uint32_t> base_port;
