@@ -43,8 +43,10 @@ const Topology& CatalogCache::GetTopology() {
   if (!topology_) {
     std::vector<Registered<NodeRecord>> nodes;
     nodes.reserve(nodes_.size());
-    for (const auto& [name, node] : nodes_)
+    for (const auto& [name, node] : nodes_) {
       nodes.push_back({node, live_node_names_.contains(name)});
+      nodes.back().record.mode = node_modes_.GetMode(name);
+    }
     topology_.emplace(nodes);
   }
   return *topology_;
@@ -73,6 +75,7 @@ Task<Error> CatalogCache::LoadAndWatch() {
     if (!page) co_return page.error();
     nodes_.clear();
     live_node_names_.clear();
+    node_modes_ = {};
     volumes_.clear();
     topology_.reset();
     for (KeyValue& entry : page->entries) {
@@ -96,6 +99,8 @@ void CatalogCache::ApplyEvent(const WatchEvent& event) {
   } else if (const auto live_name = RemovePrefix(event.key, keys::kLiveNodePrefix)) {
     live_node_names_.erase(*live_name);
     if (event.value) live_node_names_.insert(*live_name);
+  } else {
+    node_modes_.SetKey(event.key, event.value.has_value());
   }
   topology_.reset();
   if (is_loaded_) on_nodes_changed_();

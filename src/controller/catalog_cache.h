@@ -11,6 +11,7 @@
 #include "controller/topology.h"
 #include "io/event_loop.h"
 #include "metadata/key_value_store.h"
+#include "metadata/node_modes.h"
 #include "metadata/records.h"
 
 namespace walbd {
@@ -19,7 +20,7 @@ namespace walbd {
 // compare-and-swap of every change tolerates. It skips records that it cannot decode.
 class CatalogCache {
  public:
-  // `on_nodes_changed` runs when a node registers, changes its record or loses its lease.
+  // `on_nodes_changed` runs when a node registers, changes its record or mode, or loses its lease.
   CatalogCache(EventLoop& loop, KeyValueStore& store,
                std::move_only_function<void()> on_nodes_changed);
 
@@ -42,7 +43,8 @@ class CatalogCache {
   bool is_loaded_ = false;
   std::map<std::string, NodeRecord> nodes_;
   std::set<std::string> live_node_names_;
-  std::optional<Topology> topology_;  // Derived from the two above, on demand.
+  NodeModeTable node_modes_;
+  std::optional<Topology> topology_;  // Derived from the three above, on demand.
   absl::btree_map<std::string, VolumeRecord> volumes_;
   TaskGroup tasks_;
 };

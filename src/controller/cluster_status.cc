@@ -27,6 +27,7 @@ void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Survey& su
               ClusterStatus& status) {
   for (const auto& [record, is_live] : nodes) {
     NodeStatus& node = status.nodes.emplace_back(record.name, record.rack, is_live);
+    node.mode = record.mode;
     for (const StoreRecord& store_record : record.stores) {
       const StoreStatus& store = node.stores.emplace_back(GetStoreStatus(store_record, survey));
       if (store.statistics) continue;

@@ -16,7 +16,7 @@ namespace walbd {
 
 // In ascending order of severity.
 enum class Health : uint8_t {
-  kOk,           // Three current replicas.
+  kOk,           // Three current replicas, also while one is being moved (`record.move`).
   kDegraded,     // It serves, with fewer current replicas or during a replacement.
   kUnavailable,  // It cannot serve.
 };
@@ -67,6 +67,7 @@ struct NodeStatus {
   std::string rack;
   bool is_live = false;  // It holds a lease, which outlasts a crash by kLeaseTimeToLive.
   std::vector<StoreStatus> stores;
+  NodeMode mode;
 };
 
 struct ClusterStatus {

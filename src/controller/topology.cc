@@ -1,14 +1,23 @@
 #include "controller/topology.h"
 
+#include <map>
+
 namespace walbd {
 
 Topology::Topology(const std::vector<Registered<NodeRecord>>& nodes) {
+  std::map<std::string, size_t> node_indexes;
+  std::map<std::string, size_t> rack_indexes;
   for (const auto& [node, is_live] : nodes) {
+    const std::string rack_key = node.rack.empty() ? "node/" + node.name : "rack/" + node.rack;
+    const size_t node_index =
+        node_indexes.try_emplace(node.name, node_indexes.size()).first->second;
+    const size_t rack_index = rack_indexes.try_emplace(rack_key, rack_indexes.size()).first->second;
     for (const StoreRecord& store : node.stores) {
       if (store.store.store_id == 0) continue;
       const StoreLocation* known = FindStore(store.store.store_id);
       if (known != nullptr && (known->is_node_live || !is_live)) continue;
-      stores_[store.store.store_id] = {store, node.name, node.rack, is_live};
+      stores_[store.store.store_id] = {store,     node.name,  node.rack, is_live,
+                                       node.mode, node_index, rack_index};
     }
   }
 }

@@ -17,6 +17,10 @@ struct StoreLocation {
   std::string node_name;
   std::string rack;
   bool is_node_live = false;
+  NodeMode node_mode;
+  // Equal for the stores of one node, and of one rack. A node without a rack is a rack of its own.
+  size_t node_index = 0;
+  size_t rack_index = 0;
 };
 
 // Where each store is, according to the node records.

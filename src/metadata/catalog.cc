@@ -4,6 +4,7 @@
 
 #include "metadata/concurrency.h"
 #include "metadata/keys.h"
+#include "metadata/node_modes.h"
 
 namespace walbd {
 namespace {
@@ -123,7 +124,13 @@ Task<Result<std::vector<VolumeRecord>>> Catalog::ListVolumes() {
 }
 
 Task<Result<std::vector<Registered<NodeRecord>>>> Catalog::ListNodes() {
-  return ListRegistered<NodeRecord>(store_, keys::kNodePrefix, keys::kLiveNodePrefix);
+  const Result<NodeModeTable> modes = co_await ReadNodeModes(store_);
+  if (!modes) co_return std::unexpected(modes.error());
+  auto nodes =
+      co_await ListRegistered<NodeRecord>(store_, keys::kNodePrefix, keys::kLiveNodePrefix);
+  if (!nodes) co_return nodes;
+  for (auto& [record, is_live] : *nodes) record.mode = modes->GetMode(record.name);
+  co_return nodes;
 }
 
 Task<Result<std::vector<Registered<GatewayRecord>>>> Catalog::ListGateways() {

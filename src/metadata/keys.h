@@ -20,10 +20,12 @@ inline constexpr const char* kLeader = "/walbd/leader";
 inline constexpr const char* kCatalogPrefix = "/walbd/catalog/";
 inline constexpr const char* kNodePrefix = "/walbd/catalog/nodes/";
 inline constexpr const char* kLiveNodePrefix = "/walbd/catalog/live-nodes/";
+inline constexpr const char* kNodeModePrefix = "/walbd/catalog/node-modes/";
 inline constexpr const char* kVolumePrefix = "/walbd/catalog/volumes/";
 
 inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
 inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
+inline constexpr const char* kTombstonePrefix = "/walbd/tombstones/";
 // A ProgressRecord for each node.
 inline constexpr const char* kProgressPrefix = "/walbd/progress/";
 
@@ -47,7 +49,7 @@ inline std::string GetPublisherKey(uint64_t store_id) {
 
 // The value is the name that the deleted volume had.
 inline std::string GetTombstoneKey(uint64_t volume_id) {
-  return fmt::format("/walbd/tombstones/{:016x}", volume_id);
+  return fmt::format("{}{:016x}", kTombstonePrefix, volume_id);
 }
 
 }  // namespace walbd::keys

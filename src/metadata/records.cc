@@ -18,6 +18,7 @@ constexpr uint64_t kRecordVersion = 1;
 constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
                                                       "deleting"};
 constexpr std::array<std::string_view, 4> kRoleNames{"voter", "learner", "leaving", "joining"};
+constexpr std::array<std::string_view, 3> kMoveReasonNames{"drain", "separate", "balance"};
 
 // The Parse functions throw on malformed input, as the JSON library does. DecodeRecord catches.
 
@@ -116,12 +117,17 @@ Json FormatFields(const VolumeRecord& record) {
     members.push_back(Json::array({FormatId(member.replica_id), FormatId(member.store.store_id),
                                    member.store.address, GetMemberRoleName(member.role)}));
   }
-  return {{"name", layout.name},
-          {"id", FormatId(layout.volume_id)},
-          {"state", GetVolumeStateName(record.state)},
-          {"generation", layout.generation},
-          {"size_bytes", layout.size_bytes},
-          {"members", std::move(members)}};
+  Json json = {{"name", layout.name},
+               {"id", FormatId(layout.volume_id)},
+               {"state", GetVolumeStateName(record.state)},
+               {"generation", layout.generation},
+               {"size_bytes", layout.size_bytes},
+               {"members", std::move(members)}};
+  if (record.move) {
+    json["move"] =
+        Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
+  }
+  return json;
 }
 
 void ParseFields(const Json& json, VolumeRecord& record) {
@@ -137,6 +143,9 @@ void ParseFields(const Json& json, VolumeRecord& record) {
     parsed.store.store_id = ParseId(member.at(1));
     parsed.store.address = ParseString(member.at(2));
     parsed.role = ParseEnum<MemberRole>(member.at(3), kRoleNames);
+  }
+  if (const auto move = json.find("move"); move != json.end()) {
+    record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};
   }
   RequireValid(ValidateName("volume", layout.name));
   RequireValid(layout.Validate());
@@ -157,6 +166,10 @@ Status ValidateName(std::string_view kind, std::string_view name) {
                    "with a letter or a digit",
                    kind, absl::CHexEscape(std::string(name.substr(0, kMaxNameLength + 1))),
                    kMaxNameLength);
+}
+
+std::string_view GetMoveReasonName(MoveReason reason) {
+  return kMoveReasonNames.at(std::to_underlying(reason));
 }
 
 std::string_view GetVolumeStateName(VolumeState state) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,11 +34,20 @@ struct StoreRecord {
   bool operator==(const StoreRecord&) const = default;
 };
 
+// What an operator has declared about a node.
+struct NodeMode {
+  bool is_draining = false;        // Its replicas move to other nodes, and it gets no new volumes.
+  bool is_in_maintenance = false;  // It may stop at any time, and is not replaced while it is down.
+
+  bool operator==(const NodeMode&) const = default;
+};
+
 // It remains while the node is down. A store that no node lists is regarded as lost.
 struct NodeRecord {
   std::string name;
   std::string rack;  // May be empty.
   std::vector<StoreRecord> stores;
+  NodeMode mode;  // From the keys of metadata/node_modes.h. It is not encoded.
 
   bool operator==(const NodeRecord&) const = default;
 };
@@ -58,6 +68,21 @@ struct ProgressRecord {
 // Only a kActive volume may be attached.
 enum class VolumeState : uint8_t { kCreating, kActive, kRecovering, kDeleting };
 
+enum class MoveReason : uint8_t {
+  kDrain,     // The replica's node is draining.
+  kSeparate,  // The replica shares a node or a rack with another.
+  kBalance,   // Its store is fuller than others.
+};
+
+// The replacement of a voter that is intact. It lasts while the layout has a fourth member.
+struct ReplicaMove {
+  uint64_t replica_id = 0;  // Of the voter that will be removed.
+  MoveReason reason = MoveReason::kDrain;
+
+  bool operator==(const ReplicaMove&) const = default;
+};
+
+std::string_view GetMoveReasonName(MoveReason reason);
 std::string_view GetVolumeStateName(VolumeState state);
 std::string_view GetMemberRoleName(MemberRole role);
 
@@ -65,6 +90,7 @@ struct VolumeRecord {
   VolumeLayout layout;
   VolumeState state = VolumeState::kCreating;
   Revision revision = 0;  // Of its key, for compare-and-swap. It is not encoded.
+  std::optional<ReplicaMove> move;
 
   bool operator==(const VolumeRecord&) const = default;
 };

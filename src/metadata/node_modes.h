@@ -1,0 +1,33 @@
+#pragma once
+
+// A node's modes are keys of their own, because the node rewrites its record at every start. The
+// maintenance key is under a lease, so it ends on time without anyone comparing wall clocks.
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+std::string GetDrainingKey(std::string_view node_name);
+std::string GetMaintenanceKey(std::string_view node_name);
+
+// The modes of all nodes, as derived from the keys under keys::kNodeModePrefix.
+class NodeModeTable {
+ public:
+  // Records that `key` is present or absent. Other keys than the two above are ignored.
+  void SetKey(std::string_view key, bool is_present);
+  NodeMode GetMode(const std::string& node_name) const;
+
+ private:
+  std::map<std::string, NodeMode> modes_;
+};
+
+Task<Result<NodeModeTable>> ReadNodeModes(KeyValueStore& store);
+
+}  // namespace walbd
