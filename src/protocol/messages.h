@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <variant>
 
+#include "protocol/activity_messages.h"
 #include "protocol/admin_messages.h"
 #include "protocol/writer_messages.h"
 
@@ -27,13 +28,12 @@ struct Heartbeat {
 };
 
 // A message's index in this list is its type on the wire. Add new types at the end.
-using Message =
-    std::variant<Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection,
-                 FollowRequest, AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest,
-                 DataReply, AllocationReply, DetachRequest, CreateReplicaRequest,
-                 DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest, GetLayoutReply,
-                 GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
-                 ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
-                 FetchEntriesRequest, FetchEntriesReply>;
+using Message = std::variant<
+    Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection, FollowRequest,
+    AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest, DataReply, AllocationReply,
+    DetachRequest, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest,
+    GetLayoutReply, GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
+    ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply, FetchEntriesRequest,
+    FetchEntriesReply, VolumeActivity, GetActivityRequest, StoreActivity>;
 
 }  // namespace walbd

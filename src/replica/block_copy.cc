@@ -74,6 +74,8 @@ Task<Status> BlockCopy::ListBlocks() {
   }
   blocks_to_copy_ |= own_blocks_;
   progress_.remaining_blocks = blocks_to_copy_.cardinality();
+  progress_.initial_blocks = progress_.remaining_blocks;
+  progress_.start_time = core_.loop.GetTime();
   progress_.total_blocks = std::max(progress_.total_blocks, progress_.remaining_blocks);
   co_return Status();
 }

@@ -14,6 +14,13 @@ namespace walbd {
 struct CopyProgress {
   uint64_t total_blocks = 0;
   uint64_t remaining_blocks = 0;
+  // Of the current attempt.
+  TimePoint start_time;
+  uint64_t initial_blocks = 0;
+
+  uint64_t GetBlocksPerSecond(TimePoint now) const {
+    return (initial_blocks - remaining_blocks) * 1000 / ((now - start_time) / 1ms + 1);
+  }
 };
 
 // One attempt to copy the blocks that a resyncing replica lacks from one source, starting at the

@@ -27,6 +27,8 @@ class Follower {
 
   // False while it has yet to reach the entries that the writer sends.
   bool IsCurrent() const;
+  // The last entry that is queued or in the log.
+  LogPosition GetReceivedPosition() const { return queue_.GetLastPosition(); }
 
  private:
   void SendProgress();

@@ -46,6 +46,7 @@ ReplicaStatus Replica::GetStatus() const {
       .commit_seq = core_.resync_base ? core_.resync_base->seq : log.GetCommitSeq(),
       .resync_total_blocks = resyncer_.GetProgress().total_blocks,
       .resync_remaining_blocks = resyncer_.GetProgress().remaining_blocks,
+      .resync_blocks_per_second = resyncer_.GetProgress().GetBlocksPerSecond(core_.loop.GetTime()),
       .damaged_block_count = repairer_.CountDamagedBlocks(),
       .repaired_block_count = repairer_.GetRepairedBlockCount()};
   if (log.IsSuspect()) {
@@ -185,6 +186,9 @@ void Replica::OnWriterMessage(Message& message) {
     follower_->OnMark(*mark);
   } else if (auto* catch_up = std::get_if<CatchUpRequest>(&message)) {
     follower_->OnCatchUp(*catch_up);
+  } else if (const auto* report = std::get_if<VolumeActivity>(&message)) {
+    activity_.report = std::make_unique<VolumeActivity>(*report);
+    activity_.report_time = core_.loop.GetTime();
   }
 }
 
@@ -246,8 +250,12 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
     return;
   }
   reading_block_count_ += blocks.count;
-  log.Read({&blocks, 1},
-           GuardCallback([this, writer, blocks, read_id = request.read_id](BlockData data) {
+  ++activity_.started_read_count;
+  log.Read({&blocks, 1}, GuardCallback([this, writer, blocks, read_id = request.read_id,
+                                        start_time = core_.loop.GetTime()](BlockData data) {
+             ++activity_.completed_read_count;
+             core_.context.GetClientReads().Record(blocks.count * kBlockSize,
+                                                   core_.loop.GetTime() - start_time);
              reading_block_count_ -= blocks.count;
              repairer_.AddDamagedBlocks({&blocks, 1}, data);
              writer.Send(DataReply{read_id, std::move(data)});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -12,6 +13,14 @@
 #include "replica/resyncer.h"
 
 namespace walbd {
+
+// What ActivityMonitor samples.
+struct ReplicaActivity {
+  uint64_t started_read_count = 0;
+  uint64_t completed_read_count = 0;
+  std::unique_ptr<VolumeActivity> report;  // The writer's last one.
+  TimePoint report_time;
+};
 
 // One replica of a volume: decides which writer it obeys, and serves that writer.
 //
@@ -29,6 +38,11 @@ class Replica : private ReplicaLog::Observer {
   Repairer& GetRepairer() { return repairer_; }
   PeerService& GetPeerService() { return peer_service_; }
   ReplicaStatus GetStatus() const;
+  const ReplicaActivity& GetActivity() const { return activity_; }
+  // The last entry that is in the log or waits for admission to it.
+  LogPosition GetReceivedPosition() const {
+    return follower_ ? follower_->GetReceivedPosition() : core_.log.GetLastPosition();
+  }
 
   // Returns true if `request` shows that the replica has forgotten what it acknowledged.
   bool IsRolledBack(const AttachRequest& request) const;
@@ -85,6 +99,7 @@ class Replica : private ReplicaLog::Observer {
   std::optional<Follower> follower_;
   bool is_unconfirmed_;
   uint64_t reading_block_count_ = 0;
+  ReplicaActivity activity_;
   // Callbacks of the log hold it weakly: the store outlives a server that is stopping.
   std::shared_ptr<Replica*> self_ = std::make_shared<Replica*>(this);
 };

@@ -31,7 +31,9 @@ void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
 }  // namespace
 
 ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options)
-    : context_(loop, store, options), scrubber_(loop, replicas_, options) {}
+    : context_(loop, store, options),
+      scrubber_(loop, replicas_, options),
+      monitor_(context_, replicas_) {}
 
 Status ReplicaSet::Load() {
   for (ReplicaLog* log : context_.GetStore().GetReplicas()) {
@@ -49,7 +51,8 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
   std::visit(
       [&]<typename T>(T& request) {
         if constexpr (AnyOf<T, AppendRequest, ReadRequest, MarkRequest, CatchUpRequest,
-                            FollowRequest, DetachRequest>) {
+                            FollowRequest, DetachRequest, VolumeActivity>) {
+          monitor_.ScheduleCheck();
           // A writer may still be sending after it lost its claim.
           const auto claimed = client.link->claimed_replicas.find(client.tag);
           if (claimed != client.link->claimed_replicas.end())
@@ -67,6 +70,13 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
         }
       },
       message);
+}
+
+std::vector<ReplicaStatus> ReplicaSet::GetReplicaStatuses() const {
+  std::vector<ReplicaStatus> statuses;
+  statuses.reserve(replicas_.size());
+  for (const auto& [id, replica] : replicas_) statuses.push_back(replica->GetStatus());
+  return statuses;
 }
 
 Replica* ReplicaSet::FindReplica(uint64_t replica_id) {

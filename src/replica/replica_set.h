@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
+#include "replica/activity_monitor.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
 #include "replica/reply_address.h"
@@ -19,6 +21,9 @@ class ReplicaSet {
   Status Load();
   void OnRequest(Message& message, const ReplyAddress& client);
 
+  StoreActivity GetActivity() const { return monitor_.GetActivity(); }
+  std::vector<ReplicaStatus> GetReplicaStatuses() const;
+
  private:
   void Handle(AttachRequest& request, const ReplyAddress& client);
   void Handle(CreateReplicaRequest& request, const ReplyAddress& client);
@@ -26,6 +31,9 @@ class ReplicaSet {
   void Handle(SetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetStatusRequest& request, const ReplyAddress& client);
+  void Handle(GetActivityRequest& /*request*/, const ReplyAddress& client) const {
+    client.Send(GetActivity());
+  }
 
   Replica* FindReplica(uint64_t replica_id);
   // Sends an error to `client` if the replica does not exist.
@@ -34,6 +42,7 @@ class ReplicaSet {
   StoreContext context_;
   ReplicaMap replicas_;
   Scrubber scrubber_;
+  ActivityMonitor monitor_;
 };
 
 }  // namespace walbd

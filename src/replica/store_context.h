@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "io/event_loop.h"
+#include "protocol/activity_messages.h"
 #include "protocol/store_client.h"
 #include "replica/bandwidth_limiter.h"
 #include "replica/replica_options.h"
@@ -19,6 +20,7 @@ class StoreContext {
   Store& GetStore() { return store_; }
   StoreClient& GetPeers() { return peers_; }
   BandwidthLimiter& GetResyncLimiter() { return resync_limiter_; }
+  RequestTotals& GetClientReads() { return client_reads_; }
 
   // The recent busy share of the store's thread or of its flusher, whichever is higher.
   uint8_t GetUtilizationPercent();
@@ -28,6 +30,7 @@ class StoreContext {
   Store& store_;
   StoreClient peers_;
   BandwidthLimiter resync_limiter_;
+  RequestTotals client_reads_;
   TimePoint sample_time_;
   Duration sampled_loop_time_{};
   Duration sampled_flusher_time_{};

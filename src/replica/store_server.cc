@@ -92,6 +92,11 @@ class ListeningServer final : public StoreServer {
     return {};
   }
 
+  StoreActivity GetActivity() const override { return replicas_.GetActivity(); }
+  std::vector<ReplicaStatus> GetReplicaStatuses() const override {
+    return replicas_.GetReplicaStatuses();
+  }
+
  private:
   void Accept(std::unique_ptr<Stream> stream) {
     const auto connection =

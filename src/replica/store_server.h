@@ -2,9 +2,11 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "io/event_loop.h"
+#include "protocol/activity_messages.h"
 #include "replica/replica_options.h"
 #include "store/store.h"
 
@@ -18,6 +20,9 @@ class StoreServer {
                                                     const std::string& listen_address,
                                                     const ReplicaOptions& options);
   virtual ~StoreServer() = default;
+
+  virtual StoreActivity GetActivity() const = 0;
+  virtual std::vector<ReplicaStatus> GetReplicaStatuses() const = 0;
 };
 
 }  // namespace walbd

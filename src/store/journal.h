@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/duration_histogram.h"
 #include "store/device_io.h"
 #include "store/journal_format.h"
 #include "store/payload_pool.h"
@@ -85,6 +86,7 @@ class Journal {
 
   uint64_t GetBatchCount() const { return batch_count_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
+  const DurationHistogram& GetWriteLatency() const { return write_latency_; }
 
  private:
   Batch& GetOpenBatch(size_t record_size, size_t payload_size);
@@ -114,6 +116,7 @@ class Journal {
   std::deque<std::pair<uint64_t, Callback<>>> durable_callbacks_;  // With the position they await.
   uint64_t batch_count_ = 0;
   uint64_t written_bytes_ = 0;
+  DurationHistogram write_latency_;
   Timer submit_timer_;
   Timer commit_timer_;
   Timer callback_timer_;

@@ -41,6 +41,9 @@ class DiskStore final : public Store {
             .durable_position = core_.journal.GetDurablePosition() + progress_offset_};
   }
   StoreStatistics GetStatistics() const override;
+  const DurationHistogram& GetJournalWriteLatency() const override {
+    return core_.journal.GetWriteLatency();
+  }
   bool WasClosedCleanly() const override { return was_closed_cleanly_; }
   std::vector<ReplicaLog*> GetReplicas() override;
   Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/duration_histogram.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
@@ -60,6 +61,8 @@ class Store {
   virtual StoreIdentity GetIdentity() const = 0;
   virtual StoreProgress GetProgress() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
+  // From the submission of each journal write to its completion.
+  virtual const DurationHistogram& GetJournalWriteLatency() const = 0;
   // False if the previous boot ended without Close.
   virtual bool WasClosedCleanly() const = 0;
 

@@ -79,9 +79,10 @@ class MemberSession : private Exchange::Handler {
   bool SendEntries(LogWindow& window, const LogMarks& marks);
   void SendCatchUp(const CatchUpRequest& request);
   bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
-  // The next two require that the member is following.
+  // The next three require that the member is following.
   void SendMarks(const LogMarks& marks, uint64_t confirmation_round = 0);
   void SendRead(const ReadRequest& request) { exchange_->Send(request); }
+  void SendActivity(const VolumeActivity& activity) { exchange_->Send(activity); }
 
   // Makes the next SendEntries renew the catch-up request.
   void InvalidateCatchUp() { is_catch_up_current_ = false; }

@@ -87,6 +87,22 @@ std::string Replicator::DescribeState() const {
   return text;
 }
 
+uint64_t Replicator::CountLaggingEntries() const {
+  uint64_t lowest_seq = marks_.commit_seq;
+  for (const auto& member : members_) {
+    const uint64_t durable_seq = member->GetProgress().durable_seq;
+    if (durable_seq == 0 || member->GetMember().role == MemberRole::kLearner) continue;
+    lowest_seq = std::min(lowest_seq, durable_seq);
+  }
+  return marks_.commit_seq - lowest_seq;
+}
+
+void Replicator::ReportActivity(const VolumeActivity& activity) {
+  for (const auto& member : members_) {
+    if (member->IsFollowing()) member->SendActivity(activity);
+  }
+}
+
 void Replicator::OnAttachEvent(MemberSession& member) {
   reads_.OnMemberLost(member);
   for (const auto& other : members_) other->InvalidateCatchUp();  // Their sources changed.

@@ -27,6 +27,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   const VolumeLayout& GetLayout() const { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout);
   std::string DescribeState() const;
+  uint64_t CountLaggingEntries() const;
+  void ReportActivity(const VolumeActivity& activity);
 
   // `entry` is a write or zero entry without a position. `done` may be empty.
   void Append(LogEntry&& entry, Callback<Status>&& done) {

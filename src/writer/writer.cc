@@ -79,6 +79,10 @@ class ByteWriter final : public Writer {
   const VolumeLayout& GetLayout() const override { return replicator_.GetLayout(); }
   void UpdateLayout(const VolumeLayout& layout) override { replicator_.UpdateLayout(layout); }
   std::string DescribeState() const override { return replicator_.DescribeState(); }
+  uint64_t CountLaggingEntries() const override { return replicator_.CountLaggingEntries(); }
+  void ReportActivity(const VolumeActivity& activity) override {
+    replicator_.ReportActivity(activity);
+  }
   uint64_t GetSize() const override { return GetLayout().size_bytes; }
 
   void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {

@@ -42,6 +42,11 @@ class Writer : public Volume {
   virtual void UpdateLayout(const VolumeLayout& layout) = 0;
   // Describes what outstanding requests are waiting for, for a slow-request log line.
   virtual std::string DescribeState() const = 0;
+  // The most committed entries that one voter has not reported as durable. It ignores a voter that
+  // has reported nothing to this session.
+  virtual uint64_t CountLaggingEntries() const = 0;
+  // Sends `activity` to the members that follow the writer.
+  virtual void ReportActivity(const VolumeActivity& activity) = 0;
 };
 
 }  // namespace walbd

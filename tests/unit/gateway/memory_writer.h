@@ -21,6 +21,7 @@ struct MemoryVolume {
   std::optional<Error> io_error;      // Fails reads and writes.
   MemoryWriter* writer = nullptr;
   int created_writer_count = 0;
+  std::vector<VolumeActivity> reports;
 };
 
 // A Writer whose requests take effect when they complete. Blocks of zeros are holes.
@@ -38,6 +39,10 @@ class MemoryWriter final : public Writer {
   const VolumeLayout& GetLayout() const override { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout) override;
   std::string DescribeState() const override { return "no quorum"; }
+  uint64_t CountLaggingEntries() const override { return 0; }
+  void ReportActivity(const VolumeActivity& activity) override {
+    volume_.reports.push_back(activity);
+  }
 
   EventLoop& GetLoop() const { return loop_; }
   size_t GetPendingCount() const { return pending_.size(); }
