@@ -1,0 +1,1 @@
+"""The measurement of a cluster with hundreds of nodes on one machine."""
