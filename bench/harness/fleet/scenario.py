@@ -124,11 +124,11 @@ class FleetScenario:
         self.metrics |= measure_memory(self.cluster, name)
 
     def measure_status(self, prefix: str) -> None:
-        for name, options in (("status", []), ("status_json", ["--json"])):
+        for name, command in (("status", ["status"]), ("status_json", ["status", "--json"])):
             durations = []
             for _ in range(STATUS_REPEAT_COUNT):
                 start_time = time.monotonic()
-                self.cluster.run_admin_command("status", *options)
+                self.cluster.run_admin_command(*command)
                 durations.append(time.monotonic() - start_time)
             self.metrics[f"{prefix}_{name}_seconds"] = statistics.median(durations)
 
