@@ -25,6 +25,9 @@ class ElectedController final : public Controller {
   }
 
   bool IsLeader() const override { return scheduler_ != nullptr; }
+  std::optional<LeaderSummary> GetSummary() const override {
+    return scheduler_ ? scheduler_->GetSummary() : std::nullopt;
+  }
 
   Task<Status> Stop() override {
     tasks_.CancelAll();

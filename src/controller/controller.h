@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
 #include "base/task.h"
 #include "base/units.h"
 #include "controller/admin.h"
+#include "controller/health_summary.h"
 
 namespace walbd {
 
@@ -32,6 +34,8 @@ class Controller {
   virtual ~Controller() = default;
 
   virtual bool IsLeader() const = 0;
+  // Absent unless it leads and has completed a survey.
+  virtual std::optional<LeaderSummary> GetSummary() const = 0;
   // Stops all work and makes one attempt to resign, so that another controller leads at once.
   virtual Task<Status> Stop() = 0;
 };

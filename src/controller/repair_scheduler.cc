@@ -36,6 +36,16 @@ RepairScheduler::RepairScheduler(ClusterAccess cluster, const ControllerOptions&
   tasks_.Spawn(RunSurveys());
 }
 
+std::optional<LeaderSummary> RepairScheduler::GetSummary() const {
+  std::optional<LeaderSummary> summary = summary_;
+  if (!summary) return summary;
+  summary->is_mass_outage = outages_.IsMassOutage();
+  summary->queued_repair_count = queue_.size();
+  summary->running_repair_count = running_volume_names_.size();
+  summary->failed_repair_count = failures_.size();
+  return summary;
+}
+
 void RepairScheduler::SurveyFrequently() {
   busy_until_ = loop_.GetTime() + kBusyPeriod;
   interval_changed_.NotifyAll();
@@ -96,9 +106,11 @@ void RepairScheduler::QueueRepairs(const Survey& survey) {
   const Topology& topology = cache_.GetTopology();
   std::map<std::string, Failure> failures;
   queue_.clear();
+  HealthSummary& health = summary_.emplace(LeaderSummary{.survey_time = loop_.GetTime()}).health;
   for (const auto& [name, record] : cache_.GetVolumes()) {
     if (record.state != VolumeState::kActive) continue;
     const VolumeStatus volume = AssessVolume(record, topology, survey);
+    health.AddVolume(volume);
     if (!PlanRepair(volume, topology, outages_).HasWork()) continue;
     const auto failure = failures_.find(name);
     const bool has_failed = failure != failures_.end();

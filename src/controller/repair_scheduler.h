@@ -19,6 +19,9 @@ class RepairScheduler {
  public:
   RepairScheduler(ClusterAccess cluster, const ControllerOptions& options);
 
+  // Absent until the first survey has completed.
+  std::optional<LeaderSummary> GetSummary() const;
+
  private:
   struct QueuedRepair {
     std::string volume_name;
@@ -55,6 +58,7 @@ class RepairScheduler {
   std::vector<QueuedRepair> queue_;  // Each volume at most once, and none that is running.
   std::set<std::string> running_volume_names_;
   std::map<std::string, Failure> failures_;  // Of the volumes that still need repair.
+  std::optional<LeaderSummary> summary_;     // As of the last survey.
   Timer start_timer_;
   TaskGroup tasks_;
 };

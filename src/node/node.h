@@ -18,6 +18,11 @@ namespace walbd {
 // caller's loop. `loop` must not run again once the node has been destroyed.
 class Node {
  public:
+  struct StoreThread {
+    std::unique_ptr<LoopThread> thread;
+    StoreHost* host = nullptr;  // Owned by `thread`, and used only there.
+  };
+
   // `metadata` belongs to `loop` and outlives the node. Each thread has its own etcd client.
   Node(UringLoop& loop, KeyValueStore& metadata, uint64_t cluster_id, EtcdOptions etcd,
        NodeOptions options);
@@ -26,12 +31,10 @@ class Node {
   Task<Status> Start();
   Task<Status> Stop();
 
- private:
-  struct StoreThread {
-    std::unique_ptr<LoopThread> thread;
-    StoreHost* host = nullptr;  // Owned by `thread`, and used only there.
-  };
+  // Requires a successful Start.
+  const std::vector<StoreThread>& GetStoreThreads() const { return stores_; }
 
+ private:
   Status StartStoreHost(size_t index);
 
   UringLoop& loop_;

@@ -61,6 +61,10 @@ class StoreHost {
   // kServe applies in phase kOpened only. kStop closes the store and reports kStopped.
   void Execute(StoreCommand command);
 
+  const std::string& GetAddress() const { return options_.disk.advertised_address; }
+  // Null unless the store is serving.
+  const StoreServer* GetServer() const { return server_.get(); }
+
  private:
   Task<> OpenOrRebuild();
   Task<Status> Open(bool forces_format);

@@ -2,8 +2,11 @@
 
 // What a store reports about itself and its replicas.
 
+#include <array>
 #include <cstdint>
 #include <string>
+#include <string_view>
+#include <utility>
 
 #include "protocol/log_entry.h"
 
@@ -57,6 +60,11 @@ enum class ReplicaState : uint8_t {
   kSuspect,    // It may have forgotten something. It never votes again and must be replaced.
   kLast = kSuspect,
 };
+
+constexpr std::string_view GetReplicaStateName(ReplicaState state) {
+  constexpr std::array kNames{"idle", "following", "replaying", "resyncing", "suspect"};
+  return kNames.at(std::to_underlying(state));
+}
 
 struct ReplicaStatus {
   uint64_t replica_id = 0;
