@@ -10,9 +10,9 @@ Options, compared on paper:
    between full speed and a halt.
 2. **Delay each reply by the fill.** The resulting rate depends on the clients' queue depth, and the
    scale must be set for each device.
-3. **A rate relative to the measured flush rate.** It is unlimited up to a fill of 0.3, and above that
-   the flush rate times (0.9 - fill) / (fill - 0.3). The fill settles at 0.6 on any device. This is built,
-   with start-time fair queueing between replicas.
+3. **A rate relative to the measured flush rate.** It is unlimited up to a fill of 0.3, and falls to the
+   flush rate at 0.6, where the fill settles on any device. This is built, with start-time fair
+   queueing between replicas.
 
 The figures are in simulated time, with a 32 MiB journal and a block region that takes about 7,300
 writes a second (`store_test --gtest_filter='ThrottleTest.*'`). They include the transition from the
@@ -31,6 +31,35 @@ flaws there, which were fixed together:
   then slowed to half the flush rate or less. It now assumes 10,000 blocks a second until then.
 - It measured journal bytes and charged payload blocks. Headers are half the journal at depth 1 and 2% of
   it in a burst, so the unit changed just when throttling began.
+
+## A change of workload
+
+On ext4, a random load that followed a sequential prefill filled the journal to 76%, and then ran at
+half its final rate for 3 s. Two tests reproduce that on the simulated disk, with the same 76%. There
+were three causes:
+
+- **A stale rate.** Merged sequential writes flush many times faster, and the average was over one second
+  of flushing, while a burst fills a small journal in 0.3 s. The average now decays with the *admitted*
+  blocks. While the estimate is too high, admission is too fast, which in turn shortens the memory, so a
+  30-fold error is gone within a fifth of the journal. A round also reports its progress as its writes
+  complete, to both the rate and the fill.
+- **A curve that repaid the overshoot at once.** (0.9 - fill) / (fill - 0.3) admits 0.3 of the flush rate
+  at a fill of 0.76. The curve above 0.6 is now nearly flat (0.88 at 0.76) and turns down only near 0.85.
+- **Headers.** Turns were granted every 0.5 ms, so at 3,000 blocks/s a journal write held one or two
+  blocks. The fill rose while the same number of blocks came in as went out. Turns are now granted for
+  32 blocks at a time, at most 5 ms apart. That also saves synchronous writes on an overloaded device.
+
+| Worst window / median (peak fill), each row adding to the one above | Burst after sequential writes | Switch to random writes while throttled | 30 ms syncs: median blocks/s |
+|---|--:|--:|--:|
+| Before | 0.58 (76%) | 0.41 of the final rate (81%) | 6,700 |
+| Decay by admitted blocks, progress within a round, flatter curve | 0.96 (70%) | 0.52 of the final rate (83%) | 6,550 |
+| Shorter memory near the limit, still flatter curve | 0.95 (71%) | 0.57 of the final rate (84%) | 6,590 |
+| Turns of 32 blocks | 0.96 (63%) | 0.92 (78%) | 8,290 |
+
+The third row was a wrong guess: it treated the remaining dip as a slow estimate, and the cause was the
+headers. It is kept as a margin, because it makes the estimate converge within the space that is left.
+
+## Fairness
 
 **Quiet volumes.** Plain fair queueing lets an idle replica skip the queue once per step of the virtual
 time, and a bulk writer moves that time in steps of 64 blocks. The quiet volume's second write then

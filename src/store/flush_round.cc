@@ -92,7 +92,19 @@ Task<> FlushRound::Run() {
   }
   for (const auto& replica : core_.replicas)
     replica->FreeEntries(core_.journal.GetIntactPosition());
+  ReportProgress(1);
   checkpointer_.Add(std::move(result_));
+}
+
+void FlushRound::ReportProgress(double fraction) {
+  if (fraction <= reported_fraction_) return;
+  const auto size = static_cast<double>(core_.flushed_state.position - start_position_);
+  const TimePoint now = core_.loop.GetTime();
+  core_.throttle.RecordFlush(start_position_ + static_cast<uint64_t>(fraction * size),
+                             (fraction - reported_fraction_) * static_cast<double>(cost_),
+                             now - report_time_);
+  reported_fraction_ = fraction;
+  report_time_ = now;
 }
 
 void FlushRound::SelectEntries(ReplicaWork& work) const {
@@ -120,6 +132,7 @@ Task<> FlushRound::PlanEntries(ReplicaWork& work) {
   ReplicaRecord& replica = *work.replica;
   for (uint64_t seq = replica.flushed_seq + 1; seq <= work.flush_through_seq; ++seq) {
     const LogEntry& entry = replica.GetEntry(seq).entry;
+    cost_ += entry.GetCost();
     if (entry.kind == EntryKind::kZero) PlanDiscard(replica, entry.blocks);
     for (size_t index = 0; index < entry.checksums.size(); ++index) {
       // Recovery also knows a newer stable version, so this one is never needed.
@@ -260,7 +273,12 @@ Task<> FlushRound::WriteBlocks() {
     const size_t limit =
         std::min<size_t>(flusher_count_, kMaxWritingBytes / ((end - first) * kBlockSize));
     // Refilling a quarter at a time keeps the queue deep at a fraction of the resumptions.
-    if (flushers.GetCount() >= limit) co_await flushers.WaitUntilAtMost(limit * 3 / 4);
+    if (flushers.GetCount() >= limit) {
+      co_await flushers.WaitUntilAtMost(limit * 3 / 4);
+      const size_t writing_count = std::min(first, flushers.GetCount() * (end - first));
+      ReportProgress(static_cast<double>(first - writing_count) /
+                     static_cast<double>(writes_.size()));
+    }
     core_.device.Write(writes_[first].offset, std::move(data), Device::Durability::kAfterSync,
                        flushers.Start());
   }
@@ -285,7 +303,6 @@ Task<> FlushRound::RetireEntries(ReplicaWork& work) {
     replica.RecordChange(entry);
     if (entry.kind == EntryKind::kEpochStart) replica.base.flushed_epoch = MakeEpochRecord(entry);
     entry.payload = Buffer();
-    retired_cost_ += entry.GetCost();
     replica.base.flushed_seq = ++replica.flushed_seq;
     if (CountWork(entry.GetCost())) co_await Sleep(core_.loop, Duration::zero());
   }

@@ -19,8 +19,13 @@ namespace walbd {
 // - An entry leaves the dirty map only after its blocks and checksums are in place.
 class FlushRound {
  public:
-  FlushRound(StoreCore& core, Checkpointer& checkpointer, uint32_t flusher_count)
-      : core_(core), checkpointer_(checkpointer), flusher_count_(flusher_count) {}
+  // `start_time` includes any wait for the checkpointer.
+  FlushRound(StoreCore& core, Checkpointer& checkpointer, uint32_t flusher_count,
+             TimePoint start_time)
+      : core_(core),
+        checkpointer_(checkpointer),
+        flusher_count_(flusher_count),
+        report_time_(start_time) {}
 
   // Batches are added in journal order.
   void AddBatch(const Batch& batch);
@@ -30,8 +35,6 @@ class FlushRound {
 
   // Ends by handing the round to the checkpointer.
   Task<> Run();
-  // The total cost of the entries that Run flushed or skipped.
-  uint64_t GetRetiredCost() const { return retired_cost_; }
 
  private:
   struct ReplicaWork {
@@ -61,6 +64,8 @@ class FlushRound {
   Task<> RetireEntries(ReplicaWork& work);
   Task<> FreeEmptyExtents(ReplicaRecord& replica);
   void CollectCallbacks(ReplicaWork& work);
+  // Tells the throttle that `fraction` of the round is complete.
+  void ReportProgress(double fraction);
   // Returns true when the round has done enough work to yield to the event loop.
   bool CountWork(uint64_t unit_count);
 
@@ -72,7 +77,10 @@ class FlushRound {
   absl::flat_hash_set<uint32_t> discarded_extents_;  // Discarded whole, and not written since.
   uint64_t unyielded_work_ = 0;
   uint64_t appended_blocks_at_yield_ = core_.statistics.appended_blocks;
-  uint64_t retired_cost_ = 0;
+  const uint64_t start_position_ = core_.flushed_state.position;
+  uint64_t cost_ = 0;  // Of the entries that are flushed or skipped.
+  double reported_fraction_ = 0;
+  TimePoint report_time_;
   RoundResult result_;
 };
 

@@ -105,12 +105,12 @@ void Flusher::StartRoundIfDue() {
   }
   const TimePoint start_time = std::exchange(stall_start_time_, std::nullopt).value_or(now);
   if (!is_due) return;
-  round_start_time_ = start_time;
-  tasks_.Spawn(RunRound(may_spill));
+  tasks_.Spawn(RunRound(start_time, may_spill));
 }
 
-Task<> Flusher::RunRound(bool may_spill) {
-  FlushRound round(core_, checkpointer_, flusher_count_);
+Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
+  round_start_time_ = start_time;
+  FlushRound round(core_, checkpointer_, flusher_count_, start_time);
   const uint64_t start_position = core_.flushed_state.position;
   // A round's checksum updates also have to fit the checkpoint log.
   const uint64_t max_size =
@@ -125,10 +125,8 @@ Task<> Flusher::RunRound(bool may_spill) {
       round.AddReplica(*replica);
   }
   co_await round.Run();
-  const Duration duration = GetBusyTime() - busy_time_;
-  busy_time_ += duration;
+  busy_time_ = GetBusyTime();
   round_start_time_.reset();
-  if (round.GetRetiredCost() > 0) core_.throttle.RecordFlush(round.GetRetiredCost(), duration);
   check_timer_.Defer();
 }
 

@@ -32,7 +32,7 @@ class Flusher {
   Urgency GetRequestUrgency();
   bool CanServeCopies(const ReplicaRecord& replica) const;
   void StartRoundIfDue();
-  Task<> RunRound(bool may_spill);
+  Task<> RunRound(TimePoint start_time, bool may_spill);
 
   StoreCore& core_;
   const uint32_t flusher_count_;

@@ -7,17 +7,35 @@ namespace walbd {
 namespace {
 
 constexpr double kStartFill = 0.3;
-constexpr double kStopFill = 0.9;
+constexpr double kTargetFill = 0.6;
+constexpr double kStopFill = 0.85;
 constexpr double kMaxSlowdown = 16;
-constexpr double kRateMemorySeconds = 1;
-// Admissions may run this far ahead of the rate, so that they share journal writes.
-constexpr Duration kBurstTime = 1ms;
+// The flush rate is averaged while half of the space below kStopFill is admitted, within these
+// fractions of the journal.
+constexpr double kMinRateMemory = 1.0 / 32;
+constexpr double kMaxRateMemory = 1.0 / 8;
+// Admissions may run this far ahead of the rate, so that they share journal writes and headers.
+constexpr int64_t kBurstBlocks = 64;
+constexpr Duration kMinBurstTime = 1ms;
+constexpr Duration kMaxBurstTime = 10ms;
 // The virtual time moves by up to one entry, so a quiet replica needs that much credit.
 constexpr int64_t kMaxCreditBlocks = kMaxEntryBlocks;
 // Replicas with credit may run this far ahead of the rate, all together.
 constexpr int64_t kMaxDebtBlocks = 2 * kMaxCreditBlocks;
 // Shared among the delayed replicas.
 constexpr uint32_t kTotalWindowBlocks = 8192;
+
+// Returns the flush rate over the admitted rate.
+double ComputeSlowdown(double fill) {
+  if (fill <= kTargetFill)
+    return std::max(fill - kStartFill, 0.0) / (kTargetFill + kStartFill - fill);
+  const double excess = (fill - kTargetFill) / (kStopFill - kTargetFill);
+  return 1 / std::max(1 - 0.15 * excess - 0.85 * std::pow(excess, 8), 1 / kMaxSlowdown);
+}
+
+Duration ComputeBurstTime(Duration block_time) {
+  return std::clamp(kBurstBlocks * block_time, kMinBurstTime, kMaxBurstTime);
+}
 
 }  // namespace
 
@@ -32,13 +50,13 @@ bool Throttle::HasSpace() const {
   return journal_.GetHead() - journal_.GetTail() < journal_size_ / 8 * 7;
 }
 
+double Throttle::GetFill() const {
+  const uint64_t size = journal_.GetHead() - std::max(journal_.GetTail(), flush_position_);
+  return static_cast<double>(size) / static_cast<double>(journal_size_);
+}
+
 Duration Throttle::GetBlockTime() const {
-  const double fill = static_cast<double>(journal_.GetHead() - journal_.GetTail()) /
-                      static_cast<double>(journal_size_);
-  if (fill <= kStartFill) return Duration::zero();
-  const double slowdown = fill >= kStopFill
-                              ? kMaxSlowdown
-                              : std::min((fill - kStartFill) / (kStopFill - fill), kMaxSlowdown);
+  const double slowdown = ComputeSlowdown(GetFill());
   return std::chrono::duration_cast<Duration>(
       std::chrono::duration<double>(slowdown * flush_seconds_ / flushed_blocks_));
 }
@@ -47,16 +65,18 @@ bool Throttle::TryAdmit(ReplicaRecord& replica, uint32_t cost) {
   if (replica.is_throttled) return false;
   const TimePoint now = loop_.GetTime();
   const Duration block_time = GetBlockTime();
+  const Duration burst_time = ComputeBurstTime(block_time);
   replica.virtual_time = std::max(replica.virtual_time, virtual_time_ - kMaxCreditBlocks);
   const bool is_below_share =
       replica.virtual_time + cost <= virtual_time_ &&
-      next_admission_time_ <= now + kBurstTime + kMaxDebtBlocks * block_time;
+      next_admission_time_ <= now + burst_time + kMaxDebtBlocks * block_time;
   const bool has_turn = granted_replica_ == &replica || is_below_share ||
-                        (waiting_.empty() && next_admission_time_ <= now + kBurstTime);
+                        (waiting_.empty() && next_admission_time_ <= now + burst_time);
   if (has_turn && HasSpace()) {
     if (granted_replica_ == &replica) granted_replica_ = nullptr;
     if (waiting_.empty()) virtual_time_ = std::max(virtual_time_, replica.virtual_time);
     replica.virtual_time += cost;
+    admitted_blocks_ += cost;
     next_admission_time_ = std::max(next_admission_time_, now) + cost * block_time;
     return true;
   }
@@ -72,7 +92,8 @@ void Throttle::GrantTurns() {
   if (waiting_.empty()) return;
   loop_.CountEvent(HasSpace() ? "store.throttled" : "store.journal_full");
   total_delay_ += now - std::exchange(waiting_since_, now);
-  while (!waiting_.empty() && HasSpace() && next_admission_time_ <= now + kBurstTime) {
+  const Duration burst_time = ComputeBurstTime(GetBlockTime());
+  while (!waiting_.empty() && HasSpace() && next_admission_time_ <= now + burst_time) {
     ReplicaRecord& replica = *waiting_.extract(waiting_.begin()).mapped();
     replica.is_throttled = false;
     virtual_time_ = std::max(virtual_time_, replica.virtual_time);
@@ -82,7 +103,7 @@ void Throttle::GrantTurns() {
   }
   grant_timer_.Stop();
   if (!waiting_.empty() && HasSpace())
-    grant_timer_.Start(next_admission_time_ - now - kBurstTime / 2);
+    grant_timer_.Start(next_admission_time_ - now - burst_time / 2);
 }
 
 void Throttle::Remove(ReplicaRecord& replica) {
@@ -95,17 +116,22 @@ uint32_t Throttle::GetWindowBlocks() const {
                               kMaxUnstableBlocks / 2);
 }
 
-void Throttle::RecordFlush(uint64_t block_count, Duration duration) {
-  const double seconds = std::chrono::duration<double>(duration).count();
-  const double decay = std::min(std::exp(-seconds / kRateMemorySeconds), 0.9);
-  flushed_blocks_ = decay * flushed_blocks_ + static_cast<double>(block_count);
-  flush_seconds_ = decay * flush_seconds_ + seconds;
+void Throttle::RecordFlush(uint64_t position, double block_count, Duration duration) {
+  flush_position_ = position;
+  if (block_count == 0) return;
+  const auto admitted_size = static_cast<double>(std::exchange(admitted_blocks_, 0) * kBlockSize);
+  const double memory = std::clamp((kStopFill - GetFill()) / 2, kMinRateMemory, kMaxRateMemory);
+  const double decay = std::exp(-admitted_size / (memory * static_cast<double>(journal_size_)));
+  flushed_blocks_ = decay * flushed_blocks_ + block_count;
+  flush_seconds_ = decay * flush_seconds_ + std::chrono::duration<double>(duration).count();
 }
 
 void Throttle::OnSpaceFreed() {
   // A debt that was run up at a far lower rate must not outlast the shortage.
-  next_admission_time_ = std::min(
-      next_admission_time_, loop_.GetTime() + kBurstTime + 2 * kMaxDebtBlocks * GetBlockTime());
+  const Duration block_time = GetBlockTime();
+  next_admission_time_ =
+      std::min(next_admission_time_,
+               loop_.GetTime() + ComputeBurstTime(block_time) + 2 * kMaxDebtBlocks * block_time);
   if (!waiting_.empty()) grant_timer_.Defer();
 }
 

@@ -13,10 +13,10 @@ namespace walbd {
 
 // Paces appends when the flusher falls behind (journal/throttle.md).
 //
-// Up to 30% of the journal, nothing is delayed. Above that the admitted rate is the measured flush
-// rate times (0.9 - fill) / (fill - 0.3): it falls continuously, and equals the flush rate at 60%.
-// Delayed replicas are served by start-time fair queueing, and one that has used less than its
-// share is not delayed at all.
+// Up to 30% of the journal, nothing is delayed. Above that the admitted rate falls continuously,
+// and equals the measured flush rate at 60%. Beyond 60% it falls slowly at first, so that a journal
+// that has absorbed a burst drains without a dip in the rate. Delayed replicas are served by
+// start-time fair queueing, and one that has used less than its share is not delayed at all.
 class Throttle {
  public:
   Throttle(EventLoop& loop, const Journal& journal, uint64_t journal_size);
@@ -26,14 +26,17 @@ class Throttle {
   void Remove(ReplicaRecord& replica);
   uint32_t GetWindowBlocks() const;
 
-  // The flusher passed entries with a total cost of `block_count` in `duration`.
-  void RecordFlush(uint64_t block_count, Duration duration);
+  // The flusher advanced to about `position`, and passed entries with a total cost of `block_count`
+  // in `duration`. It reports many times in a round.
+  void RecordFlush(uint64_t position, double block_count, Duration duration);
   void OnSpaceFreed();
 
   Duration GetTotalDelay() const { return total_delay_; }
 
  private:
   bool HasSpace() const;
+  // Unlike the tail, it follows the flusher's progress within a round.
+  double GetFill() const;
   // Returns the time that one block takes at the admitted rate.
   Duration GetBlockTime() const;
   void GrantTurns();
@@ -41,10 +44,13 @@ class Throttle {
   EventLoop& loop_;
   const Journal& journal_;
   const uint64_t journal_size_;
-  // Both decay, so that their ratio is the recent flush rate. The initial values assume a slow
-  // device, and the first round outweighs them.
+  // Their ratio is the recent flush rate. Both decay with the admitted blocks, not with time, so a
+  // stale rate is forgotten before it can fill the journal. The initial values assume a slow
+  // device.
   double flushed_blocks_ = 1;
   double flush_seconds_ = 1e-4;
+  uint64_t admitted_blocks_ = 0;  // Since the last decay.
+  uint64_t flush_position_ = 0;
   TimePoint next_admission_time_;
   int64_t virtual_time_ = 0;
   absl::btree_map<std::pair<int64_t, uint64_t>, ReplicaRecord*>

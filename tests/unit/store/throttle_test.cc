@@ -38,17 +38,27 @@ class ThrottleTest : public testing::Test {
     return block_count;
   }
 
+  // Sequential writes merge, so the flusher passes them many times faster than random writes.
+  WriteLoad& AddSequentialLoad() {
+    WriteLoad& load = AddLoad({.queue_depth = 8, .entry_blocks = kMaxEntryBlocks});
+    load.RunUntilWritten(8 * kJournalSize);
+    return load;
+  }
+
   // Includes the transition from the unthrottled rate.
   void ExpectSmoothRate() {
     std::vector<uint64_t> window_blocks;
-    for (int window = 0; window < 40; ++window) {
+    uint64_t peak_size = 0;
+    for (int window = 0; window < 60; ++window) {
       const uint64_t block_count = CountCompletedBlocks();
       harness.simulation.RunFor(100ms);
       window_blocks.push_back(CountCompletedBlocks() - block_count);
+      peak_size = std::max(peak_size, harness.store->GetStatistics().journal_unflushed_bytes);
     }
     const uint64_t median = GetQuantile(window_blocks, 0.5);
     const uint64_t minimum = std::ranges::min(window_blocks);
-    fmt::print("blocks per 100 ms: minimum {}, median {}\n", minimum, median);
+    fmt::print("blocks per 100 ms: minimum {}, median {}; peak fill {}%\n", minimum, median,
+               100 * peak_size / kJournalSize);
     EXPECT_GT(harness.store->GetStatistics().throttle_delay_ns, 0U);
     EXPECT_GE(minimum * 10, median * 7);
     EXPECT_GT(median, 0U);
@@ -74,6 +84,21 @@ TEST_F(ThrottleTest, F1SlowSyncsSlowDownSmoothly) {
   harness.disk.GetOptions().get_extra_delay = [](sim::DiskOperation operation, uint64_t, uint64_t) {
     return operation == sim::DiskOperation::kSync ? 30ms : 0ms;
   };
+  for (int index = 0; index < 4; ++index) AddLoad({.queue_depth = 32});
+  ExpectSmoothRate();
+}
+
+TEST_F(ThrottleTest, F1RandomBurstAfterSequentialWritesSlowsDownSmoothly) {
+  AddSequentialLoad().Stop();
+  harness.WaitUntilDrained();
+  for (int index = 0; index < 4; ++index) AddLoad({.queue_depth = 32});
+  ExpectSmoothRate();
+}
+
+TEST_F(ThrottleTest, F1SwitchToRandomWritesWhileThrottledSlowsDownSmoothly) {
+  harness.SetDelay(sim::DiskOperation::kWrite, harness.GetBlockRegion(), 5ms);
+  AddSequentialLoad().Stop();
+  ASSERT_GT(harness.store->GetStatistics().throttle_delay_ns, 0U);
   for (int index = 0; index < 4; ++index) AddLoad({.queue_depth = 32});
   ExpectSmoothRate();
 }
