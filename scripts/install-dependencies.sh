@@ -29,6 +29,7 @@ build_packages=(
 )
 
 test_packages=(
+  busybox-static
   clang-19
   clang-format-19
   clang-tidy-19
@@ -43,6 +44,7 @@ test_packages=(
   libgmock-dev
   libgtest-dev
   libnbd-bin
+  libvirt-clients
   llvm-19
   mypy
   nbdkit
@@ -51,8 +53,10 @@ test_packages=(
   python3-pytest
   python3-pytest-xdist
   python3-tomli-w
+  qemu-system-x86
   qemu-utils
   shellcheck
+  sqlite3
 )
 
 bench_packages=(fio nbdkit python3-matplotlib)
@@ -74,6 +78,25 @@ if ! command -v dpkg-query >/dev/null; then
   exit 0
 fi
 
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# The tests boot this kernel in QEMU. Installing its package would add it to the host's boot menu.
+guest_kernel_directory=/var/cache/walbd-guest-kernel
+if [[ ${1:-} == test && ! -d $guest_kernel_directory ]]; then
+  run_as_root apt-get -qq update
+  kernel_package=$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 |
+    awk '$1 == "Depends:" {print $2}')
+  echo "Unpacking $kernel_package into $guest_kernel_directory"
+  download_directory=$(mktemp --directory)
+  chmod 755 "$download_directory"
+  (cd "$download_directory" && apt-get -qq download "$kernel_package")
+  run_as_root dpkg-deb --extract "$download_directory"/*.deb "$guest_kernel_directory.new"
+  run_as_root mv "$guest_kernel_directory.new" "$guest_kernel_directory"
+  rm -r "$download_directory"
+fi
+
 mapfile -t missing_packages < <(
   comm -23 <(printf '%s\n' "${packages[@]}" | sort) \
     <(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' |
@@ -82,10 +105,6 @@ mapfile -t missing_packages < <(
 if ((${#missing_packages[@]} == 0)); then
   exit 0
 fi
-
-run_as_root() {
-  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
-}
 
 echo "Installing ${missing_packages[*]}"
 run_as_root apt-get -qq update
