@@ -177,4 +177,18 @@ class TaskGroup {
   std::list<std::coroutine_handle<>> roots_;
 };
 
+template <typename T>
+using TaskResult = std::optional<std::conditional_t<std::is_void_v<T>, std::monostate, T>>;
+
+// Sets `result` when `task` finishes, for code that is not a coroutine.
+template <typename T>
+Task<> StoreResult(Task<T> task, TaskResult<T>& result) {
+  if constexpr (std::is_void_v<T>) {
+    co_await std::move(task);
+    result.emplace();
+  } else {
+    result.emplace(co_await std::move(task));
+  }
+}
+
 }  // namespace walbd

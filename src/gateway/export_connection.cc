@@ -39,6 +39,7 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   requests_[index].operation = {};
   free_indexes_.push_back(index);
   outstanding_memory_bytes_ -= request.memory_bytes;
+  context_.loop.RecordRequestLatency(context_.loop.GetTime() - request.start_time);
   if (is_closed_ && GetOutstandingCount() == 0) context_.owner.OnConnectionStateChanged();
   return request;
 }

@@ -8,8 +8,9 @@
 #include <utility>
 
 #include "gateway/export_router.h"
+#include "gateway/loop_worker.h"
 #include "gateway/nbd/server.h"
-#include "gateway/worker_thread.h"
+#include "io/loop_pool.h"
 #include "metadata/catalog.h"
 #include "metadata/registration.h"
 
@@ -19,9 +20,9 @@ namespace {
 constexpr size_t kMaxThreadCount = 256;
 constexpr Duration kClusterIdRetryDelay = 200ms;
 
-// A gateway shares its host with the VMs that it serves, and fewer threads batch better.
+// Unused threads cost nothing, but each loop has its own connections to the stores.
 size_t GetDefaultThreadCount() {
-  constexpr size_t kCoresPerThread = 8;
+  constexpr size_t kCoresPerThread = 2;
   constexpr size_t kMaxDefaultThreadCount = 8;
   return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
                             kMaxDefaultThreadCount);
@@ -90,18 +91,22 @@ class ThreadedGateway final : public Gateway {
  private:
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
+    std::vector<UringLoop*> loops;
     while (workers_.size() < count) {
-      Result<std::unique_ptr<WorkerThread>> worker =
-          WorkerThread::Start(loop, {.thread_name = fmt::format("gateway-io{}", workers_.size()),
-                                     .cluster_id = cluster_id,
-                                     .owner_name = options.name});
+      Result<std::unique_ptr<LoopWorker>> worker =
+          LoopWorker::Create(loop, {.cluster_id = cluster_id, .owner_name = options.name});
       if (!worker) return std::unexpected(std::move(worker.error()));
+      loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));
     }
+    Result<std::unique_ptr<LoopPool>> pool = LoopPool::Start("gateway-io", std::move(loops));
+    if (!pool) return std::unexpected(std::move(pool.error()));
+    pool_ = std::move(*pool);
     return {};
   }
 
-  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::vector<std::unique_ptr<LoopWorker>> workers_;
+  std::unique_ptr<LoopPool> pool_;
   std::optional<ExportRouter> router_;
   std::optional<nbd::Server> nbd_server_;
   std::optional<Registration> registration_;

@@ -48,7 +48,7 @@ class LoopThread {
  private:
   LoopThread() = default;
 
-  void RunThread(const std::string& name, std::promise<Status> started);
+  void RunThread(std::promise<Status> started);
 
   std::unique_ptr<UringLoop> loop_;
   std::vector<std::shared_ptr<void>> objects_;

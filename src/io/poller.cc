@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "io/clock.h"
 #include "io/system_error.h"
 
 namespace walbd {
@@ -35,8 +36,7 @@ void Poller::Registration::Remove() {
 }
 
 bool Poller::Wait(std::optional<Duration> timeout) {
-  const Duration limit = std::max(timeout.value_or(Duration::zero()), Duration::zero());
-  const timespec time{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
+  const timespec time = ToTimespec(timeout.value_or(Duration::zero()));
   const int count = ::epoll_pwait2(epoll_.Get(), events_.data(), static_cast<int>(events_.size()),
                                    timeout ? &time : nullptr, nullptr);
   WALBD_CHECK(count >= 0 || errno == EINTR);

@@ -44,6 +44,9 @@ class Poller {
 
   explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
 
+  // Readable while a registered descriptor is ready.
+  int GetDescriptor() const { return epoll_.Get(); }
+
   // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
   // A signal or an io_uring completion may end the wait early.
   bool Wait(std::optional<Duration> timeout);

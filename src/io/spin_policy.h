@@ -16,7 +16,8 @@ class SpinPolicy {
  public:
   static constexpr Duration kSpinLimit = 200us;
 
-  bool ShouldSpin(TimePoint now) const { return credit_ >= kSpinLimit && now >= suspended_until_; }
+  bool AreWaitsShort() const { return credit_ >= kSpinLimit; }
+  bool ShouldSpin(TimePoint now) const { return AreWaitsShort() && now >= suspended_until_; }
 
   // Records a wait of `duration` that ended with an event, with or without sleeping.
   void RecordWait(Duration duration) {

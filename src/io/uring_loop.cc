@@ -1,12 +1,11 @@
 #include "io/uring_loop.h"
 
-#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
 
-#include <algorithm>
 #include <cerrno>
 
+#include "io/clock.h"
 #include "io/poller.h"
 #include "io/ring.h"
 #include "io/socket_listener.h"
@@ -15,8 +14,6 @@
 
 namespace walbd {
 namespace {
-
-TimePoint ReadClock() { return std::chrono::steady_clock::now(); }
 
 struct ReadableWatch final : Watch {
   ReadableWatch(Poller& poller, std::move_only_function<void()> on_readable)
@@ -82,14 +79,25 @@ void UringLoop::RunPostedFunctions() {
 }
 
 void UringLoop::RunIteration() {
-  WALBD_CHECK(!iteration_time_);
-  // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
-  const bool has_output =
-      !socket_context_->streams_to_flush.empty() || (ring_ && ring_->HasSubmissions());
-  const TimePoint deadline =
-      has_output ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
-  if (!PollEvents(deadline)) WaitForEvents(deadline);
+  UringLoop* const self = this;
+  if (!waiter_.Wait({&self, 1}).empty()) HandleEvents();
+}
 
+int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
+
+TimePoint UringLoop::GetWorkDeadline() const {
+  // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
+  const bool has_work = !socket_context_->streams_to_flush.empty() ||
+                        (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
+  return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
+}
+
+bool UringLoop::CollectEvents(std::optional<Duration> timeout) {
+  WALBD_CHECK(!iteration_time_);
+  return poller_->Wait(timeout);
+}
+
+void UringLoop::HandleEvents() {
   iteration_time_ = ReadClock();
   poller_->DispatchEvents();
   if (ring_) ring_->DispatchCompletions();
@@ -98,30 +106,6 @@ void UringLoop::RunIteration() {
   socket_context_->FlushStreams();
   busy_time_.store(GetBusyTime() + (ReadClock() - *iteration_time_), std::memory_order_relaxed);
   iteration_time_.reset();
-}
-
-bool UringLoop::PollEvents(TimePoint deadline) {
-  return poller_->Wait(Duration::zero()) || (ring_ && ring_->HasCompletions()) ||
-         ReadClock() >= deadline;
-}
-
-void UringLoop::WaitForEvents(TimePoint deadline) {
-  const TimePoint start = ReadClock();
-  TimePoint now = start;
-  bool is_ready = false;
-  if (spin_policy_.ShouldSpin(start)) {
-    while (!is_ready && now - start <= SpinPolicy::kSpinLimit) {
-      ::sched_yield();  // The thread that will produce the event may be waiting for this core.
-      is_ready = PollEvents(deadline);
-      now = ReadClock();
-    }
-    spin_policy_.RecordSpin(start, now);
-  }
-  if (!is_ready) {
-    poller_->Wait(deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - now));
-    now = ReadClock();
-  }
-  spin_policy_.RecordWait(now - start);
 }
 
 std::map<std::string, uint64_t> UringLoop::GetEventCounts() const {

@@ -17,8 +17,8 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/event_loop.h"
+#include "io/event_waiter.h"
 #include "io/file_descriptor.h"
-#include "io/spin_policy.h"
 
 namespace walbd {
 
@@ -39,8 +39,8 @@ class Watch {
   virtual ~Watch() = default;
 };
 
-// The production event loop. It is created, run and destroyed on one thread. Only the methods
-// marked thread-safe may be called from another.
+// The production event loop. One thread at a time uses it, and always the same one if it has a
+// Ring. Only the methods marked thread-safe may be called from another.
 //
 // Disk I/O goes through io_uring. Sockets use epoll and non-blocking system calls
 // (journal/socket-io.md). An iteration handles ready descriptors, disk completions and timers, then
@@ -60,12 +60,21 @@ class UringLoop final : public EventLoop {
   // Handles events until `task` has finished, and returns its result. Stop does not interrupt it.
   template <typename T>
   T RunTask(Task<T> task) {
-    std::optional<std::conditional_t<std::is_void_v<T>, std::monostate, T>> result;
+    TaskResult<T> result;
     TaskGroup group;
     group.Spawn(StoreResult(std::move(task), result));
     while (!result) RunIteration();
     if constexpr (!std::is_void_v<T>) return std::move(*result);
   }
+
+  // The steps of an iteration, for a thread that runs several loops (see EventWaiter).
+  // Readable while CollectEvents would return true.
+  int GetDescriptor() const;
+  // Returns when the loop has work even without an event. It may be in the past.
+  TimePoint GetWorkDeadline() const;
+  // Waits for at most `timeout`, or without limit. If it returns true, HandleEvents follows.
+  bool CollectEvents(std::optional<Duration> timeout);
+  void HandleEvents();
 
   // Thread-safe. Returns the totals of CountEvent.
   std::map<std::string, uint64_t> GetEventCounts() const;
@@ -94,23 +103,9 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<Stream> Connect(const std::string& address) override;
 
  private:
-  template <typename T, typename Value>
-  static Task<> StoreResult(Task<T> task, std::optional<Value>& result) {
-    if constexpr (std::is_void_v<T>) {
-      co_await std::move(task);
-      result.emplace();
-    } else {
-      result.emplace(co_await std::move(task));
-    }
-  }
-
   UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event);
 
   void RunIteration();
-  // Collects events without blocking. Returns whether there is anything to handle.
-  bool PollEvents(TimePoint deadline);
-  // Polls and then sleeps until there is an event or `deadline` has passed.
-  void WaitForEvents(TimePoint deadline);
   void RunPostedFunctions();
 
   std::unique_ptr<Poller> poller_;
@@ -119,7 +114,7 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<Watch> ring_watch_;
   FileDescriptor wakeup_event_;
   std::unique_ptr<Watch> wakeup_watch_;
-  SpinPolicy spin_policy_;
+  EventWaiter waiter_;
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
   std::atomic<Duration> busy_time_{};
   std::atomic<bool> is_stop_requested_ = false;

@@ -109,18 +109,9 @@ class Simulation {
 
 template <typename T>
 T Simulation::RunTask(Task<T> task, Duration timeout) {
-  using Value = std::conditional_t<std::is_void_v<T>, std::monostate, T>;
-  std::optional<Value> result;
-  auto store_result = [](Task<T> inner, std::optional<Value>& output) -> Task<> {
-    if constexpr (std::is_void_v<T>) {
-      co_await std::move(inner);
-      output.emplace();
-    } else {
-      output.emplace(co_await std::move(inner));
-    }
-  };
+  TaskResult<T> result;
   TaskGroup tasks;
-  tasks.Spawn(store_result(std::move(task), result));
+  tasks.Spawn(StoreResult(std::move(task), result));
   const bool task_finished_before_timeout =
       RunUntil([&result] { return result.has_value(); }, timeout);
   WALBD_CHECK(task_finished_before_timeout && result.has_value());

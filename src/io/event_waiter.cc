@@ -1,0 +1,68 @@
+#include "io/event_waiter.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <thread>
+
+#include "base/check.h"
+#include "io/clock.h"
+#include "io/uring_loop.h"
+
+namespace walbd {
+
+std::span<UringLoop* const> EventWaiter::Wait(std::span<UringLoop* const> loops) {
+  CollectEvents(loops, Duration::zero());
+  if (!ready_loops_.empty()) return ready_loops_;
+  const TimePoint start = ReadClock();
+  TimePoint now = start;
+  if (spin_policy_.AreWaitsShort() && coalescing_delay_ > Duration::zero()) {
+    std::this_thread::sleep_for(coalescing_delay_);
+    CollectEvents(loops, Duration::zero());
+    // The wait would have been at most this long.
+    now = start + coalescing_delay_;
+  } else if (spin_policy_.ShouldSpin(start)) {
+    while (ready_loops_.empty() && now - start <= SpinPolicy::kSpinLimit) {
+      ::sched_yield();  // The thread that will produce the event may be waiting for this core.
+      CollectEvents(loops, Duration::zero());
+      now = ReadClock();
+    }
+    spin_policy_.RecordSpin(start, now);
+  }
+  if (ready_loops_.empty()) {
+    TimePoint deadline = TimePoint::max();
+    for (const UringLoop* loop : loops) deadline = std::min(deadline, loop->GetWorkDeadline());
+    CollectEvents(loops, deadline == TimePoint::max()
+                             ? std::nullopt
+                             : std::optional(std::max(deadline, now) - now));
+    now = ReadClock();
+  }
+  spin_policy_.RecordWait(now - start);
+  return ready_loops_;
+}
+
+void EventWaiter::CollectEvents(std::span<UringLoop* const> loops,
+                                std::optional<Duration> timeout) {
+  const bool is_shared = loops.size() > 1;
+  if (is_shared) {
+    descriptors_.clear();
+    for (const UringLoop* loop : loops) {
+      descriptors_.push_back({.fd = loop->GetDescriptor(), .events = POLLIN});
+    }
+    const timespec time = ToTimespec(timeout.value_or(Duration::zero()));
+    const int count =
+        ::ppoll(descriptors_.data(), descriptors_.size(), timeout ? &time : nullptr, nullptr);
+    WALBD_CHECK(count >= 0 || errno == EINTR);
+    timeout = Duration::zero();
+  }
+  ready_loops_.clear();
+  for (size_t index = 0; index < loops.size(); ++index) {
+    UringLoop* loop = loops[index];
+    const bool has_events =
+        (!is_shared || descriptors_[index].revents != 0) && loop->CollectEvents(timeout);
+    if (has_events || loop->GetWorkDeadline() <= ReadClock()) ready_loops_.push_back(loop);
+  }
+}
+
+}  // namespace walbd

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <poll.h>
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/units.h"
+#include "io/spin_policy.h"
+
+namespace walbd {
+
+class UringLoop;
+
+// Waits on behalf of one thread until one of the loops that it runs has work. It polls before it
+// sleeps when its SpinPolicy says so.
+class EventWaiter {
+ public:
+  // Returns the loops whose HandleEvents must be called before the next Wait. It may return none.
+  std::span<UringLoop* const> Wait(std::span<UringLoop* const> loops);
+  // With a nonzero `delay`, the thread sleeps for that long instead of polling, whatever arrives.
+  // Nobody pays for waking it, and it then finds a larger batch.
+  void SetCoalescingDelay(Duration delay) { coalescing_delay_ = delay; }
+
+ private:
+  // Waits for at most `timeout`, or without limit, and fills ready_loops_.
+  void CollectEvents(std::span<UringLoop* const> loops, std::optional<Duration> timeout);
+
+  SpinPolicy spin_policy_;
+  Duration coalescing_delay_{};
+  std::vector<pollfd> descriptors_;
+  std::vector<UringLoop*> ready_loops_;
+};
+
+}  // namespace walbd

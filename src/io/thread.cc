@@ -1,0 +1,37 @@
+#include "io/thread.h"
+
+#include <pthread.h>
+
+#include <csignal>
+#include <system_error>
+#include <utility>
+
+#include "io/system_error.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxThreadNameSize = 15;
+
+void BlockAsynchronousSignals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) sigdelset(&signals, fault);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
+
+Result<std::thread> StartThread(const std::string& name, std::move_only_function<void()> function) {
+  try {
+    return std::thread([name, function = std::move(function)]() mutable {
+      BlockAsynchronousSignals();
+      ::pthread_setname_np(::pthread_self(), name.substr(0, kMaxThreadNameSize).c_str());
+      function();
+    });
+  } catch (const std::system_error& error) {
+    return MakeSystemError(error.code().value(), "cannot start the thread " + name);
+  }
+}
+
+}  // namespace walbd

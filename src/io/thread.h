@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <thread>
+
+#include "base/result.h"
+
+namespace walbd {
+
+// Runs `function` on a new thread in which asynchronous signals are blocked. The kernel keeps the
+// first 15 bytes of `name`.
+Result<std::thread> StartThread(const std::string& name, std::move_only_function<void()> function);
+
+}  // namespace walbd
