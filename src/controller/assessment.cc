@@ -75,9 +75,10 @@ void MarkLaggingMembers(std::vector<MemberStatus>& members) {
   }
 }
 
-bool IsHealthyVoter(const MemberStatus& member) {
+bool IsHealthyVoter(const MemberStatus& member, bool is_moving) {
   return member.condition == MemberCondition::kCurrent &&
-         member.member.role == MemberRole::kVoter && member.replica->damaged_block_count == 0;
+         (is_moving || member.member.role == MemberRole::kVoter) &&
+         member.replica->damaged_block_count == 0;
 }
 
 void AssessHealth(VolumeStatus& volume) {
@@ -93,10 +94,12 @@ void AssessHealth(VolumeStatus& volume) {
                                      : "its quorum is lost, and only force-recover restores it");
   }
   const bool is_unavailable = !problems.empty();
+  const bool is_moving = volume.record.move.has_value();
   for (const MemberStatus& member : volume.members) {
-    if (!IsHealthyVoter(member)) {
+    if (is_moving && member.member.role == MemberRole::kLearner) continue;
+    if (!IsHealthyVoter(member, is_moving)) {
       problems.push_back(DescribeMember(member));
-    } else if (member.replica->generation < volume.record.layout.generation) {
+    } else if (!is_moving && member.replica->generation < volume.record.layout.generation) {
       problems.push_back(fmt::format("the replica on {} has not accepted layout generation {}",
                                      member.node_name, volume.record.layout.generation));
     }
@@ -149,6 +152,12 @@ bool CanVote(const MemberStatus& member) {
 
 bool IsLost(const MemberStatus& member) {
   return !CanVote(member) && member.condition != MemberCondition::kUnreachable;
+}
+
+bool AreVotersServing(const VolumeStatus& volume) {
+  return std::ranges::all_of(volume.members, [](const MemberStatus& member) {
+    return member.member.role == MemberRole::kLearner || CanServe(member);
+  });
 }
 
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&)) {

@@ -23,6 +23,8 @@ bool CanVote(const MemberStatus& member);
 // It will never vote again, or not without an operator.
 bool IsLost(const MemberStatus& member);
 
+// Whether every member but a learner can serve.
+bool AreVotersServing(const VolumeStatus& volume);
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
 // Whether an epoch has committed under the record's layout. The first layout needs none.
 bool IsLayoutCommitted(const VolumeStatus& volume);

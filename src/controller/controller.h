@@ -23,9 +23,18 @@ struct ControllerOptions {
   Duration survey_interval = 1s;
   // The most volumes with a replica on one node that are repaired at once.
   uint32_t max_repairs_per_node = 8;
+  // The same for moves of intact replicas.
+  uint32_t max_moves_per_node = 4;
+  // Whether replicas move to even out the stores and to separate failure domains.
+  bool rebalances = true;
+  // Rebalancing waits this long after a change of nodes, an outage, a maintenance or a rebuild.
+  Duration rebalance_delay = 60s;
+  // The least time for which a deleted volume's tombstone is kept.
+  Duration tombstone_retention = std::chrono::hours(24);
 };
 
-// Competes for leadership and, while it leads, returns every volume to three current replicas.
+// Competes for leadership and, while it leads, returns every volume to three current replicas,
+// empties draining nodes and keeps the stores even.
 // Safety never depends on there being one leader. It survives any outage of etcd or the stores.
 // Destroying it is a crash.
 class Controller {

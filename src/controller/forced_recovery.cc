@@ -77,7 +77,8 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
       Placer(topology, survey)
           .PlaceReplicas(cluster.stores.GetLoop(), {.size_bytes = volume.record.layout.size_bytes,
                                                     .replica_count = kReplicaCount - 1,
-                                                    .peer_store_ids = {survivor_store_id}});
+                                                    .peer_store_ids = {survivor_store_id},
+                                                    .purpose = PlacementPurpose::kRepair});
   if (!new_members) {
     co_return MakeError(new_members.error().code, "cannot place new replicas of volume {}: {}",
                         name, new_members.error().message);
@@ -111,6 +112,7 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   layout.members.insert(layout.members.begin(), plan.survivor);
   ++layout.generation;
   plan.record.state = VolumeState::kRecovering;
+  plan.record.move.reset();
   Catalog catalog(cluster.metadata);
   Result<VolumeRecord> record = co_await catalog.UpdateVolume(plan.record);
   if (!record) co_return std::unexpected(record.error());

@@ -27,6 +27,7 @@ bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& vo
 }  // namespace
 
 void GarbageCollector::Collect(const Survey& survey) {
+  tombstone_trimmer_.Trim(cache_.GetTopology(), survey);
   if (pass_.GetTaskCount() > 0) return;
   Garbage garbage;
   FindOrphans(survey, garbage);

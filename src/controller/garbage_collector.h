@@ -7,7 +7,9 @@
 
 #include "controller/admin.h"
 #include "controller/catalog_cache.h"
+#include "controller/controller.h"
 #include "controller/survey.h"
+#include "controller/tombstone_trimmer.h"
 
 namespace walbd {
 
@@ -19,8 +21,11 @@ namespace walbd {
 class GarbageCollector {
  public:
   // `cache` outlives it.
-  GarbageCollector(ClusterAccess cluster, CatalogCache& cache, Duration abandonment_timeout)
-      : cluster_(cluster), cache_(cache), abandonment_timeout_(abandonment_timeout) {}
+  GarbageCollector(ClusterAccess cluster, CatalogCache& cache, const ControllerOptions& options)
+      : cluster_(cluster),
+        cache_(cache),
+        abandonment_timeout_(options.abandoned_operation_timeout),
+        tombstone_trimmer_(cluster.metadata, options.tombstone_retention) {}
 
   // Starts a pass in the background, unless one is running. `survey` covers every store.
   void Collect(const Survey& survey);
@@ -51,6 +56,7 @@ class GarbageCollector {
   std::map<Revision, TimePoint> first_seen_times_;
   // When a volume id without a record or a tombstone is next looked up.
   std::map<uint64_t, TimePoint> next_lookup_times_;
+  TombstoneTrimmer tombstone_trimmer_;
   TaskGroup pass_;
 };
 

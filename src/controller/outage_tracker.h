@@ -25,18 +25,26 @@ class OutageTracker {
   void Update(TimePoint now, const std::set<uint64_t>& down_store_ids, size_t down_node_count,
               size_t node_count);
 
+  // Starts the voter timeout of those of `store_ids` that are down again, as of the last Update.
+  void RestartTimeouts(const std::set<uint64_t>& store_ids);
+
   // All are as of the last Update.
-  bool IsDown(uint64_t store_id) const { return outage_start_times_.contains(store_id); }
+  bool IsDown(uint64_t store_id) const { return outages_.contains(store_id); }
   bool HasTimedOut(uint64_t store_id) const;
   bool HasLearnerTimedOut(uint64_t store_id) const;
   bool IsMassOutage() const { return is_mass_outage_; }
 
  private:
-  bool IsDownLongerThan(uint64_t store_id, Duration duration) const;
+  struct Outage {
+    TimePoint start_time;
+    TimePoint timeout_start_time;
+  };
+
+  bool HasElapsed(uint64_t store_id, TimePoint Outage::* start, Duration duration) const;
 
   const Duration timeout_;
   TimePoint update_time_;
-  std::map<uint64_t, TimePoint> outage_start_times_;
+  std::map<uint64_t, Outage> outages_;
   size_t down_node_count_ = 0;
   bool is_mass_outage_ = false;
 };

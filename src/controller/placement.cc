@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 #include <tuple>
+#include <utility>
 
 namespace walbd {
 namespace {
@@ -14,23 +15,16 @@ namespace {
 constexpr double kLoadWeight = 0.05;
 constexpr Duration kRefusalLifetime = std::chrono::minutes(5);
 
-size_t InternName(std::map<std::string, size_t>& indexes, const std::string& name) {
-  return indexes.try_emplace(name, indexes.size()).first->second;
-}
-
 }  // namespace
 
 uint64_t GenerateId(EventLoop& loop) { return std::max<uint64_t>(loop.GenerateRandom(), 1); }
 
 Placer::Placer(const Topology& topology, const Survey& survey) {
-  std::map<std::string, size_t> node_indexes;
-  std::map<std::string, size_t> rack_indexes;
   for (const auto& [store_id, location] : topology.GetStores()) {
     Store& store = stores_.emplace_back(location.record.store, location.node_name);
-    store.node_index = InternName(node_indexes, location.node_name);
-    // A node without a rack is a rack of its own.
-    store.rack_index = InternName(rack_indexes, location.rack.empty() ? "node/" + location.node_name
-                                                                      : "rack/" + location.rack);
+    store.node_index = location.node_index;
+    store.rack_index = location.rack_index;
+    store.node_mode = location.node_mode;
     const GetStatusReply* reply = survey.FindReply(store_id);
     if (reply == nullptr) continue;
     const StoreStatistics& statistics = reply->statistics;
@@ -44,6 +38,11 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
 }
 
 Placer::Store* Placer::FindStore(uint64_t store_id) {
+  const Store* store = std::as_const(*this).FindStore(store_id);
+  return store == nullptr ? nullptr : &stores_[store - stores_.data()];
+}
+
+const Placer::Store* Placer::FindStore(uint64_t store_id) const {
   const auto store = std::ranges::lower_bound(
       stores_, store_id, {}, [](const Store& candidate) { return candidate.address.store_id; });
   return store != stores_.end() && store->address.store_id == store_id ? &*store : nullptr;
@@ -79,6 +78,12 @@ void Placer::ExcludeStore(uint64_t store_id) {
   if (Store* store = FindStore(store_id)) store->is_candidate = false;
 }
 
+std::optional<uint64_t> Placer::GetFreeBytes(uint64_t store_id) const {
+  const Store* store = FindStore(store_id);
+  if (store == nullptr || !store->is_candidate) return std::nullopt;
+  return store->GetFreeBytes();
+}
+
 void Placer::RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now) {
   Store* store = FindStore(store_id);
   if (store == nullptr) return;
@@ -102,24 +107,29 @@ Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
                                    std::span<const Store* const> peers, uint64_t seed) {
   std::minstd_rand random(static_cast<uint32_t>(seed));
   Store* best_store = nullptr;
-  std::tuple<size_t, bool, bool, double> best_cost;
+  const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
+  std::tuple<bool, size_t, bool, bool, uint32_t, double> best_cost;
   for (Store& store : stores_) {
-    if (!store.is_candidate || request.size_bytes > store.GetFreeBytes()) continue;
+    if (!store.IsEligible(request.purpose) || request.size_bytes > store.GetFreeBytes() ||
+        request.required_store_id.value_or(store.address.store_id) != store.address.store_id) {
+      continue;
+    }
     bool shares_node = false;
     size_t shared_rack_count = 0;
     for (const Store* peer : peers) {
       shares_node = shares_node || peer->node_index == store.node_index;
       shared_rack_count += peer->rack_index == store.rack_index ? 1 : 0;
     }
-    if (shares_node) continue;
+    if (shares_node || shared_rack_count > request.max_shared_rack_count) continue;
     // Up to one more volume of noise. Without it, equally full stores would form the same triples
     // again and again, and only two nodes could rebuild a lost one.
     const double noise = static_cast<double>(random()) / std::minstd_rand::max();
     const double reserved_bytes = static_cast<double>(store.reserved_bytes) +
                                   (static_cast<double>(request.size_bytes) * (1 + noise));
     const std::tuple cost(
-        shared_rack_count, store.node_name == request.avoided_node_name,
-        request.is_node_busy && request.is_node_busy(store.node_name),
+        store.node_mode.is_draining, shared_rack_count, store.node_mode.is_in_maintenance,
+        replaced != nullptr && replaced->node_index == store.node_index,
+        request.get_node_activity ? request.get_node_activity(store.node_name) : 0U,
         reserved_bytes * store.load_factor / static_cast<double>(store.reservable_bytes));
     if (best_store == nullptr || cost < best_cost) {
       best_store = &store;
@@ -132,11 +142,16 @@ Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
 Error Placer::DescribeFailure(const PlacementRequest& request) const {
   std::map<size_t, uint64_t> free_bytes_by_node;
   std::set<size_t> peer_nodes;
+  std::set<size_t> excluded_nodes;
   for (const Store& store : stores_) {
     if (std::ranges::count(request.peer_store_ids, store.address.store_id) > 0) {
       peer_nodes.insert(store.node_index);
     }
     if (!store.is_candidate) continue;
+    if (!store.IsEligible(request.purpose)) {
+      excluded_nodes.insert(store.node_index);
+      continue;
+    }
     uint64_t& free_bytes = free_bytes_by_node[store.node_index];
     free_bytes = std::max(free_bytes, store.GetFreeBytes());
   }
@@ -144,17 +159,21 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
   for (const auto& [node_index, free_bytes] : free_bytes_by_node) {
     if (!peer_nodes.contains(node_index)) free_sizes.push_back(free_bytes);
   }
+  const std::string note =
+      excluded_nodes.empty()
+          ? ""
+          : fmt::format(" (excluding {} draining or in maintenance)", excluded_nodes.size());
   if (free_sizes.size() < request.replica_count) {
     return {ErrorCode::kUnavailable,
-            fmt::format("too few nodes have a working store: {} needed, {} available",
-                        request.replica_count, free_sizes.size())};
+            fmt::format("too few nodes have a working store: {} needed, {} available{}",
+                        request.replica_count, free_sizes.size(), note)};
   }
   std::ranges::sort(free_sizes, std::greater());
   return {ErrorCode::kNoSpace,
           fmt::format("the cluster is full: {} MiB is needed on each of {} nodes, and at most {} "
-                      "MiB fits; add stores or raise their overcommit ratio",
+                      "MiB fits{}; add stores or raise their overcommit ratio",
                       DivideRoundingUp(request.size_bytes, kMiB), request.replica_count,
-                      free_sizes[request.replica_count - 1] / kMiB)};
+                      free_sizes[request.replica_count - 1] / kMiB, note)};
 }
 
 }  // namespace walbd

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,19 +15,30 @@
 
 namespace walbd {
 
+// Decides which nodes are eligible. Each purpose avoids the nodes that another one excludes.
+enum class PlacementPurpose : uint8_t {
+  kCreation,  // Excludes draining nodes.
+  kRepair,    // Excludes none: a third replica anywhere is better than two.
+  kMove,      // Excludes draining nodes and nodes in maintenance.
+};
+
 struct PlacementRequest {
   uint64_t size_bytes = 0;
   size_t replica_count = 1;
   // The stores of the replicas that stay. Their nodes are excluded, and their racks are avoided.
   std::vector<uint64_t> peer_store_ids;
-  // The node of the replica that is being replaced. It is chosen only if no other is as suitable.
-  std::string avoided_node_name;
-  // Optional. A node for which it returns true is chosen only if no other is as suitable.
-  std::function<bool(const std::string& node_name)> is_node_busy;
+  PlacementPurpose purpose = PlacementPurpose::kCreation;
+  // The store of the replica that is being replaced. Its node is chosen only if no other is as
+  // suitable.
+  std::optional<uint64_t> replaced_store_id;
+  std::optional<uint64_t> required_store_id;
+  size_t max_shared_rack_count = SIZE_MAX;  // The most peers that may be in the chosen rack.
+  // Optional. Among nodes whose failure domains are as suitable, a lower value goes before space.
+  std::function<uint32_t(const std::string& node_name)> get_node_activity;
 };
 
 // Chooses stores for replicas: on distinct nodes, then on distinct racks, then the least full, with
-// a small penalty for write load. It counts its own choices as reserved space.
+// a small penalty for recent I/O. It counts its own choices as reserved space.
 class Placer {
  public:
   Placer() = default;
@@ -39,6 +51,8 @@ class Placer {
   // Gives back the space of `members`, which PlaceReplicas returned.
   void ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes);
   void ExcludeStore(uint64_t store_id);
+  // Returns the largest size that a store is offered, or nothing if it is not a candidate.
+  std::optional<uint64_t> GetFreeBytes(uint64_t store_id) const;
 
   // A store also has limits that its statistics do not show: overhead per replica, a replica count
   // and free extents. One that has refused a size is not offered that size or a larger one.
@@ -52,6 +66,7 @@ class Placer {
     std::string node_name;
     size_t node_index = 0;
     size_t rack_index = 0;
+    NodeMode node_mode;
     bool is_candidate = false;
     uint64_t reservable_bytes = 0;
     uint64_t reserved_bytes = 0;
@@ -64,8 +79,13 @@ class Placer {
       return std::min(reservable_bytes - std::min(reserved_bytes, reservable_bytes),
                       max_size_bytes);
     }
+    bool IsEligible(PlacementPurpose purpose) const {
+      return is_candidate && (purpose == PlacementPurpose::kRepair || !node_mode.is_draining) &&
+             (purpose != PlacementPurpose::kMove || !node_mode.is_in_maintenance);
+    }
   };
 
+  const Store* FindStore(uint64_t store_id) const;
   Store* FindStore(uint64_t store_id);
   // Returns null if no candidate is on another node than `peers` and has the space.
   Store* ChooseStore(const PlacementRequest& request, std::span<const Store* const> peers,

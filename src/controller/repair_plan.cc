@@ -31,63 +31,108 @@ RepairPlan ChangeRoles(RepairAction action, const VolumeStatus& volume, const Me
   return plan;
 }
 
-// A learner is cheap to replace, so it is given up sooner than a voter.
-bool NeedsReplacement(const MemberStatus& member, const OutageTracker& outages) {
+// The state of the cluster that a volume's membership depends on.
+struct ClusterState {
+  const Topology& topology;
+  const OutageTracker& outages;
+  bool is_rebuilding = false;
+
+  NodeMode GetNodeMode(const MemberStatus& member) const {
+    const StoreLocation* location = topology.FindStore(member.member.store.store_id);
+    return location == nullptr ? NodeMode() : location->node_mode;
+  }
+};
+
+// A learner is cheap to replace, so it is given up sooner than a voter. There is no reason to wait
+// for a draining node.
+bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
   if (member.condition != MemberCondition::kUnreachable) return IsLost(member);
   const uint64_t store_id = member.member.store.store_id;
-  return member.member.role == MemberRole::kLearner ? outages.HasLearnerTimedOut(store_id)
-                                                    : outages.HasTimedOut(store_id);
+  if (member.member.role == MemberRole::kLearner)
+    return cluster.outages.HasLearnerTimedOut(store_id);
+  const NodeMode mode = cluster.GetNodeMode(member);
+  return mode.is_draining && !mode.is_in_maintenance ? cluster.outages.IsDown(store_id)
+                                                     : cluster.outages.HasTimedOut(store_id);
 }
 
 RepairPlan PlanJointStep(const VolumeStatus& volume, const MemberStatus& leaving,
-                         const MemberStatus& joining, const OutageTracker& outages) {
-  if (NeedsReplacement(joining, outages) || (!CanVote(joining) && CanVote(leaving))) {
+                         const MemberStatus& joining, const ClusterState& cluster) {
+  if (NeedsReplacement(joining, cluster) || (!CanVote(joining) && CanVote(leaving)) ||
+      (!CanServe(joining) && CanServe(leaving))) {
     return ChangeRoles(RepairAction::kRevertJoint, volume, joining, std::nullopt, &leaving);
   }
-  if (IsLayoutCommitted(volume)) {
+  if (IsLayoutCommitted(volume) &&
+      (joining.condition == MemberCondition::kCurrent || !CanServe(leaving))) {
     return ChangeRoles(RepairAction::kLeaveJoint, volume, leaving, std::nullopt, &joining);
   }
   return {.is_replacing = HasQuorum(volume, CanVote)};
 }
 
-// Returns the voter whose role the learner should take, or null if none needs it. A voter that is
-// merely unreachable qualifies, because a new leader has not yet timed its outage.
-const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberStatus& learner) {
-  const auto is_voter = [&](const MemberStatus& member) { return &member != &learner; };
+// Returns the voter that the record's move removes, or null if that move should not be finished.
+const MemberStatus* FindMovedVoter(const VolumeStatus& volume, const ReplicaMove& move,
+                                   const MemberStatus& learner, const ClusterState& cluster) {
   const MemberStatus* voter = FindMember(volume, [&](const MemberStatus& member) {
-    return is_voter(member) && member.node_name == learner.node_name;
+    return member.member.replica_id == move.replica_id && &member != &learner;
   });
-  if (voter != nullptr) return CanVote(*voter) ? nullptr : voter;
-  voter = FindMember(
-      volume, [&](const MemberStatus& member) { return is_voter(member) && IsLost(member); });
-  if (voter != nullptr) return voter;
-  return FindMember(
-      volume, [&](const MemberStatus& member) { return is_voter(member) && !CanVote(member); });
+  if (voter == nullptr || !CanVote(*voter)) return voter;
+  const bool is_abandoned =
+      cluster.GetNodeMode(learner).is_draining ||
+      (move.reason == MoveReason::kDrain && !cluster.GetNodeMode(*voter).is_draining) ||
+      (move.reason == MoveReason::kBalance && cluster.is_rebuilding && !CanServe(learner));
+  return is_abandoned ? nullptr : voter;
+}
+
+// Returns the voter whose role the learner should take, or null if none needs it. A voter that
+// needs replacement takes precedence over a move. Without a move, one that is merely unreachable
+// qualifies, because a new leader has not yet timed its outage.
+const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberStatus& learner,
+                                      const ClusterState& cluster) {
+  const auto find_voter = [&](auto predicate) {
+    return FindMember(volume, [&](const MemberStatus& member) {
+      return &member != &learner && predicate(member);
+    });
+  };
+  const MemberStatus* neighbor =
+      find_voter([&](const MemberStatus& member) { return member.node_name == learner.node_name; });
+  if (neighbor != nullptr && !CanVote(*neighbor)) return neighbor;
+  const MemberStatus* voter = find_voter(IsLost);
+  if (voter == nullptr) {
+    voter =
+        find_voter([&](const MemberStatus& member) { return NeedsReplacement(member, cluster); });
+  }
+  if (voter == nullptr) {
+    voter = volume.record.move
+                ? FindMovedVoter(volume, *volume.record.move, learner, cluster)
+                : find_voter([](const MemberStatus& member) { return !CanVote(member); });
+  }
+  return neighbor == nullptr || neighbor == voter ? voter : nullptr;
 }
 
 RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learner,
-                           const OutageTracker& outages) {
-  const MemberStatus* voter = FindReplacedVoter(volume, learner);
-  if (voter == nullptr || NeedsReplacement(learner, outages)) {
+                           const ClusterState& cluster) {
+  const MemberStatus* voter = FindReplacedVoter(volume, learner, cluster);
+  if (voter == nullptr || NeedsReplacement(learner, cluster)) {
     return ChangeRoles(RepairAction::kDropLearner, volume, learner, std::nullopt);
   }
   if (!HasQuorum(volume, CanVote) || !CanVote(learner)) return {};
-  if (learner.condition == MemberCondition::kCurrent && IsLayoutCommitted(volume)) {
-    return ChangeRoles(RepairAction::kEnterJoint, volume, learner, MemberRole::kJoining, voter,
-                       MemberRole::kLeaving);
+  if (learner.condition != MemberCondition::kCurrent || !IsLayoutCommitted(volume)) {
+    return {.is_replacing = true};
   }
-  return {.is_replacing = true};
+  // With one voter down, the joint layout would need all three other members.
+  if (CanServe(*voter) && !AreVotersServing(volume)) return {};
+  return ChangeRoles(RepairAction::kEnterJoint, volume, learner, MemberRole::kJoining, voter,
+                     MemberRole::kLeaving);
 }
 
-RepairPlan PlanMembershipStep(const VolumeStatus& volume, const OutageTracker& outages) {
+RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cluster) {
   if (const MemberStatus* joining = FindRole(volume, MemberRole::kJoining)) {
-    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining, outages);
+    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining, cluster);
   }
   if (const MemberStatus* learner = FindRole(volume, MemberRole::kLearner)) {
-    return PlanLearnerStep(volume, *learner, outages);
+    return PlanLearnerStep(volume, *learner, cluster);
   }
   const MemberStatus* lost = FindMember(
-      volume, [&](const MemberStatus& member) { return NeedsReplacement(member, outages); });
+      volume, [&](const MemberStatus& member) { return NeedsReplacement(member, cluster); });
   if (lost == nullptr || !HasQuorum(volume, CanVote)) return {};
   return {.action = RepairAction::kAddLearner, .member = lost->member};
 }
@@ -109,8 +154,8 @@ RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topolog
   return plan;
 }
 
-RepairPlan PlanAction(const VolumeStatus& volume, const Topology& topology,
-                      const OutageTracker& outages) {
+RepairPlan PlanAction(const VolumeStatus& volume, const ClusterState& cluster) {
+  const Topology& topology = cluster.topology;
   const uint64_t generation = volume.record.layout.generation;
   const MemberStatus* ahead = FindMember(volume, [&](const MemberStatus& member) {
     return member.replica && member.replica->generation > generation;
@@ -121,7 +166,7 @@ RepairPlan PlanAction(const VolumeStatus& volume, const Topology& topology,
     return plan;
   }
   RepairPlan plan = PlanAddressUpdate(volume, topology);
-  if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, outages);
+  if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, cluster);
   // A lost voter may wait long for a store, and must not hold back a layout meanwhile.
   if (plan.action != RepairAction::kNone && plan.action != RepairAction::kAddLearner) return plan;
   for (const MemberStatus& member : volume.members) {
@@ -146,11 +191,21 @@ bool NeedsWriter(const VolumeStatus& volume) {
 }  // namespace
 
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
-                      const OutageTracker& outages) {
+                      const OutageTracker& outages, bool is_cluster_rebuilding) {
   WALBD_CHECK(volume.record.state == VolumeState::kActive);
-  RepairPlan plan = PlanAction(volume, topology, outages);
+  RepairPlan plan = PlanAction(volume, {topology, outages, is_cluster_rebuilding});
   plan.needs_writer = NeedsWriter(volume);
   return plan;
+}
+
+bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan) {
+  return plan.action == RepairAction::kAddLearner ||
+         (plan.is_replacing && !volume.record.move && !AreVotersServing(volume));
+}
+
+bool IsMovable(const VolumeStatus& volume, const RepairPlan& plan) {
+  return !plan.HasWork() && volume.members.size() == kReplicaCount &&
+         volume.current_replica_count == kReplicaCount;
 }
 
 }  // namespace walbd

@@ -7,6 +7,9 @@
 //
 // A step to the right that changes a quorum is taken only once the present layout is committed. A
 // step back is always safe, because every quorum so far contains a quorum of the old voters.
+//
+// A move takes the same steps for an intact voter, which the record names. That voter leaves only
+// while its successor is current, so a move never lowers the number of current replicas.
 
 #include <cstdint>
 #include <vector>
@@ -42,8 +45,14 @@ struct RepairPlan {
   bool HasWork() const { return action != RepairAction::kNone || needs_writer || is_replacing; }
 };
 
-// `volume` is in state kActive, and was assessed with `topology`.
+// `volume` is in state kActive, and was assessed with `topology`. While `is_cluster_rebuilding`, a
+// balancing move that is still copying is abandoned.
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
-                      const OutageTracker& outages);
+                      const OutageTracker& outages, bool is_cluster_rebuilding = false);
+
+// Whether `plan` works on a successor for a voter that cannot serve.
+bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan);
+// Whether a move may start.
+bool IsMovable(const VolumeStatus& volume, const RepairPlan& plan);
 
 }  // namespace walbd

@@ -16,22 +16,28 @@ constexpr size_t kBusyVolumesPerSecond = 20'000;
 // A node registers before it serves, so one survey after the change is not enough.
 constexpr Duration kBusyPeriod = 15s;
 constexpr size_t kMaxRunningRepairs = 1024;
+constexpr size_t kMaxRunningMoves = 256;
 constexpr Duration kRetryDelay = 3s;
 // Repairs that finish within this time share one pass over the queue.
 constexpr Duration kStartDelay = 5ms;
+// Balancing starts when a store's reserved fraction differs from the mean by the first share of
+// that mean, and continues until all are within the second.
+constexpr double kStartTolerance = 0.05;
+constexpr double kStopTolerance = 0.02;
 
 }  // namespace
 
 RepairScheduler::RepairScheduler(ClusterAccess cluster, const ControllerOptions& options)
     : cluster_(cluster),
       loop_(cluster.stores.GetLoop()),
-      survey_interval_(options.survey_interval),
+      options_(options),
       interval_changed_(loop_),
-      cache_(loop_, cluster.metadata, [this] { SurveyFrequently(); }),
+      cache_(loop_, cluster.metadata, [this] { OnNodesChanged(); }),
       outages_(options.node_down_timeout),
-      slots_(options.max_repairs_per_node),
-      context_{cluster, options.name, cache_, outages_, placer_, slots_},
-      garbage_collector_(cluster, cache_, options.abandoned_operation_timeout),
+      repair_slots_(options.max_repairs_per_node),
+      move_slots_(options.max_moves_per_node),
+      context_{cluster, options.name, cache_, outages_, placer_},
+      garbage_collector_(cluster, cache_, options),
       start_timer_(loop_, [this] { StartRepairs(); }) {
   tasks_.Spawn(RunSurveys());
 }
@@ -44,6 +50,15 @@ std::optional<LeaderSummary> RepairScheduler::GetSummary() const {
   summary->running_repair_count = running_volume_names_.size();
   summary->failed_repair_count = failures_.size();
   return summary;
+}
+
+void RepairScheduler::OnNodesChanged() {
+  DelayRebalancing();
+  SurveyFrequently();
+}
+
+void RepairScheduler::DelayRebalancing() {
+  rebalance_time_ = loop_.GetTime() + options_.rebalance_delay;
 }
 
 void RepairScheduler::SurveyFrequently() {
@@ -62,7 +77,7 @@ Task<> RepairScheduler::RunSurveys() {
       const Placer previous_placer = std::exchange(placer_, Placer(cache_.GetTopology(), survey));
       placer_.InheritRefusals(previous_placer, loop_.GetTime());
       TrackOutages(survey);
-      QueueRepairs(survey);
+      QueueWork(survey);
       garbage_collector_.Collect(survey);
     }
     StartRepairs();
@@ -76,95 +91,209 @@ Duration RepairScheduler::GetSurveyInterval() const {
   const size_t volumes_per_second =
       loop_.GetTime() < busy_until_ ? kBusyVolumesPerSecond : kIdleVolumesPerSecond;
   const auto volume_count = static_cast<int64_t>(cache_.GetVolumes().size());
-  return std::max(survey_interval_,
+  return std::max(options_.survey_interval,
                   Duration(1s) * volume_count / static_cast<int64_t>(volumes_per_second));
 }
 
 // A node without members does not count, so that retired nodes never add up to a mass outage.
 void RepairScheduler::TrackOutages(const Survey& survey) {
+  const Topology& topology = cache_.GetTopology();
   std::set<uint64_t> down_store_ids;
+  std::set<uint64_t> maintained_store_ids;
   std::set<std::string> down_node_names;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    if (location.node_mode.is_in_maintenance) maintained_store_ids.insert(store_id);
+  }
   for (const auto& [name, record] : cache_.GetVolumes()) {
     for (const Member& member : record.layout.members) {
       const auto reply = survey.replies.find(member.store.store_id);
       if (reply == survey.replies.end() || reply->second) continue;
-      const StoreLocation* location = cache_.GetTopology().FindStore(reply->first);
+      const StoreLocation* location = topology.FindStore(reply->first);
       if (location == nullptr || !down_store_ids.insert(reply->first).second) continue;
-      down_node_names.insert(location->node_name);
+      if (!location->node_mode.is_in_maintenance) down_node_names.insert(location->node_name);
     }
   }
   const bool was_mass_outage = outages_.IsMassOutage();
   outages_.Update(loop_.GetTime(), down_store_ids, down_node_names.size(), cache_.GetNodeCount());
+  outages_.RestartTimeouts(maintained_store_ids);
   if (outages_.IsMassOutage() && !was_mass_outage) {
     loop_.CountEvent("controller.mass_outage");
     spdlog::warn("{} of {} nodes are unreachable; delaying the replacement of their replicas",
                  down_node_names.size(), cache_.GetNodeCount());
   }
+  // The stores that are left would be balanced among themselves, and again when the others return.
+  const auto has_timed_out = [this](uint64_t store_id) { return outages_.HasTimedOut(store_id); };
+  if (!maintained_store_ids.empty() || !std::ranges::all_of(down_store_ids, has_timed_out)) {
+    DelayRebalancing();
+  }
 }
 
-void RepairScheduler::QueueRepairs(const Survey& survey) {
+void RepairScheduler::QueueWork(const Survey& survey) {
   const Topology& topology = cache_.GetTopology();
-  std::map<std::string, Failure> failures;
+  MovePlanner planner(topology, placer_);
+  past_failures_ = std::exchange(failures_, {});
   queue_.clear();
   HealthSummary& health = summary_.emplace(LeaderSummary{.survey_time = loop_.GetTime()}).health;
+  bool is_rebuilding = false;
   for (const auto& [name, record] : cache_.GetVolumes()) {
-    if (record.state != VolumeState::kActive) continue;
-    const VolumeStatus volume = AssessVolume(record, topology, survey);
-    health.AddVolume(volume);
-    if (!PlanRepair(volume, topology, outages_).HasWork()) continue;
-    const auto failure = failures_.find(name);
-    const bool has_failed = failure != failures_.end();
-    if (has_failed) failures.insert(*failure);
-    if (running_volume_names_.contains(name) ||
-        (has_failed && loop_.GetTime() < failure->second.retry_time)) {
-      continue;
+    bool is_movable = false;
+    if (record.state == VolumeState::kActive) {
+      const VolumeStatus volume = AssessVolume(record, topology, survey);
+      health.AddVolume(volume);
+      const RepairPlan plan = PlanRepair(volume, topology, outages_, context_.is_rebuilding);
+      if (plan.HasWork()) QueueRepair(volume, plan);
+      // A repair that has failed may be waiting for the space that rebalancing frees.
+      is_rebuilding = is_rebuilding || (IsRebuild(volume, plan) && !failures_.contains(name));
+      is_movable = IsMovable(volume, plan) && !running_volume_names_.contains(name);
     }
-    QueuedRepair& repair = queue_.emplace_back(name);
-    repair.has_failed = has_failed;
-    repair.current_replica_count = volume.current_replica_count;
-    repair.has_started_replacement = volume.members.size() > kReplicaCount;
-    for (const MemberStatus& member : volume.members) {
-      if (CanVote(member)) repair.node_names.push_back(member.node_name);
-    }
+    planner.AddVolume(record, is_movable);
   }
-  failures_ = std::move(failures);
+  context_.is_rebuilding = is_rebuilding;
+  if (is_rebuilding) DelayRebalancing();
+  QueueMoves(planner);
   std::ranges::stable_sort(queue_, {}, [](const QueuedRepair& repair) {
-    return std::tuple(repair.current_replica_count, repair.has_failed,
+    return std::tuple(repair.is_move, repair.current_replica_count, repair.has_failed,
                       !repair.has_started_replacement);
   });
 }
 
-void RepairScheduler::StartRepairs() {
-  std::erase_if(queue_, [this](const QueuedRepair& repair) {
-    const auto has_free_slot = [this](const std::string& name) { return slots_.HasFreeSlot(name); };
-    if (running_volume_names_.size() >= kMaxRunningRepairs ||
-        !std::ranges::all_of(repair.node_names, has_free_slot)) {
-      return false;
-    }
-    const VolumeRecord* record = cache_.FindVolume(repair.volume_name);
-    if (record != nullptr) tasks_.Spawn(RunRepair(*record, repair.node_names));
-    return true;
-  });
+void RepairScheduler::QueueRepair(const VolumeStatus& volume, const RepairPlan& plan) {
+  const VolumeLayout& layout = volume.record.layout;
+  QueuedRepair repair{.volume_name = layout.name,
+                      .generation = layout.generation,
+                      .current_replica_count = volume.current_replica_count,
+                      .has_started_replacement = layout.members.size() > kReplicaCount,
+                      .is_move = volume.record.move && AreVotersServing(volume)};
+  for (const MemberStatus& member : volume.members) {
+    if (CanVote(member)) repair.node_names.push_back(member.node_name);
+  }
+  if (plan.action == RepairAction::kAddLearner) {
+    repair.replacement.replica_id = plan.member.replica_id;
+    repair.placement =
+        MakeReplacementRequest(layout, plan.member.replica_id, PlacementPurpose::kRepair);
+  }
+  Enqueue(std::move(repair));
 }
 
-Task<> RepairScheduler::RunRepair(VolumeRecord record, std::vector<std::string> node_names) {
-  const std::string name = record.layout.name;
-  running_volume_names_.insert(name);
-  VolumeRepair repair(context_, std::move(record), node_names);
+void RepairScheduler::QueueMoves(MovePlanner& planner) {
+  for (const PlannedMove& planned : planner.GetDrainMoves()) QueueMove(planned);
+  // Stores are uneven in the middle of a bulk creation or deletion, and usually even after it.
+  const size_t volume_count = cache_.GetVolumes().size();
+  const size_t previous_count = std::exchange(surveyed_volume_count_, volume_count);
+  if (std::max(volume_count, previous_count) > std::min(volume_count, previous_count) * 101 / 100) {
+    DelayRebalancing();
+  }
+  if (!options_.rebalances || loop_.GetTime() < rebalance_time_) return;
+  const std::vector<PlannedMove> moves =
+      planner.PlanRebalancing(loop_, is_rebalancing_ ? kStopTolerance : kStartTolerance);
+  for (const PlannedMove& planned : moves) QueueMove(planned);
+  const bool is_unbalanced = std::ranges::any_of(moves, [](const PlannedMove& planned) {
+    return planned.move.reason == MoveReason::kBalance;
+  });
+  if (std::exchange(is_rebalancing_, is_unbalanced) != is_unbalanced && is_unbalanced) {
+    loop_.CountEvent("controller.rebalancing_started");
+    spdlog::info("the stores are uneven; moving replicas");
+  }
+}
+
+void RepairScheduler::QueueMove(const PlannedMove& planned) {
+  const VolumeLayout& layout = planned.record->layout;
+  QueuedRepair repair{.volume_name = layout.name,
+                      .generation = layout.generation,
+                      .current_replica_count = kReplicaCount,
+                      .is_move = true,
+                      .placement = planned.placement,
+                      .replacement = {planned.move.replica_id, planned.move.reason}};
+  for (const Member& member : layout.members) {
+    repair.node_names.push_back(cache_.GetTopology().FindStore(member.store.store_id)->node_name);
+  }
+  Enqueue(std::move(repair));
+}
+
+void RepairScheduler::Enqueue(QueuedRepair repair) {
+  const auto failure = past_failures_.find(repair.volume_name);
+  repair.has_failed = failure != past_failures_.end();
+  if (repair.has_failed) failures_.insert(*failure);
+  if (running_volume_names_.contains(repair.volume_name) ||
+      (repair.has_failed && loop_.GetTime() < failure->second.retry_time)) {
+    return;
+  }
+  queue_.push_back(std::move(repair));
+}
+
+void RepairScheduler::StartRepairs() {
+  std::vector<QueuedRepair> queue = std::exchange(queue_, {});
+  for (QueuedRepair& repair : queue) {
+    if (!TryStartRepair(repair)) queue_.push_back(std::move(repair));
+  }
+}
+
+// A move that has a learner was admitted by an earlier leader, and copies in any case.
+bool RepairScheduler::HasFreeSlot(const QueuedRepair& repair, const std::string& node_name) const {
+  if (!repair.is_move) return repair_slots_.HasFreeSlot(node_name);
+  return repair.has_started_replacement ||
+         (move_slots_.HasFreeSlot(node_name) && repair_slots_.GetUsedCount(node_name) == 0);
+}
+
+bool RepairScheduler::TryStartRepair(QueuedRepair& repair) {
+  const auto has_free_slot = [&](const std::string& name) { return HasFreeSlot(repair, name); };
+  if (running_volume_names_.size() >= (repair.is_move ? kMaxRunningMoves : kMaxRunningRepairs) ||
+      !std::ranges::all_of(repair.node_names, has_free_slot)) {
+    return false;
+  }
+  const VolumeRecord* record = cache_.FindVolume(repair.volume_name);
+  if (record == nullptr) return true;
+  if (repair.placement && record->layout.generation == repair.generation) {
+    // A repair goes to the least busy node, which is fastest. A move goes to the emptiest store.
+    PlacementRequest request = *repair.placement;
+    request.get_node_activity = [&](const std::string& name) -> uint32_t {
+      return repair.is_move ? !has_free_slot(name) : repair_slots_.GetUsedCount(name);
+    };
+    const Result<std::vector<Member>> learners = placer_.PlaceReplicas(loop_, request);
+    const StoreLocation* location =
+        learners ? cache_.GetTopology().FindStore(learners->front().store.store_id) : nullptr;
+    if (location != nullptr && !has_free_slot(location->node_name)) {
+      placer_.ReleaseReplicas(*learners, request.size_bytes);
+      return false;
+    }
+    if (location != nullptr) {
+      repair.replacement.learner = learners->front();
+      repair.node_names.push_back(location->node_name);
+    } else if (!learners && repair.replacement.move_reason == MoveReason::kDrain) {
+      RecordFailure(repair, learners.error());
+    }
+  }
+  // A repair without a store may have other work, and reports the cause itself.
+  if (repair.replacement.move_reason && !repair.replacement.learner) return true;
+  tasks_.Spawn(RunRepair(*record, std::move(repair)));
+  return true;
+}
+
+Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued) {
+  running_volume_names_.insert(queued.volume_name);
+  VolumeRepair repair(context_, std::move(record), queued.is_move ? move_slots_ : repair_slots_,
+                      queued.node_names, queued.replacement);
   const Status status = co_await repair.Run();
-  running_volume_names_.erase(name);
+  running_volume_names_.erase(queued.volume_name);
   if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
-  if (status) co_return;
-  // A lost race or a busy node is no failure: the next survey queues the volume again.
-  if (status.error().code == ErrorCode::kConflict) {
+  if (status) {
+    // The next survey deletes the old replica and plans further moves.
+    if (queued.is_move && queue_.empty()) SurveyFrequently();
+  } else if (status.error().code == ErrorCode::kConflict) {
+    // A lost race or a busy node is no failure: the next survey queues the volume again.
     SurveyFrequently();
-    co_return;
+  } else {
+    if (queued.is_move) DelayRebalancing();
+    RecordFailure(queued, status.error());
   }
-  Failure& failure = failures_[name];
+}
+
+void RepairScheduler::RecordFailure(const QueuedRepair& repair, const Error& error) {
+  Failure& failure = failures_[repair.volume_name];
   failure.retry_time = loop_.GetTime() + kRetryDelay;
-  if (std::exchange(failure.message, status.error().message) != status.error().message) {
-    spdlog::warn("cannot repair volume {} yet: {}", name, failure.message);
-  }
+  if (std::exchange(failure.message, error.message) == error.message) return;
+  spdlog::warn("cannot {} volume {} yet: {}", repair.is_move ? "move a replica of" : "repair",
+               repair.volume_name, failure.message);
 }
 
 }  // namespace walbd

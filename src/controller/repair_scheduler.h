@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -8,27 +9,37 @@
 #include "controller/catalog_cache.h"
 #include "controller/controller.h"
 #include "controller/garbage_collector.h"
+#include "controller/move_planner.h"
 #include "controller/volume_repair.h"
 
 namespace walbd {
 
 // The work of the leading controller, from its construction to its destruction. It surveys every
-// store periodically and queues the volumes that need repair, the most endangered first. A survey
-// is only a hint: each repair asks its volume's members again before it acts.
+// store periodically and queues the volumes that need repair, the most endangered first, and then
+// those with a replica to move. A survey is only a hint: each repair asks its volume's members
+// again before it acts.
+//
+// Moves have slots of their own, so they never delay the start of a repair, and one starts only on
+// nodes that take part in no repair.
 class RepairScheduler {
  public:
   RepairScheduler(ClusterAccess cluster, const ControllerOptions& options);
 
-  // Absent until the first survey has completed.
+  // Returns nothing until the first survey has ended.
   std::optional<LeaderSummary> GetSummary() const;
 
  private:
   struct QueuedRepair {
     std::string volume_name;
+    uint64_t generation = 0;
     std::vector<std::string> node_names;  // Of the members that take part.
     size_t current_replica_count = 0;
     bool has_failed = false;
     bool has_started_replacement = false;
+    bool is_move = false;
+    // Present if the first step adds a learner. Its store is chosen when the repair starts.
+    std::optional<PlacementRequest> placement;
+    Replacement replacement;
   };
 
   struct Failure {
@@ -36,29 +47,44 @@ class RepairScheduler {
     std::string message;
   };
 
+  void OnNodesChanged();
   void SurveyFrequently();
+  void DelayRebalancing();
   Task<> RunSurveys();
   Duration GetSurveyInterval() const;
   void TrackOutages(const Survey& survey);
-  void QueueRepairs(const Survey& survey);
+  void QueueWork(const Survey& survey);
+  void QueueRepair(const VolumeStatus& volume, const RepairPlan& plan);
+  void QueueMoves(MovePlanner& planner);
+  void QueueMove(const PlannedMove& planned);
+  void Enqueue(QueuedRepair repair);
   void StartRepairs();
-  Task<> RunRepair(VolumeRecord record, std::vector<std::string> node_names);
+  bool HasFreeSlot(const QueuedRepair& repair, const std::string& node_name) const;
+  // Returns false if `repair` has to wait for a slot.
+  bool TryStartRepair(QueuedRepair& repair);
+  Task<> RunRepair(VolumeRecord record, QueuedRepair queued);
+  void RecordFailure(const QueuedRepair& repair, const Error& error);
 
   ClusterAccess cluster_;
   EventLoop& loop_;
-  const Duration survey_interval_;
-  TimePoint busy_until_;  // Until then, surveys are frequent even in a large cluster.
+  const ControllerOptions options_;
+  TimePoint busy_until_;      // Until then, surveys are frequent even in a large cluster.
+  TimePoint rebalance_time_;  // Until then, only drains move replicas.
+  bool is_rebalancing_ = false;
+  size_t surveyed_volume_count_ = 0;
   Condition interval_changed_;
   CatalogCache cache_;
   OutageTracker outages_;
   Placer placer_;
-  RepairSlots slots_;
-  const RepairContext context_;
+  RepairSlots repair_slots_;
+  RepairSlots move_slots_;
+  RepairContext context_;
   GarbageCollector garbage_collector_;
   std::vector<QueuedRepair> queue_;  // Each volume at most once, and none that is running.
   std::set<std::string> running_volume_names_;
-  std::map<std::string, Failure> failures_;  // Of the volumes that still need repair.
-  std::optional<LeaderSummary> summary_;     // As of the last survey.
+  std::map<std::string, Failure> failures_;       // Of the volumes that still have work.
+  std::map<std::string, Failure> past_failures_;  // `failures_` from before the last survey.
+  std::optional<LeaderSummary> summary_;
   Timer start_timer_;
   TaskGroup tasks_;
 };

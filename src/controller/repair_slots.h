@@ -7,7 +7,7 @@
 
 namespace walbd {
 
-// Counts the repairs that involve each node.
+// Counts the repairs, or the moves, that involve each node.
 class RepairSlots {
  public:
   // The nodes of one repair. It holds their slots until it is destroyed.
@@ -34,9 +34,12 @@ class RepairSlots {
 
   explicit RepairSlots(uint32_t slots_per_node) : slots_per_node_(slots_per_node) {}
 
-  bool HasFreeSlot(const std::string& node_name) const {
+  uint32_t GetUsedCount(const std::string& node_name) const {
     const auto count = repair_counts_.find(node_name);
-    return count == repair_counts_.end() || count->second < slots_per_node_;
+    return count == repair_counts_.end() ? 0 : count->second;
+  }
+  bool HasFreeSlot(const std::string& node_name) const {
+    return GetUsedCount(node_name) < slots_per_node_;
   }
 
  private:

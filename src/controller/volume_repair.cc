@@ -6,6 +6,7 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "controller/move_planner.h"
 
 namespace walbd {
 namespace {
@@ -37,14 +38,21 @@ std::string_view GetEventName(RepairAction action) {
   return "controller.replica_replaced";
 }
 
+std::string_view GetEventName(MoveReason reason) {
+  if (reason == MoveReason::kDrain) return "controller.drain_move_started";
+  if (reason == MoveReason::kSeparate) return "controller.separation_move_started";
+  return "controller.balance_move_started";
+}
+
 }  // namespace
 
-VolumeRepair::VolumeRepair(const RepairContext& context, VolumeRecord record,
-                           const std::vector<std::string>& node_names)
+VolumeRepair::VolumeRepair(const RepairContext& context, VolumeRecord record, RepairSlots& slots,
+                           const std::vector<std::string>& node_names, Replacement replacement)
     : context_(context),
       loop_(context.cluster.stores.GetLoop()),
       record_(std::move(record)),
-      claim_(context.slots) {
+      claim_(slots),
+      replacement_(std::move(replacement)) {
   for (const std::string& node_name : node_names) claim_.AddNode(node_name);
 }
 
@@ -67,13 +75,20 @@ Task<Status> VolumeRepair::Run() {
         member.condition = MemberCondition::kStoreFailed;
       }
     }
-    RepairPlan plan = PlanRepair(volume, topology, context_.outages);
+    RepairPlan plan = PlanRepair(volume, topology, context_.outages, context_.is_rebuilding);
+    if (replacement_.move_reason && IsMovable(volume, plan)) {
+      plan = {.action = RepairAction::kAddLearner,
+              .member = *record_.layout.FindMember(replacement_.replica_id)};
+    } else if (replacement_.move_reason) {
+      replacement_ = {};
+    }
     if (!plan.HasWork()) break;
     UpdateWriter(plan.needs_writer);
 
     const Revision revision = record_.revision;
     const bool has_other_work = plan.needs_writer || plan.is_replacing;
     const Status step = co_await TakeStep(std::move(plan), volume);
+    replacement_ = {};
     if (!step && !has_other_work) co_return step;
     if (record_.revision != revision) {
       poll_interval = kMinPollInterval;
@@ -97,7 +112,10 @@ Task<Status> VolumeRepair::Run() {
 bool VolumeRepair::RefreshRecord() {
   const VolumeRecord* cached = context_.cache.FindVolume(record_.layout.name);
   if (cached == nullptr || cached->layout.volume_id != record_.layout.volume_id) return false;
-  if (cached->revision > record_.revision) record_ = *cached;
+  if (cached->revision > record_.revision) {
+    record_ = *cached;
+    replacement_ = {};
+  }
   return record_.state == VolumeState::kActive;
 }
 
@@ -122,7 +140,7 @@ Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume)
   if (plan.action == RepairAction::kAdoptLayout) co_return co_await AdoptLayout(plan.member);
   if (plan.action == RepairAction::kAddLearner) co_return co_await AddLearner(plan.member, volume);
   if (plan.action == RepairAction::kSendLayout) co_return co_await ResendLayout(plan.members);
-  const Status changed = co_await ChangeMembers(std::move(plan.members));
+  const Status changed = co_await ChangeMembers(std::move(plan.members), record_.move);
   if (!changed) co_return changed;
   const std::string_view event_name = GetEventName(plan.action);
   loop_.CountEvent(event_name);
@@ -144,45 +162,63 @@ Task<Status> VolumeRepair::ResendLayout(std::vector<Member> members) {
   co_return GetFirstError(results);
 }
 
-Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volume) {
-  PlacementRequest request{
-      .size_bytes = record_.layout.size_bytes,
-      .is_node_busy = [this](const std::string& name) { return !claim_.CanAddNode(name); }};
-  std::string reason;
-  for (const MemberStatus& member : volume.members) {
-    if (member.member.replica_id == replaced.replica_id) {
-      request.avoided_node_name = member.node_name;
-      reason = DescribeMember(member);
-    } else {
-      request.peer_store_ids.push_back(member.member.store.store_id);
-    }
+Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id) {
+  if (replacement_.learner && replacement_.replica_id == replaced_replica_id) {
+    return *replacement_.learner;
   }
-  Result<std::vector<Member>> learners = context_.placer.PlaceReplicas(loop_, request);
-  if (!learners) {
-    co_return MakeError(learners.error().code, "{}, and no store can replace it: {}", reason,
-                        learners.error().message);
-  }
-  Member& learner = learners->front();
-  learner.role = MemberRole::kLearner;
-  const StoreLocation* location = context_.cache.GetTopology().FindStore(learner.store.store_id);
+  PlacementRequest request =
+      MakeReplacementRequest(record_.layout, replaced_replica_id, PlacementPurpose::kRepair);
+  request.get_node_activity = [this](const std::string& name) -> uint32_t {
+    return claim_.CanAddNode(name) ? 0 : 1;
+  };
+  const Result<std::vector<Member>> learners = context_.placer.PlaceReplicas(loop_, request);
+  if (!learners) return std::unexpected(learners.error());
+  const StoreLocation* location =
+      context_.cache.GetTopology().FindStore(learners->front().store.store_id);
   if (location == nullptr || !claim_.CanAddNode(location->node_name)) {
     context_.placer.ReleaseReplicas(*learners, request.size_bytes);
-    co_return MakeError(ErrorCode::kConflict, "{}, and every eligible node is busy", reason);
+    return MakeError(ErrorCode::kConflict, "every eligible node is busy");
   }
-  const std::string node_name = location->node_name;
-  claim_.AddNode(node_name);
+  claim_.AddNode(location->node_name);
+  return learners->front();
+}
+
+Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volume) {
+  const MemberStatus& status = *std::ranges::find(volume.members, replaced, &MemberStatus::member);
+  const std::string reason = DescribeMember(status);
+  Result<Member> placed = PlaceLearner(replaced.replica_id);
+  if (!placed) {
+    co_return MakeError(placed.error().code, "{}, and no store can replace it: {}", reason,
+                        placed.error().message);
+  }
+  Member& learner = *placed;
+  learner.role = MemberRole::kLearner;
+  // The replica of a draining node that is down also leaves if that node returns.
+  std::optional<ReplicaMove> move;
+  const StoreLocation* location = context_.cache.GetTopology().FindStore(replaced.store.store_id);
+  if (!IsLost(status) &&
+      (CanVote(status) || (location != nullptr && location->node_mode.is_draining))) {
+    move = {replaced.replica_id, replacement_.move_reason.value_or(MoveReason::kDrain)};
+  }
 
   std::vector<Member> members = record_.layout.members;
   members.push_back(learner);
-  const Status changed = co_await ChangeMembers(std::move(members));
+  const Status changed = co_await ChangeMembers(std::move(members), move);
   if (!changed) co_return changed;
   loop_.CountEvent("controller.learner_added");
-  spdlog::info("volume {}: {}; copying to {}", record_.layout.name, reason, node_name);
+  if (move) loop_.CountEvent(GetEventName(move->reason));
+  spdlog::info("volume {}: {}; copying to {}", record_.layout.name,
+               move ? fmt::format("moving the replica on {} to {}", status.node_name,
+                                  GetMoveReasonName(move->reason))
+                    : reason,
+               learner.store.address);
+  std::vector<Member> learners(1, learner);
   // If this fails, the next plan finds the learner missing and drops it.
-  const MemberResults results = co_await CreateReplicas(context_.cluster.stores, *learners,
-                                                        record_.layout, /*needs_resync=*/true);
+  const MemberResults results = co_await CreateReplicas(
+      context_.cluster.stores, std::move(learners), record_.layout, /*needs_resync=*/true);
   if (!results.front() && results.front().error().code == ErrorCode::kNoSpace) {
-    context_.placer.RecordRefusal(learner.store.store_id, request.size_bytes, loop_.GetTime());
+    context_.placer.RecordRefusal(learner.store.store_id, record_.layout.size_bytes,
+                                  loop_.GetTime());
   } else if (!results.front()) {
     context_.placer.ExcludeStore(learner.store.store_id);
   }
@@ -202,7 +238,7 @@ Task<Status> VolumeRepair::AdoptLayout(Member source) {
     co_return MakeError(ErrorCode::kCorruption, "the store at {} returned an unusable layout",
                         source.store.address);
   }
-  const Status adopted = co_await CommitLayout(layout);
+  const Status adopted = co_await CommitLayout(layout, std::nullopt);
   if (!adopted) co_return adopted;
   loop_.CountEvent("controller.layout_adopted");
   spdlog::warn("volume {}: etcd had an outdated record; restored generation {} from a replica",
@@ -210,16 +246,19 @@ Task<Status> VolumeRepair::AdoptLayout(Member source) {
   co_return Status{};
 }
 
-Task<Status> VolumeRepair::ChangeMembers(std::vector<Member> members) {
+Task<Status> VolumeRepair::ChangeMembers(std::vector<Member> members,
+                                         std::optional<ReplicaMove> move) {
+  if (members.size() == kReplicaCount) move.reset();
   VolumeLayout layout = record_.layout;
   layout.members = std::move(members);
   ++layout.generation;
-  return CommitLayout(std::move(layout));
+  return CommitLayout(std::move(layout), move);
 }
 
-Task<Status> VolumeRepair::CommitLayout(VolumeLayout layout) {
+Task<Status> VolumeRepair::CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move) {
   VolumeRecord proposal = record_;
   proposal.layout = std::move(layout);
+  proposal.move = move;
   Catalog catalog(context_.cluster.metadata);
   Result<VolumeRecord> updated = co_await catalog.UpdateVolume(std::move(proposal));
   if (!updated) co_return std::unexpected(updated.error());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,15 +22,24 @@ struct RepairContext {
   CatalogCache& cache;
   const OutageTracker& outages;
   Placer& placer;
-  RepairSlots& slots;
+  bool is_rebuilding = false;  // As of the last survey, a lost replica is being replaced.
 };
 
-// Repairs one volume: asks its members, carries out the plan's next step, and repeats.
+// A successor for member `replica_id`, chosen before the repair starts.
+struct Replacement {
+  uint64_t replica_id = 0;
+  std::optional<MoveReason> move_reason;  // Present if that member is intact.
+  std::optional<Member> learner;          // Absent if no store was chosen.
+};
+
+// Repairs one volume, or moves one of its replicas: asks its members, carries out the plan's next
+// step, and repeats.
 class VolumeRepair {
  public:
-  // It takes a slot on each of `node_names`.
-  VolumeRepair(const RepairContext& context, VolumeRecord record,
-               const std::vector<std::string>& node_names);
+  // It takes one of `slots` on each of `node_names`. `replacement` is used if it is still the right
+  // first step.
+  VolumeRepair(const RepairContext& context, VolumeRecord record, RepairSlots& slots,
+               const std::vector<std::string>& node_names, Replacement replacement);
 
   // Succeeds when no step remains or is possible. Fails when a step fails or progress has stopped.
   Task<Status> Run();
@@ -40,10 +50,12 @@ class VolumeRepair {
   void UpdateWriter(bool needs_writer);
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
   Task<Status> ResendLayout(std::vector<Member> members);
+  Result<Member> PlaceLearner(uint64_t replaced_replica_id);
   Task<Status> AddLearner(Member replaced, const VolumeStatus& volume);
   Task<Status> AdoptLayout(Member source);
-  Task<Status> CommitLayout(VolumeLayout layout);
-  Task<Status> ChangeMembers(std::vector<Member> members);
+  Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
+  // `move` is recorded if there is a fourth member.
+  Task<Status> ChangeMembers(std::vector<Member> members, std::optional<ReplicaMove> move);
   // Sends the record's layout to the members that were able to vote in `volume`.
   Task<> DistributeLayout(const VolumeStatus& volume);
 
@@ -51,6 +63,7 @@ class VolumeRepair {
   EventLoop& loop_;
   VolumeRecord record_;
   RepairSlots::Claim claim_;
+  Replacement replacement_;  // Empty after the first step.
   // Members whose store lacks the space for the record's size, because a resize raced with another
   // reservation. They refuse every writer, so they are replaced.
   std::set<uint64_t> full_replica_ids_;

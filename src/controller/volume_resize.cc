@@ -18,6 +18,8 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
       return MakeError(ErrorCode::kUnavailable, "cannot grow volume {} while {}", name,
                        DescribeMember(member));
     }
+  }
+  for (const MemberStatus& member : inspection.status.members) {
     const uint64_t store_id = member.member.store.store_id;
     const uint64_t reservable_bytes =
         inspection.topology.FindStore(store_id)->record.reservable_bytes;

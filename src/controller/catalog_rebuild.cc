@@ -1,0 +1,205 @@
+#include "controller/catalog_rebuild.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "controller/assessment.h"
+#include "controller/member_requests.h"
+#include "metadata/concurrency.h"
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxConcurrency = 96;
+// An absent store may hold uncommitted layouts that are newer than any that was seen. The restored
+// record skips their generations, so that no generation ever names two layouts.
+constexpr uint64_t kGenerationGap = 1000;
+
+struct NewestReplica {
+  StoreAddress store;
+  const ReplicaStatus* status = nullptr;
+};
+
+// By volume id.
+std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
+                                                     const Survey& survey) {
+  std::map<uint64_t, NewestReplica> replicas;
+  for (const auto& [store_id, reply] : survey.replies) {
+    if (!reply) continue;
+    for (const ReplicaStatus& replica : reply->replicas) {
+      NewestReplica& newest = replicas[replica.volume_id];
+      if (newest.status != nullptr && newest.status->generation >= replica.generation) continue;
+      newest = {topology.FindStore(store_id)->record.store, &replica};
+    }
+  }
+  return replicas;
+}
+
+void RecordFailure(UnrecordedVolume& volume, std::string message) {
+  volume.outcome = RebuildOutcome::kFailed;
+  volume.error = std::move(message);
+}
+
+class CatalogRebuilder {
+ public:
+  CatalogRebuilder(ClusterAccess cluster, RebuildOptions options)
+      : cluster_(cluster), catalog_(cluster.metadata), options_(std::move(options)) {}
+
+  Task<Result<std::vector<UnrecordedVolume>>> Run() {
+    const Result<std::vector<NewestReplica>> sources = co_await FindUnrecordedVolumes();
+    if (!sources) co_return std::unexpected(sources.error());
+    volumes_.resize(sources->size());
+    const IndexedTask inspect = [&](size_t index) {
+      return Inspect((*sources)[index], volumes_[index]);
+    };
+    co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency, inspect);
+    std::ranges::stable_sort(
+        volumes_, {},
+        [](const UnrecordedVolume& volume) -> const std::string& { return volume.layout.name; });
+    options_.volume_ids.empty() ? MarkNameConflicts() : AssignFreeNames();
+    if (!options_.is_dry_run) {
+      const IndexedTask restore = [&](size_t index) { return Restore(volumes_[index]); };
+      co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency,
+                               restore);
+    }
+    co_return std::move(volumes_);
+  }
+
+ private:
+  // Stores, then records, then tombstones: a volume that is created or deleted meanwhile is in one
+  // of the latter two.
+  Task<Result<std::vector<NewestReplica>>> FindUnrecordedVolumes() {
+    Result<Topology> topology = co_await ReadTopology(cluster_.metadata);
+    if (!topology) co_return std::unexpected(topology.error());
+    topology_ = std::move(*topology);
+    if (topology_.GetStores().empty()) {
+      co_return MakeError(ErrorCode::kUnavailable, "no node has registered with etcd yet");
+    }
+    SurveyRequests requests = RequestAllReplicas(topology_);
+    survey_ = co_await SurveyStores(cluster_.stores, topology_, std::move(requests));
+    const Result<std::vector<VolumeRecord>> records = co_await catalog_.ListVolumes();
+    if (!records) co_return std::unexpected(records.error());
+    const Result<RangePage> tombstones =
+        co_await cluster_.metadata.ReadPrefix(keys::kTombstonePrefix);
+    if (!tombstones) co_return std::unexpected(tombstones.error());
+
+    std::map<uint64_t, NewestReplica> replicas = FindNewestReplicas(topology_, survey_);
+    for (const VolumeRecord& record : *records) {
+      replicas.erase(record.layout.volume_id);
+      taken_names_.insert(record.layout.name);
+    }
+    std::erase_if(replicas, [&](const auto& entry) {
+      return std::ranges::binary_search(tombstones->entries, keys::GetTombstoneKey(entry.first), {},
+                                        &KeyValue::key);
+    });
+    for (const uint64_t volume_id : options_.volume_ids) {
+      if (replicas.contains(volume_id)) continue;
+      co_return MakeError(ErrorCode::kNotFound,
+                          "volume id {:016x} has a record, a tombstone, or no replica that answers",
+                          volume_id);
+    }
+    std::vector<NewestReplica> sources;
+    for (const auto& [volume_id, newest] : replicas) {
+      if (options_.volume_ids.empty() || std::ranges::count(options_.volume_ids, volume_id) > 0) {
+        sources.push_back(newest);
+      }
+    }
+    co_return sources;
+  }
+
+  Task<> Inspect(NewestReplica source, UnrecordedVolume& volume) {
+    volume.layout.volume_id = source.status->volume_id;
+    const GetLayoutRequest request{source.status->replica_id};
+    Result<GetLayoutReply> reply =
+        co_await cluster_.stores.Call(source.store, request, kMutationTimeout);
+    if (!reply) co_return RecordFailure(volume, reply.error().message);
+    if (!reply->layout.Validate() || !ValidateName("volume", reply->layout.name) ||
+        reply->layout.volume_id != volume.layout.volume_id) {
+      co_return RecordFailure(
+          volume, fmt::format("the store at {} returned an unusable layout", source.store.address));
+    }
+    volume.layout = std::move(reply->layout);
+    const VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
+    const VolumeStatus status = AssessVolume(record, topology_, survey_);
+    volume.owner_name = status.owner_name.value_or("");
+    bool has_absent_store = false;
+    for (const MemberStatus& member : status.members) {
+      volume.replica_count += member.replica ? 1 : 0;
+      has_absent_store |= survey_.FindReply(member.member.store.store_id) == nullptr;
+    }
+    // A quorum that knows no newer layout proves that none has been committed.
+    const bool has_quorum = HasQuorum(status, CanVote);
+    if (has_quorum && has_absent_store) volume.layout.generation += kGenerationGap;
+    if (!options_.volume_ids.empty()) co_return;
+    const bool may_have_quorum = HasQuorum(status, [](const MemberStatus& member) {
+      return member.condition != MemberCondition::kMissing &&
+             member.condition != MemberCondition::kSuspect;
+    });
+    if (!may_have_quorum) {
+      volume.outcome = RebuildOutcome::kNoQuorum;
+    } else if (has_absent_store && !(has_quorum && options_.ignores_absent_stores)) {
+      volume.outcome = RebuildOutcome::kStoreAbsent;
+    }
+  }
+
+  // Nothing tells which of two volumes with one name is the later, so neither is chosen.
+  void MarkNameConflicts() {
+    std::multiset<std::string> names(taken_names_.begin(), taken_names_.end());
+    for (const UnrecordedVolume& volume : volumes_) {
+      if (volume.outcome != RebuildOutcome::kNoQuorum) names.insert(volume.layout.name);
+    }
+    for (UnrecordedVolume& volume : volumes_) {
+      if (volume.outcome == RebuildOutcome::kRestored && names.count(volume.layout.name) > 1) {
+        volume.outcome = RebuildOutcome::kNameConflict;
+      }
+    }
+  }
+
+  void AssignFreeNames() {
+    for (UnrecordedVolume& volume : volumes_) {
+      VolumeLayout& layout = volume.layout;
+      if (volume.outcome != RebuildOutcome::kRestored || taken_names_.insert(layout.name).second) {
+        continue;
+      }
+      const std::string suffix = fmt::format(".{:016x}", layout.volume_id);
+      layout.name = layout.name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+      ++layout.generation;
+    }
+  }
+
+  Task<> Restore(UnrecordedVolume& volume) {
+    if (volume.outcome != RebuildOutcome::kRestored) co_return;
+    VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
+    const Result<VolumeRecord> created = co_await catalog_.UpdateVolume(std::move(record));
+    if (!created) co_return RecordFailure(volume, created.error().message);
+    cluster_.stores.GetLoop().CountEvent("controller.record_rebuilt");
+  }
+
+  ClusterAccess cluster_;
+  Catalog catalog_;
+  const RebuildOptions options_;
+  Topology topology_;
+  Survey survey_;
+  std::set<std::string> taken_names_;
+  std::vector<UnrecordedVolume> volumes_;
+};
+
+}  // namespace
+
+std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
+  constexpr std::array<std::string_view, 5> kNames{"restored", "store_absent", "no_quorum",
+                                                   "name_conflict", "failed"};
+  return kNames.at(std::to_underlying(outcome));
+}
+
+Task<Result<std::vector<UnrecordedVolume>>> RebuildCatalog(ClusterAccess cluster,
+                                                           RebuildOptions options) {
+  CatalogRebuilder rebuilder(cluster, std::move(options));
+  co_return co_await rebuilder.Run();
+}
+
+}  // namespace walbd

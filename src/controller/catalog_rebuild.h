@@ -1,0 +1,52 @@
+#pragma once
+
+// Restores volume records from the layouts that the replicas have journaled, after etcd has lost
+// its data or was restored from a backup. It only ever creates records: it changes none that
+// exists, and deletes nothing. The comments at the top of admin.h apply.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "controller/admin.h"
+
+namespace walbd {
+
+enum class RebuildOutcome : uint8_t {
+  kRestored,
+  // A member's store is not registered or does not answer, and may hold a newer layout.
+  kStoreAbsent,
+  // Too few intact members are left to attach it. A deleted volume leaves this behind.
+  kNoQuorum,
+  // Another volume has the name, in etcd or on the stores. One of them was probably deleted.
+  kNameConflict,
+  kFailed,
+};
+
+std::string_view GetRebuildOutcomeName(RebuildOutcome outcome);
+
+// A volume that has replicas, but neither a record nor a tombstone.
+struct UnrecordedVolume {
+  VolumeLayout layout;  // The newest. Only the id is set if it could not be read.
+  size_t replica_count = 0;
+  std::string owner_name;  // Of the client that has it attached, if any.
+  RebuildOutcome outcome = RebuildOutcome::kRestored;
+  std::string error;  // For kFailed.
+};
+
+struct RebuildOptions {
+  bool is_dry_run = false;
+  // Restores a volume that has a quorum although another member's store is absent. The controller
+  // replaces that member, at once if its store is not registered.
+  bool ignores_absent_stores = false;
+  // If not empty, restores these volumes only, whatever is left of them. One whose name is taken
+  // gets its id as a suffix.
+  std::vector<uint64_t> volume_ids;
+};
+
+// Returns the unrecorded volumes in ascending order of name.
+Task<Result<std::vector<UnrecordedVolume>>> RebuildCatalog(ClusterAccess cluster,
+                                                           RebuildOptions options);
+
+}  // namespace walbd

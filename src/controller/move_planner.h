@@ -1,0 +1,83 @@
+#pragma once
+
+// Chooses intact replicas to move. A planner lives for one survey and keeps no state: what it needs
+// to know about earlier moves is in the volume records.
+//
+// Every move reduces, in this order, the replicas on draining nodes, the replicas that share a node
+// or a rack, or the sum of reserved_bytes^2 / reservable_bytes over the stores, and a move of a
+// later kind never undoes an earlier kind. So the moves end.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "controller/placement.h"
+#include "controller/topology.h"
+#include "io/event_loop.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+struct PlannedMove {
+  const VolumeRecord* record = nullptr;
+  ReplicaMove move;
+  PlacementRequest placement;
+};
+
+// Returns the request for a store that takes over from member `replica_id` of `layout`.
+PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t replica_id,
+                                        PlacementPurpose purpose);
+
+class MovePlanner {
+ public:
+  static constexpr size_t kMaxPlannedMoves = 1024;
+
+  // `topology` and the records outlive the planner and the moves that it returns.
+  MovePlanner(const Topology& topology, const Placer& placer);
+
+  // To be called for every volume. `is_movable` says that it has three current replicas and no
+  // other work.
+  void AddVolume(const VolumeRecord& record, bool is_movable);
+
+  // One move for each volume with a replica on a draining node.
+  const std::vector<PlannedMove>& GetDrainMoves() const { return drain_moves_; }
+  // Returns moves that separate replicas, then moves that bring the stores' reserved fractions to
+  // within `tolerance` of their mean, as a fraction of that mean. To be called once.
+  std::vector<PlannedMove> PlanRebalancing(EventLoop& loop, double tolerance);
+
+ private:
+  struct Store {
+    const StoreLocation* location = nullptr;
+    uint64_t reserved_bytes = 0;  // By the records, once the moves in progress have finished.
+    uint64_t free_bytes = 0;
+    std::vector<size_t> volume_indexes;  // Into `volumes_`.
+
+    double GetFraction(uint64_t size_bytes) const {
+      return static_cast<double>(size_bytes) /
+             static_cast<double>(location->record.reservable_bytes);
+    }
+    double GetReservedFraction() const { return GetFraction(reserved_bytes); }
+  };
+
+  struct MovableVolume {
+    const VolumeRecord* record = nullptr;  // Null once it has a move.
+    std::array<const StoreLocation*, kReplicaCount> locations{};
+  };
+
+  Store* FindStore(uint64_t store_id);
+  std::optional<PlannedMove> PlanSeparation(const MovableVolume& volume) const;
+  // `targets` is in ascending order of reserved fraction.
+  std::optional<PlannedMove> PlanBalancingMove(EventLoop& loop, Store& source,
+                                               std::span<Store* const> targets);
+
+  const Topology& topology_;
+  std::vector<Store> stores_;  // Those that may receive a move, in ascending order of id.
+  size_t node_count_ = 0;      // Of `stores_`, like `rack_count_`.
+  size_t rack_count_ = 0;
+  std::vector<MovableVolume> volumes_;
+  std::vector<PlannedMove> drain_moves_;
+};
+
+}  // namespace walbd

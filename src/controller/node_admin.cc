@@ -1,0 +1,292 @@
+#include "controller/node_admin.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+
+#include "controller/assessment.h"
+#include "controller/move_planner.h"
+#include "metadata/keys.h"
+#include "metadata/node_modes.h"
+
+namespace walbd {
+namespace {
+
+using Nodes = std::vector<Registered<NodeRecord>>;
+using KeyGetter = std::string (*)(std::string_view node_name);
+
+bool Contains(const NodeNames& node_names, const std::string& node_name) {
+  return std::ranges::find(node_names, node_name) != node_names.end();
+}
+
+// Returns all nodes. Fails unless they include `node_names`.
+Task<Result<Nodes>> ListNodesIncluding(ClusterAccess cluster, NodeNames node_names) {
+  for (const std::string& name : node_names) {
+    if (Status valid = ValidateName("node", name); !valid) co_return std::unexpected(valid.error());
+  }
+  Catalog catalog(cluster.metadata);
+  Result<Nodes> nodes = co_await catalog.ListNodes();
+  if (!nodes) co_return nodes;
+  for (const auto& [record, is_live] : *nodes) std::erase(node_names, record.name);
+  if (node_names.empty()) co_return nodes;
+  co_return MakeError(ErrorCode::kNotFound, "node {} is not registered", node_names.front());
+}
+
+// Writes the mode key of each node, or deletes it if `lease_id` is absent.
+Task<Status> SetModeKeys(ClusterAccess cluster, NodeNames node_names, KeyGetter get_key,
+                         std::optional<LeaseId> lease_id) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  for (const std::string& name : node_names) {
+    Transaction transaction;
+    Mutation& mutation = transaction.mutations.emplace_back(get_key(name));
+    if (lease_id) mutation.value.emplace();
+    mutation.lease_id = lease_id.value_or(0);
+    const Result<Revision> revision = co_await cluster.metadata.Commit(std::move(transaction));
+    if (!revision) co_return std::unexpected(revision.error());
+  }
+  co_return Status{};
+}
+
+size_t CountRacks(const Topology& topology, const VolumeLayout& layout) {
+  std::set<size_t> rack_indexes;
+  for (const Member& member : layout.members) {
+    const StoreLocation* location = topology.FindStore(member.store.store_id);
+    if (location != nullptr) rack_indexes.insert(location->rack_index);
+  }
+  return rack_indexes.size();
+}
+
+// Places a successor for each voter of `layout` that is on a draining node.
+Status SimulateDrain(EventLoop& loop, const Topology& topology, Placer& placer,
+                     VolumeLayout layout) {
+  std::erase_if(layout.members, [](const Member& member) {
+    return member.role == MemberRole::kLearner || member.role == MemberRole::kLeaving;
+  });
+  for (Member& member : layout.members) {
+    const StoreLocation* location = topology.FindStore(member.store.store_id);
+    if (location == nullptr || !location->node_mode.is_draining) continue;
+    const size_t rack_count = CountRacks(topology, layout);
+    const Result<std::vector<Member>> successors = placer.PlaceReplicas(
+        loop, MakeReplacementRequest(layout, member.replica_id, PlacementPurpose::kCreation));
+    if (!successors) {
+      return MakeError(successors.error().code,
+                       "no store can take the replica of volume {} on {}: {}", layout.name,
+                       location->node_name, successors.error().message);
+    }
+    member = successors->front();
+    if (CountRacks(topology, layout) < rack_count) {
+      return MakeError(ErrorCode::kConflict,
+                       "the replica of volume {} on {} could move only to a rack that has another",
+                       layout.name, location->node_name);
+    }
+  }
+  return {};
+}
+
+// Checks the drain of `node_names` together with the drains in progress.
+Task<Status> CheckDrain(ClusterAccess cluster, NodeNames node_names) {
+  Catalog catalog(cluster.metadata);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  for (auto& [record, is_live] : *nodes)
+    record.mode.is_draining |= Contains(node_names, record.name);
+  const Topology topology(*nodes);
+  SurveyRequests requests = RequestStatistics(topology);
+  const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
+  Placer placer(topology, survey);
+  for (const VolumeRecord& record : *records) {
+    // The space of a replacement in progress is reserved already.
+    if (record.state != VolumeState::kActive || record.move) continue;
+    const Status fits = SimulateDrain(cluster.stores.GetLoop(), topology, placer, record.layout);
+    if (!fits) co_return fits;
+  }
+  co_return Status{};
+}
+
+// Returns the cluster's status. Fails unless it includes `node_names`.
+Task<Result<ClusterStatus>> GetStatusIncluding(ClusterAccess cluster, NodeNames node_names) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, std::move(node_names));
+  if (!nodes) co_return std::unexpected(nodes.error());
+  co_return co_await GetClusterStatus(cluster);
+}
+
+NodeNames ListNodesInMaintenance(const ClusterStatus& status) {
+  NodeNames names;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.mode.is_in_maintenance) names.push_back(node.name);
+  }
+  return names;
+}
+
+// Returns why `member` cannot be relied on, or an empty string.
+std::string DescribeUnreliableMember(const MemberStatus& member,
+                                     const NodeNames& maintained_names) {
+  if (member.condition != MemberCondition::kCurrent || member.replica->damaged_block_count > 0) {
+    return DescribeMember(member);
+  }
+  if (!Contains(maintained_names, member.node_name)) return "";
+  return fmt::format("{} is in maintenance", member.node_name);
+}
+
+}  // namespace
+
+Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names, std::string rack) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  NodeNames selected_names;
+  bool has_rack = rack.empty();
+  for (const auto& [record, is_live] : *nodes) {
+    const bool is_in_rack = !rack.empty() && record.rack == rack;
+    has_rack = has_rack || is_in_rack;
+    if (is_in_rack || Contains(node_names, record.name)) selected_names.push_back(record.name);
+  }
+  if (!has_rack) co_return MakeError(ErrorCode::kNotFound, "no node is in rack {}", rack);
+  co_return selected_names;
+}
+
+Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_forced) {
+  if (!is_forced) {
+    const Status is_possible = co_await CheckDrain(cluster, node_names);
+    if (!is_possible) co_return is_possible;
+  }
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetDrainingKey, /*lease_id=*/0);
+}
+
+Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names) {
+  return SetModeKeys(cluster, std::move(node_names), GetDrainingKey, std::nullopt);
+}
+
+Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names) {
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  for (const NodeStatus& node : status->nodes) {
+    if (node.mode.is_draining || !Contains(node_names, node.name)) continue;
+    co_return MakeError(ErrorCode::kConflict, "node {} is not draining", node.name);
+  }
+  const NodeNames maintained_names = ListNodesInMaintenance(*status);
+  const auto is_drained = [&](const MemberStatus& member) {
+    return Contains(node_names, member.node_name);
+  };
+  DrainProgress progress;
+  for (const VolumeStatus& volume : status->volumes) {
+    const size_t replica_count = std::ranges::count_if(volume.members, is_drained);
+    if (replica_count == 0) continue;
+    progress.remaining_replica_count += replica_count;
+    if (volume.members.size() > kReplicaCount) {
+      ++progress.moving_replica_count;
+      progress.remaining_copy_bytes += volume.resync_remaining_blocks * kBlockSize;
+      continue;
+    }
+    for (const MemberStatus& member : volume.members) {
+      const std::string reason = DescribeUnreliableMember(member, maintained_names);
+      if (reason.empty() || (is_drained(member) && !Contains(maintained_names, member.node_name))) {
+        continue;
+      }
+      progress.blocker = fmt::format("volume {}: {}", volume.record.layout.name, reason);
+    }
+  }
+  if (progress.remaining_replica_count == 0) co_return progress;
+  if (!status->controller_name) {
+    progress.blocker = "no controller is running";
+  } else if (progress.blocker.empty() && progress.moving_replica_count == 0) {
+    const Status is_possible = co_await CheckDrain(cluster, node_names);
+    if (!is_possible) progress.blocker = is_possible.error().message;
+  }
+  co_return progress;
+}
+
+Task<Status> RemoveNode(ClusterAccess cluster, std::string node_name) {
+  const NodeNames node_names(1, node_name);
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  const Topology topology(*nodes);
+  SurveyRequests requests = RequestStatistics(topology);
+  const auto is_on_node = [&](uint64_t store_id) {
+    const StoreLocation* location = topology.FindStore(store_id);
+    return location != nullptr && location->node_name == node_name;
+  };
+  absl::erase_if(requests, [&](const auto& request) { return !is_on_node(request.first); });
+  const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
+
+  Catalog catalog(cluster.metadata);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  const auto replica_count = std::ranges::count_if(*records, [&](const VolumeRecord& record) {
+    return std::ranges::any_of(record.layout.members, [&](const Member& member) {
+      return is_on_node(member.store.store_id);
+    });
+  });
+  if (replica_count > 0) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "node {} holds replicas of {} volumes; run `walbd node drain {}` first",
+                        node_name, replica_count, node_name);
+  }
+
+  Result<Revision> revision = MakeError(ErrorCode::kConflict, "a store answers");
+  if (std::ranges::none_of(survey.replies,
+                           [](const auto& reply) { return reply.second.has_value(); })) {
+    Transaction transaction;
+    transaction.comparisons.push_back({keys::kLiveNodePrefix + node_name, 0});
+    transaction.mutations.push_back({keys::kNodePrefix + node_name, std::nullopt});
+    transaction.mutations.push_back({GetDrainingKey(node_name), std::nullopt});
+    transaction.mutations.push_back({GetMaintenanceKey(node_name), std::nullopt});
+    revision = co_await cluster.metadata.Commit(std::move(transaction));
+  }
+  if (revision) co_return Status{};
+  if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
+  co_return MakeError(ErrorCode::kConflict,
+                      "node {} is running, or its lease has not expired yet; stop it first",
+                      node_name);
+}
+
+Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Duration duration) {
+  if (duration < 1s || duration > kMaxMaintenanceDuration) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a maintenance lasts from 1 to {} seconds, not {}",
+                        kMaxMaintenanceDuration / 1s, duration / 1s);
+  }
+  const Result<LeaseId> lease_id = co_await cluster.metadata.GrantLease(duration);
+  if (!lease_id) co_return std::unexpected(lease_id.error());
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetMaintenanceKey, *lease_id);
+}
+
+Task<Status> EndMaintenance(ClusterAccess cluster, NodeNames node_names) {
+  return SetModeKeys(cluster, std::move(node_names), GetMaintenanceKey, std::nullopt);
+}
+
+Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
+                                                        NodeNames node_names) {
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  const NodeNames maintained_names = ListNodesInMaintenance(*status);
+  std::vector<StopBlocker> blockers;
+  for (const VolumeStatus& volume : status->volumes) {
+    NodeNames stopped_names;
+    std::vector<std::string> reasons;
+    std::vector<bool> is_reliable(volume.members.size());
+    for (size_t index = 0; index < volume.members.size(); ++index) {
+      const MemberStatus& member = volume.members[index];
+      if (member.member.role == MemberRole::kLearner) continue;
+      if (Contains(node_names, member.node_name)) {
+        stopped_names.push_back(member.node_name);
+        continue;
+      }
+      std::string reason = DescribeUnreliableMember(member, maintained_names);
+      is_reliable[index] = reason.empty();
+      if (!reason.empty()) reasons.push_back(std::move(reason));
+    }
+    const auto includes_member = [&](size_t index) -> bool { return is_reliable[index]; };
+    if (stopped_names.empty() || volume.record.layout.HasQuorum(includes_member)) continue;
+    if (stopped_names.size() > 1) {
+      reasons.push_back("it has replicas on " + absl::StrJoin(stopped_names, " and "));
+    }
+    blockers.push_back({volume.record.layout.name, absl::StrJoin(reasons, "; ")});
+  }
+  co_return blockers;
+}
+
+}  // namespace walbd

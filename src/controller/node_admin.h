@@ -1,0 +1,55 @@
+#pragma once
+
+// Administrative operations on nodes. The comments at the top of admin.h apply, and an unknown node
+// is kNotFound. They only declare what should happen; the controller moves the replicas.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "controller/admin.h"
+
+namespace walbd {
+
+using NodeNames = std::vector<std::string>;
+
+inline constexpr Duration kMaxMaintenanceDuration = std::chrono::hours(24);
+
+// Returns `node_names` and the nodes of `rack`, if that is not empty, sorted and without repeats.
+Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names, std::string rack);
+
+// Marks nodes as draining. Unless `is_forced`, it fails if the other nodes cannot take every
+// replica of every draining node, or only by putting more of a volume's replicas in one rack.
+Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_forced);
+// Moves that are still copying are abandoned. Replicas return only through rebalancing.
+Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names);
+
+struct DrainProgress {
+  size_t remaining_replica_count = 0;  // That layouts list on the nodes.
+  size_t moving_replica_count = 0;     // Those of them whose volume has a fourth member.
+  uint64_t remaining_copy_bytes = 0;   // Of the latter.
+  std::string blocker;  // Why one of the others cannot move now. Empty if none is known.
+};
+
+// Fails with kConflict if one of the nodes is not draining.
+Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names);
+
+// Deletes a node's record. Fails with kConflict while a layout lists one of its stores, or while it
+// runs. If it is started again, it joins as a new node.
+Task<Status> RemoveNode(ClusterAccess cluster, std::string node_name);
+
+// The maintenance ends after `duration`, a whole number of seconds. Starting it again extends it.
+Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Duration duration);
+Task<Status> EndMaintenance(ClusterAccess cluster, NodeNames node_names);
+
+struct StopBlocker {
+  std::string volume_name;
+  std::string reason;
+};
+
+// Returns the volumes with a voter on one of the nodes that would be left without a quorum of
+// current, undamaged replicas if all of the nodes stopped. Nodes in maintenance count as stopped.
+Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
+                                                        NodeNames node_names);
+
+}  // namespace walbd
