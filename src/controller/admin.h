@@ -27,6 +27,7 @@ struct ClusterAccess {
 struct VolumeSpec {
   std::string name;
   uint64_t size_bytes = 0;
+  VolumeSettings settings;
 };
 
 // Places three replicas on distinct nodes, and on distinct racks where possible. Fails with

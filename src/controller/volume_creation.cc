@@ -131,7 +131,7 @@ Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, Placer& pla
     if (!members && !layout && layout.error().code != ErrorCode::kConflict) break;
     if (!members) co_return std::unexpected(members.error());
     VolumeRecord proposal;
-    proposal.layout = {GenerateId(loop), 1, spec.name, spec.size_bytes, *members};
+    proposal.layout = {GenerateId(loop), 1, spec.name, spec.size_bytes, *members, spec.settings};
     layout = co_await AttemptCreation(cluster, placer, std::move(proposal), may_retry);
     if (!layout) placer.ReleaseReplicas(*members, spec.size_bytes);
   }

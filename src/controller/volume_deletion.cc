@@ -30,6 +30,11 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
     return MakeError(ErrorCode::kConflict, "volume {} is attached by {}; detach it first", name,
                      *volume.owner_name);
   }
+  if (const auto& handover = volume.record.layout.settings.handover) {
+    // The destination's clients hold no claim on the replicas until they write.
+    return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
+                     name, handover->destination_name);
+  }
   const auto is_unreachable = [](const MemberStatus& member) {
     return member.condition == MemberCondition::kUnreachable;
   };

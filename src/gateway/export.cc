@@ -6,11 +6,13 @@
 #include <utility>
 
 namespace walbd {
-namespace {
 
-constexpr Duration kMaxRetryDelay = 200ms;
-
-}  // namespace
+Export::Views::Views(EventLoop& loop, Writer& writer)
+    : restricted(loop, writer),
+      read_only(loop, restricted),
+      announced_size_bytes(writer.GetSize()) {
+  read_only.ApplySettings({.is_read_only = true});
+}
 
 Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
                Callbacks callbacks)
@@ -27,9 +29,10 @@ Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout
                            kDrainTimeout / 1s)});
       }) {}
 
-void Export::AddHandle(uint64_t handle_id, Callback<Result<ExportInfo>> on_attached) {
-  handles_.emplace(handle_id,
-                   Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout});
+void Export::AddHandle(uint64_t handle_id, bool is_read_only,
+                       Callback<Result<ExportInfo>> on_attached) {
+  handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
+                                     is_read_only});
   if (!writer_) CreateWriter();
   drain_timer_.Stop();
   update_timer_.Defer();
@@ -42,18 +45,21 @@ void Export::RemoveHandle(uint64_t handle_id) {
 
 void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
                            ConnectionFactory create_connection) {
-  if (handles_.erase(handle_id) == 0) return;
-  WALBD_CHECK(is_attached_);
+  const auto handle = handles_.extract(handle_id);
+  if (!handle) return;
+  WALBD_CHECK(views_.has_value());
+  Volume& volume = handle.mapped().is_read_only ? views_->read_only : views_->restricted;
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
-  connections_.push_back({create_connection({loop_, *writer_, *this}, std::move(stream))});
+  connections_.push_back({create_connection({loop_, volume, *this}, std::move(stream))});
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
 }
 
 void Export::UpdateLayout(const VolumeLayout& layout) {
-  if (layout.generation <= layout_.generation) return;
+  if (!layout.IsNewerThan(layout_)) return;
   layout_ = layout;
   if (writer_) writer_->UpdateLayout(layout);
+  update_timer_.Defer();
 }
 
 void Export::CloseConnections() {
@@ -62,8 +68,8 @@ void Export::CloseConnections() {
 
 void Export::Abort(const Error& error) {
   spdlog::warn("volume {}: ending the session: {}", layout_.name, error.message);
+  views_.reset();
   writer_.reset();
-  is_attached_ = false;
   attach_timer_.Stop();
   connections_.clear();
   FailHandles(error, TimePoint::max());
@@ -72,7 +78,11 @@ void Export::Abort(const Error& error) {
 
 void Export::OnSlowRequest(const std::string& description) {
   loop_.CountEvent("gateway.slow_request");
-  spdlog::warn("volume {}: {}; {}", layout_.name, description, writer_->DescribeState());
+  const size_t throttled_count = views_ ? views_->restricted.GetQueuedCount() : 0;
+  spdlog::warn(
+      "volume {}: {}; {}{}", layout_.name, description,
+      throttled_count > 0 ? fmt::format("{} wait for its rate limit; ", throttled_count) : "",
+      writer_->DescribeState());
 }
 
 void Export::CreateWriter() {
@@ -81,11 +91,11 @@ void Export::CreateWriter() {
   options.layout = layout_;
   options.on_attached = [this] {
     spdlog::info("volume {}: attached", layout_.name);
-    is_attached_ = true;
+    views_.emplace(loop_, *writer_);
     update_timer_.Defer();
   };
   options.on_stopped = [this](const Error& error) {
-    if (is_attached_) {
+    if (views_) {
       loop_.CountEvent("gateway.session_lost");
       Abort(Error(error));
     } else {
@@ -93,6 +103,7 @@ void Export::CreateWriter() {
     }
   };
   options.on_layout_doubtful = [this] { callbacks_.on_layout_doubtful(); };
+  options.on_layout_changed = [this] { UpdateLayout(writer_->GetLayout()); };
   writer_ = create_writer_(std::move(options));
 }
 
@@ -101,8 +112,8 @@ void Export::OnAttachRefused(const Error& error) {
   writer_.reset();
   FailHandles(error, loop_.GetTime());
   // The random part separates gateways that compete for the volume.
-  attach_timer_.Start(retry_delay_ / 2 + Duration(loop_.GenerateRandom() % retry_delay_.count()));
-  retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+  const Duration delay = attach_backoff_.TakeDelay();
+  attach_timer_.Start(delay / 2 + Duration(loop_.GenerateRandom() % delay.count()));
   update_timer_.Defer();
 }
 
@@ -114,10 +125,21 @@ void Export::FailHandles(const Error& error, TimePoint deadline) {
   }
 }
 
+void Export::ApplyLayout() {
+  if (!views_) return;
+  views_->restricted.ApplySettings(layout_.settings);
+  if (std::exchange(views_->announced_size_bytes, layout_.size_bytes) == layout_.size_bytes) return;
+  spdlog::info("volume {}: grown to {} bytes", layout_.name, layout_.size_bytes);
+  for (const Connection& entry : connections_) {
+    if (!entry.connection->IsClosed()) entry.connection->OnSizeChanged();
+  }
+}
+
 void Export::Update() {
+  ApplyLayout();
   for (auto& [handle_id, handle] : handles_) {
-    if (!is_attached_ || !handle.on_attached) continue;
-    std::exchange(handle.on_attached, nullptr)(ExportInfo{.size_bytes = writer_->GetSize()});
+    if (!views_ || !handle.on_attached) continue;
+    std::exchange(handle.on_attached, nullptr)(DescribeExport(layout_, handle.is_read_only));
   }
   std::erase_if(connections_, [](const Connection& entry) {
     return entry.connection->IsClosed() && entry.connection->GetOutstandingCount() == 0;
@@ -130,7 +152,7 @@ void Export::Update() {
     if (!drain_timer_.IsPending()) drain_timer_.Start(kDrainTimeout);
     return;
   }
-  if (is_attached_) spdlog::info("volume {}: detached", layout_.name);
+  if (views_) spdlog::info("volume {}: detached", layout_.name);
   std::exchange(callbacks_.on_finished, nullptr)();
 }
 

@@ -5,11 +5,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/backoff.h"
 #include "gateway/export_connection.h"
 #include "gateway/export_provider.h"
+#include "gateway/restricted_volume.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -42,7 +45,7 @@ class Export : private ExportConnection::Owner {
          Callbacks callbacks);
 
   // `on_attached` runs from the event loop. If it reports an error, the handle has been removed.
-  void AddHandle(uint64_t handle_id, Callback<Result<ExportInfo>> on_attached);
+  void AddHandle(uint64_t handle_id, bool is_read_only, Callback<Result<ExportInfo>> on_attached);
   // Both ignore an unknown `handle_id`. AddConnection also removes the handle.
   void RemoveHandle(uint64_t handle_id);
   void AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
@@ -59,6 +62,16 @@ class Export : private ExportConnection::Owner {
   struct Handle {
     Callback<Result<ExportInfo>> on_attached;  // Null once it has run.
     TimePoint retry_deadline;
+    bool is_read_only = false;
+  };
+
+  // The writer, as the connections see it.
+  struct Views {
+    Views(EventLoop& loop, Writer& writer);
+
+    RestrictedVolume restricted;  // By the volume's settings.
+    RestrictedVolume read_only;   // The same for read-only handles.
+    uint64_t announced_size_bytes = 0;
   };
 
   struct Connection {
@@ -73,6 +86,7 @@ class Export : private ExportConnection::Owner {
   void OnAttachRefused(const Error& error);
   // Removes the handles whose retry deadline is at most `deadline`.
   void FailHandles(const Error& error, TimePoint deadline);
+  void ApplyLayout();
   void Update();
   // Starts the waiting connections if the invariant permits it.
   void StartConnections();
@@ -84,8 +98,8 @@ class Export : private ExportConnection::Owner {
   absl::btree_map<uint64_t, Handle> handles_;
   std::vector<Connection> connections_;
   std::unique_ptr<Writer> writer_;  // Destroyed before the connections. Null between attempts.
-  bool is_attached_ = false;
-  Duration retry_delay_ = 2ms;
+  std::optional<Views> views_;      // Present while the writer is attached.
+  Backoff attach_backoff_{2ms, 200ms};
   Timer attach_timer_;
   Timer update_timer_;
   Timer drain_timer_;

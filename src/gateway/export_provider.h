@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
 #include "gateway/export_connection.h"
+#include "protocol/layout.h"
 
 namespace walbd {
 
@@ -16,6 +18,20 @@ struct ExportInfo {
   // For the front end to advertise. The volume itself fails writes with kReadOnly.
   bool is_read_only = false;
 };
+
+// Follows a volume's name in the name of its read-only export.
+inline constexpr std::string_view kReadOnlySuffix = "@ro";
+
+// Returns whether `export_name` had the suffix.
+inline bool RemoveReadOnlySuffix(std::string& export_name) {
+  if (!export_name.ends_with(kReadOnlySuffix)) return false;
+  export_name.resize(export_name.size() - kReadOnlySuffix.size());
+  return true;
+}
+
+inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {
+  return {layout.size_bytes, has_read_only_suffix || layout.settings.is_read_only};
+}
 
 // Keeps a volume attached on behalf of a client that has no connection to it yet.
 class ExportHandle {
@@ -29,8 +45,8 @@ class ExportHandle {
   virtual void Serve(std::unique_ptr<Stream> stream, ConnectionFactory create_connection) = 0;
 };
 
-// The volumes, as a front end sees them during negotiation. `name` is untrusted. The provider
-// outlives its tasks and handles.
+// The volumes, as a front end sees them during negotiation. `name` is untrusted, and may end
+// with kReadOnlySuffix. The provider outlives its tasks and handles.
 class ExportProvider {
  public:
   virtual ~ExportProvider() = default;

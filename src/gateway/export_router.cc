@@ -74,18 +74,21 @@ Task<Result<std::vector<std::string>>> ExportRouter::ListNames() {
   if (!records) co_return std::unexpected(std::move(records.error()));
   std::vector<std::string> names;
   for (VolumeRecord& record : *records) {
-    if (record.state == VolumeState::kActive) names.push_back(std::move(record.layout.name));
+    if (record.state != VolumeState::kActive || record.layout.settings.is_importing) continue;
+    names.push_back(std::move(record.layout.name));
   }
   co_return names;
 }
 
 Task<Result<ExportInfo>> ExportRouter::GetInfo(std::string name) {
+  const bool is_read_only = RemoveReadOnlySuffix(name);
   Result<VolumeLayout> layout = co_await LookUpLayout(std::move(name));
   if (!layout) co_return std::unexpected(std::move(layout.error()));
-  co_return ExportInfo{.size_bytes = layout->size_bytes};
+  co_return DescribeExport(*layout, is_read_only);
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(std::string name) {
+  const bool is_read_only = RemoveReadOnlySuffix(name);
   Result<VolumeLayout> layout = co_await LookUpLayout(name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
   Route& route = AddRoute(*layout);
@@ -94,7 +97,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(std::string name)
   const uint64_t handle_id = route.last_handle_id;
 
   Future<Result<ExportInfo>> attached;
-  ExportTable::OpenRequest request{.layout = std::move(*layout), .handle_id = handle_id};
+  ExportTable::OpenRequest request{
+      .layout = std::move(*layout), .handle_id = handle_id, .is_read_only = is_read_only};
   request.on_attached = [&worker, done = attached.MakeCallback()](Result<ExportInfo> info) {
     worker.PostToRouter([done, info = std::move(info)] { done(info); });
   };

@@ -21,7 +21,8 @@ void ExportTable::Open(OpenRequest request) {
     entry.volume_export = std::make_unique<Export>(loop_, create_writer_, std::move(request.layout),
                                                    std::move(callbacks));
   }
-  entry.volume_export->AddHandle(request.handle_id, std::move(request.on_attached));
+  entry.volume_export->AddHandle(request.handle_id, request.is_read_only,
+                                 std::move(request.on_attached));
 }
 
 Export* ExportTable::FindExport(uint64_t volume_id) {

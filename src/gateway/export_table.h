@@ -15,6 +15,7 @@ class ExportTable {
   struct OpenRequest {
     VolumeLayout layout;
     uint64_t handle_id = 0;  // Higher than that of every earlier request.
+    bool is_read_only = false;
     Callback<Result<ExportInfo>> on_attached;
     // These two replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;

@@ -88,6 +88,10 @@ Task<Result<uint64_t>> Catalog::GetClusterId() {
 Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
   Result<VolumeRecord> record = co_await GetVolume(name);
   if (!record) co_return std::unexpected(record.error());
+  if (record->layout.settings.is_importing) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "volume {} is being imported, or its import was interrupted", name);
+  }
   if (record->state == VolumeState::kActive) co_return std::move(record->layout);
   const ErrorCode code =
       record->state == VolumeState::kCreating ? ErrorCode::kNotFound : ErrorCode::kConflict;

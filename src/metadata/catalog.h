@@ -31,8 +31,8 @@ class Catalog {
   Task<Result<uint64_t>> GetClusterId();
 
   // Returns the layout to attach with. Fails with kInvalidArgument for a bad name, with kNotFound
-  // for a volume that is absent or being created, and with kConflict during a deletion or a forced
-  // recovery.
+  // for a volume that is absent or being created, and with kConflict during an import, a deletion
+  // or a forced recovery.
   Task<Result<VolumeLayout>> LookUpVolume(std::string name);
   // Returns the record in any state. Fails with kInvalidArgument or kNotFound.
   Task<Result<VolumeRecord>> GetVolume(std::string name);

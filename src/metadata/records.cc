@@ -108,6 +108,40 @@ void ParseFields(const Json& json, ProgressRecord& record) {
   }
 }
 
+Json FormatLimit(const RateLimit& limit) {
+  return {{"per_second", limit.per_second}, {"burst", limit.burst}};
+}
+
+RateLimit ParseLimit(const Json& json) {
+  return {ParseUnsigned(json.at("per_second")), ParseUnsigned(json.at("burst"))};
+}
+
+Json FormatSettings(const VolumeSettings& settings) {
+  Json json = {{"request_limit", FormatLimit(settings.request_limit)},
+               {"byte_limit", FormatLimit(settings.byte_limit)},
+               {"read_only", settings.is_read_only},
+               {"importing", settings.is_importing}};
+  if (settings.handover) {
+    json["handover"] = {{"destination", settings.handover->destination_name},
+                        {"generation", settings.handover->generation}};
+  }
+  return json;
+}
+
+VolumeSettings ParseSettings(const Json& json) {
+  VolumeSettings settings;
+  settings.request_limit = ParseLimit(json.at("request_limit"));
+  settings.byte_limit = ParseLimit(json.at("byte_limit"));
+  json.at("read_only").get_to(settings.is_read_only);
+  json.at("importing").get_to(settings.is_importing);
+  if (const auto handover = json.find("handover"); handover != json.end()) {
+    Handover& parsed = settings.handover.emplace();
+    parsed.destination_name = ParseString(handover->at("destination"));
+    parsed.generation = ParseUnsigned(handover->at("generation"));
+  }
+  return settings;
+}
+
 // A member is the array [replica id, store id, address, role]. Field names would make up a third
 // of what a listing transfers and parses.
 Json FormatFields(const VolumeRecord& record) {
@@ -123,6 +157,7 @@ Json FormatFields(const VolumeRecord& record) {
                {"generation", layout.generation},
                {"size_bytes", layout.size_bytes},
                {"members", std::move(members)}};
+  if (layout.settings != VolumeSettings()) json["settings"] = FormatSettings(layout.settings);
   if (record.move) {
     json["move"] =
         Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
@@ -146,6 +181,9 @@ void ParseFields(const Json& json, VolumeRecord& record) {
   }
   if (const auto move = json.find("move"); move != json.end()) {
     record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};
+  }
+  if (const auto settings = json.find("settings"); settings != json.end()) {
+    layout.settings = ParseSettings(*settings);
   }
   RequireValid(ValidateName("volume", layout.name));
   RequireValid(layout.Validate());

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "protocol/volume_settings.h"
 
 namespace walbd {
 
@@ -43,16 +44,22 @@ inline constexpr size_t kReplicaCount = 3;
 inline constexpr size_t kQuorumSize = 2;
 inline constexpr size_t kMaxMemberCount = 6;
 
-// A volume's identity, size and membership. Every change increments `generation`.
+// A volume's identity, size, membership and settings. Every change increments `generation`.
 struct VolumeLayout {
   uint64_t volume_id = 0;
   uint64_t generation = 0;
   std::string name;
   uint64_t size_bytes = 0;  // A multiple of kBlockSize. It never decreases.
   std::vector<Member> members;
+  VolumeSettings settings;
 
   uint64_t GetBlockCount() const { return size_bytes / kBlockSize; }
   const Member* FindMember(uint64_t replica_id) const;
+  // True for a later generation of the same volume.
+  bool IsNewerThan(const VolumeLayout& other) const {
+    return volume_id == other.volume_id && generation > other.generation &&
+           size_bytes >= other.size_bytes;
+  }
 
   // Requires three voters in each set, distinct replica ids and a legal size.
   Status Validate() const;
@@ -81,7 +88,7 @@ struct VolumeLayout {
 
   bool operator==(const VolumeLayout&) const = default;
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members);
+    visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members, self.settings);
   }
 };
 

@@ -25,6 +25,25 @@ constexpr Duration kMaxStartTimeout = 20s;
 constexpr Duration kMinLayoutCheckDelay = 1s;
 constexpr Duration kMaxLayoutCheckDelay = 8s;
 
+// The high bits of a session id are the tag of the handover that permitted the session, or zero.
+// Epoch-start entries name the session, so the log records that a destination has taken the volume.
+constexpr int kHandoverTagShift = 44;
+constexpr uint64_t kMaxHandoverTag = UINT64_MAX >> kHandoverTagShift;
+
+uint64_t GetHandoverTag(const VolumeSettings& settings) {
+  return settings.handover ? settings.handover->generation % kMaxHandoverTag + 1 : 0;
+}
+
+uint64_t GetSessionTag(uint64_t session_id) { return session_id >> kHandoverTagShift; }
+
+uint64_t GenerateSessionId(EventLoop& loop, const WriterOptions& options) {
+  const VolumeSettings& settings = options.layout.settings;
+  const bool is_tagged =
+      options.mode == AttachMode::kForced && settings.IsHandoverDestination(options.owner_name);
+  const uint64_t random_bits = loop.GenerateRandom() % (uint64_t{1} << kHandoverTagShift);
+  return (is_tagged ? GetHandoverTag(settings) << kHandoverTagShift : 0) | random_bits | 1;
+}
+
 bool IsRejectedFor(const MemberSession& member, RejectionReason reason) {
   return member.GetRejection() != nullptr && member.GetRejection()->reason == reason;
 }
@@ -48,7 +67,7 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
       options_(options),
       members_(members),
       handler_(handler),
-      session_id_(loop.GenerateRandom() | 1),
+      session_id_(GenerateSessionId(loop, options)),
       contention_timeout_(kMinContentionTimeout),
       start_timeout_(kMinStartTimeout),
       layout_check_delay_(kMinLayoutCheckDelay),
@@ -63,6 +82,8 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
 void Attacher::Restart() {
   if (phase_ == Phase::kStopped) return;
   if (committed_epoch_ != 0) loop_.CountEvent("writer.reattach");
+  const uint64_t tag = GetSessionTag(session_id_);
+  if (tag != 0 && tag != GetHandoverTag(options_.layout.settings)) StopForcing();
   handler_.OnAttachStarted();
   SendRequests(Phase::kProbing, 0);
 }
@@ -125,6 +146,19 @@ bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
          last_epoch.epoch > committed_epoch_ && last_epoch.session_id != session_id_;
 }
 
+bool Attacher::StopIfHandedOver(const EpochRecord& last_epoch) {
+  const VolumeLayout& layout = options_.layout;
+  const uint64_t tag = GetHandoverTag(layout.settings);
+  if (!layout.settings.handover || options_.mode == AttachMode::kMaintenance ||
+      GetSessionTag(last_epoch.session_id) != tag || GetSessionTag(session_id_) == tag) {
+    return false;
+  }
+  loop_.CountEvent("writer.handed_over");
+  Stop({ErrorCode::kConflict, fmt::format("volume {} was handed over to {}", layout.name,
+                                          layout.settings.handover->destination_name)});
+  return true;
+}
+
 bool Attacher::HandleRejection(const Rejection& rejection) {
   highest_epoch_ = std::max(highest_epoch_, rejection.promised_epoch);
   const bool is_owned = rejection.reason == RejectionReason::kOwned;
@@ -144,6 +178,8 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
     handler_.OnNewerLayout(layout);
     return true;
   }
+  // AdoptHighestLog would refuse too, but only after this session has claimed the replicas.
+  if (committed_epoch_ == 0 && StopIfHandedOver(rejection.last_epoch)) return true;
   if (rejection.reason == RejectionReason::kStaleEpoch && phase_ != Phase::kProbing) {
     Restart();
     return true;
@@ -229,6 +265,7 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
+  if (StopIfHandedOver(last_epoch)) return;
   if (IsSuperseded(last_epoch)) {
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was written by another session", options_.layout.name)});

@@ -65,6 +65,9 @@ class Attacher {
   void StopForcing();
   void Stop(Error error);
   bool IsSuperseded(const EpochRecord& last_epoch) const;
+  // Returns true, after stopping, if the open handover's destination has taken the volume and this
+  // is not a session of that handover.
+  bool StopIfHandedOver(const EpochRecord& last_epoch);
   bool HasQuorum(auto includes_member) const {
     return options_.layout.HasQuorum(
         [&](size_t index) { return includes_member(*members_[index]); });

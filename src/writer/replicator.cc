@@ -63,16 +63,13 @@ void Replicator::CreateSessions() {
 }
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
-  if (layout.volume_id != options_.layout.volume_id ||
-      layout.generation <= options_.layout.generation ||
-      layout.size_bytes < options_.layout.size_bytes) {
-    return;
-  }
+  if (!layout.IsNewerThan(options_.layout)) return;
   loop_.CountEvent("writer.layout_changed");
   options_.layout = layout;
   holding_member_ = nullptr;
   CreateSessions();
   attacher_.Restart();
+  if (options_.on_layout_changed) options_.on_layout_changed();
 }
 
 std::string Replicator::DescribeState() const {

@@ -6,6 +6,7 @@
 
 #include "writer/partial_writer.h"
 #include "writer/replicator.h"
+#include "writer/standby_writer.h"
 
 namespace walbd {
 namespace {
@@ -185,6 +186,10 @@ class ByteWriter final : public Writer {
 }  // namespace
 
 std::unique_ptr<Writer> Writer::Create(StoreClient& client, WriterOptions options) {
+  if (options.mode == AttachMode::kClient &&
+      options.layout.settings.IsHandoverDestination(options.owner_name)) {
+    return CreateStandbyWriter(client, std::move(options));
+  }
   return std::make_unique<ByteWriter>(client, std::move(options));
 }
 

@@ -28,6 +28,8 @@ struct WriterOptions {
   // Optional. Members do not know their replicas, so the layout may be outdated or the volume
   // deleted. It runs at most once a second. The owner looks the volume up and calls UpdateLayout.
   std::move_only_function<void()> on_layout_doubtful;
+  // Optional. GetLayout has changed. It may also run inside UpdateLayout.
+  std::move_only_function<void()> on_layout_changed;
 };
 
 // One session of a volume: orders its writes, replicates them and serves its reads. It attaches
@@ -35,6 +37,7 @@ struct WriterOptions {
 // members catch up. Destroying it releases the volume. `client` outlives it.
 class Writer : public Volume {
  public:
+  // A kClient session of a handover's destination starts in standby: see standby_writer.h.
   static std::unique_ptr<Writer> Create(StoreClient& client, WriterOptions options);
 
   virtual const VolumeLayout& GetLayout() const = 0;

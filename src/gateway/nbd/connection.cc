@@ -242,7 +242,9 @@ void Connection::OnWriteDone(size_t index, const Status& status) {
   if (status) {
     SendSimpleReply(request->tag, ReplyError::kNone);
   } else {
-    SendError(request->tag, ReplyError::kIo, status.error().message);
+    const bool is_read_only = status.error().code == ErrorCode::kReadOnly;
+    SendError(request->tag, is_read_only ? ReplyError::kPermission : ReplyError::kIo,
+              status.error().message);
   }
 }
 

@@ -122,7 +122,7 @@ Task<> Negotiation::HandleExportName(Buffer data) {
     co_return;
   }
   const bool has_padding = (*client_flags_ & kHandshakeNoZeroes) == 0;
-  SendFields(*stream_, info->size_bytes, GetTransmissionFlags(),
+  SendFields(*stream_, info->size_bytes, GetTransmissionFlags(*info),
              std::string(has_padding ? kExportNamePaddingSize : 0, '\0'));
 }
 
@@ -158,7 +158,7 @@ Task<> Negotiation::HandleInfoOrGo(Buffer data) {
     SendProviderError(info.error());
     co_return;
   }
-  SendReply(OptionReply::kInfo, InfoType::kExport, info->size_bytes, GetTransmissionFlags());
+  SendReply(OptionReply::kInfo, InfoType::kExport, info->size_bytes, GetTransmissionFlags(*info));
   SendReply(OptionReply::kInfo, InfoType::kBlockSizes, uint32_t{1}, uint32_t{kBlockSize},
             uint32_t{kMaxRequestSize});
   SendReply(OptionReply::kAck);
@@ -208,9 +208,10 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
   co_return handle_->GetInfo();
 }
 
-uint16_t Negotiation::GetTransmissionFlags() const {
+uint16_t Negotiation::GetTransmissionFlags(const ExportInfo& info) const {
   return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
          kExportSendWriteZeroes | kExportCanMultiConn | kExportSendCache | kExportSendFastZero |
+         (info.is_read_only ? kExportReadOnly : 0) |
          (features_.has_structured_replies ? kExportSendDontFragment : 0);
 }
 

@@ -33,6 +33,7 @@ inline constexpr uint16_t kHandshakeFixedNewstyle = 1 << 0;
 inline constexpr uint16_t kHandshakeNoZeroes = 1 << 1;
 
 inline constexpr uint16_t kExportHasFlags = 1 << 0;
+inline constexpr uint16_t kExportReadOnly = 1 << 1;
 inline constexpr uint16_t kExportSendFlush = 1 << 2;
 inline constexpr uint16_t kExportSendFua = 1 << 3;
 inline constexpr uint16_t kExportSendTrim = 1 << 5;
@@ -92,7 +93,13 @@ enum class Command : uint16_t {
 
 enum class ChunkType : uint16_t { kOffsetData = 1, kBlockStatus = 5, kError = 0x8001 };
 
-enum class ReplyError : uint32_t { kNone = 0, kIo = 5, kInvalid = 22, kNoSpace = 28 };
+enum class ReplyError : uint32_t {
+  kNone = 0,
+  kPermission = 1,
+  kIo = 5,
+  kInvalid = 22,
+  kNoSpace = 28
+};
 
 // What negotiation has enabled for the transmission phase.
 struct Features {

@@ -1,0 +1,82 @@
+#include "gateway/restricted_volume.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+// At a high rate, one wakeup admits several requests.
+constexpr Duration kMinTimerDelay = 200us;
+
+}  // namespace
+
+RestrictedVolume::RestrictedVolume(EventLoop& loop, Volume& volume)
+    : loop_(loop), volume_(volume), submit_timer_(loop, [this] { SubmitAdmittedRequests(); }) {}
+
+void RestrictedVolume::ApplySettings(const VolumeSettings& settings) {
+  request_bucket_.SetLimit(settings.request_limit, loop_.GetTime());
+  byte_bucket_.SetLimit(settings.byte_limit, loop_.GetTime());
+  is_read_only_ = settings.is_read_only;
+  is_restricted_ = is_read_only_ || request_bucket_.IsLimited() || byte_bucket_.IsLimited();
+  if (!queue_.empty()) submit_timer_.Start(Duration::zero());
+}
+
+void RestrictedVolume::Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
+  if (!MustQueue()) return volume_.Read(offset, size, std::move(done));
+  Enqueue(size, [this, offset, size, done = std::move(done)]() mutable {
+    volume_.Read(offset, size, std::move(done));
+  });
+}
+
+void RestrictedVolume::Write(uint64_t offset, Buffer data, Callback<Status> done) {
+  if (!MustQueue()) return volume_.Write(offset, std::move(data), std::move(done));
+  const uint64_t size = data.size();
+  Enqueue(size, [this, offset, data = std::move(data), done = std::move(done)]() mutable {
+    if (!RejectIfReadOnly(done)) volume_.Write(offset, std::move(data), std::move(done));
+  });
+}
+
+void RestrictedVolume::WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) {
+  if (!MustQueue()) return volume_.WriteZeroes(offset, size, std::move(done));
+  Enqueue(0, [this, offset, size, done = std::move(done)]() mutable {
+    if (!RejectIfReadOnly(done)) volume_.WriteZeroes(offset, size, std::move(done));
+  });
+}
+
+void RestrictedVolume::GetAllocation(uint64_t offset, uint64_t size,
+                                     Callback<std::vector<AllocationExtent>> done) {
+  if (!MustQueue()) return volume_.GetAllocation(offset, size, std::move(done));
+  Enqueue(0, [this, offset, size, done = std::move(done)]() mutable {
+    volume_.GetAllocation(offset, size, std::move(done));
+  });
+}
+
+void RestrictedVolume::Enqueue(uint64_t payload_bytes, Callback<> submit) {
+  if (queue_.empty()) submit_timer_.Defer();
+  queue_.push_back({payload_bytes, std::move(submit)});
+}
+
+void RestrictedVolume::SubmitAdmittedRequests() {
+  const TimePoint now = loop_.GetTime();
+  // The callback of a rejected write may queue another request, which waits for the next run.
+  for (size_t remaining_count = queue_.size(); !queue_.empty(); --remaining_count) {
+    const Duration delay = std::max(request_bucket_.GetDelay(now), byte_bucket_.GetDelay(now));
+    if (delay > Duration::zero() || remaining_count == 0) {
+      submit_timer_.Start(std::max(delay, kMinTimerDelay));
+      return;
+    }
+    QueuedRequest request = std::move(queue_.front());
+    queue_.pop_front();
+    request_bucket_.Take(1, now);
+    byte_bucket_.Take(request.payload_bytes, now);
+    request.submit();
+  }
+}
+
+bool RestrictedVolume::RejectIfReadOnly(Callback<Status>& done) const {
+  if (is_read_only_) done(MakeError(ErrorCode::kReadOnly, "the volume is read-only"));
+  return is_read_only_;
+}
+
+}  // namespace walbd

@@ -1,0 +1,50 @@
+#pragma once
+
+// What an operator sets on a volume. Settings are part of the layout, so replicas pass a change to
+// the attached writer and reject one that attaches with older settings.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace walbd {
+
+// A token bucket.
+struct RateLimit {
+  uint64_t per_second = 0;  // Zero is unlimited.
+  uint64_t burst = 0;       // What an idle volume may use at once.
+
+  bool operator==(const RateLimit&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.per_second, self.burst); }
+};
+
+// Permits one gateway to take the volume from its owner. Once it has, no other can attach.
+struct Handover {
+  std::string destination_name;
+  uint64_t generation = 0;  // Of the layout that started it. It identifies the handover.
+
+  bool operator==(const Handover&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.destination_name, self.generation);
+  }
+};
+
+struct VolumeSettings {
+  RateLimit request_limit;
+  RateLimit byte_limit;
+  bool is_read_only = false;
+  bool is_importing = false;  // Its content is incomplete, and gateways do not export it.
+  std::optional<Handover> handover;
+
+  bool IsHandoverDestination(std::string_view gateway_name) const {
+    return handover && handover->destination_name == gateway_name;
+  }
+
+  bool operator==(const VolumeSettings&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.request_limit, self.byte_limit, self.is_read_only, self.is_importing, self.handover);
+  }
+};
+
+}  // namespace walbd

@@ -1,0 +1,128 @@
+#include "writer/quorum_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+#include "protocol/validation.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+
+enum class MemberState : uint8_t { kPending, kFollowsWriter, kUnusable };
+
+struct SampleState {
+  StoreClient& client;
+  const VolumeLayout& layout;
+  std::vector<MemberState> member_states;
+  uint64_t highest_seq = 0;
+  std::optional<VolumeLayout> newer_layout;
+  Condition changed;
+};
+
+Task<MemberState> QueryMember(SampleState& state, const Member& member) {
+  const GetStatusRequest request{.replica_ids = std::vector{member.replica_id}};
+  const auto reply = co_await state.client.Call(member.store, request, kRequestTimeout);
+  if (!reply || reply->replicas.size() != 1) co_return MemberState::kUnusable;
+  const ReplicaStatus& replica = reply->replicas.front();
+  if (replica.generation > state.layout.generation) {
+    const GetLayoutRequest layout_request{.replica_id = member.replica_id};
+    const auto newer = co_await state.client.Call(member.store, layout_request, kRequestTimeout);
+    if (newer && newer->layout.Validate()) state.newer_layout = newer->layout;
+    co_return MemberState::kUnusable;
+  }
+  if (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying) {
+    co_return MemberState::kUnusable;
+  }
+  state.highest_seq = std::max(state.highest_seq, replica.last_position.seq);
+  co_return MemberState::kFollowsWriter;
+}
+
+Task<> SampleMember(SampleState& state, size_t index) {
+  state.member_states[index] = co_await QueryMember(state, state.layout.members[index]);
+  state.changed.NotifyAll();
+}
+
+// `output` is zeroed, and has the size of the blocks of `data`.
+void CopyBlocks(const BlockData& data, const Buffer& output) {
+  const uint8_t* input = data.payload.data();
+  for (size_t index = 0; index < data.checksums.size(); ++index) {
+    if (data.checksums[index] == kHoleChecksum) continue;
+    std::copy_n(input, kBlockSize, output.data() + index * kBlockSize);
+    input += kBlockSize;
+  }
+}
+
+Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRange blocks,
+                       Buffer output) {
+  ReadBlocksRequest request{.min_commit_seq = sample.barrier_seq.value_or(0), .ranges = {blocks}};
+  std::vector<size_t> damaged_copy_counts(blocks.count);
+  for (const Member& source : sample.sources) {
+    request.replica_id = source.replica_id;
+    const auto reply = co_await client.Call(source.store, request, kRequestTimeout);
+    if (!reply || !IsValidBlockData(reply->data, blocks.count)) continue;
+    if (reply->data.damaged_indexes.empty()) {
+      CopyBlocks(reply->data, output);
+      co_return Status();
+    }
+    for (const uint32_t index : reply->data.damaged_indexes) {
+      if (++damaged_copy_counts.at(index) < sample.sources.size()) continue;
+      co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
+                          blocks.first + index);
+    }
+  }
+  co_return MakeError(ErrorCode::kUnavailable, "no replica served block {} at seq {}", blocks.first,
+                      request.min_commit_seq);
+}
+
+}  // namespace
+
+Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
+  SampleState state{.client = client,
+                    .layout = layout,
+                    .member_states = std::vector<MemberState>(layout.members.size()),
+                    .changed = Condition(client.GetLoop())};
+  TaskGroup queries;
+  for (size_t index = 0; index < layout.members.size(); ++index) {
+    queries.Spawn(SampleMember(state, index));
+  }
+  const auto follows_writer = [&state](size_t index) {
+    return state.member_states[index] == MemberState::kFollowsWriter;
+  };
+  const auto may_follow_writer = [&state](size_t index) {
+    return state.member_states[index] != MemberState::kUnusable;
+  };
+  while (!state.newer_layout && !layout.HasQuorum(follows_writer) &&
+         layout.HasQuorum(may_follow_writer)) {
+    co_await state.changed.Wait();
+  }
+  QuorumSample sample{.newer_layout = std::move(state.newer_layout)};
+  if (sample.newer_layout || !layout.HasQuorum(follows_writer)) co_return sample;
+  sample.barrier_seq = state.highest_seq;
+  for (size_t index = 0; index < layout.members.size(); ++index) {
+    if (layout.members[index].role == MemberRole::kLearner) continue;
+    sample.sources.insert(follows_writer(index) ? sample.sources.begin() : sample.sources.end(),
+                          layout.members[index]);
+  }
+  co_return sample;
+}
+
+Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, uint64_t offset,
+                                      uint64_t size) {
+  WALBD_CHECK(sample.barrier_seq.has_value());
+  const uint64_t first_block = offset / kBlockSize;
+  const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
+  const Buffer data = Buffer::AllocateZeroed(block_count * kBlockSize);
+  for (uint64_t index = 0; index < block_count; index += kMaxReadBlocks) {
+    const BlockRange blocks{first_block + index,
+                            std::min<uint32_t>(kMaxReadBlocks, block_count - index)};
+    const Buffer output = data.Slice(index * kBlockSize, blocks.count * kBlockSize);
+    Status status = co_await ReadChunk(client, sample, blocks, output);
+    if (!status) co_return std::unexpected(std::move(status.error()));
+  }
+  co_return data.Slice(offset % kBlockSize, size);
+}
+
+}  // namespace walbd

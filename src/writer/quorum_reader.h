@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/task.h"
+#include "protocol/layout.h"
+#include "protocol/store_client.h"
+
+// Reads a volume that another session owns, without an epoch and without delaying that session.
+//
+// Every write that was acknowledged, or seen by a reader, is in the log of a member of any quorum.
+// So a replica that has committed the highest seq in a quorum's logs returns that write or a newer
+// one (P2, P3). Only members that follow a writer count, because it has checked their logs.
+
+namespace walbd {
+
+struct QuorumSample {
+  // The seq that a read must wait for. Absent unless a quorum follows a writer.
+  std::optional<uint64_t> barrier_seq;
+  std::vector<Member> sources;               // The voters. Those that follow a writer come first.
+  std::optional<VolumeLayout> newer_layout;  // Valid. It excludes `barrier_seq`.
+};
+
+// Asks every member for its status, and returns once the replies decide the result.
+Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout);
+
+// `sample` has a barrier, and was requested after the read arrived. Fails with kCorruption if a
+// block is damaged on every source. After kUnavailable, the caller tries again with a new sample.
+Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, uint64_t offset,
+                                      uint64_t size);
+
+}  // namespace walbd

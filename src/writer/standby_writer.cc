@@ -1,0 +1,246 @@
+#include "writer/standby_writer.h"
+
+#include <absl/container/btree_map.h>
+#include <spdlog/spdlog.h>
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/backoff.h"
+#include "writer/quorum_reader.h"
+
+namespace walbd {
+namespace {
+
+// No replica pushes layouts to a session without a claim.
+constexpr Duration kLayoutPollInterval = 1s;
+
+class StandbyWriter final : public Writer {
+ public:
+  StandbyWriter(StoreClient& client, WriterOptions options)
+      : client_(client),
+        loop_(client.GetLoop()),
+        options_(std::move(options)),
+        handover_(options_.layout.settings.handover),
+        attached_timer_(loop_, [this] { std::exchange(options_.on_attached, nullptr)(); }),
+        layout_timer_(loop_, [this] { LeaveStandbyIfHandoverEnded(); }) {
+    loop_.CountEvent("writer.standby");
+    if (options_.on_attached) attached_timer_.Defer();
+    standby_tasks_.Spawn(PollLayout());
+  }
+
+  const VolumeLayout& GetLayout() const override { return options_.layout; }
+  uint64_t GetSize() const override { return options_.layout.size_bytes; }
+
+  void UpdateLayout(const VolumeLayout& layout) override {
+    if (!layout.IsNewerThan(options_.layout)) return;
+    options_.layout = layout;
+    if (writer_) writer_->UpdateLayout(layout);
+    if (!IsOwner()) layout_timer_.Defer();
+    if (options_.on_layout_changed) options_.on_layout_changed();
+  }
+
+  std::string DescribeState() const override {
+    if (IsOwner()) return writer_->DescribeState();
+    return fmt::format("{}: {}", is_standby_ ? "standby for a handover" : "taking the volume over",
+                       writer_ ? writer_->DescribeState() : "reading beside the owner");
+  }
+
+  uint64_t CountLaggingEntries() const override {
+    return IsOwner() ? writer_->CountLaggingEntries() : 0;
+  }
+
+  void ReportActivity(const VolumeActivity& activity) override {
+    if (IsOwner()) writer_->ReportActivity(activity);
+  }
+
+  void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
+    if (IsOwner()) return writer_->Read(offset, size, std::move(done));
+    const uint64_t read_id = next_read_id_++;
+    reads_.emplace(read_id, PendingRead{offset, size, std::move(done)});
+    StartRead(read_id);
+  }
+
+  void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
+    if (IsOwner()) return writer_->Write(offset, std::move(data), std::move(done));
+    QueueWrite([this, offset, data = std::move(data), done = std::move(done)]() mutable {
+      writer_->Write(offset, std::move(data), std::move(done));
+    });
+  }
+
+  void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override {
+    if (IsOwner()) return writer_->WriteZeroes(offset, size, std::move(done));
+    QueueWrite([this, offset, size, done = std::move(done)]() mutable {
+      writer_->WriteZeroes(offset, size, std::move(done));
+    });
+  }
+
+  void GetAllocation(uint64_t offset, uint64_t size,
+                     Callback<std::vector<AllocationExtent>> done) override {
+    if (IsOwner()) return writer_->GetAllocation(offset, size, std::move(done));
+    allocation_tasks_.Spawn(ReportAllocated(size, std::move(done)));
+  }
+
+ private:
+  struct PendingRead {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    Callback<Result<BufferList>> done;
+  };
+
+  bool IsOwner() const { return !is_standby_ && is_writer_attached_; }
+  bool HasHandoverEnded() const { return options_.layout.settings.handover != handover_; }
+
+  // It is always correct to report no hole.
+  Task<> ReportAllocated(uint64_t size, Callback<std::vector<AllocationExtent>> done) {
+    co_await Sleep(loop_, Duration::zero());
+    done({{.size = size, .is_hole = false}});
+  }
+
+  Task<> PollLayout() {
+    while (true) {
+      co_await Sleep(loop_, kLayoutPollInterval);
+      const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
+      if (sample.newer_layout) UpdateLayout(*sample.newer_layout);
+    }
+  }
+
+  void StartRead(uint64_t read_id) {
+    const PendingRead& read = reads_.at(read_id);
+    if (is_writer_attached_) {
+      writer_->Read(read.offset, read.size, [this, read_id](Result<BufferList> data) {
+        CompleteRead(read_id, std::move(data));
+      });
+    } else if (!writer_ && is_standby_) {
+      read_tasks_.Spawn(ReadBesideOwner(read_id, read.offset, read.size));
+    }
+  }
+
+  void RestartReads() {
+    read_tasks_.CancelAll();
+    for (const auto& [read_id, read] : reads_) StartRead(read_id);
+  }
+
+  // Every attempt starts after the read has arrived, so the first answer is a correct one.
+  void CompleteRead(uint64_t read_id, Result<BufferList> data) {
+    read_backoff_.Reset();
+    if (auto read = reads_.extract(read_id)) read.mapped().done(std::move(data));
+  }
+
+  // Ends when the read is complete or a writer exists, which then serves it or restarts it.
+  Task<> ReadBesideOwner(uint64_t read_id, uint64_t offset, uint64_t size) {
+    while (!writer_) {
+      const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
+      if (sample.barrier_seq) {
+        Result<Buffer> data = co_await ReadAfterBarrier(client_, sample, offset, size);
+        if (data || data.error().code == ErrorCode::kCorruption) {
+          loop_.CountEvent("writer.read_beside_owner");
+          CompleteRead(read_id, data ? Result<BufferList>(BufferList{std::move(*data)})
+                                     : std::unexpected(std::move(data.error())));
+          co_return;
+        }
+      } else if (sample.newer_layout) {
+        UpdateLayout(*sample.newer_layout);
+      }
+      co_await Sleep(loop_, read_backoff_.TakeDelay());
+      if (!sample.barrier_seq && !sample.newer_layout && !writer_ && is_standby_) {
+        loop_.CountEvent("writer.standby_maintenance");
+        CreateWriter(AttachMode::kMaintenance);
+      }
+    }
+  }
+
+  // It may run inside a callback of the maintenance writer, which LeaveStandby destroys.
+  void QueueWrite(Callback<> submit) {
+    queued_writes_.push_back(std::move(submit));
+    if (is_standby_) takeover_timer_.Defer();
+  }
+
+  void LeaveStandbyIfHandoverEnded() {
+    if (HasHandoverEnded() && !IsOwner()) LeaveStandby();
+  }
+
+  void LeaveStandby() {
+    takeover_timer_.Stop();
+    if (HasHandoverEnded() && !is_plain_client_ && !queued_writes_.empty()) {
+      loop_.CountEvent("writer.handover_ended_before_write");
+      Stop({ErrorCode::kConflict,
+            fmt::format("the handover of volume {} has ended", options_.layout.name)});
+      return;
+    }
+    if (!std::exchange(is_standby_, false)) return;
+    standby_tasks_.CancelAll();
+    read_tasks_.CancelAll();
+    is_plain_client_ = HasHandoverEnded();
+    loop_.CountEvent(is_plain_client_ ? "writer.attach_after_handover" : "writer.takeover");
+    CreateWriter(is_plain_client_ ? AttachMode::kClient : AttachMode::kForced);
+  }
+
+  void CreateWriter(AttachMode mode) {
+    writer_.reset();
+    is_writer_attached_ = false;
+    WriterOptions options{.layout = options_.layout, .mode = mode};
+    options.owner_name = options_.owner_name;
+    options.on_attached = [this] { OnWriterAttached(); };
+    options.on_stopped = [this](Error error) { OnWriterStopped(std::move(error)); };
+    options.on_layout_changed = [this] { UpdateLayout(VolumeLayout(writer_->GetLayout())); };
+    options.on_layout_doubtful = [this] {
+      if (options_.on_layout_doubtful) options_.on_layout_doubtful();
+    };
+    writer_ = Writer::Create(client_, std::move(options));
+  }
+
+  void OnWriterAttached() {
+    if (!is_standby_ && HasHandoverEnded() && !is_plain_client_) return LeaveStandby();
+    is_writer_attached_ = true;
+    RestartReads();
+    if (is_standby_) return;
+    if (!is_plain_client_) spdlog::info("volume {}: taken by handover", options_.layout.name);
+    for (Callback<>& submit : std::exchange(queued_writes_, {})) submit();
+  }
+
+  void OnWriterStopped(Error error) {
+    if (!is_standby_) return Stop(std::move(error));
+    writer_.reset();
+    is_writer_attached_ = false;
+    RestartReads();
+  }
+
+  // May destroy this object.
+  void Stop(Error error) {
+    is_standby_ = false;
+    is_writer_attached_ = false;
+    writer_.reset();
+    standby_tasks_.CancelAll();
+    read_tasks_.CancelAll();
+    if (options_.on_stopped) std::exchange(options_.on_stopped, nullptr)(std::move(error));
+  }
+
+  StoreClient& client_;
+  EventLoop& loop_;
+  WriterOptions options_;
+  const std::optional<Handover> handover_;  // That the session started under.
+  bool is_standby_ = true;
+  bool is_plain_client_ = false;    // It left standby because the handover had ended.
+  std::unique_ptr<Writer> writer_;  // In standby, null or a maintenance writer.
+  bool is_writer_attached_ = false;
+  absl::btree_map<uint64_t, PendingRead> reads_;
+  uint64_t next_read_id_ = 0;
+  Backoff read_backoff_{1ms, 200ms};
+  std::vector<Callback<>> queued_writes_;
+  Timer attached_timer_;
+  Timer layout_timer_;
+  Timer takeover_timer_{loop_, [this] { LeaveStandby(); }};
+  TaskGroup standby_tasks_;
+  TaskGroup read_tasks_;
+  TaskGroup allocation_tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Writer> CreateStandbyWriter(StoreClient& client, WriterOptions options) {
+  return std::make_unique<StandbyWriter>(client, std::move(options));
+}
+
+}  // namespace walbd
