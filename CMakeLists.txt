@@ -24,6 +24,7 @@ find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(prometheus-cpp REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
@@ -56,8 +57,9 @@ walbd_add_component(node walbd_metadata walbd_replica)
 
 walbd_add_component(gateway walbd_metadata walbd_writer)
 
-walbd_add_component(cli walbd_controller walbd_gateway walbd_node CLI11::CLI11
-                    tomlplusplus::tomlplusplus PkgConfig::systemd)
+walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus-cpp::pull)
+
+walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
 

@@ -26,6 +26,7 @@ build_packages=(
   ninja-build
   nlohmann-json3-dev
   pkg-config
+  prometheus-cpp-dev
 )
 
 test_packages=(
@@ -49,6 +50,7 @@ test_packages=(
   mypy
   nbdkit
   nftables
+  prometheus
   python3-libnbd
   python3-pytest
   python3-pytest-xdist
@@ -56,6 +58,7 @@ test_packages=(
   qemu-system-x86
   qemu-utils
   shellcheck
+  zsh
   sqlite3
 )
 
@@ -112,7 +115,7 @@ run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeou
   install --no-install-recommends "${missing_packages[@]}"
 
 # Debian starts these daemons when it installs them. walbd needs only their executables.
-declare -A service_of_package=([etcd-server]=etcd [fio]=fio)
+declare -A service_of_package=([etcd-server]=etcd [fio]=fio [prometheus]=prometheus)
 for package in "${missing_packages[@]}"; do
   service=${service_of_package[$package]:-}
   if [[ -n $service && -d /run/systemd/system ]]; then

@@ -20,7 +20,8 @@ add_library(walbd_sim_runtime STATIC ${sim_runtime_sources})
 target_include_directories(walbd_sim_runtime PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(walbd_sim_runtime PUBLIC walbd_metadata)
 
-foreach(component base io protocol store metadata replica writer controller node gateway cli)
+foreach(component base io protocol store metadata replica writer controller node gateway metrics
+                  cli)
   walbd_add_test(${component}_test unit/${component} walbd_${component} walbd_sim_runtime)
 endforeach()
 

@@ -32,10 +32,12 @@ inline void AddJsonFlag(CLI::App& command, bool& prints_json) {
 
 // Prints `value` as JSON, or as the text that `format_text(value)` returns.
 void PrintValue(const auto& value, bool prints_json, auto format_text) {
-  if (prints_json) {
-    PrintJson(ToJson(value));
-  } else {
+  if (!prints_json) {
     fmt::print("{}", format_text(value));
+  } else if constexpr (requires { PrintJson(value); }) {
+    PrintJson(value);
+  } else {
+    PrintJson(ToJson(value));
   }
 }
 

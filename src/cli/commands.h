@@ -8,6 +8,8 @@ namespace walbd {
 void AddServerCommands(CommandLine& command_line);
 // `walbd status` and `walbd node list`. It follows AddServerCommands.
 void AddStatusCommands(CommandLine& command_line);
+// `walbd completion`, and the hidden commands that complete a word and print the man page.
+void AddHelpCommands(CommandLine& command_line);
 // `walbd volume ...`.
 void AddVolumeCommands(CommandLine& command_line);
 

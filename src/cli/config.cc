@@ -29,6 +29,16 @@ void ReadSeconds(TomlReader& table, std::string_view key, Duration& duration) {
   duration = std::chrono::seconds(seconds);
 }
 
+void ReadMetricsAddress(TomlReader& table, std::string& output) {
+  table.ReadString("metrics_listen", [&](const std::string& text) -> Status {
+    const Result<Address> address = ParseAddress(text);
+    if (!address) return std::unexpected(address.error());
+    output = text;
+    if (!address->IsUnix()) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' must be HOST:PORT", text);
+  });
+}
+
 // Reads the sections of a file in `directory`.
 class SectionReader {
  public:
@@ -61,6 +71,7 @@ class SectionReader {
   void ReadController(TomlReader& table) {
     ControllerOptions& controller = config_.controller;
     table.ReadString("name", StoreName("controller", controller.name));
+    ReadMetricsAddress(table, config_.metrics.controller_address);
     ReadSeconds(table, "node_down_timeout_seconds", controller.node_down_timeout);
     table.ReadInteger("max_repairs_per_node", controller.max_repairs_per_node, 1);
   }
@@ -70,6 +81,7 @@ class SectionReader {
     table.RequireKeys({"name", "stores"});
     table.ReadString("name", StoreName("node", node.name));
     table.ReadString("rack", StoreName("rack", node.rack));
+    ReadMetricsAddress(table, config_.metrics.node_address);
     table.ReadInteger("flusher_count", node.store.flusher_count, 1, 4096);
     table.ReadNumber("overcommit_ratio", node.store.overcommit_ratio, 1, 1000);
     table.ReadSize("resync_bytes_per_second", node.replica.resync_bytes_per_second, kMiB);
@@ -112,6 +124,8 @@ class SectionReader {
     GatewayOptions& gateway = config_.gateway.emplace();
     table.RequireKeys({"name"});
     table.ReadString("name", StoreName("gateway", gateway.name));
+    ReadMetricsAddress(table, config_.metrics.gateway_address);
+    table.ReadBoolean("metrics_per_volume", config_.metrics.exports_volume_series);
     table.ReadStringArray("listen", [&](const std::string& text) {
       return StoreAddressText(gateway.nbd_addresses.emplace_back())(text);
     });

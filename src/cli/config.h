@@ -15,6 +15,14 @@
 
 namespace walbd {
 
+// The "HOST:PORT" on which each kind of server exports its metrics. It is empty for none.
+struct MetricsConfig {
+  std::string node_address;
+  std::string gateway_address;
+  std::string controller_address;
+  bool exports_volume_series = false;
+};
+
 struct Config {
   std::filesystem::path path;  // Of the file that was loaded.
   uint64_t cluster_id = 0;
@@ -22,6 +30,7 @@ struct Config {
   ControllerOptions controller;
   std::optional<NodeOptions> node;
   std::optional<GatewayOptions> gateway;
+  MetricsConfig metrics;
 };
 
 // An error names the file, and the line and key where there is one. Relative paths in the file are

@@ -7,6 +7,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/dev/dev_command.h"
+#include "cli/top/top_command.h"
 
 namespace {
 
@@ -31,6 +32,8 @@ int main(int argument_count, char** arguments) {
   walbd::AddVolumeCommands(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
+  walbd::AddTopCommand(command_line);
   walbd::AddBenchCommand(command_line);
+  walbd::AddHelpCommands(command_line);
   return command_line.Run(argument_count, arguments);
 }

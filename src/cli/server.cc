@@ -8,6 +8,8 @@
 
 #include "cli/files.h"
 #include "io/file_descriptor.h"
+#include "metrics/metrics_server.h"
+#include "metrics/service_metrics.h"
 
 namespace walbd {
 namespace {
@@ -27,20 +29,22 @@ Result<FileDescriptor> OpenStopSignals() {
 }
 
 Task<> StartService(std::string_view name, ClusterClient& client, Service& service,
-                    Status& status) {
+                    MetricsServer* metrics, Status& status) {
   status = co_await client.JoinCluster();
   if (status) status = co_await service.Start();
   if (!status) {
     client.GetLoop().Stop();
     co_return;
   }
+  if (metrics != nullptr) service.AddMetrics(metrics->GetSampler());
   spdlog::info("{} is ready", name);
   sd_notify(/*unset_environment=*/0, "READY=1");
 }
 
 }  // namespace
 
-Status RunServer(std::string_view name, const Config& config, const ServiceFactory& make_service) {
+Status RunServer(const std::string& name, const Config& config, const std::string& metrics_address,
+                 const ServiceFactory& make_service) {
   const Result<FileDescriptor> signals = OpenStopSignals();
   if (!signals) return std::unexpected(signals.error());
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
@@ -50,12 +54,19 @@ Status RunServer(std::string_view name, const Config& config, const ServiceFacto
   if (!watch) return std::unexpected(watch.error());
 
   const std::unique_ptr<Service> service = make_service(**client);
+  Result<std::unique_ptr<MetricsServer>> metrics;
+  if (!metrics_address.empty()) {
+    metrics = MetricsServer::Start(metrics_address, name);
+    if (!metrics) return std::unexpected(metrics.error());
+    AddProcessMetrics((*metrics)->GetSampler(), loop, WALBD_VERSION);
+  }
   Status start_status;
   TaskGroup startup;
-  startup.Spawn(StartService(name, **client, *service, start_status));
+  startup.Spawn(StartService(name, **client, *service, metrics->get(), start_status));
   loop.Run();
   watch->reset();
   startup.CancelAll();
+  metrics->reset();
 
   Status stop_status = loop.RunTask(service->Stop());
   if (!start_status) return start_status;

@@ -2,12 +2,13 @@
 
 #include <functional>
 #include <memory>
-#include <string_view>
+#include <string>
 
 #include "base/result.h"
 #include "base/task.h"
 #include "cli/cluster_client.h"
 #include "cli/config.h"
+#include "metrics/loop_sampler.h"
 
 namespace walbd {
 
@@ -20,12 +21,16 @@ class Service {
   virtual Task<Status> Start() = 0;
   // It may also follow a Start that failed, was cancelled or never ran.
   virtual Task<Status> Stop() = 0;
+  // Called after a successful Start.
+  virtual void AddMetrics(LoopSampler& sampler) const = 0;
 };
 
 using ServiceFactory = std::function<std::unique_ptr<Service>(ClusterClient&)>;
 
 // Joins the cluster, starts the service, reports readiness to $NOTIFY_SOCKET, and stops the service
-// on SIGTERM or SIGINT. It must be called before the process has a second thread.
-Status RunServer(std::string_view name, const Config& config, const ServiceFactory& make_service);
+// on SIGTERM or SIGINT. It must be called before the process has a second thread. It exports
+// metrics unless `metrics_address` is empty.
+Status RunServer(const std::string& name, const Config& config, const std::string& metrics_address,
+                 const ServiceFactory& make_service);
 
 }  // namespace walbd

@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/server.h"
 #include "io/file_device.h"
+#include "metrics/service_metrics.h"
 #include "node/node.h"
 
 namespace walbd {
@@ -20,6 +21,7 @@ class NodeService final : public Service {
 
   Task<Status> Start() override { return node_.Start(); }
   Task<Status> Stop() override { return node_.Stop(); }
+  void AddMetrics(LoopSampler& sampler) const override { AddNodeMetrics(sampler, node_); }
 
  private:
   Node node_;
@@ -44,6 +46,8 @@ class GatewayService final : public Service {
     co_return Status();
   }
 
+  void AddMetrics(LoopSampler& /*sampler*/) const override {}
+
  private:
   ClusterClient& client_;
   GatewayOptions options_;
@@ -67,6 +71,10 @@ class ControllerService final : public Service {
     co_return Status();
   }
 
+  void AddMetrics(LoopSampler& sampler) const override {
+    AddControllerMetrics(sampler, client_.GetLoop(), *controller_);
+  }
+
  private:
   ClusterClient& client_;
   ControllerOptions options_;
@@ -88,7 +96,7 @@ Status RunNode(const Config& config, const NodeArguments& arguments) {
   if (!config.node) return MakeMissingSectionError(config, "node");
   NodeOptions options = *config.node;
   options.volatile_cache = arguments.volatile_cache;
-  return RunServer(options.name, config, [&](ClusterClient& client) {
+  return RunServer(options.name, config, config.metrics.node_address, [&](ClusterClient& client) {
     return std::make_unique<NodeService>(client, config, options);
   });
 }
@@ -123,15 +131,17 @@ Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
 
 Status RunGateway(const Config& config) {
   if (!config.gateway) return MakeMissingSectionError(config, "gateway");
-  return RunServer(config.gateway->name, config, [&](ClusterClient& client) {
-    return std::make_unique<GatewayService>(client, *config.gateway);
-  });
+  return RunServer(config.gateway->name, config, config.metrics.gateway_address,
+                   [&](ClusterClient& client) {
+                     return std::make_unique<GatewayService>(client, *config.gateway);
+                   });
 }
 
 Status RunController(const Config& config) {
-  return RunServer(config.controller.name, config, [&](ClusterClient& client) {
-    return std::make_unique<ControllerService>(client, config.controller);
-  });
+  return RunServer(config.controller.name, config, config.metrics.controller_address,
+                   [&](ClusterClient& client) {
+                     return std::make_unique<ControllerService>(client, config.controller);
+                   });
 }
 
 }  // namespace

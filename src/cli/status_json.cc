@@ -1,10 +1,78 @@
 #include "cli/status_json.h"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
+#include <iterator>
 
 #include "cli/config.h"
 
 namespace walbd {
+namespace {
+
+// A document object for each of 120,000 replicas takes seconds to build, so volumes are written as
+// text. Node names and the names of enumerators need no escaping.
+void AppendMember(const MemberStatus& member, std::string& text) {
+  static const ReplicaStatus kAbsentReplica;
+  const ReplicaStatus& replica = member.replica ? *member.replica : kAbsentReplica;
+  fmt::format_to(
+      std::back_inserter(text),
+      FMT_COMPILE(R"({{"id":"{:016x}","node":"{}","store_id":"{:016x}","role":"{}","state":"{}",)"
+                  R"("condition":"{}","current":{},"commit_seq":{},"resync_total_blocks":{},)"
+                  R"("resync_remaining_blocks":{},"damaged_block_count":{},)"
+                  R"("repaired_block_count":{}}})"),
+      member.member.replica_id, member.node_name, member.member.store.store_id,
+      GetMemberRoleName(member.member.role), GetReplicaStateName(member),
+      GetMemberConditionName(member.condition), member.condition == MemberCondition::kCurrent,
+      replica.commit_seq, replica.resync_total_blocks, replica.resync_remaining_blocks,
+      replica.damaged_block_count, replica.repaired_block_count);
+}
+
+void AppendVolume(const VolumeStatus& volume, std::string& text) {
+  Json fields = ToJson(volume.record.layout);
+  fields["health"] = GetHealthName(volume.health);
+  fields["problem"] = volume.problem;
+  fields["owner"] = volume.owner_name ? Json(*volume.owner_name) : Json();
+  fields["move"] = nullptr;
+  if (const std::optional<ReplicaMove>& move = volume.record.move) {
+    fields["move"] = {{"replica_id", FormatId(move->replica_id)},
+                      {"reason", GetMoveReasonName(move->reason)}};
+  }
+  text += FormatJson(fields);
+  text.pop_back();
+  text += R"(,"replicas":[)";
+  for (const MemberStatus& member : volume.members) {
+    if (&member != &volume.members.front()) text += ',';
+    AppendMember(member, text);
+  }
+  text += "]}";
+}
+
+// Prints an array with one volume per line.
+void PrintVolumes(const std::vector<VolumeStatus>& volumes) {
+  fmt::print("[");
+  std::string line;
+  for (const VolumeStatus& volume : volumes) {
+    line = &volume == &volumes.front() ? "\n    " : ",\n    ";
+    AppendVolume(volume, line);
+    fmt::print("{}", line);
+  }
+  fmt::print("]");
+}
+
+Json DescribeRepair(const Diagnosis& diagnosis) {
+  const RepairProgress& repair = diagnosis.repair;
+  return {
+      {"running_count", repair.running_count},
+      {"waiting_count", repair.waiting_count},
+      {"move_count", diagnosis.summary.move_count},
+      {"total_bytes", diagnosis.summary.resync_total_bytes},
+      {"remaining_bytes", diagnosis.summary.resync_remaining_bytes},
+      {"bytes_per_second", diagnosis.summary.resync_bytes_per_second},
+      {"remaining_seconds", repair.remaining_time ? Json(*repair.remaining_time / 1s) : Json()}};
+}
+
+}  // namespace
 
 Json ToJson(const StoreStatistics& statistics) {
   return {{"capacity_bytes", statistics.capacity_bytes},
@@ -38,6 +106,8 @@ Json ToJson(const NodeStatus& node) {
   return {{"name", node.name},
           {"rack", node.rack},
           {"state", GetNodeStateName(node)},
+          {"draining", node.mode.is_draining},
+          {"maintenance", node.mode.is_in_maintenance},
           {"stores", ToJson(node.stores)}};
 }
 
@@ -47,38 +117,14 @@ Json ToJson(const Registered<GatewayRecord>& gateway) {
           {"addresses", gateway.record.nbd_addresses}};
 }
 
-Json ToJson(const MemberStatus& member) {
-  const ReplicaStatus replica = member.replica.value_or(ReplicaStatus());
-  return {{"id", FormatId(member.member.replica_id)},
-          {"node", member.node_name},
-          {"store_id", FormatId(member.member.store.store_id)},
-          {"role", GetMemberRoleName(member.member.role)},
-          {"state", GetReplicaStateName(member)},
-          {"condition", GetMemberConditionName(member.condition)},
-          {"current", member.condition == MemberCondition::kCurrent},
-          {"commit_seq", replica.commit_seq},
-          {"resync_total_blocks", replica.resync_total_blocks},
-          {"resync_remaining_blocks", replica.resync_remaining_blocks},
-          {"damaged_block_count", replica.damaged_block_count},
-          {"repaired_block_count", replica.repaired_block_count}};
-}
-
 Json ToJson(const VolumeStatus& volume) {
-  Json json = ToJson(volume.record.layout);
-  json["health"] = GetHealthName(volume.health);
-  json["problem"] = volume.problem;
-  json["owner"] = volume.owner_name ? Json(*volume.owner_name) : Json();
-  json["replicas"] = ToJson(volume.members);
-  return json;
+  std::string text;
+  AppendVolume(volume, text);
+  return Json::parse(text);
 }
 
-Json ToJson(const ClusterStatus& cluster) {
-  return {{"health", GetHealthName(cluster.health)},
-          {"warnings", cluster.warnings},
-          {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
-          {"nodes", ToJson(cluster.nodes)},
-          {"gateways", ToJson(cluster.gateways)},
-          {"volumes", ToJson(cluster.volumes)}};
+Json ToJson(const Problem& problem) {
+  return {{"description", problem.description}, {"action", problem.action}};
 }
 
 Json ToJson(const VolumeLayout& layout) {
@@ -97,9 +143,32 @@ Json ToJson(const VerifyReport& report) {
           {"bad_blocks", report.bad_blocks}};
 }
 
-void PrintJson(const Json& json) {
+std::string FormatJson(const Json& json, int indent) {
   // A path in an error message need not be UTF-8.
-  fmt::print("{}\n", json.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace));
+  return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
+}
+
+void PrintJson(const Json& json) { fmt::print("{}\n", FormatJson(json, 2)); }
+
+void PrintJson(const std::vector<VolumeStatus>& volumes) {
+  PrintVolumes(volumes);
+  fmt::print("\n");
+}
+
+void PrintJson(const ClusterStatus& cluster) {
+  const Diagnosis diagnosis = DiagnoseCluster(cluster);
+  const Json fields = {
+      {"health", GetHealthName(cluster.health)},
+      {"warnings", cluster.warnings},
+      {"problems", ToJson(diagnosis.problems)},
+      {"repair", DescribeRepair(diagnosis)},
+      {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
+      {"nodes", ToJson(cluster.nodes)},
+      {"gateways", ToJson(cluster.gateways)}};
+  const std::string text = FormatJson(fields, 2);
+  fmt::print("{},\n  \"volumes\": ", std::string_view(text).substr(0, text.rfind('\n')));
+  PrintVolumes(cluster.volumes);
+  fmt::print("\n}}\n");
 }
 
 std::string_view GetNodeStateName(const NodeStatus& node) {
@@ -117,20 +186,7 @@ std::string_view GetStoreStateName(const StoreStatus& store) {
 }
 
 std::string_view GetReplicaStateName(const MemberStatus& member) {
-  if (!member.replica) return "unreachable";
-  switch (member.replica->state) {
-    case ReplicaState::kIdle:
-      return "idle";
-    case ReplicaState::kFollowing:
-      return "following";
-    case ReplicaState::kReplaying:
-      return "replaying";
-    case ReplicaState::kResyncing:
-      return "resyncing";
-    case ReplicaState::kSuspect:
-      return "suspect";
-  }
-  std::unreachable();
+  return member.replica ? GetReplicaStateName(member.replica->state) : "unreachable";
 }
 
 }  // namespace walbd

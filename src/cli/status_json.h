@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string_view>
 
+#include "cli/status_diagnosis.h"
 #include "controller/admin.h"
 #include "controller/cluster_status.h"
 
@@ -16,9 +17,8 @@ Json ToJson(const StoreStatistics& statistics);
 Json ToJson(const StoreStatus& store);
 Json ToJson(const NodeStatus& node);
 Json ToJson(const Registered<GatewayRecord>& gateway);
-Json ToJson(const MemberStatus& member);
 Json ToJson(const VolumeStatus& volume);
-Json ToJson(const ClusterStatus& cluster);
+Json ToJson(const Problem& problem);
 Json ToJson(const VolumeLayout& layout);
 Json ToJson(const VerifyReport& report);
 
@@ -29,7 +29,12 @@ Json ToJson(const std::vector<Element>& elements) {
   return array;
 }
 
+// Returns one line unless `indent` is given.
+std::string FormatJson(const Json& json, int indent = -1);
+
 void PrintJson(const Json& json);
+void PrintJson(const std::vector<VolumeStatus>& volumes);
+void PrintJson(const ClusterStatus& cluster);
 
 // The names that the JSON and the text output share.
 std::string_view GetNodeStateName(const NodeStatus& node);

@@ -2,41 +2,20 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <vector>
 
 #include "cli/config.h"
 #include "cli/size.h"
+#include "cli/status_diagnosis.h"
 #include "cli/status_json.h"
+#include "cli/text_table.h"
 
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxSummaryRows = 20;
-
-using Row = std::vector<std::string>;
-
-// The first row is the header. A shorter row leaves the remaining columns empty.
-std::string FormatTable(const std::vector<Row>& rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      widths.at(column) = std::max(widths.at(column), row[column].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("{:{}}  ", row[column], widths[column]);
-    }
-    text.erase(text.find_last_not_of(' ') + 1);
-    text += '\n';
-  }
-  return text;
-}
-
-std::string FormatPercentage(uint64_t part, uint64_t total) {
-  return total == 0 ? "0%" : fmt::format("{}%", 100 * part / total);
-}
+constexpr size_t kMaxSummaryRows = 10;
+constexpr size_t kMaxWarningCount = 3;
 
 std::string FormatResync(uint64_t total_blocks, uint64_t remaining_blocks) {
   if (total_blocks == 0) return "";
@@ -45,9 +24,10 @@ std::string FormatResync(uint64_t total_blocks, uint64_t remaining_blocks) {
                      FormatSize(total_blocks * kBlockSize));
 }
 
-std::string FormatOmittedCount(size_t count, std::string_view command) {
-  if (count <= kMaxSummaryRows) return "";
-  return fmt::format("... and {} more: see `walbd {}`\n", count - kMaxSummaryRows, command);
+std::string FormatOmittedCount(size_t count, std::string_view command,
+                               size_t max_count = kMaxSummaryRows) {
+  if (count <= max_count) return "";
+  return fmt::format("... and {} more: see `walbd {}`\n", count - max_count, command);
 }
 
 // Returns every element if they fit in a summary, and otherwise those that have a problem.
@@ -64,52 +44,121 @@ std::span<const Element> GetSummaryRows(const std::vector<Element>& elements) {
   return std::span(elements).first(std::min(elements.size(), kMaxSummaryRows));
 }
 
-std::string FormatCounts(const ClusterStatus& cluster) {
-  const auto count_volumes = [&](Health health) {
-    return std::ranges::count(cluster.volumes, health, &VolumeStatus::health);
+// Returns nothing for a count of zero.
+std::string FormatOptionalCount(size_t count, std::string_view subject) {
+  return count == 0 ? "" : fmt::format(", {} {}", count, subject);
+}
+
+std::string FormatNodeCounts(const std::vector<NodeStatus>& nodes) {
+  const auto count_mode = [&](bool NodeMode::* flag) {
+    return std::ranges::count_if(nodes, [&](const NodeStatus& node) { return node.mode.*flag; });
   };
+  return fmt::format(
+      "{} of {} up{}{}", std::ranges::count(nodes, std::string_view("up"), GetNodeStateName),
+      nodes.size(), FormatOptionalCount(count_mode(&NodeMode::is_draining), "draining"),
+      FormatOptionalCount(count_mode(&NodeMode::is_in_maintenance), "in maintenance"));
+}
+
+std::string FormatSpace(const std::vector<NodeStatus>& nodes) {
+  StoreStatistics total;
+  for (const NodeStatus& node : nodes) {
+    for (const StoreStatus& store : node.stores) {
+      if (!store.statistics) continue;
+      total.allocated_bytes += store.statistics->allocated_bytes;
+      total.reserved_bytes += store.statistics->reserved_bytes;
+      total.capacity_bytes += store.statistics->capacity_bytes;
+    }
+  }
+  return fmt::format("{} allocated and {} reserved, of {}", FormatSize(total.allocated_bytes),
+                     FormatSize(total.reserved_bytes), FormatSize(total.capacity_bytes));
+}
+
+std::string FormatCounts(const ClusterStatus& cluster, const HealthSummary& summary) {
   const auto is_live = [](const auto& gateway) { return gateway.is_live; };
   return fmt::format(
       "Health:      {}\nVolumes:     {} ok, {} degraded, {} unavailable\n"
-      "Nodes:       {} of {} up\nGateways:    {} of {} up\nController:  {}\n",
-      GetHealthName(cluster.health), count_volumes(Health::kOk), count_volumes(Health::kDegraded),
-      count_volumes(Health::kUnavailable),
-      std::ranges::count(cluster.nodes, std::string_view("up"), GetNodeStateName),
-      cluster.nodes.size(), std::ranges::count_if(cluster.gateways, is_live),
-      cluster.gateways.size(), cluster.controller_name.value_or("none"));
+      "Nodes:       {}\nGateways:    {} of {} up\nController:  {}\nSpace:       {}\n",
+      GetHealthName(cluster.health), summary.CountVolumes(Health::kOk),
+      summary.CountVolumes(Health::kDegraded), summary.CountVolumes(Health::kUnavailable),
+      FormatNodeCounts(cluster.nodes), std::ranges::count_if(cluster.gateways, is_live),
+      cluster.gateways.size(), cluster.controller_name.value_or("none"),
+      FormatSpace(cluster.nodes));
+}
+
+std::string FormatRepair(const Diagnosis& diagnosis) {
+  const RepairProgress& repair = diagnosis.repair;
+  const HealthSummary& summary = diagnosis.summary;
+  if (repair.running_count + repair.waiting_count + summary.move_count == 0) return "";
+  std::string text =
+      fmt::format("Repair:      {} copying, {} waiting{}", repair.running_count,
+                  repair.waiting_count, FormatOptionalCount(summary.move_count, "moving"));
+  if (repair.remaining_time) {
+    text += fmt::format("; {} at {}/s; about {} left",
+                        FormatResync(summary.resync_total_bytes / kBlockSize,
+                                     summary.resync_remaining_bytes / kBlockSize),
+                        FormatSize(summary.resync_bytes_per_second),
+                        FormatDuration(*repair.remaining_time));
+  }
+  return text + "\n";
+}
+
+std::string FormatProblems(const ClusterStatus& cluster, const Diagnosis& diagnosis) {
+  std::string text;
+  for (const Problem& problem : diagnosis.problems) {
+    text += fmt::format("Problem:     {}\n             {}\n", problem.description, problem.action);
+  }
+  for (const std::string& warning : cluster.warnings | std::views::take(kMaxWarningCount)) {
+    text += fmt::format("Warning:     {}\n", warning);
+  }
+  text += FormatOmittedCount(cluster.warnings.size(), "status --json", kMaxWarningCount);
+  return text.empty() ? "" : "\n" + text;
+}
+
+std::string FormatStoreState(const NodeStatus& node, const StoreStatus& store) {
+  return fmt::format("{}{}{}", GetStoreStateName(store), node.mode.is_draining ? ",draining" : "",
+                     node.mode.is_in_maintenance ? ",maintenance" : "");
+}
+
+std::string DescribeVolume(const VolumeStatus& volume) {
+  if (!volume.record.move || !volume.problem.empty()) return volume.problem;
+  return fmt::format("none: a replica is moving ({})",
+                     GetMoveReasonName(volume.record.move->reason));
 }
 
 }  // namespace
 
 std::string FormatClusterStatus(const ClusterStatus& cluster) {
-  std::string text = FormatCounts(cluster);
-  for (const std::string& warning : GetSummaryRows(cluster.warnings)) {
-    text += fmt::format("Warning:     {}\n", warning);
-  }
-  text += FormatOmittedCount(cluster.warnings.size(), "status --json");
+  const Diagnosis diagnosis = DiagnoseCluster(cluster);
+  std::string text = FormatCounts(cluster, diagnosis.summary) + FormatRepair(diagnosis) +
+                     FormatProblems(cluster, diagnosis);
 
   const std::vector<NodeStatus> nodes = SelectForSummary(cluster.nodes, [](const NodeStatus& node) {
-    return std::ranges::any_of(
-        node.stores, [](const StoreStatus& store) { return GetStoreStateName(store) != "up"; });
+    return node.mode != NodeMode() ||
+           std::ranges::any_of(node.stores, [](const StoreStatus& store) {
+             return GetStoreStateName(store) != "up";
+           });
   });
   if (!nodes.empty()) text += "\n" + FormatNodeList(GetSummaryRows(nodes));
   text += FormatOmittedCount(nodes.size(), "node list");
 
   std::vector<VolumeStatus> volumes = SelectForSummary(
       cluster.volumes, [](const VolumeStatus& volume) { return volume.health != Health::kOk; });
-  std::ranges::stable_sort(volumes, std::greater(), &VolumeStatus::health);
+  std::ranges::stable_sort(volumes, std::greater(), [](const VolumeStatus& volume) {
+    return std::tuple(volume.health, -int64_t{volume.current_replica_count},
+                      volume.resync_total_blocks > 0);
+  });
   if (!volumes.empty()) text += "\n" + FormatVolumeList(GetSummaryRows(volumes));
   return text + FormatOmittedCount(volumes.size(), "volume list");
 }
 
 std::string FormatNodeList(std::span<const NodeStatus> nodes) {
-  std::vector<Row> rows = {{"NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "ALLOCATED", "RESERVED",
-                            "CAPACITY", "JOURNAL"}};
+  std::vector<TableRow> rows = {{"NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "ALLOCATED",
+                                 "RESERVED", "CAPACITY", "JOURNAL"}};
   for (const NodeStatus& node : nodes) {
     for (const StoreStatus& store : node.stores) {
-      Row& row =
-          rows.emplace_back(Row{node.name, node.rack.empty() ? "-" : node.rack,
-                                store.record.store.address, std::string(GetStoreStateName(store))});
+      TableRow& row =
+          rows.emplace_back(TableRow{node.name, node.rack.empty() ? "-" : node.rack,
+                                     store.record.store.address, FormatStoreState(node, store)});
       if (!store.statistics) continue;
       const StoreStatistics& usage = *store.statistics;
       row.insert(row.end(),
@@ -123,14 +172,15 @@ std::string FormatNodeList(std::span<const NodeStatus> nodes) {
 }
 
 std::string FormatVolumeList(std::span<const VolumeStatus> volumes) {
-  std::vector<Row> rows = {{"VOLUME", "SIZE", "HEALTH", "CURRENT", "OWNER", "RESYNC", "PROBLEM"}};
+  std::vector<TableRow> rows = {
+      {"VOLUME", "SIZE", "HEALTH", "CURRENT", "OWNER", "RESYNC", "PROBLEM"}};
   for (const VolumeStatus& volume : volumes) {
     rows.push_back({volume.record.layout.name, FormatSize(volume.record.layout.size_bytes),
                     std::string(GetHealthName(volume.health)),
                     fmt::format("{}/{}", volume.current_replica_count, kReplicaCount),
                     volume.owner_name.value_or("-"),
                     FormatResync(volume.resync_total_blocks, volume.resync_remaining_blocks),
-                    volume.problem});
+                    DescribeVolume(volume)});
   }
   return FormatTable(rows);
 }
@@ -143,12 +193,13 @@ std::string FormatVolumeDetails(const VolumeStatus& volume) {
       layout.name, FormatId(layout.volume_id), FormatSize(layout.size_bytes), layout.size_bytes,
       layout.generation, GetHealthName(volume.health),
       volume.problem.empty() ? "" : ": " + volume.problem, volume.owner_name.value_or("none"));
-  std::vector<Row> rows = {{"REPLICA", "NODE", "ADDRESS", "ROLE", "CONDITION", "COMMIT", "RESYNC"}};
+  std::vector<TableRow> rows = {
+      {"REPLICA", "NODE", "ADDRESS", "ROLE", "CONDITION", "COMMIT", "RESYNC"}};
   for (const MemberStatus& member : volume.members) {
-    Row& row = rows.emplace_back(
-        Row{FormatId(member.member.replica_id), member.node_name.empty() ? "-" : member.node_name,
-            member.member.store.address, std::string(GetMemberRoleName(member.member.role)),
-            std::string(GetMemberConditionName(member.condition))});
+    TableRow& row = rows.emplace_back(TableRow{
+        FormatId(member.member.replica_id), member.node_name.empty() ? "-" : member.node_name,
+        member.member.store.address, std::string(GetMemberRoleName(member.member.role)),
+        std::string(GetMemberConditionName(member.condition))});
     if (!member.replica) continue;
     row.push_back(std::to_string(member.replica->commit_seq));
     row.push_back(

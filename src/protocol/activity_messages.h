@@ -71,10 +71,18 @@ struct StoreActivity {
   }
 };
 
+// Each is descending: by request rate, by byte rate, or by mean latency.
+enum class VolumeOrder : uint8_t { kRequests, kBytes, kLatency, kLast = kLatency };
+
 struct GetActivityRequest {
   using Reply = StoreActivity;
+  VolumeOrder order = VolumeOrder::kRequests;
+  uint32_t max_volume_count = 0;
 
-  static void VisitFields(auto& /*self*/, auto& /*visit*/) {}
+  static void VisitFields(auto& self, auto& visit) { visit(self.order, self.max_volume_count); }
 };
+
+// Sorts `volumes` and keeps the first ones. The result for a cluster is a subset of its stores'.
+void SelectVolumes(const GetActivityRequest& request, std::vector<ActiveVolume>& volumes);
 
 }  // namespace walbd

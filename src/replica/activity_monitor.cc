@@ -19,7 +19,7 @@ ActivityMonitor::ActivityMonitor(StoreContext& context, const ReplicaMap& replic
       replicas_(replicas),
       check_timer_(context.GetLoop(), [this] { CheckReplicas(); }) {}
 
-StoreActivity ActivityMonitor::GetActivity() const {
+StoreActivity ActivityMonitor::GetActivity(const GetActivityRequest& request) const {
   const Store& store = context_.GetStore();
   const TimePoint now = context_.GetLoop().GetTime();
   StoreActivity activity{
@@ -38,6 +38,7 @@ StoreActivity ActivityMonitor::GetActivity() const {
          .age_ns = static_cast<uint64_t>((now - recorded.report_time).count()),
          .activity = *recorded.report});
   }
+  SelectVolumes(request, activity.volumes);
   return activity;
 }
 

@@ -27,7 +27,7 @@ class ActivityMonitor {
   void ScheduleCheck() {
     if (!check_timer_.IsPending()) check_timer_.Start(kCheckInterval);
   }
-  StoreActivity GetActivity() const;
+  StoreActivity GetActivity(const GetActivityRequest& request) const;
 
  private:
   struct PendingWork {

@@ -21,7 +21,7 @@ class ReplicaSet {
   Status Load();
   void OnRequest(Message& message, const ReplyAddress& client);
 
-  StoreActivity GetActivity() const { return monitor_.GetActivity(); }
+  StoreActivity GetActivity() const { return monitor_.GetActivity({}); }
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
 
  private:
@@ -31,8 +31,8 @@ class ReplicaSet {
   void Handle(SetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetStatusRequest& request, const ReplyAddress& client);
-  void Handle(GetActivityRequest& /*request*/, const ReplyAddress& client) const {
-    client.Send(GetActivity());
+  void Handle(GetActivityRequest& request, const ReplyAddress& client) const {
+    client.Send(monitor_.GetActivity(request));
   }
 
   Replica* FindReplica(uint64_t replica_id);

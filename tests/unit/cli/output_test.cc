@@ -53,7 +53,7 @@ TEST(StatusTextTest, LargeClusterShowsOnlyTheWorstVolumes) {
   const std::string text = FormatClusterStatus(cluster);
   EXPECT_THAT(text,
               AllOf(HasSubstr("900 ok, 99 degraded, 1 unavailable"), HasSubstr("vm999"),
-                    HasSubstr("75% of 4 MiB"), HasSubstr("and 80 more"), Not(HasSubstr("vm000"))));
+                    HasSubstr("75% of 4 MiB"), HasSubstr("and 90 more"), Not(HasSubstr("vm000"))));
   EXPECT_LT(std::ranges::count(text, '\n'), 30);
 }
 

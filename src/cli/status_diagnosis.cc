@@ -1,0 +1,210 @@
+#include "cli/status_diagnosis.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "controller/assessment.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxListedNames = 4;
+
+// In descending order of severity.
+enum class ProblemKind : uint8_t {
+  kLostQuorum,
+  kInterruptedRecovery,
+  kNoQuorum,
+  kSingleCopy,
+  kStoreFailed,
+  kStoreLost,
+  kSuspect,
+  kMissing,
+  kReplaced,
+  kUnreachable,
+  kInMaintenance,
+  kDamaged,
+  kResyncing,
+  kBehind,
+};
+
+struct ProblemText {
+  std::string_view subject;
+  std::string_view action;
+};
+
+constexpr std::string_view kReplacement =
+    "The controller replaces them, which needs space on a node without a replica of the volume.";
+
+// Indexed by ProblemKind.
+constexpr std::array<ProblemText, 14> kProblemTexts{{
+    {"Volumes that have lost two replicas",
+     "Restore a disk, or run `walbd volume force-recover NAME`, which can lose writes."},
+    {"Volumes in a forced recovery",
+     "If it was interrupted, run `walbd volume force-recover NAME` again."},
+    {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
+    {"Volumes with one current replica", "They are repaired first."},
+    {"Replicas on failed stores",
+     "The controller replaces them. Replace the disk and restart its node."},
+    {"Replicas on replaced or removed disks", kReplacement},
+    {"Replicas on rolled-back or damaged disks", kReplacement},
+    {"Replicas missing from their stores", kReplacement},
+    {"Unreachable replicas past the timeout", "The controller is replacing them."},
+    {"Unreachable replicas",
+     "They catch up when the node returns, or are replaced after node_down_timeout_seconds."},
+    {"Replicas stopped for maintenance",
+     "They catch up when the node returns, and are not replaced."},
+    {"Replicas with damaged blocks", "The blocks are being fetched from other replicas."},
+    {"Resyncing replicas", "They are copying blocks from their peers."},
+    {"Lagging replicas", "They are replaying the entries that they missed."},
+}};
+
+using NameSet = std::set<std::string_view>;
+
+// The volumes or replicas with one kind of problem.
+struct Occurrences {
+  size_t count = 0;
+  NameSet names;  // Of the volumes, or of the replicas' nodes.
+};
+
+bool HasReplacement(const VolumeStatus& volume) { return volume.members.size() > kReplicaCount; }
+
+class Diagnoser {
+ public:
+  explicit Diagnoser(const ClusterStatus& cluster) {
+    for (const NodeStatus& node : cluster.nodes) {
+      if (node.mode.is_draining) draining_nodes_.insert(node.name);
+      if (node.mode.is_in_maintenance) maintenance_nodes_.insert(node.name);
+    }
+    for (const VolumeStatus& volume : cluster.volumes) FindReplacedNode(volume);
+    for (const VolumeStatus& volume : cluster.volumes) AddVolume(volume);
+  }
+
+  Diagnosis Finish() && {
+    for (size_t index = 0; index < occurrences_.size(); ++index) {
+      if (occurrences_[index].count > 0) AddProblem(index);
+    }
+    const HealthSummary& summary = diagnosis_.summary;
+    RepairProgress& repair = diagnosis_.repair;
+    if (repair.running_count > 0 && summary.resync_bytes_per_second > 0) {
+      const uint64_t remaining_bytes = summary.resync_remaining_bytes + summary.resync_total_bytes /
+                                                                            repair.running_count *
+                                                                            repair.waiting_count;
+      repair.remaining_time =
+          std::chrono::seconds(DivideRoundingUp(remaining_bytes, summary.resync_bytes_per_second));
+    }
+    return std::move(diagnosis_);
+  }
+
+ private:
+  // Only the controller times outages. One replacement shows that a node's timeout has passed.
+  void FindReplacedNode(const VolumeStatus& volume) {
+    if (!HasReplacement(volume) || volume.record.move ||
+        std::ranges::any_of(volume.members, IsLost)) {
+      return;
+    }
+    for (const MemberStatus& member : volume.members) {
+      if (member.condition == MemberCondition::kUnreachable &&
+          member.member.role != MemberRole::kLearner) {
+        replaced_nodes_.insert(member.node_name);
+      }
+    }
+  }
+
+  void AddVolume(const VolumeStatus& volume) {
+    diagnosis_.summary.AddVolume(volume);
+    const std::string& name = volume.record.layout.name;
+    const bool is_available = volume.health != Health::kUnavailable;
+    if (volume.record.state == VolumeState::kRecovering) {
+      Count(ProblemKind::kInterruptedRecovery, name);
+    } else if (!is_available) {
+      const bool can_return =
+          HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); });
+      Count(can_return ? ProblemKind::kNoQuorum : ProblemKind::kLostQuorum, name);
+    } else if (volume.current_replica_count <= 1) {
+      Count(ProblemKind::kSingleCopy, name);
+    }
+    size_t due_count = 0;
+    for (const MemberStatus& member : volume.members) {
+      const std::optional<ProblemKind> kind = ClassifyMember(member);
+      // The new replica of a move is no problem: the volume has three others.
+      if (kind && volume.health != Health::kOk) {
+        Count(*kind, member.node_name.empty() ? member.member.store.address : member.node_name);
+      }
+      if (kind == ProblemKind::kResyncing) {
+        ++(member.replica && member.replica->resync_total_blocks > 0
+               ? diagnosis_.repair.running_count
+               : diagnosis_.repair.waiting_count);
+      } else if (IsLost(member) || kind == ProblemKind::kReplaced ||
+                 draining_nodes_.contains(member.node_name)) {
+        ++due_count;
+      }
+    }
+    if (due_count > 0 && is_available) {
+      diagnosis_.repair.waiting_count += due_count - (HasReplacement(volume) ? 1 : 0);
+    }
+  }
+
+  std::optional<ProblemKind> ClassifyMember(const MemberStatus& member) const {
+    switch (member.condition) {
+      case MemberCondition::kCurrent:
+        if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;
+        return ProblemKind::kDamaged;
+      case MemberCondition::kBehind:
+        return ProblemKind::kBehind;
+      case MemberCondition::kResyncing:
+        return ProblemKind::kResyncing;
+      case MemberCondition::kUnreachable:
+        if (maintenance_nodes_.contains(member.node_name)) return ProblemKind::kInMaintenance;
+        return replaced_nodes_.contains(member.node_name) ? ProblemKind::kReplaced
+                                                          : ProblemKind::kUnreachable;
+      case MemberCondition::kSuspect:
+        return ProblemKind::kSuspect;
+      case MemberCondition::kMissing:
+        return ProblemKind::kMissing;
+      case MemberCondition::kStoreFailed:
+        return ProblemKind::kStoreFailed;
+      case MemberCondition::kStoreLost:
+        return ProblemKind::kStoreLost;
+    }
+    std::unreachable();
+  }
+
+  void Count(ProblemKind kind, const std::string& name) {
+    Occurrences& occurrences = occurrences_.at(std::to_underlying(kind));
+    ++occurrences.count;
+    occurrences.names.insert(name);
+  }
+
+  void AddProblem(size_t kind_index) {
+    const auto& [count, names] = occurrences_.at(kind_index);
+    const auto& [subject, action] = kProblemTexts.at(kind_index);
+    const size_t listed_count = std::min(names.size(), kMaxListedNames);
+    const bool lists_nodes = kind_index > std::to_underlying(ProblemKind::kSingleCopy);
+    std::string description = fmt::format(
+        "{}: {} ({}{}", subject, count, lists_nodes ? "on " : "",
+        fmt::join(names.begin(), std::next(names.begin(), static_cast<int>(listed_count)), ", "));
+    if (listed_count < names.size()) {
+      description += fmt::format(" and {} more", names.size() - listed_count);
+    }
+    diagnosis_.problems.push_back({description + ")", std::string(action)});
+  }
+
+  NameSet draining_nodes_;
+  NameSet maintenance_nodes_;
+  NameSet replaced_nodes_;
+  std::array<Occurrences, kProblemTexts.size()> occurrences_;
+  Diagnosis diagnosis_;
+};
+
+}  // namespace
+
+Diagnosis DiagnoseCluster(const ClusterStatus& cluster) { return Diagnoser(cluster).Finish(); }
+
+}  // namespace walbd

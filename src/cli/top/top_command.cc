@@ -1,0 +1,132 @@
+#include "cli/top/top_command.h"
+
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "cli/cluster_command.h"
+#include "cli/files.h"
+#include "cli/top/frame.h"
+#include "controller/topology.h"
+#include "metadata/concurrency.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kStoreTimeout = 1s;
+constexpr Duration kTopologyInterval = 30s;
+constexpr size_t kMaxConcurrentRequests = 1024;
+constexpr uint32_t kDefaultRowCount = 20;
+
+struct TopArguments {
+  double interval_seconds = 1;
+  uint64_t frame_count = UINT64_MAX;
+  std::optional<uint32_t> row_count;
+  VolumeOrder order = VolumeOrder::kRequests;
+  bool is_batch = false;
+  bool prints_json = false;
+};
+
+Task<> SampleStore(StoreClient& client, StoreAddress address, GetActivityRequest request,
+                   top::StoreSample& sample) {
+  Result<StoreActivity> activity = co_await client.Call(std::move(address), request, kStoreTimeout);
+  if (activity) sample.activity = std::move(*activity);
+}
+
+top::ClusterSample SampleStores(ClusterClient& client, const Topology& topology,
+                                const GetActivityRequest& request) {
+  top::ClusterSample sample;
+  std::vector<StoreAddress> addresses;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    sample[store_id] = {location.node_name, location.record.store.address};
+    addresses.push_back(location.record.store);
+  }
+  const IndexedTask sample_store = [&](size_t index) {
+    return SampleStore(client.GetAccess().stores, addresses[index], request,
+                       sample.at(addresses[index].store_id));
+  };
+  client.GetLoop().RunTask(
+      RunConcurrently(client.GetLoop(), addresses.size(), kMaxConcurrentRequests, sample_store));
+  return sample;
+}
+
+// Divides the terminal between the two tables.
+uint32_t GetTerminalRowCount() {
+  constexpr uint32_t kOtherLineCount = 6;
+  winsize size{};
+  if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0 || size.ws_row == 0) return kDefaultRowCount;
+  return (std::max<uint32_t>(size.ws_row, kOtherLineCount + 2) - kOtherLineCount) / 2;
+}
+
+Status RunTop(ClusterClient& client, const TopArguments& arguments) {
+  // Clears the screen, and cuts long lines instead of wrapping them.
+  constexpr std::string_view kScreenFormat = "\x1b[H\x1b[J\x1b[?7l{}\x1b[?7h";
+  const bool redraws = !arguments.is_batch && !arguments.prints_json && isatty(STDOUT_FILENO) != 0;
+  const auto interval =
+      std::chrono::round<Duration>(std::chrono::duration<double>(arguments.interval_seconds));
+  UringLoop& loop = client.GetLoop();
+  Result<Topology> topology = loop.RunTask(ReadTopology(client.GetAccess().metadata));
+  if (!topology) return std::unexpected(topology.error());
+  TimePoint topology_time = loop.GetTime();
+  TimePoint sample_time = loop.GetTime();
+  top::ClusterSample earlier = SampleStores(client, *topology, {});
+  for (uint64_t index = 0; index < arguments.frame_count; ++index) {
+    if (loop.GetTime() >= topology_time + kTopologyInterval) {
+      Result<Topology> current = loop.RunTask(ReadTopology(client.GetAccess().metadata));
+      if (current) topology = std::move(current);
+      topology_time = loop.GetTime();
+    }
+    loop.RunTask(Sleep(loop, sample_time + interval - loop.GetTime()));
+    sample_time = loop.GetTime();
+    const GetActivityRequest request{
+        arguments.order,
+        arguments.row_count.value_or(redraws ? GetTerminalRowCount() : kDefaultRowCount)};
+    top::ClusterSample later = SampleStores(client, *topology, request);
+    const top::Frame frame = top::MakeFrame(earlier, later, request);
+    earlier = std::move(later);
+    if (arguments.prints_json) {
+      fmt::print("{}\n", FormatJson(top::ToJson(frame)));
+    } else if (redraws) {
+      fmt::print(kScreenFormat, top::FormatFrame(frame, request.max_volume_count));
+    } else {
+      fmt::print("{}{}", index > 0 ? "\n" : "", top::FormatFrame(frame, request.max_volume_count));
+    }
+    if (std::fflush(stdout) != 0) return MakeFileError("write", "stdout");
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddTopCommand(CommandLine& command_line) {
+  auto arguments = std::make_shared<TopArguments>();
+  CLI::App& top = *command_line.GetRoot().add_subcommand(
+      "top", "Show the live rates and latencies of volumes and stores");
+  top.add_option("-d,--interval", arguments->interval_seconds, "Seconds between frames")
+      ->check(CLI::Range(0.1, 3600.0).description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  top.add_option("-n,--count", arguments->frame_count, "Exit after this many frames")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+  top.add_option("--rows", arguments->row_count, "Rows per table (default: what fits, or 20)")
+      ->check(CLI::Range(1, INT32_MAX).description(""));
+  top.add_option_function<std::string>(
+         "--sort",
+         [arguments](const std::string& name) {
+           arguments->order = name == "bytes"     ? VolumeOrder::kBytes
+                              : name == "latency" ? VolumeOrder::kLatency
+                                                  : VolumeOrder::kRequests;
+         },
+         "Order of the volumes (default: requests)")
+      ->check(CLI::IsMember({"requests", "bytes", "latency"}))
+      ->type_name("");
+  top.add_flag("-b,--batch", arguments->is_batch, "Append frames, as when stdout is no terminal");
+  top.add_flag("--json", arguments->prints_json, "Print one line of JSON per frame");
+  SetClusterAction(command_line, top, arguments, RunTop);
+}
+
+}  // namespace walbd
