@@ -19,6 +19,16 @@ Task<Result<KeyValue>> KeyValueStore::Get(std::string key) {
   co_return std::move(page->entries.front());
 }
 
+Task<Result<std::vector<KeyValue>>> KeyValueStore::ReadKeys(std::vector<std::string> keys) {
+  std::vector<KeyValue> entries;
+  for (std::string& key : keys) {
+    Result<KeyValue> entry = co_await Get(std::move(key));
+    if (!entry) co_return std::unexpected(entry.error());
+    entries.push_back(std::move(*entry));
+  }
+  co_return entries;
+}
+
 Task<Result<RangePage>> KeyValueStore::ReadPrefix(std::string prefix) {
   RangeRequest request{prefix, GetPrefixEnd(prefix), kPageEntryCount};
   Result<RangePage> result = co_await ReadRange(request);

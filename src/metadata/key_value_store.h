@@ -93,7 +93,9 @@ class KeyValueStore {
   virtual Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) = 0;
 
   // Returns revision 0 and an empty value if `key` is absent.
-  Task<Result<KeyValue>> Get(std::string key);
+  virtual Task<Result<KeyValue>> Get(std::string key);
+  // Returns what Get would for each of at most kMaxTransactionSize keys, in their order.
+  virtual Task<Result<std::vector<KeyValue>>> ReadKeys(std::vector<std::string> keys);
   // Reads every key that starts with `prefix`, page by page. Each entry is at least as new as the
   // returned revision.
   Task<Result<RangePage>> ReadPrefix(std::string prefix);
