@@ -3,14 +3,25 @@
 #include <utility>
 
 namespace walbd {
+namespace {
+
+// An idle connection costs mostly wakeups (journal/idle-cost.md). So the heartbeat timers of a
+// loop expire together, in a few slots, and a heartbeat is answered while its receiver is awake.
+constexpr int64_t kHeartbeatSlotCount = 8;
+constexpr Duration kHeartbeatSlot = Channel::kHeartbeatInterval / kHeartbeatSlotCount;
+constexpr uint64_t kHeartbeatRequestTag = 0;
+constexpr uint64_t kHeartbeatReplyTag = 1;
+
+}  // namespace
 
 Channel::Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handler)
-    : stream_(std::move(stream)),
+    : loop_(loop),
+      stream_(std::move(stream)),
       handler_(handler),
       heartbeat_timer_(loop, [this] { OnHeartbeatTimer(); }),
       failure_timer_(loop, [this] { handler_.OnFailed(error_.value_or(Error())); }) {
   stream_->SetHandler(this);
-  heartbeat_timer_.Start(kHeartbeatInterval);
+  StartHeartbeatTimer(1 + static_cast<int64_t>(loop.GenerateRandom() % kHeartbeatSlotCount));
 }
 
 void Channel::Send(uint64_t tag, const Message& message) {
@@ -42,7 +53,11 @@ StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
       break;
     }
     offset += header->GetFrameSize();
-    if (!std::holds_alternative<Heartbeat>(message)) handler_.OnMessage(header->tag, message);
+    if (!std::holds_alternative<Heartbeat>(message)) {
+      handler_.OnMessage(header->tag, message);
+    } else if (header->tag == kHeartbeatRequestTag && !has_sent_) {
+      Send(kHeartbeatReplyTag, Heartbeat());
+    }
   }
   return {data.size(), 0};
 }
@@ -52,9 +67,14 @@ void Channel::OnHeartbeatTimer() {
     Fail({ErrorCode::kTimeout, fmt::format("the peer missed {} heartbeats", kMaxSilentIntervals)});
     return;
   }
-  if (!has_sent_) Send(0, Heartbeat());
+  if (!has_sent_) Send(kHeartbeatRequestTag, Heartbeat());
   has_sent_ = false;
-  heartbeat_timer_.Start(kHeartbeatInterval);
+  StartHeartbeatTimer(kHeartbeatSlotCount);
+}
+
+void Channel::StartHeartbeatTimer(int64_t slot_count) {
+  const Duration elapsed_in_slot = loop_.GetTime().time_since_epoch() % kHeartbeatSlot;
+  heartbeat_timer_.Start(slot_count * kHeartbeatSlot - elapsed_in_slot);
 }
 
 }  // namespace walbd

@@ -51,7 +51,9 @@ class Channel : private StreamHandler {
   Consumption OnReceive(const Buffer& data) override;
   void OnClosed(const Error& error) override { Fail(error); }
   void OnHeartbeatTimer();
+  void StartHeartbeatTimer(int64_t slot_count);
 
+  EventLoop& loop_;
   std::unique_ptr<Stream> stream_;
   Handler& handler_;
   std::optional<Error> error_;
