@@ -29,8 +29,10 @@ class NodeService final : public Service {
 
 class GatewayService final : public Service {
  public:
-  GatewayService(ClusterClient& client, GatewayOptions options)
-      : client_(client), options_(std::move(options)) {}
+  GatewayService(ClusterClient& client, GatewayOptions options, bool exports_volume_series)
+      : client_(client),
+        options_(std::move(options)),
+        exports_volume_series_(exports_volume_series) {}
 
   Task<Status> Start() override {
     Task<Result<std::unique_ptr<Gateway>>> starting =
@@ -46,11 +48,14 @@ class GatewayService final : public Service {
     co_return Status();
   }
 
-  void AddMetrics(LoopSampler& /*sampler*/) const override {}
+  void AddMetrics(LoopSampler& sampler) const override {
+    AddGatewayMetrics(sampler, *gateway_, exports_volume_series_);
+  }
 
  private:
   ClusterClient& client_;
   GatewayOptions options_;
+  bool exports_volume_series_;
   std::unique_ptr<Gateway> gateway_;
 };
 
@@ -133,7 +138,8 @@ Status RunGateway(const Config& config) {
   if (!config.gateway) return MakeMissingSectionError(config, "gateway");
   return RunServer(config.gateway->name, config, config.metrics.gateway_address,
                    [&](ClusterClient& client) {
-                     return std::make_unique<GatewayService>(client, *config.gateway);
+                     return std::make_unique<GatewayService>(client, *config.gateway,
+                                                             config.metrics.exports_volume_series);
                    });
 }
 

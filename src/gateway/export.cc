@@ -20,6 +20,7 @@ Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout
       create_writer_(create_writer),
       layout_(std::move(layout)),
       callbacks_(std::move(callbacks)),
+      meter_(loop, [this](VolumeActivity& activity) { ReportActivity(activity); }),
       attach_timer_(loop, [this] { CreateWriter(); }),
       update_timer_(loop, [this] { Update(); }),
       drain_timer_(loop, [this] {
@@ -50,7 +51,7 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   WALBD_CHECK(views_.has_value());
   Volume& volume = handle.mapped().is_read_only ? views_->read_only : views_->restricted;
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
-  connections_.push_back({create_connection({loop_, volume, *this}, std::move(stream))});
+  connections_.push_back({create_connection({loop_, volume, *this, meter_}, std::move(stream))});
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
 }
@@ -74,6 +75,24 @@ void Export::Abort(const Error& error) {
   connections_.clear();
   FailHandles(error, TimePoint::max());
   update_timer_.Defer();
+}
+
+ExportSample Export::GetSample() const {
+  ExportSample sample{.volume_name = layout_.name,
+                      .totals = meter_.GetTotals(),
+                      .lag_entry_count = writer_ ? writer_->CountLaggingEntries() : 0};
+  for (const Connection& entry : connections_) {
+    sample.outstanding_count += entry.connection->GetOutstandingCount();
+  }
+  return sample;
+}
+
+void Export::ReportActivity(VolumeActivity& activity) {
+  if (!writer_) return;
+  const ExportSample sample = GetSample();
+  activity.outstanding_count = sample.outstanding_count;
+  activity.lag_entry_count = sample.lag_entry_count;
+  writer_->ReportActivity(activity);
 }
 
 void Export::OnSlowRequest(const std::string& description) {

@@ -20,6 +20,13 @@ namespace walbd {
 // Completes the options with the gateway's identity and creates the writer.
 using WriterFactory = std::function<std::unique_ptr<Writer>(WriterOptions)>;
 
+struct ExportSample {
+  std::string volume_name;
+  ClientTotals totals;
+  uint64_t outstanding_count = 0;
+  uint64_t lag_entry_count = 0;  // See Writer::CountLaggingEntries.
+};
+
 // One session of a volume on one thread: a writer and the client connections that share it. The
 // session lasts while it has a handle or an open connection, and then for up to kDrainTimeout
 // while closed connections have outstanding requests.
@@ -58,6 +65,8 @@ class Export : private ExportConnection::Owner {
   // Destroys the writer, closes every connection without replies and fails the waiting handles.
   void Abort(const Error& error);
 
+  ExportSample GetSample() const;
+
  private:
   struct Handle {
     Callback<Result<ExportInfo>> on_attached;  // Null once it has run.
@@ -82,6 +91,7 @@ class Export : private ExportConnection::Owner {
   void OnConnectionStateChanged() override { update_timer_.Defer(); }
   void OnSlowRequest(const std::string& description) override;
 
+  void ReportActivity(VolumeActivity& activity);
   void CreateWriter();
   void OnAttachRefused(const Error& error);
   // Removes the handles whose retry deadline is at most `deadline`.
@@ -96,6 +106,7 @@ class Export : private ExportConnection::Owner {
   VolumeLayout layout_;
   Callbacks callbacks_;
   absl::btree_map<uint64_t, Handle> handles_;
+  ActivityMeter meter_;
   std::vector<Connection> connections_;
   std::unique_ptr<Writer> writer_;  // Destroyed before the connections. Null between attempts.
   std::optional<Views> views_;      // Present while the writer is attached.

@@ -29,6 +29,7 @@ size_t ExportConnection::AddRequest(const Request& request) {
   requests_[index] = request;
   requests_[index].start_time = context_.loop.GetTime();
   outstanding_memory_bytes_ += request.memory_bytes;
+  context_.meter.OnRequestStarted();
   if (!slow_request_timer_.IsPending()) slow_request_timer_.Start(kSlowRequestThreshold);
   return index;
 }
@@ -39,7 +40,11 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   requests_[index].operation = {};
   free_indexes_.push_back(index);
   outstanding_memory_bytes_ -= request.memory_bytes;
-  context_.loop.RecordRequestLatency(context_.loop.GetTime() - request.start_time);
+  const Duration latency = context_.loop.GetTime() - request.start_time;
+  context_.loop.RecordRequestLatency(latency);
+  ClientTotals& totals = context_.meter.GetIntervalTotals();
+  if (request.operation == "write") totals.writes.Record(request.size, latency);
+  if (request.operation == "read") totals.reads.Record(request.size, latency);
   if (is_closed_ && GetOutstandingCount() == 0) context_.owner.OnConnectionStateChanged();
   return request;
 }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "gateway/activity_meter.h"
 #include "io/event_loop.h"
 #include "writer/volume.h"
 
@@ -30,6 +31,7 @@ class ExportConnection {
     EventLoop& loop;
     Volume& volume;
     Owner& owner;
+    ActivityMeter& meter;  // It counts the operations "read" and "write".
   };
 
   static constexpr Duration kSlowRequestThreshold = 1s;

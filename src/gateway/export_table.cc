@@ -34,8 +34,17 @@ void ExportTable::CloseConnections() {
   for (const auto& [volume_id, entry] : entries_) entry.volume_export->CloseConnections();
 }
 
+std::vector<ExportSample> ExportTable::SampleExports() const {
+  std::vector<ExportSample> samples;
+  samples.reserve(entries_.size());
+  for (const auto& [volume_id, entry] : entries_)
+    samples.push_back(entry.volume_export->GetSample());
+  return samples;
+}
+
 void ExportTable::RemoveExport(uint64_t volume_id) {
   Entry entry = std::move(entries_.extract(volume_id).mapped());
+  ended_totals_ += entry.volume_export->GetSample().totals;
   entry.volume_export.reset();
   entry.on_removed();
 }

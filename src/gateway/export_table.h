@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "gateway/export.h"
 
@@ -31,6 +32,10 @@ class ExportTable {
   Export* FindExport(uint64_t volume_id);
   void CloseConnections();
 
+  std::vector<ExportSample> SampleExports() const;
+  // The requests of the sessions that have ended.
+  const ClientTotals& GetEndedTotals() const { return ended_totals_; }
+
  private:
   struct Entry {
     std::unique_ptr<Export> volume_export;
@@ -43,6 +48,7 @@ class ExportTable {
   EventLoop& loop_;
   WriterFactory create_writer_;
   absl::btree_map<uint64_t, Entry> entries_;
+  ClientTotals ended_totals_;
 };
 
 }  // namespace walbd

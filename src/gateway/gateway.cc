@@ -88,6 +88,8 @@ class ThreadedGateway final : public Gateway {
     }
   }
 
+  const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
+
  private:
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();

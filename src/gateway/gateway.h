@@ -12,6 +12,8 @@
 
 namespace walbd {
 
+class LoopWorker;
+
 struct GatewayOptions {
   std::string name;  // Unique in the cluster. Shown as the owner of attached volumes.
   // At least one. Each is "unix:PATH", or "HOST:PORT" on a loopback interface.
@@ -36,6 +38,8 @@ class Gateway {
   // Stops listening, closes the connections, and releases each volume when its outstanding
   // requests have completed or a bounded time has passed.
   virtual Task<> Stop() = 0;
+
+  virtual const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const = 0;
 };
 
 }  // namespace walbd

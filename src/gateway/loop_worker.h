@@ -23,6 +23,8 @@ class LoopWorker final : public ExportWorker {
   static Result<std::unique_ptr<LoopWorker>> Create(UringLoop& router_loop, const Options& options);
 
   UringLoop& GetLoop() const { return *loop_; }
+  // For functions that run on the loop.
+  const ExportTable& GetTable() const { return table_; }
 
   void Post(Callback<ExportTable&> function) override;
   void PostWithStream(std::unique_ptr<Stream> stream,

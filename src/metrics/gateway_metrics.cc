@@ -1,0 +1,64 @@
+#include <array>
+#include <string>
+#include <utility>
+
+#include "gateway/loop_worker.h"
+#include "metrics/service_metrics.h"
+
+namespace walbd {
+namespace {
+
+std::array<std::pair<std::string, const RequestTotals&>, 2> ListOperations(
+    const ClientTotals& totals) {
+  return {{{"read", totals.reads}, {"write", totals.writes}}};
+}
+
+void SampleVolume(const ExportSample& sample, MetricSet& metrics) {
+  for (const auto& [operation, totals] : ListOperations(sample.totals)) {
+    const MetricLabels labels = {{"volume", sample.volume_name}, {"operation", operation}};
+    metrics.AddCounter({"walbd_volume_requests_total", "Completed requests"}, labels,
+                       totals.latency.GetCount());
+    metrics.AddCounter({"walbd_volume_request_seconds_total", "Their total duration"}, labels,
+                       totals.latency.GetTotal());
+    metrics.AddCounter({"walbd_volume_request_bytes_total", "Their data"}, labels,
+                       totals.byte_count);
+  }
+}
+
+void SampleExports(const ExportTable& table, bool exports_volume_series, MetricSet& metrics) {
+  const std::vector<ExportSample> samples = table.SampleExports();
+  ExportSample sum{.totals = table.GetEndedTotals()};
+  for (const ExportSample& sample : samples) {
+    sum.totals += sample.totals;
+    sum.outstanding_count += sample.outstanding_count;
+    sum.lag_entry_count += sample.lag_entry_count;
+    if (exports_volume_series) SampleVolume(sample, metrics);
+  }
+  metrics.AddGauge({"walbd_gateway_volumes", "Volumes with a session"}, {}, samples.size());
+  metrics.AddGauge({"walbd_gateway_outstanding_requests", "Requests that await their reply"}, {},
+                   sum.outstanding_count);
+  metrics.AddGauge({"walbd_gateway_replica_lag_entries",
+                    "Committed entries that each volume's slowest voter lacks, summed"},
+                   {}, sum.lag_entry_count);
+  for (const auto& [operation, totals] : ListOperations(sum.totals)) {
+    const MetricLabels labels = {{"operation", operation}};
+    metrics.AddHistogram(
+        {"walbd_gateway_request_duration_seconds", "From a request's arrival to its reply"}, labels,
+        totals.latency);
+    metrics.AddCounter({"walbd_gateway_request_bytes_total", "Data of completed requests"}, labels,
+                       totals.byte_count);
+  }
+}
+
+}  // namespace
+
+void AddGatewayMetrics(LoopSampler& sampler, const Gateway& gateway, bool exports_volume_series) {
+  for (size_t index = 0; const auto& worker : gateway.GetWorkers()) {
+    sampler.AddLoop(worker->GetLoop(), fmt::format("io{}", index++),
+                    [&table = worker->GetTable(), exports_volume_series](MetricSet& metrics) {
+                      SampleExports(table, exports_volume_series, metrics);
+                    });
+  }
+}
+
+}  // namespace walbd
