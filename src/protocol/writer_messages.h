@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
 
@@ -40,13 +41,18 @@ struct AttachRequest {
   }
 };
 
+// How long a new session waits for the last member's promise if another member is unconfirmed. That
+// one may have been rolled back unnoticed, which only the last member can reveal.
+inline constexpr Duration kUnconfirmedPromiseGrace = 10s;
+
 // The promise and the described log are durable.
 struct AttachReply {
   uint64_t request_id = 0;
   LogPosition last_position;  // While resyncing, the position from before the resync.
   EpochHistory epochs;
   bool is_resyncing = false;
-  // The store restarted uncleanly, and no writer has confirmed this replica's log since.
+  // The store restarted uncleanly, and no writer has confirmed this replica's log since. Also false
+  // once sessions that ended before they attached have waited kUnconfirmedPromiseGrace in total.
   bool is_unconfirmed = false;
 
   static void VisitFields(auto& self, auto& visit) {

@@ -23,9 +23,10 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
                   OnAdmissionReady();
                   OnDurable();
                 }),
-      peer_service_(core_, repairer_),
-      is_unconfirmed_(!context.GetStore().WasClosedCleanly() &&
-                      core_.metadata.promised_epoch != 0) {
+      peer_service_(core_, repairer_) {
+  if (!context.GetStore().WasClosedCleanly() && core_.metadata.promised_epoch != 0) {
+    unconfirmed_grace_ = kUnconfirmedPromiseGrace;
+  }
   log.SetObserver(this);
 }
 
@@ -115,7 +116,9 @@ void Replica::RejectWriter(RejectionReason reason) {
 
 void Replica::ReleaseClaim() {
   follower_.reset();
-  if (claim_) claim_->writer.link->claimed_replicas.erase(claim_->writer.tag);
+  if (!claim_) return;
+  if (!claim_->is_established) unconfirmed_grace_ -= core_.loop.GetTime() - claim_->start_time;
+  claim_->writer.link->claimed_replicas.erase(claim_->writer.tag);
   claim_.reset();
 }
 
@@ -147,6 +150,7 @@ void Replica::OnAttach(const AttachRequest& request, const ReplyAddress& writer)
                  .session_id = request.session_id,
                  .is_client = request.mode != AttachMode::kMaintenance,
                  .owner_name = request.owner_name,
+                 .start_time = core_.loop.GetTime(),
                  .is_established = is_same_session && previous->is_established};
   writer.link->claimed_replicas[writer.tag] = this;
   if (previous && previous->writer != writer) {
@@ -165,7 +169,7 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .last_position = core_.GetVotingPosition(),
                           .epochs = core_.log.GetEpochs(),
                           .is_resyncing = core_.IsResyncing(),
-                          .is_unconfirmed = is_unconfirmed_});
+                          .is_unconfirmed = unconfirmed_grace_ > Duration::zero()});
 }
 
 // Messages that were sent before the writer learned of a rejection are dropped.
@@ -266,7 +270,7 @@ void Replica::OnDurable() {
   core_.changed.NotifyAll();
   if (!follower_) return;
   follower_->ScheduleProgress();
-  if (is_unconfirmed_ && follower_->IsCurrent()) is_unconfirmed_ = false;
+  if (unconfirmed_grace_ > Duration::zero() && follower_->IsCurrent()) unconfirmed_grace_ = {};
 }
 
 void Replica::OnAdmissionReady() {

@@ -66,6 +66,7 @@ class Replica : private ReplicaLog::Observer {
     uint64_t session_id = 0;
     bool is_client = false;
     std::string owner_name;
+    TimePoint start_time;
     bool is_established = false;  // It has won an attach.
     bool may_follow = false;      // It has been sent the promise, and has not been rejected since.
   };
@@ -97,7 +98,8 @@ class Replica : private ReplicaLog::Observer {
   PeerService peer_service_;
   std::optional<Claim> claim_;
   std::optional<Follower> follower_;
-  bool is_unconfirmed_;
+  // What remains of kUnconfirmedPromiseGrace. The replica is unconfirmed while it is positive.
+  Duration unconfirmed_grace_{};
   uint64_t reading_block_count_ = 0;
   ReplicaActivity activity_;
   // Callbacks of the log hold it weakly: the store outlives a server that is stopping.

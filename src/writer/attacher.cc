@@ -11,10 +11,8 @@ namespace {
 
 using State = MemberSession::State;
 
-// How long a new session waits for the last member's promise. A store that restarted uncleanly may
-// have been rolled back unnoticed, which only the remaining member can reveal.
+// How long a new session waits for the last member's promise, unless a member is unconfirmed.
 constexpr Duration kPromiseGrace = 50ms;
-constexpr Duration kUnconfirmedPromiseGrace = 10s;
 // How long a new session keeps probing while it can reach only part of an established owner's
 // quorum.
 constexpr Duration kOwnedTimeout = 2s;

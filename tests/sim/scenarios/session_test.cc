@@ -92,6 +92,26 @@ TEST_P(SessionTest, R12LaterOfTwoSlowForcedSessionsWins) {
   scenario.WaitUntil("the first session is refused", [&] { return first.session.HasEnded(); });
 }
 
+TEST_P(SessionTest, ClientWithAShortTimeoutAttachesAfterAnUncleanRestart) {
+  Scenario scenario(GetParam());
+  const uint64_t write_id = scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+  scenario.CutAllPower();
+  scenario.StartNodes({kA, kB});
+  Duration waited_time{};
+  while (true) {
+    Client& client = scenario.BeginAttach(kFirstGateway);
+    scenario.RunFor(3s);
+    if (client.session.IsAttached()) {
+      EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+      break;
+    }
+    client.session.Close();
+    waited_time += 3s;
+    ASSERT_LT(waited_time, 2 * kUnconfirmedPromiseGrace);
+  }
+  EXPECT_GE(waited_time, kUnconfirmedPromiseGrace);
+}
+
 TEST_P(SessionTest, R13PartialWriteSpansReattach) {
   // The interruption moves from the read of the block to the acknowledgement of its write.
   for (Duration delay{}; delay < 1ms; delay += 100us) {
