@@ -74,6 +74,9 @@ class SectionReader {
     ReadMetricsAddress(table, config_.metrics.controller_address);
     ReadSeconds(table, "node_down_timeout_seconds", controller.node_down_timeout);
     table.ReadInteger("max_repairs_per_node", controller.max_repairs_per_node, 1);
+    table.ReadInteger("max_moves_per_node", controller.max_moves_per_node, 1);
+    table.ReadBoolean("rebalance", controller.rebalances);
+    ReadSeconds(table, "rebalance_delay_seconds", controller.rebalance_delay);
   }
 
   void ReadNode(TomlReader& table) {

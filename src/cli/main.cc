@@ -4,9 +4,11 @@
 #include <sys/resource.h>
 
 #include "cli/bench/bench_command.h"
+#include "cli/catalog_commands.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/dev/dev_command.h"
+#include "cli/node_commands.h"
 #include "cli/top/top_command.h"
 
 namespace {
@@ -32,6 +34,8 @@ int main(int argument_count, char** arguments) {
   walbd::AddVolumeCommands(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
+  walbd::AddNodeCommands(command_line);
+  walbd::AddCatalogCommands(command_line);
   walbd::AddTopCommand(command_line);
   walbd::AddBenchCommand(command_line);
   walbd::AddHelpCommands(command_line);

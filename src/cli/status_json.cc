@@ -139,6 +139,7 @@ Json ToJson(const VerifyReport& report) {
           {"compared_block_count", report.compared_block_count},
           {"differing_block_count", report.differing_block_count},
           {"damaged_block_count", report.damaged_block_count},
+          {"repaired_block_count", report.repaired_block_count},
           {"unsettled_block_count", report.unsettled_block_count},
           {"bad_blocks", report.bad_blocks}};
 }

@@ -116,8 +116,12 @@ Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 std::string FormatVerifyReport(const VerifyReport& report) {
-  const std::string compared = fmt::format("Compared {} blocks ({})", report.compared_block_count,
-                                           FormatSize(report.compared_block_count * kBlockSize));
+  std::string compared = fmt::format("Compared {} blocks ({})", report.compared_block_count,
+                                     FormatSize(report.compared_block_count * kBlockSize));
+  if (report.repaired_block_count > 0) {
+    compared +=
+        fmt::format(" and repaired a damaged copy of {} of them", report.repaired_block_count);
+  }
   if (report.IsIdentical()) return compared + ": the replicas are identical\n";
   return fmt::format(
       "{}: {} differ, {} are damaged, {} changed too often to compare\n"

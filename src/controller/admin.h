@@ -63,6 +63,7 @@ struct VerifyReport {
   uint64_t compared_block_count = 0;   // Blocks that any replica lists as allocated.
   uint64_t differing_block_count = 0;  // The replicas hold different committed data.
   uint64_t damaged_block_count = 0;    // A replica's copy keeps failing its checksum.
+  uint64_t repaired_block_count = 0;   // A copy failed its checksum, and now matches the others.
   // Rewritten on every replica so often that they were never read at one version. Not a fault.
   uint64_t unsettled_block_count = 0;
   // At most kMaxReportedBlocks of the differing and damaged blocks, in ascending order.

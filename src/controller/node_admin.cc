@@ -114,6 +114,21 @@ Task<Result<ClusterStatus>> GetStatusIncluding(ClusterAccess cluster, NodeNames 
   co_return co_await GetClusterStatus(cluster);
 }
 
+Status CheckRemovable(const NodeStatus& node, const std::vector<VolumeStatus>& volumes) {
+  const auto volume_count = std::ranges::count_if(volumes, [&](const VolumeStatus& volume) {
+    return std::ranges::count(volume.members, node.name, &MemberStatus::node_name) > 0;
+  });
+  if (volume_count > 0) {
+    return MakeError(ErrorCode::kConflict,
+                     "node {} holds replicas of {} volumes; run `walbd node drain {} --wait` first",
+                     node.name, volume_count, node.name);
+  }
+  const auto has_answered = [](const StoreStatus& store) { return store.statistics.has_value(); };
+  if (!node.is_live && std::ranges::none_of(node.stores, has_answered)) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "node {} is running, or its lease has not expired yet; stop it first", node.name);
+}
+
 NodeNames ListNodesInMaintenance(const ClusterStatus& status) {
   NodeNames names;
   for (const NodeStatus& node : status.nodes) {
@@ -149,9 +164,18 @@ Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names,
 }
 
 Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_forced) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  const bool is_new = std::ranges::any_of(*nodes, [&](const Registered<NodeRecord>& node) {
+    return !node.record.mode.is_draining && Contains(node_names, node.record.name);
+  });
+  if (!is_new) co_return Status{};
   if (!is_forced) {
     const Status is_possible = co_await CheckDrain(cluster, node_names);
-    if (!is_possible) co_return is_possible;
+    if (!is_possible) {
+      co_return MakeError(is_possible.error().code, "cannot drain {} without --force: {}",
+                          absl::StrJoin(node_names, ", "), is_possible.error().message);
+    }
   }
   co_return co_await SetModeKeys(cluster, std::move(node_names), GetDrainingKey, /*lease_id=*/0);
 }
@@ -199,48 +223,26 @@ Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames no
   co_return progress;
 }
 
-Task<Status> RemoveNode(ClusterAccess cluster, std::string node_name) {
-  const NodeNames node_names(1, node_name);
-  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
-  if (!nodes) co_return std::unexpected(nodes.error());
-  const Topology topology(*nodes);
-  SurveyRequests requests = RequestStatistics(topology);
-  const auto is_on_node = [&](uint64_t store_id) {
-    const StoreLocation* location = topology.FindStore(store_id);
-    return location != nullptr && location->node_name == node_name;
-  };
-  absl::erase_if(requests, [&](const auto& request) { return !is_on_node(request.first); });
-  const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
-
-  Catalog catalog(cluster.metadata);
-  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
-  if (!records) co_return std::unexpected(records.error());
-  const auto replica_count = std::ranges::count_if(*records, [&](const VolumeRecord& record) {
-    return std::ranges::any_of(record.layout.members, [&](const Member& member) {
-      return is_on_node(member.store.store_id);
-    });
-  });
-  if (replica_count > 0) {
-    co_return MakeError(ErrorCode::kConflict,
-                        "node {} holds replicas of {} volumes; run `walbd node drain {}` first",
-                        node_name, replica_count, node_name);
+Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names) {
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  for (const NodeStatus& node : status->nodes) {
+    if (!Contains(node_names, node.name)) continue;
+    if (Status removable = CheckRemovable(node, status->volumes); !removable) co_return removable;
   }
-
-  Result<Revision> revision = MakeError(ErrorCode::kConflict, "a store answers");
-  if (std::ranges::none_of(survey.replies,
-                           [](const auto& reply) { return reply.second.has_value(); })) {
+  for (const std::string& name : node_names) {
     Transaction transaction;
-    transaction.comparisons.push_back({keys::kLiveNodePrefix + node_name, 0});
-    transaction.mutations.push_back({keys::kNodePrefix + node_name, std::nullopt});
-    transaction.mutations.push_back({GetDrainingKey(node_name), std::nullopt});
-    transaction.mutations.push_back({GetMaintenanceKey(node_name), std::nullopt});
-    revision = co_await cluster.metadata.Commit(std::move(transaction));
+    transaction.comparisons.push_back({keys::kLiveNodePrefix + name, 0});
+    transaction.mutations.push_back({keys::kNodePrefix + name, std::nullopt});
+    transaction.mutations.push_back({GetDrainingKey(name), std::nullopt});
+    transaction.mutations.push_back({GetMaintenanceKey(name), std::nullopt});
+    const Result<Revision> revision = co_await cluster.metadata.Commit(std::move(transaction));
+    if (!revision) {
+      co_return MakeError(revision.error().code, "cannot remove node {}: {}", name,
+                          revision.error().message);
+    }
   }
-  if (revision) co_return Status{};
-  if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
-  co_return MakeError(ErrorCode::kConflict,
-                      "node {} is running, or its lease has not expired yet; stop it first",
-                      node_name);
+  co_return Status{};
 }
 
 Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Duration duration) {

@@ -34,9 +34,9 @@ struct DrainProgress {
 // Fails with kConflict if one of the nodes is not draining.
 Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names);
 
-// Deletes a node's record. Fails with kConflict while a layout lists one of its stores, or while it
-// runs. If it is started again, it joins as a new node.
-Task<Status> RemoveNode(ClusterAccess cluster, std::string node_name);
+// Deletes the records of nodes. Fails with kConflict while a layout lists one of their stores, or
+// while one of them runs. A node that is started again joins as a new one.
+Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names);
 
 // The maintenance ends after `duration`, a whole number of seconds. Starting it again extends it.
 Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Duration duration);

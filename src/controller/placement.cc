@@ -10,9 +10,11 @@
 namespace walbd {
 namespace {
 
-// A store whose journal is full counts as this much fuller than an idle one. A larger weight would
-// let a burst skew a placement that lasts for years.
-constexpr double kLoadWeight = 0.05;
+// A busy store counts as up to this much fuller than an idle one. A larger weight would let minutes
+// of load skew a placement that lasts for years, and rebalancing would undo it.
+constexpr double kLoadWeight = 0.04;
+// The rate at which a store gets half of that weight.
+constexpr double kHalfLoadBlocksPerSecond = 20'000;
 constexpr Duration kRefusalLifetime = std::chrono::minutes(5);
 
 }  // namespace
@@ -32,8 +34,8 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
     store.reservable_bytes = location.record.reservable_bytes;
     store.reserved_bytes = statistics.reserved_bytes;
     store.surveyed_reserved_bytes = statistics.reserved_bytes;
-    store.load_factor += kLoadWeight * static_cast<double>(statistics.journal_unflushed_bytes) /
-                         static_cast<double>(std::max<uint64_t>(statistics.journal_size_bytes, 1));
+    const auto rate = static_cast<double>(reply->recent_blocks_per_second);
+    store.load_factor += kLoadWeight * rate / (rate + kHalfLoadBlocksPerSecond);
   }
 }
 

@@ -16,6 +16,7 @@ constexpr Duration kRetryInterval = 100ms;
 struct PendingBlock {
   uint64_t block = 0;
   BlockComparison comparison;
+  bool was_damaged = false;
 };
 
 // The blocks of one page that any replica lists, in chunks of at most kMaxReadBlocks.
@@ -129,14 +130,17 @@ class Verifier {
     bool has_damage = false;
     std::vector<PendingBlock> undecided_blocks;
     for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
+      PendingBlock& pending = blocks[block_index];
       BlockSamples samples;
       for (size_t index = 0; index < kReplicaCount; ++index) {
         samples[index] = {replies[index].hashes[block_index],
                           replies[index].commit_seq == request.min_commit_seq};
         has_damage = has_damage || !samples[index].hash;
+        pending.was_damaged = pending.was_damaged || !samples[index].hash;
       }
-      PendingBlock& pending = blocks[block_index];
       if (const std::optional<BlockVerdict> verdict = pending.comparison.AddRound(samples)) {
+        if (pending.was_damaged && verdict == BlockVerdict::kIdentical)
+          ++report_.repaired_block_count;
         RecordVerdict(pending.block, *verdict);
       } else {
         undecided_blocks.push_back(pending);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/keys.h"
+#include "metadata/node_name.h"
 
 namespace walbd {
 namespace {
@@ -14,7 +15,9 @@ constexpr Duration kRetryInterval = 500ms;
 
 Registration::Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record)
     : Registration(loop, store, keys::kNodePrefix + record.name,
-                   keys::kLiveNodePrefix + record.name, EncodeRecord(record)) {}
+                   keys::kLiveNodePrefix + record.name, EncodeRecord(record)) {
+  node_ = record;
+}
 
 Registration::Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record)
     : Registration(loop, store, keys::kGatewayPrefix + record.name,
@@ -82,6 +85,10 @@ Task<Status> Registration::Refresh() {
 Task<Status> Registration::WriteRecord() {
   const Result<KeyValue> entry = co_await store_.Get(record_key_);
   if (!entry) co_return std::unexpected(entry.error());
+  if (node_ && entry->revision != 0) {
+    const Status is_free = co_await CheckNodeName(store_, *node_, *entry);
+    if (!is_free) co_return is_free;
+  }
   const std::string value = value_;
   Transaction transaction;
   transaction.comparisons.push_back({record_key_, entry->revision});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -13,7 +14,8 @@ namespace walbd {
 inline constexpr Duration kLeaseTimeToLive = 10s;
 
 // Keeps a process's record in etcd, and its liveness key under a lease. It retries for as long as
-// etcd is unreachable, and registers again when the lease has ended. `store` outlives it.
+// etcd is unreachable, and registers again when the lease has ended. It never replaces the record
+// of another running node (metadata/node_name.h). `store` outlives it.
 class Registration {
  public:
   // The record's name is valid.
@@ -40,6 +42,7 @@ class Registration {
   KeyValueStore& store_;
   const std::string record_key_;
   const std::string live_key_;
+  std::optional<NodeRecord> node_;  // As it was constructed. Absent for a gateway.
   std::string value_;
   std::string registered_value_;  // Empty unless it was written under `lease_id_`.
   LeaseId lease_id_ = 0;

@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "metadata/node_name.h"
+
 namespace walbd {
 
 NodeCoordinator::NodeCoordinator(EventLoop& loop, KeyValueStore& metadata, std::string name,
@@ -58,6 +60,11 @@ Task<> NodeCoordinator::Run() {
   while (HasStoreInPhase(StorePhase::kOpening)) co_await changed_.Wait();
   // Checked before registering, so that a second process does not replace the first one's record.
   Status status = CheckStoresAreUsable();
+  if (status) {
+    NodeRecord record = record_;
+    for (const StoreReport& report : reports_) record.stores.push_back(report.record);
+    status = co_await WaitUntilNodeNameIsFree(metadata_, std::move(record));
+  }
   if (status) {
     co_await PublishAndServe();
     status = CheckStoresAreUsable();

@@ -79,9 +79,12 @@ struct GetLayoutRequest {
 
 struct GetStatusReply {
   StoreStatistics statistics;
-  std::vector<ReplicaStatus> replicas;  // Unknown ids are omitted.
+  std::vector<ReplicaStatus> replicas;    // Unknown ids are omitted.
+  uint64_t recent_blocks_per_second = 0;  // Written and read, averaged over minutes.
 
-  static void VisitFields(auto& self, auto& visit) { visit(self.statistics, self.replicas); }
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.statistics, self.replicas, self.recent_blocks_per_second);
+  }
 };
 
 struct GetStatusRequest {

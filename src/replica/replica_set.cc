@@ -161,6 +161,9 @@ void ReplicaSet::Handle(GetLayoutRequest& request, const ReplyAddress& client) {
 
 void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   GetStatusReply reply{.statistics = context_.GetStore().GetStatistics()};
+  reply.recent_blocks_per_second =
+      load_meter_.UpdateRate(context_.GetLoop().GetTime(),
+                             reply.statistics.appended_blocks + reply.statistics.read_blocks);
   if (request.replica_ids) std::ranges::sort(*request.replica_ids);
   for (const auto& [id, replica] : replicas_) {
     if (!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replica/activity_monitor.h"
+#include "replica/load_meter.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
 #include "replica/reply_address.h"
@@ -43,6 +44,7 @@ class ReplicaSet {
   ReplicaMap replicas_;
   Scrubber scrubber_;
   ActivityMonitor monitor_;
+  LoadMeter load_meter_{context_.GetLoop().GetTime()};
 };
 
 }  // namespace walbd

@@ -1,0 +1,237 @@
+#include "cli/node_commands.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "cli/cluster_command.h"
+#include "controller/node_admin.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kPollInterval = 500ms;
+constexpr size_t kMaxListedBlockers = 10;
+
+struct NodeArguments {
+  NodeNames node_names;
+  std::string rack;
+  bool is_forced = false;
+  bool waits = false;
+  uint32_t timeout_seconds = 0;  // 0 waits without a limit.
+  uint32_t maintenance_seconds = 3600;
+  bool prints_json = false;
+};
+
+// Paces the attempts of a command with --wait.
+class Poller {
+ public:
+  Poller(EventLoop& loop, const NodeArguments& arguments)
+      : loop_(loop), arguments_(arguments), start_time_(loop.GetTime()) {}
+
+  bool MayRetry() const {
+    return arguments_.waits &&
+           (arguments_.timeout_seconds == 0 ||
+            loop_.GetTime() - start_time_ < std::chrono::seconds(arguments_.timeout_seconds));
+  }
+
+  // Prints `progress` if it has changed. In a large cluster, pauses as long as an attempt took.
+  Task<> Pause(std::string progress) {
+    if (progress != std::exchange(progress_, progress)) fmt::print(stderr, "{}\n", progress);
+    co_await Sleep(loop_, std::max(kPollInterval, loop_.GetTime() - attempt_time_));
+    attempt_time_ = loop_.GetTime();
+  }
+
+ private:
+  EventLoop& loop_;
+  const NodeArguments& arguments_;
+  const TimePoint start_time_;
+  TimePoint attempt_time_ = start_time_;
+  std::string progress_;
+};
+
+// Runs `operation` on `node_names` until `is_done` accepts its value, for as long as --wait allows.
+auto Poll(ClusterClient& client, const NodeArguments& arguments, const NodeNames& node_names,
+          auto operation, auto is_done, auto describe) {
+  Poller poller(client.GetLoop(), arguments);
+  while (true) {
+    auto result = client.Run(operation, node_names);
+    if ((result ? is_done(*result) : !IsTransient(result.error())) || !poller.MayRetry()) {
+      return result;
+    }
+    client.GetLoop().RunTask(poller.Pause(result ? describe(*result) : result.error().message));
+  }
+}
+
+std::string JoinNames(const NodeNames& node_names) {
+  return fmt::format("{}", fmt::join(node_names, ", "));
+}
+
+std::string DescribeDrain(const DrainProgress& progress) {
+  if (progress.remaining_replica_count == 0) return "no replica is left";
+  std::string text = fmt::format("{} replicas left, {} being copied ({} to go)",
+                                 progress.remaining_replica_count, progress.moving_replica_count,
+                                 FormatSize(progress.remaining_copy_bytes));
+  if (!progress.blocker.empty()) text += "; blocked: " + progress.blocker;
+  return text;
+}
+
+Status RunDrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
+  if (Status started = client.Run(StartDrain, names, arguments.is_forced); !started) return started;
+  const auto is_drained = [](const DrainProgress& progress) {
+    return progress.remaining_replica_count == 0;
+  };
+  const Result<DrainProgress> progress =
+      Poll(client, arguments, names, GetDrainProgress, is_drained, DescribeDrain);
+  if (!progress) return std::unexpected(progress.error());
+  if (arguments.prints_json) {
+    PrintJson({{"nodes", names},
+               {"drained", is_drained(*progress)},
+               {"remaining_replica_count", progress->remaining_replica_count},
+               {"moving_replica_count", progress->moving_replica_count},
+               {"remaining_copy_bytes", progress->remaining_copy_bytes},
+               {"blocker", progress->blocker}});
+  } else {
+    fmt::print("{} {}: {}\n", is_drained(*progress) ? "Drained" : "Draining", JoinNames(names),
+               DescribeDrain(*progress));
+  }
+  if (!arguments.waits || is_drained(*progress)) return {};
+  return MakeError(ErrorCode::kTimeout, "the drain has not finished after {} s, and continues",
+                   arguments.timeout_seconds);
+}
+
+// Completes a command that prints only the nodes that it has changed.
+Status PrintChange(const Status& status, const NodeArguments& arguments, const NodeNames& names,
+                   std::string_view description) {
+  if (!status) return status;
+  if (arguments.prints_json) {
+    PrintJson({{"nodes", names}});
+  } else {
+    fmt::print("{}: {}\n", description, JoinNames(names));
+  }
+  return {};
+}
+
+Status RunUndrain(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
+  return PrintChange(client.Run(CancelDrain, names), arguments, names, "No longer draining");
+}
+
+Status RunRemove(ClusterClient& client, const NodeArguments& arguments, const NodeNames& names) {
+  return PrintChange(client.Run(RemoveNodes, names), arguments, names, "Removed");
+}
+
+Status RunMaintenanceStart(ClusterClient& client, const NodeArguments& arguments,
+                           const NodeNames& names) {
+  const Duration duration = std::chrono::seconds(arguments.maintenance_seconds);
+  return PrintChange(client.Run(StartMaintenance, names, duration), arguments, names,
+                     fmt::format("In maintenance for {} s", arguments.maintenance_seconds));
+}
+
+Status RunMaintenanceEnd(ClusterClient& client, const NodeArguments& arguments,
+                         const NodeNames& names) {
+  return PrintChange(client.Run(EndMaintenance, names), arguments, names,
+                     "No longer in maintenance");
+}
+
+std::string DescribeBlockers(const std::vector<StopBlocker>& blockers) {
+  return fmt::format("{} volumes would lose their quorum, such as {}: {}", blockers.size(),
+                     blockers.front().volume_name, blockers.front().reason);
+}
+
+Status RunSafeToStop(ClusterClient& client, const NodeArguments& arguments,
+                     const NodeNames& names) {
+  const Result<std::vector<StopBlocker>> blockers =
+      Poll(client, arguments, names, FindStopBlockers, std::ranges::empty, DescribeBlockers);
+  if (!blockers) return std::unexpected(blockers.error());
+  if (arguments.prints_json) {
+    Json volumes = Json::array();
+    for (const StopBlocker& blocker : *blockers) {
+      volumes.push_back({{"name", blocker.volume_name}, {"reason", blocker.reason}});
+    }
+    PrintJson({{"nodes", names}, {"safe", blockers->empty()}, {"volumes", std::move(volumes)}});
+  } else if (blockers->empty()) {
+    fmt::print("Safe to stop: {}\n", JoinNames(names));
+  } else {
+    for (const StopBlocker& blocker :
+         std::span(*blockers).first(std::min(blockers->size(), kMaxListedBlockers))) {
+      fmt::print("{}: {}\n", blocker.volume_name, blocker.reason);
+    }
+  }
+  if (blockers->empty()) return {};
+  return MakeError(ErrorCode::kUnavailable, "not safe to stop {}: {} volumes would lose their quorum",
+                   JoinNames(names), blockers->size());
+}
+
+using NodeAction = Status (*)(ClusterClient&, const NodeArguments&, const NodeNames&);
+
+template <NodeAction kAction>
+Status RunOnSelectedNodes(ClusterClient& client, const NodeArguments& arguments) {
+  const Result<NodeNames> names = client.Run(SelectNodes, arguments.node_names, arguments.rack);
+  if (!names) return std::unexpected(names.error());
+  return kAction(client, arguments, *names);
+}
+
+template <NodeAction kAction>
+CLI::App& AddNodeCommand(CommandLine& command_line, CLI::App& parent,
+                         const std::shared_ptr<NodeArguments>& arguments, const std::string& name,
+                         const std::string& description) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  CLI::Option* nodes = command.add_option("NODE", arguments->node_names, "Names of nodes");
+  CLI::Option* rack = command.add_option("--rack", arguments->rack, "All nodes of this rack");
+  command.parse_complete_callback([nodes, rack, arguments] {
+    if (nodes->empty() && (rack->empty() || arguments->rack.empty())) {
+      throw CLI::RequiredError("NODE or --rack");
+    }
+  });
+  AddJsonFlag(command, arguments->prints_json);
+  SetClusterAction(command_line, command, arguments, RunOnSelectedNodes<kAction>);
+  return command;
+}
+
+CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name, uint32_t& seconds,
+                              const std::string& description) {
+  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}};
+  return command.add_option(name, seconds, description)
+      ->transform(CLI::AsNumberWithUnit(units).description(""))
+      ->type_name("N[s|m|h]");
+}
+
+void AddWaitOptions(CLI::App& command, NodeArguments& arguments, const std::string& description) {
+  CLI::Option* wait = command.add_flag("--wait", arguments.waits, description);
+  AddSecondsOption(command, "--timeout", arguments.timeout_seconds, "Exit with 1 after this long")
+      ->needs(wait);
+}
+
+}  // namespace
+
+void AddNodeCommands(CommandLine& command_line) {
+  auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& node = *command_line.GetRoot().get_subcommand("node");
+
+  CLI::App& drain = AddNodeCommand<RunDrain>(command_line, node, arguments, "drain",
+                                             "Move all replicas off nodes, or show the progress");
+  drain.add_flag("--force", arguments->is_forced,
+                 "Start although space is short, or replicas will share a rack");
+  AddWaitOptions(drain, *arguments, "Wait until no replica is left");
+  AddNodeCommand<RunUndrain>(command_line, node, arguments, "undrain", "End or undo a drain");
+  AddNodeCommand<RunRemove>(command_line, node, arguments, "remove",
+                            "Forget stopped nodes that hold no replica");
+
+  CLI::App& maintenance =
+      *node.add_subcommand("maintenance", "Keep the replicas of nodes in place while they are down");
+  maintenance.require_subcommand(1);
+  CLI::App& start = AddNodeCommand<RunMaintenanceStart>(command_line, maintenance, arguments,
+                                                        "start", "Start or extend a maintenance");
+  AddSecondsOption(start, "--duration", arguments->maintenance_seconds,
+                   "When it ends by itself; at most 24h")
+      ->default_str("1h");
+  AddNodeCommand<RunMaintenanceEnd>(command_line, maintenance, arguments, "end",
+                                    "End a maintenance");
+
+  CLI::App& safe_to_stop =
+      AddNodeCommand<RunSafeToStop>(command_line, node, arguments, "safe-to-stop",
+                                    "Exit with 0 if every volume keeps its quorum without the nodes");
+  AddWaitOptions(safe_to_stop, *arguments, "Wait until it is safe");
+}
+
+}  // namespace walbd

@@ -1,0 +1,22 @@
+#pragma once
+
+// Two running nodes must not have one name: each would replace the other's record, and the
+// controller would treat the stores that are no longer listed as lost. A record with an address in
+// common is the same node's, from before a restart. Any other holds the name for as long as its
+// lease lasts.
+
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+// `entry` is the node key of `record`'s name. Fails with kAlreadyExists if another node holds it.
+Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue entry);
+
+// Fails with kAlreadyExists if another node renews its lease on `record`'s name. It waits for as
+// long as etcd is unreachable.
+Task<Status> WaitUntilNodeNameIsFree(KeyValueStore& store, NodeRecord record);
+
+}  // namespace walbd
