@@ -25,6 +25,7 @@ find_package(CURL REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
+find_package(simdjson REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
@@ -45,7 +46,8 @@ walbd_add_component(protocol walbd_io)
 
 walbd_add_component(store walbd_protocol)
 
-walbd_add_component(metadata walbd_protocol CURL::libcurl nlohmann_json::nlohmann_json)
+walbd_add_component(metadata walbd_protocol CURL::libcurl nlohmann_json::nlohmann_json
+                    simdjson::simdjson)
 
 walbd_add_component(replica walbd_store)
 

@@ -18,6 +18,7 @@ build_packages=(
   libjemalloc-dev
   libnbd-dev
   libroaring-dev
+  libsimdjson-dev
   libspdlog-dev
   libsystemd-dev
   libtomlplusplus-dev

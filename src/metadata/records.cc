@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <simdjson.h>
 
 #include <algorithm>
 #include <array>
@@ -12,7 +13,10 @@
 namespace walbd {
 namespace {
 
+// Records are written with nlohmann::json and read with simdjson, because parsing would otherwise
+// be most of the time of a large listing (journal/control-plane-scale.md).
 using Json = nlohmann::json;
+using JsonView = simdjson::dom::element;
 
 constexpr uint64_t kRecordVersion = 1;
 constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
@@ -24,27 +28,37 @@ constexpr std::array<std::string_view, 3> kMoveReasonNames{"drain", "separate", 
 
 std::string FormatId(uint64_t id) { return fmt::format("{:016x}", id); }
 
-const std::string& ParseString(const Json& json) { return json.get_ref<const std::string&>(); }
+std::string_view ParseString(JsonView json) { return json.get_string(); }
 
-uint64_t ParseUnsigned(const Json& json) {
-  if (!json.is_number_unsigned()) throw std::invalid_argument("expected an unsigned integer");
-  return json.get<uint64_t>();
-}
+uint64_t ParseUnsigned(JsonView json) { return json.get_uint64(); }
 
-uint64_t ParseId(const Json& json) {
+uint64_t ParseId(JsonView json) {
+  const std::string_view text = ParseString(json);
   uint64_t id = 0;
-  if (!absl::SimpleHexAtoi(ParseString(json), &id)) {
+  if (!absl::SimpleHexAtoi({text.data(), text.size()}, &id)) {
     throw std::invalid_argument("expected a hexadecimal id");
   }
   return id;
 }
 
-const Json::array_t& ParseArray(const Json& json) { return json.get_ref<const Json::array_t&>(); }
+simdjson::dom::array ParseArray(JsonView json) { return json.get_array(); }
+
+std::optional<JsonView> FindField(JsonView json, std::string_view name) {
+  JsonView field;
+  if (json[name].get(field) != simdjson::SUCCESS) return std::nullopt;
+  return field;
+}
+
+JsonView GetField(JsonView json, std::string_view name) {
+  const std::optional<JsonView> field = FindField(json, name);
+  if (!field) throw std::invalid_argument(fmt::format("the field \"{}\" is missing", name));
+  return *field;
+}
 
 template <typename Enum>
-Enum ParseEnum(const Json& json, const auto& names) {
+Enum ParseEnum(JsonView json, const auto& names) {
   const auto name = std::ranges::find(names, ParseString(json));
-  if (name == names.end()) throw std::invalid_argument("unknown value " + json.dump());
+  if (name == names.end()) throw std::invalid_argument("unknown value " + simdjson::minify(json));
   return static_cast<Enum>(name - names.begin());
 }
 
@@ -54,8 +68,8 @@ void RequireValid(const Status& status) {
 
 Json FormatFields(const ClusterRecord& record) { return {{"id", FormatId(record.cluster_id)}}; }
 
-void ParseFields(const Json& json, ClusterRecord& record) {
-  record.cluster_id = ParseId(json.at("id"));
+void ParseFields(JsonView json, ClusterRecord& record) {
+  record.cluster_id = ParseId(GetField(json, "id"));
 }
 
 Json FormatFields(const NodeRecord& record) {
@@ -69,15 +83,15 @@ Json FormatFields(const NodeRecord& record) {
   return {{"name", record.name}, {"rack", record.rack}, {"stores", std::move(stores)}};
 }
 
-void ParseFields(const Json& json, NodeRecord& record) {
-  record.name = ParseString(json.at("name"));
-  record.rack = ParseString(json.at("rack"));
-  for (const Json& store : ParseArray(json.at("stores"))) {
+void ParseFields(JsonView json, NodeRecord& record) {
+  record.name = ParseString(GetField(json, "name"));
+  record.rack = ParseString(GetField(json, "rack"));
+  for (const JsonView store : ParseArray(GetField(json, "stores"))) {
     StoreRecord& parsed = record.stores.emplace_back();
-    parsed.store.store_id = ParseId(store.at("id"));
-    parsed.store.address = ParseString(store.at("address"));
-    parsed.reservable_bytes = ParseUnsigned(store.at("reservable_bytes"));
-    parsed.failure = ParseString(store.at("failure"));
+    parsed.store.store_id = ParseId(GetField(store, "id"));
+    parsed.store.address = ParseString(GetField(store, "address"));
+    parsed.reservable_bytes = ParseUnsigned(GetField(store, "reservable_bytes"));
+    parsed.failure = ParseString(GetField(store, "failure"));
   }
 }
 
@@ -85,9 +99,11 @@ Json FormatFields(const GatewayRecord& record) {
   return {{"name", record.name}, {"nbd_addresses", record.nbd_addresses}};
 }
 
-void ParseFields(const Json& json, GatewayRecord& record) {
-  record.name = ParseString(json.at("name"));
-  json.at("nbd_addresses").get_to(record.nbd_addresses);
+void ParseFields(JsonView json, GatewayRecord& record) {
+  record.name = ParseString(GetField(json, "name"));
+  for (const JsonView address : ParseArray(GetField(json, "nbd_addresses"))) {
+    record.nbd_addresses.emplace_back(ParseString(address));
+  }
 }
 
 Json FormatFields(const ProgressRecord& record) {
@@ -100,11 +116,11 @@ Json FormatFields(const ProgressRecord& record) {
   return {{"stores", std::move(stores)}};
 }
 
-void ParseFields(const Json& json, ProgressRecord& record) {
-  for (const Json& store : ParseArray(json.at("stores"))) {
-    StoreProgress& progress = record.stores[ParseId(store.at("id"))];
-    progress.boot_count = ParseUnsigned(store.at("boot_count"));
-    progress.durable_position = ParseUnsigned(store.at("durable_position"));
+void ParseFields(JsonView json, ProgressRecord& record) {
+  for (const JsonView store : ParseArray(GetField(json, "stores"))) {
+    StoreProgress& progress = record.stores[ParseId(GetField(store, "id"))];
+    progress.boot_count = ParseUnsigned(GetField(store, "boot_count"));
+    progress.durable_position = ParseUnsigned(GetField(store, "durable_position"));
   }
 }
 
@@ -112,8 +128,8 @@ Json FormatLimit(const RateLimit& limit) {
   return {{"per_second", limit.per_second}, {"burst", limit.burst}};
 }
 
-RateLimit ParseLimit(const Json& json) {
-  return {ParseUnsigned(json.at("per_second")), ParseUnsigned(json.at("burst"))};
+RateLimit ParseLimit(JsonView json) {
+  return {ParseUnsigned(GetField(json, "per_second")), ParseUnsigned(GetField(json, "burst"))};
 }
 
 Json FormatSettings(const VolumeSettings& settings) {
@@ -128,16 +144,16 @@ Json FormatSettings(const VolumeSettings& settings) {
   return json;
 }
 
-VolumeSettings ParseSettings(const Json& json) {
+VolumeSettings ParseSettings(JsonView json) {
   VolumeSettings settings;
-  settings.request_limit = ParseLimit(json.at("request_limit"));
-  settings.byte_limit = ParseLimit(json.at("byte_limit"));
-  json.at("read_only").get_to(settings.is_read_only);
-  json.at("importing").get_to(settings.is_importing);
-  if (const auto handover = json.find("handover"); handover != json.end()) {
+  settings.request_limit = ParseLimit(GetField(json, "request_limit"));
+  settings.byte_limit = ParseLimit(GetField(json, "byte_limit"));
+  settings.is_read_only = GetField(json, "read_only").get_bool();
+  settings.is_importing = GetField(json, "importing").get_bool();
+  if (const auto handover = FindField(json, "handover")) {
     Handover& parsed = settings.handover.emplace();
-    parsed.destination_name = ParseString(handover->at("destination"));
-    parsed.generation = ParseUnsigned(handover->at("generation"));
+    parsed.destination_name = ParseString(GetField(*handover, "destination"));
+    parsed.generation = ParseUnsigned(GetField(*handover, "generation"));
   }
   return settings;
 }
@@ -165,24 +181,24 @@ Json FormatFields(const VolumeRecord& record) {
   return json;
 }
 
-void ParseFields(const Json& json, VolumeRecord& record) {
+void ParseFields(JsonView json, VolumeRecord& record) {
   VolumeLayout& layout = record.layout;
-  layout.name = ParseString(json.at("name"));
-  layout.volume_id = ParseId(json.at("id"));
-  record.state = ParseEnum<VolumeState>(json.at("state"), kStateNames);
-  layout.generation = ParseUnsigned(json.at("generation"));
-  layout.size_bytes = ParseUnsigned(json.at("size_bytes"));
-  for (const Json& member : ParseArray(json.at("members"))) {
+  layout.name = ParseString(GetField(json, "name"));
+  layout.volume_id = ParseId(GetField(json, "id"));
+  record.state = ParseEnum<VolumeState>(GetField(json, "state"), kStateNames);
+  layout.generation = ParseUnsigned(GetField(json, "generation"));
+  layout.size_bytes = ParseUnsigned(GetField(json, "size_bytes"));
+  for (const JsonView member : ParseArray(GetField(json, "members"))) {
     Member& parsed = layout.members.emplace_back();
     parsed.replica_id = ParseId(member.at(0));
     parsed.store.store_id = ParseId(member.at(1));
     parsed.store.address = ParseString(member.at(2));
     parsed.role = ParseEnum<MemberRole>(member.at(3), kRoleNames);
   }
-  if (const auto move = json.find("move"); move != json.end()) {
+  if (const auto move = FindField(json, "move")) {
     record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};
   }
-  if (const auto settings = json.find("settings"); settings != json.end()) {
+  if (const auto settings = FindField(json, "settings")) {
     layout.settings = ParseSettings(*settings);
   }
   RequireValid(ValidateName("volume", layout.name));
@@ -228,8 +244,10 @@ std::string EncodeRecord(const Record& record) {
 template <typename Record>
 Result<Record> DecodeRecord(const KeyValue& entry) {
   try {
-    const Json json = Json::parse(entry.value);
-    if (const uint64_t version = ParseUnsigned(json.at("version")); version > kRecordVersion) {
+    simdjson::dom::parser parser;
+    const JsonView json = parser.parse(entry.value);
+    if (const uint64_t version = ParseUnsigned(GetField(json, "version"));
+        version > kRecordVersion) {
       return MakeError(ErrorCode::kUnsupported,
                        "etcd key {} has record version {}, and this walbd reads up to version {}",
                        entry.key, version, kRecordVersion);
