@@ -9,6 +9,7 @@
 
 #include "controller/member_requests.h"
 #include "controller/placement.h"
+#include "metadata/batching_store.h"
 #include "metadata/concurrency.h"
 
 namespace walbd {
@@ -16,7 +17,7 @@ namespace {
 
 // The best three of this many stores keep a large cluster even, without a connection to each.
 constexpr size_t kSampledStoreCount = 24;
-constexpr size_t kMaxConcurrentCreations = 96;
+constexpr size_t kMaxConcurrentCreations = 4 * kMaxTransactionSize;
 constexpr int kMaxAttempts = 4;
 // A creation that holds the name for this long is assumed to have been interrupted.
 constexpr Duration kTakeoverDelay = 3s;
@@ -159,8 +160,10 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
     co_return results;
   }
   Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
+  BatchingStore batching_store(cluster.metadata);
+  const ClusterAccess batching_cluster{batching_store, cluster.stores};
   const IndexedTask create_volume = [&](size_t index) {
-    return AssignResult(CreatePlacedVolume(cluster, placer, specs[index]), results[index]);
+    return AssignResult(CreatePlacedVolume(batching_cluster, placer, specs[index]), results[index]);
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentCreations,
                            create_volume);

@@ -62,7 +62,8 @@ class ExportRouter::Handle final : public ExportHandle {
 ExportRouter::ExportRouter(EventLoop& loop, KeyValueStore& store,
                            std::vector<ExportWorker*> workers)
     : loop_(loop),
-      catalog_(store),
+      store_(store),
+      catalog_(store_),
       workers_(std::move(workers)),
       route_counts_(workers_.size()),
       route_removed_(loop) {

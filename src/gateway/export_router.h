@@ -10,6 +10,7 @@
 
 #include "gateway/export_provider.h"
 #include "gateway/export_table.h"
+#include "metadata/batching_store.h"
 #include "metadata/catalog.h"
 
 namespace walbd {
@@ -66,6 +67,7 @@ class ExportRouter final : public ExportProvider {
                                                std::function<void()> function);
 
   EventLoop& loop_;
+  BatchingStore store_;  // All volumes of a host attach at once after its restart.
   Catalog catalog_;
   std::vector<ExportWorker*> workers_;
   std::vector<size_t> route_counts_;  // By worker index.
