@@ -15,7 +15,7 @@ from ..cluster import Cluster
 from ..model import Context, Json, Measurement
 from ..processes import wait_until
 from .clients import ClientReports, start_clients
-from .usage import measure_memory, measure_rates
+from .usage import measure_memory, measure_rates, read_cpu_seconds, sum_by_kind
 
 VOLUME_SIZE = "100G"
 STATUS_REPEAT_COUNT = 3
@@ -82,6 +82,14 @@ class FleetScenario:
         self.metrics[f"{name}_seconds"] = self.intervals[name][1] - self.intervals[name][0]
 
     @contextmanager
+    def count_cpu_time(self, name: str) -> Iterator[None]:
+        first_seconds = read_cpu_seconds(self.cluster)
+        yield
+        self.metrics |= sum_by_kind(name, "cpu_seconds", {
+            process: seconds - first_seconds.get(process, 0)
+            for process, seconds in read_cpu_seconds(self.cluster).items()})
+
+    @contextmanager
     def run_verified_load(self, requests_per_second: float,
                           steps: Sequence[str]) -> Iterator[list[ClientReports]]:
         """Runs a load, and adds what its clients saw in `steps`. Yields a list for its reports."""
@@ -133,7 +141,7 @@ class FleetScenario:
             self.metrics[f"{prefix}_{name}_seconds"] = statistics.median(durations)
 
     def create_volumes(self) -> None:
-        with self.time_step("create"):
+        with self.count_cpu_time("create"), self.time_step("create"):
             self.cluster.run_admin_command("volume", "create", "vm", "--size", VOLUME_SIZE,
                                            "--count", self.size.volume_count)
         self.cluster.volume_names = [f"vm-{index}" for index in range(self.size.volume_count)]
@@ -151,7 +159,7 @@ class FleetScenario:
 
     def measure_idle_clients(self) -> None:
         with start_clients(self.context, self.cluster, IDLE_REQUESTS_PER_SECOND) as clients:
-            with self.time_step("attach"):
+            with self.count_cpu_time("attach"), self.time_step("attach"):
                 clients.wait_for_stage("measure")
             self.measure_usage("idle")
             self.measure_status("idle")
@@ -174,7 +182,7 @@ class FleetScenario:
 
     def restart_cluster(self) -> None:
         """Kills every server, etcd included. The clients reconnect."""
-        with self.time_step("restart_healthy"):
+        with self.count_cpu_time("restart"), self.time_step("restart_healthy"):
             with self.time_step("restart_ready"):
                 self.kill_processes(list(self.cluster.get_process_ids()))
                 self.cluster.run_dev_command("up")

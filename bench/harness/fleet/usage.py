@@ -3,7 +3,7 @@
 import re
 import time
 import urllib.request
-from collections import Counter
+from collections.abc import Mapping
 from pathlib import Path
 
 import tomllib
@@ -19,8 +19,19 @@ ETCD_COUNTERS = {
 }
 
 
-def get_process_kind(process_name: str) -> str:
-    return process_name.rstrip("0123456789")
+def sum_by_kind(prefix: str, unit: str, values: Mapping[str, float]) -> dict[str, float]:
+    """Returns the total of `values`, and a sum for each kind of process, such as "node"."""
+    sums = {f"{prefix}_{unit}": sum(values.values())}
+    for process_name, value in values.items():
+        key = f"{prefix}_{re.split('[0-9]', process_name)[0]}_{unit}"
+        sums[key] = sums.get(key, 0) + value
+    return sums
+
+
+def read_cpu_seconds(cluster: Cluster) -> dict[str, float]:
+    """Returns the CPU time by "NAME/PID", so that a restarted process has a new key."""
+    process_ids = cluster.get_process_ids()
+    return sample_cpu({f"{name}/{pid}": pid for name, pid in process_ids.items()}).cpu_seconds
 
 
 def read_etcd_counters(cluster: Cluster) -> dict[str, float]:
@@ -41,17 +52,15 @@ def measure_rates(cluster: Cluster, prefix: str, duration_seconds: float) -> dic
     elapsed_seconds = last_cpu.monotonic_seconds - first_cpu.monotonic_seconds
     rates = {f"{prefix}_etcd_{name}_per_second": (count - first_counters[name]) / elapsed_seconds
              for name, count in last_counters.items()}
-    for name, cores in last_cpu.compute_cores_since(first_cpu).items():
-        for key in (f"{prefix}_cores", f"{prefix}_{get_process_kind(name)}_cores"):
-            rates[key] = rates.get(key, 0) + cores
-    return rates
+    return rates | sum_by_kind(prefix, "cores", last_cpu.compute_cores_since(first_cpu))
 
 
 def measure_memory(cluster: Cluster, prefix: str) -> dict[str, float]:
     """Returns the anonymous memory of each kind of process, and the size of the store files."""
-    totals: Counter[str] = Counter()
+    sizes_mib = {}
     for name, process_id in cluster.get_process_ids().items():
         status = Path(f"/proc/{process_id}/status").read_text()
-        totals[get_process_kind(name)] += int(status.partition("RssAnon:")[2].split()[0]) * KIB
-    totals["files"] = sum(path.stat().st_blocks * 512 for path in cluster.directory.glob("*/*.img"))
-    return {f"{prefix}_{kind}_mib": size_bytes / MIB for kind, size_bytes in totals.items()}
+        sizes_mib[name] = int(status.partition("RssAnon:")[2].split()[0]) * KIB / MIB
+    store_paths = cluster.directory.glob("*/*.img")
+    sizes_mib["files"] = sum(path.stat().st_blocks for path in store_paths) * 512 / MIB
+    return sum_by_kind(prefix, "mib", sizes_mib)
