@@ -57,8 +57,9 @@ double VolumeDriver::EstimateUnsentRequestCount(TimePoint end) const {
 }
 
 void VolumeDriver::OnTick(TimePoint now) {
-  if (connection_state_ == ConnectionState::kDisconnected) {
+  if (connection_state_ == ConnectionState::kDisconnected && now >= next_connect_time_) {
     connection_state_ = ConnectionState::kConnecting;
+    next_connect_time_ = now + connect_backoff_.TakeDelay();
     client_->Connect();
   }
   const bool is_connected = connection_state_ == ConnectionState::kConnected;
@@ -82,6 +83,7 @@ void VolumeDriver::OnTimer(TimePoint now) {
 
 void VolumeDriver::OnConnected(uint64_t size_bytes) {
   connection_state_ = ConnectionState::kConnected;
+  connect_backoff_.Reset();
   const Workload& workload = run_.workload;
   if (span_bytes_ == 0) {
     const uint64_t required_bytes = std::max(workload.span_bytes, workload.block_size);

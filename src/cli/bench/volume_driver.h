@@ -7,6 +7,7 @@
 #include <queue>
 #include <vector>
 
+#include "base/backoff.h"
 #include "base/result.h"
 #include "cli/bench/block_client.h"
 #include "cli/bench/volume_checker.h"
@@ -102,6 +103,9 @@ class VolumeDriver final : public BlockClient::Observer {
 
   ConnectionState connection_state_ = ConnectionState::kDisconnected;
   Error last_connection_error_;
+  // Thousands of volumes that retried on every tick would take the CPU from a restarting gateway.
+  Backoff connect_backoff_{10ms, 320ms};
+  TimePoint next_connect_time_;
   uint64_t span_bytes_ = 0;  // 0 until the first connection is established.
   std::unique_ptr<VolumeChecker> checker_;
   std::unique_ptr<OffsetGenerator> offsets_;
