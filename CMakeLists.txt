@@ -73,6 +73,8 @@ target_link_libraries(walbd PRIVATE walbd_cli $<$<CONFIG:Release>:PkgConfig::jem
 add_executable(walbd_unit_costs bench/unit_costs.cc)
 target_link_libraries(walbd_unit_costs PRIVATE walbd_io nlohmann_json::nlohmann_json)
 
+add_subdirectory(packaging)
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()

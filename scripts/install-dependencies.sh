@@ -2,6 +2,7 @@
 # Installs the missing Debian 12 packages, as root or through sudo.
 #   install-dependencies.sh [build]   what building and running walbd needs
 #   install-dependencies.sh test      the same, plus what the tests and linters need
+#   install-dependencies.sh package   the build's, plus what scripts/package.sh needs
 #   install-dependencies.sh bench     the build's, plus what bench/run needs
 #   install-dependencies.sh ceph      the same, plus what bench/run --ceph needs
 set -euo pipefail
@@ -47,6 +48,7 @@ test_packages=(
   libgtest-dev
   libnbd-bin
   libvirt-clients
+  lintian
   llvm-19
   mypy
   nbdkit
@@ -59,20 +61,23 @@ test_packages=(
   qemu-system-x86
   qemu-utils
   shellcheck
+  systemd
   zsh
   sqlite3
 )
 
+packaging_packages=(build-essential debhelper)
 bench_packages=(fio nbdkit python3-matplotlib)
 ceph_packages=(ceph-common ceph-mgr ceph-mon ceph-osd libtcmalloc-minimal4)
 
 case "${1:-build}" in
   build) packages=("${build_packages[@]}") ;;
-  test) packages=("${build_packages[@]}" "${test_packages[@]}") ;;
+  test) packages=("${build_packages[@]}" "${packaging_packages[@]}" "${test_packages[@]}") ;;
+  package) packages=("${build_packages[@]}" "${packaging_packages[@]}") ;;
   bench) packages=("${build_packages[@]}" "${bench_packages[@]}") ;;
   ceph) packages=("${build_packages[@]}" "${bench_packages[@]}" "${ceph_packages[@]}") ;;
   *)
-    echo "usage: $0 [build|test|bench|ceph]" >&2
+    echo "usage: $0 [build|test|package|bench|ceph]" >&2
     exit 2
     ;;
 esac

@@ -12,7 +12,7 @@ namespace {
 
 // An option or a positional argument is recognized by its name or its type name, ignoring case. A
 // positional argument NAME has the kind of its top-level command.
-constexpr std::array<std::pair<std::string_view, ValueKind>, 7> kKindsByName{{
+constexpr std::array<std::pair<std::string_view, ValueKind>, 8> kKindsByName{{
     {"volume", ValueKind::kVolume},
     {"node", ValueKind::kNode},
     {"gateway", ValueKind::kGateway},
@@ -20,6 +20,7 @@ constexpr std::array<std::pair<std::string_view, ValueKind>, 7> kKindsByName{{
     {"file", ValueKind::kPath},
     {"path", ValueKind::kPath},
     {"dir", ValueKind::kPath},
+    {"volumes", ValueKind::kVolume},
 }};
 
 ValueKind GetValueKind(const CLI::App& command, const CLI::Option& option) {

@@ -164,8 +164,7 @@ std::string FormatNodeList(std::span<const NodeStatus> nodes) {
       row.insert(row.end(),
                  {std::to_string(store.replica_count), FormatSize(usage.allocated_bytes),
                   FormatSize(usage.reserved_bytes), FormatSize(usage.capacity_bytes),
-                  FormatPercentage(usage.journal_unflushed_bytes + usage.journal_retained_bytes,
-                                   usage.journal_size_bytes)});
+                  FormatPercentage(usage.journal_unflushed_bytes, usage.journal_size_bytes)});
     }
   }
   return FormatTable(rows);

@@ -39,7 +39,7 @@ std::string FormatDuration(Duration duration) {
   const auto& [unit, name] = *std::find_if(
       kUnits.begin(), kUnits.end() - 1, [&](const auto& entry) { return duration >= entry.first; });
   const double value = std::chrono::duration<double>(duration) / unit;
-  return fmt::format("{:.{}f} {}", value, value < 10 ? 1 : 0, name);
+  return fmt::format("{:.{}f} {}", value, value < 10 && duration % unit != 0s ? 1 : 0, name);
 }
 
 }  // namespace walbd

@@ -78,11 +78,13 @@ void SampleReplicas(std::vector<ReplicaStatus> replicas, const MetricLabels& sto
 }
 
 void SampleStore(const StoreHost& host, MetricSet& metrics) {
-  const MetricLabels store = {{"store", host.GetAddress()}};
+  const MetricLabels store = {{"store", host.GetRecord().store.address}};
   const StoreServer* server = host.GetServer();
   metrics.AddGauge({"walbd_store_up", "1 if the store serves requests"}, store, server != nullptr);
   if (server == nullptr) return;
   const StoreActivity activity = server->GetActivity();
+  metrics.AddGauge({"walbd_store_reservable_bytes", "The capacity times the overcommit ratio"},
+                   store, host.GetRecord().reservable_bytes);
   SampleSpace(activity.statistics, store, metrics);
   SampleTraffic(activity, store, metrics);
   SampleReplicas(server->GetReplicaStatuses(), store, metrics);

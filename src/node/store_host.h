@@ -61,7 +61,7 @@ class StoreHost {
   // kServe applies in phase kOpened only. kStop closes the store and reports kStopped.
   void Execute(StoreCommand command);
 
-  const std::string& GetAddress() const { return options_.disk.advertised_address; }
+  const StoreRecord& GetRecord() const { return report_.record; }
   // Null unless the store is serving.
   const StoreServer* GetServer() const { return server_.get(); }
 

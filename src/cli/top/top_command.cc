@@ -123,7 +123,7 @@ void AddTopCommand(CommandLine& command_line) {
          },
          "Order of the volumes (default: requests)")
       ->check(CLI::IsMember({"requests", "bytes", "latency"}))
-      ->type_name("");
+      ->type_name("KEY");
   top.add_flag("-b,--batch", arguments->is_batch, "Append frames, as when stdout is no terminal");
   top.add_flag("--json", arguments->prints_json, "Print one line of JSON per frame");
   SetClusterAction(command_line, top, arguments, RunTop);
