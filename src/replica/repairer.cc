@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "protocol/validation.h"
 #include "replica/block_data.h"
 
@@ -37,6 +38,7 @@ void Repairer::Resume() {
 }
 
 Task<> Repairer::RepairAll() {
+  Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   Duration retry_delay = Duration::zero();
   uint64_t next_block = 0;
   while (!damaged_blocks_.empty() && !core_.log.IsSuspect()) {
@@ -55,9 +57,9 @@ Task<> Repairer::RepairAll() {
       co_await CopyFromPeer(source, ranges);
       ranges = co_await FindDamagedBlocks(std::move(ranges));
     }
-    retry_delay = CountBlocks(ranges) < block_count
-                      ? Duration::zero()
-                      : std::clamp(2 * retry_delay, kMinRetryDelay, kMaxRetryDelay);
+    const bool has_advanced = CountBlocks(ranges) < block_count;
+    if (has_advanced) backoff.Reset();
+    retry_delay = has_advanced ? Duration::zero() : backoff.TakeDelay();
   }
 }
 

@@ -8,8 +8,6 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kFetchTimeout = 500ms;
-constexpr Duration kMaxFetchTimeout = 8s;
 constexpr Duration kRetryDelay = 10ms;
 // A replica that cannot keep up with the log would otherwise restart its resync continuously.
 constexpr Duration kMinResyncInterval = 250ms;
@@ -24,8 +22,8 @@ void Replayer::CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replic
 }
 
 Task<> Replayer::Replay() {
-  fetch_timeout_ = kFetchTimeout;
-  Duration retry_delay = kRetryDelay;
+  fetch_timeout_.Reset();
+  Backoff retry_delay(kRetryDelay, kFetchTimeout);
   while (queue_.GetLastPosition().seq < through_seq_) {
     if (core_.is_resetting || queue_.GetQueuedCost() > kMaxReadBlocks) {
       co_await core_.changed.Wait();
@@ -33,11 +31,10 @@ Task<> Replayer::Replay() {
     }
     const bool has_advanced = co_await FetchFromAnySource();
     if (has_advanced) {
-      retry_delay = kRetryDelay;
+      retry_delay.Reset();
       continue;
     }
-    co_await Sleep(core_.loop, retry_delay);
-    retry_delay = std::min(2 * retry_delay, kFetchTimeout);
+    co_await Sleep(core_.loop, retry_delay.TakeDelay());
   }
 }
 
@@ -59,8 +56,8 @@ Task<bool> Replayer::FetchFromAnySource() {
   bool has_timed_out = false;
   for (const uint64_t source_id : source_ids) {
     // Once a resync is on offer, a source that is slow to answer is not worth waiting for.
-    Result<FetchEntriesReply> reply =
-        co_await Fetch(source_id, offering_source_id != 0 ? kFetchTimeout : fetch_timeout_);
+    Result<FetchEntriesReply> reply = co_await Fetch(
+        source_id, offering_source_id != 0 ? kFetchTimeout : fetch_timeout_.GetDelay());
     if (queue_.GetLastPosition().seq != after_seq) co_return true;  // The writer supplied it.
     has_timed_out = has_timed_out || (!reply && reply.error().code == ErrorCode::kTimeout);
     if (!reply) continue;
@@ -71,7 +68,7 @@ Task<bool> Replayer::FetchFromAnySource() {
     if (offering_source_id == 0 && IsValidResyncOffer(*reply)) offering_source_id = source_id;
   }
   if (offering_source_id == 0) {
-    if (has_timed_out) fetch_timeout_ = std::min(2 * fetch_timeout_, kMaxFetchTimeout);
+    if (has_timed_out) fetch_timeout_.Increase();
     co_return false;
   }
   working_source_id_ = offering_source_id;
@@ -83,7 +80,7 @@ Task<bool> Replayer::FetchFromAnySource() {
 Task<bool> Replayer::StartResync(uint64_t source_id) {
   if (core_.loop.GetTime() < next_resync_time_) co_return false;
   const uint64_t after_seq = queue_.GetLastPosition().seq;
-  Result<FetchEntriesReply> offer = co_await Fetch(source_id, fetch_timeout_);
+  Result<FetchEntriesReply> offer = co_await Fetch(source_id, fetch_timeout_.GetDelay());
   if (queue_.GetLastPosition().seq != after_seq) co_return true;
   if (!offer || !IsValidResyncOffer(*offer) || !queue_.IsEmpty()) co_return false;
   resync_interval_ = std::clamp(core_.IsResyncing() ? 2 * resync_interval_ : Duration::zero(),

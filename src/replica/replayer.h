@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/backoff.h"
 #include "base/task.h"
 #include "replica/append_queue.h"
 #include "replica/replica_core.h"
@@ -22,6 +23,9 @@ class Replayer {
   void CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replica_ids);
 
  private:
+  static constexpr Duration kFetchTimeout = 500ms;
+  static constexpr Duration kMaxFetchTimeout = 8s;
+
   Task<> Replay();
   // Asks for the entries after the last one in the queue.
   Task<Result<FetchEntriesReply>> Fetch(uint64_t source_id, Duration timeout);
@@ -38,7 +42,7 @@ class Replayer {
   uint64_t through_seq_ = 0;
   std::vector<uint64_t> source_replica_ids_;
   uint64_t working_source_id_ = 0;  // Supplied the last entries.
-  Duration fetch_timeout_{};
+  Backoff fetch_timeout_{kFetchTimeout, kMaxFetchTimeout};
   TimePoint next_resync_time_;
   Duration resync_interval_{};
   TaskGroup tasks_;

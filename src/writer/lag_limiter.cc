@@ -12,8 +12,6 @@ constexpr Duration kSilenceTimeout = 40ms;
 constexpr Duration kSamplePeriod = 250ms;
 // A member that is catching up at its peers' speed keeps them at least half utilized.
 constexpr uint8_t kIdlePeerPercent = 40;
-constexpr Duration kMinIgnorePeriod = 1s;
-constexpr Duration kMaxIgnorePeriod = 16s;
 
 }  // namespace
 
@@ -40,9 +38,8 @@ bool LagLimiter::RecordHold(Duration duration, uint8_t peer_utilization_percent,
   sample_start_ = now;
   if (!is_far_slower) return false;
   const bool is_repeated = now - ignored_until_ < kMaxIgnorePeriod;
-  ignore_period_ = std::clamp(is_repeated ? 2 * ignore_period_ : Duration::zero(), kMinIgnorePeriod,
-                              kMaxIgnorePeriod);
-  ignored_until_ = now + ignore_period_;
+  if (!is_repeated) ignore_period_.Reset();
+  ignored_until_ = now + ignore_period_.TakeDelay();
   sample_start_ = ignored_until_;
   return true;
 }

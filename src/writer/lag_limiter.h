@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/backoff.h"
 #include "base/units.h"
 
 namespace walbd {
@@ -36,12 +37,15 @@ class LagLimiter {
   bool RecordHold(Duration duration, uint8_t peer_utilization_percent, TimePoint now);
 
  private:
+  static constexpr Duration kMinIgnorePeriod = 1s;
+  static constexpr Duration kMaxIgnorePeriod = 16s;
+
   uint64_t credit_ = 0;  // In acknowledged entries.
   TimePoint acknowledgement_time_;
   TimePoint sample_start_;
   Duration sample_hold_time_{};
   TimePoint ignored_until_;
-  Duration ignore_period_{};
+  Backoff ignore_period_{kMinIgnorePeriod, kMaxIgnorePeriod};
 };
 
 }  // namespace walbd

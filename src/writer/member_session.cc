@@ -30,6 +30,7 @@ MemberSession::MemberSession(StoreClient& client, Member member, size_t index, H
       member_(std::move(member)),
       index_(index),
       handler_(handler),
+      retry_delay_(kMinRetryDelay, kMaxRetryDelay),
       retry_timer_(client.GetLoop(), [this] { SendAttach(); }) {}
 
 MemberSession::~MemberSession() { Detach(sent_marks_); }
@@ -63,7 +64,7 @@ void MemberSession::Attach(AttachRequest request) {
   request.request_id = request_.request_id;
   request.replica_id = member_.replica_id;
   request_ = std::move(request);
-  retry_delay_ = {};
+  retry_delay_.Reset();
   SendAttach();
 }
 
@@ -79,10 +80,7 @@ void MemberSession::SendAttach() {
   exchange_->Send(request_);
 }
 
-void MemberSession::ScheduleRetry() {
-  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  retry_timer_.Start(retry_delay_);
-}
+void MemberSession::ScheduleRetry() { retry_timer_.Start(retry_delay_.TakeDelay()); }
 
 void MemberSession::Detach(const LogMarks& marks) {
   // The marks apply only to a log that is matched with this writer's current one.
@@ -162,7 +160,7 @@ void MemberSession::OnProgress(const Progress& progress) {
   }
   if (state_ == State::kMatching) {
     state_ = State::kCatchingUp;
-    retry_delay_ = {};
+    retry_delay_.Reset();
     is_catch_up_current_ = false;
   } else if (progress.durable_seq > progress_.durable_seq) {
     lag_limiter_.OnAcknowledged(progress.durable_seq - progress_.durable_seq,

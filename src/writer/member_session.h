@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/backoff.h"
 #include "io/event_loop.h"
 #include "protocol/store_client.h"
 #include "writer/lag_limiter.h"
@@ -112,7 +113,7 @@ class MemberSession : private Exchange::Handler {
   LogMarks sent_marks_;
   bool is_catch_up_current_ = false;
   LagLimiter lag_limiter_;
-  Duration retry_delay_{};
+  Backoff retry_delay_;
   Timer retry_timer_;
 };
 
