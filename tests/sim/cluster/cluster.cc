@@ -13,8 +13,11 @@ Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
       admin_(simulation_, metadata_server_, "admin") {
   GetNetwork().GetOptions() = options.network;
   for (size_t index = 0; index < options.node_count; ++index) {
+    NodeHostOptions node_options = options.node;
+    if (options.rack_count != 0)
+      node_options.rack = fmt::format("rack{}", index % options.rack_count);
     NodeHost& node = nodes_.emplace_back(simulation_, metadata_server_,
-                                         fmt::format("node{}", index), options.node);
+                                         fmt::format("node{}", index), std::move(node_options));
     node.GetDisk().SetDurabilityObserver([this, index](const uint8_t* bytes) {
       checker_.GetDurabilityChecker().RecordDurableBlock(index, bytes);
     });

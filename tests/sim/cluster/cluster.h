@@ -16,6 +16,7 @@ namespace walbd::sim {
 
 struct ClusterOptions {
   size_t node_count = 3;
+  size_t rack_count = 0;  // Node i is in rack i % rack_count. With 0, nodes have no rack.
   size_t gateway_count = 2;
   size_t controller_count = 1;
   std::vector<uint64_t> volume_block_counts = {1024};

@@ -31,7 +31,7 @@ Status GetHealthProblem(Cluster& cluster) {
   const Result<ClusterStatus> status = cluster.FetchClusterStatus();
   if (!status) return std::unexpected(status.error());
   for (const VolumeStatus& volume : status->volumes) {
-    if (volume.health == Health::kOk) continue;
+    if (volume.health == Health::kOk && !volume.record.move) continue;
     std::string members;
     for (const MemberStatus& member : volume.members) {
       members += fmt::format("; {} {} on '{}'", GetMemberConditionName(member.condition),

@@ -27,7 +27,7 @@ void NodeHost::ClearDiskFaults() {
 void NodeHost::OnStart() {
   report_ = {};
   coordinator_ = std::make_unique<NodeCoordinator>(
-      GetProcess(), GetMetadata(), GetName(), /*rack=*/"", /*store_count=*/1,
+      GetProcess(), GetMetadata(), GetName(), options_.rack, /*store_count=*/1,
       [this](size_t /*store_index*/, StoreCommand command) { store_host_->Execute(command); });
   StoreHostOptions options{.cluster_id = kClusterId,
                            .disk = {.path = GetName(),

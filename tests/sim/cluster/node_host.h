@@ -14,6 +14,7 @@ namespace walbd::sim {
 struct NodeHostOptions {
   uint64_t disk_size = kGiB;
   uint64_t journal_size = kMinJournalSize;
+  std::string rack;
   DiskOptions disk;
   StoreOptions store;
   ReplicaOptions replica;

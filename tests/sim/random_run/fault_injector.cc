@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "controller/node_admin.h"
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
@@ -31,6 +32,8 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
       {&FaultInjector::DamageBlocks, 3},
       {&FaultInjector::CutPowerWithFullJournal, 3},
       {&FaultInjector::LoseDiskOfLastQuorum, 4},
+      {&FaultInjector::DrainNode, 20},
+      {&FaultInjector::MaintainNode, 2},
   });
   while (weighted_faults_.empty()) {
     for (const auto& [fault, max_weight] : max_weights) {
@@ -255,6 +258,33 @@ Task<> FaultInjector::LoseDiskOfLastQuorum() {
   co_await CutAllPower();
   NodeHost& node = damager_.ChooseNode(random_.ChooseElement(cluster_.GetNodes()));
   random_.GenerateBool() ? damager_.WipeDisk(node) : damager_.RollBackDisk(node);
+}
+
+// Later faults hit the moves, which rebalancing reverses after the drain is undone.
+Task<> FaultInjector::DrainNode() {
+  drains_.Spawn(DrainAndUndo(ChooseNode().GetName()));
+  co_return;
+}
+
+Task<> FaultInjector::MaintainNode() {
+  NodeHost& node = ChooseNode();
+  spdlog::info("starting a maintenance of {}", node.GetName());
+  const NodeNames node_names(1, node.GetName());
+  const Duration duration = std::chrono::seconds(random_.GenerateBetween(1, 20));
+  const Status started = co_await StartMaintenance(cluster_.GetAdminAccess(), node_names, duration);
+  if (started && !damager_.IsWaitingForPublication()) co_await StopNode();
+}
+
+Task<> FaultInjector::DrainAndUndo(std::string node_name) {
+  const NodeNames node_names(1, node_name);
+  spdlog::info("draining {}", node_name);
+  Status status = co_await StartDrain(cluster_.GetAdminAccess(), node_names, /*is_forced=*/true);
+  do {
+    co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                   GenerateLogUniformDuration(random_, 200ms, 16s));
+    spdlog::info("undoing the drain of {}", node_name);
+    status = co_await CancelDrain(cluster_.GetAdminAccess(), node_names);
+  } while (!status);
 }
 
 Task<> FaultInjector::RunLoad(uint64_t block_count, Duration duration) {

@@ -20,6 +20,8 @@ class FaultInjector {
   // Leaves `minority_gateway` with only one member of `volume`, and other gateways with the rest.
   void SplitMembers(const CheckedVolume& volume, const std::string& minority_gateway);
   bool HasActiveFaults() const { return tasks_.GetTaskCount() > 0; }
+  // A drain is always undone, even after CancelRecoveries.
+  bool HasActiveDrains() const { return drains_.GetTaskCount() > 0; }
   // Leaves the active faults in effect until Cluster::ClearFaults.
   void CancelRecoveries() { tasks_.CancelAll(); }
 
@@ -45,7 +47,10 @@ class FaultInjector {
   Task<> DamageBlocks();
   Task<> CutPowerWithFullJournal();
   Task<> LoseDiskOfLastQuorum();
+  Task<> DrainNode();
+  Task<> MaintainNode();
 
+  Task<> DrainAndUndo(std::string node_name);
   Task<> HealAfterOutage();
   Task<> RestartAfterOutage(Host& host);
   Task<> WaitForOutageEnd();
@@ -60,6 +65,7 @@ class FaultInjector {
   std::vector<Fault> weighted_faults_;
   std::string_view preferred_host_;
   TaskGroup tasks_;
+  TaskGroup drains_;
 };
 
 }  // namespace walbd::sim

@@ -49,6 +49,8 @@ ClusterOptions GenerateClusterOptions(Random& random) {
   options.controller.node_down_timeout = ChooseValue<Duration>(random, {2s, 8s, 10min});
   options.controller.abandoned_operation_timeout = 20s;
   options.controller.survey_interval = ChooseValue<Duration>(random, {300ms, 1s});
+  options.controller.rebalance_delay = ChooseValue<Duration>(random, {100ms, 2s, 60s});
+  options.rack_count = ChooseValue(random, {0, 0, 2, 3});
   return options;
 }
 

@@ -229,7 +229,7 @@ class RandomRun {
                                        return node.IsServing() &&
                                               node.GetDisk().GetPendingOperationCount() == 0;
                                      }) &&
-                 admin_tasks_.GetTaskCount() == 0;
+                 admin_tasks_.GetTaskCount() == 0 && !injector_.HasActiveDrains();
         },
         kConvergenceTimeout);
     if (has_recovered) return;

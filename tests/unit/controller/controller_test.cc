@@ -9,15 +9,6 @@ namespace {
 
 class ControllerTest : public StubClusterTest {
  protected:
-  std::vector<VolumeLayout> ListReplacements() {
-    std::vector<VolumeLayout> layouts;
-    const std::vector<VolumeRecord> records = Await(catalog_.ListVolumes()).value();
-    for (const VolumeRecord& record : records) {
-      if (record.layout.members.size() > kReplicaCount) layouts.push_back(record.layout);
-    }
-    return layouts;
-  }
-
   // Returns the etcd requests and the replica statuses of ten minutes.
   std::pair<uint64_t, uint64_t> MeasureIdleCost() {
     const auto get_totals = [this] {

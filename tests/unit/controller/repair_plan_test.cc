@@ -32,12 +32,13 @@ class PlanBuilder {
     for (std::string word; words >> word;) AddMember(word, is_committed);
   }
 
-  RepairPlan Plan() const {
+  RepairPlan Plan(bool is_cluster_rebuilding = false) const {
     const Topology topology(nodes);
     OutageTracker outages(kTimeout);
     outages.Update(TimePoint(), timed_out_store_ids, 1, 10);
     outages.Update(TimePoint(kTimeout), timed_out_store_ids, 1, 10);
-    return PlanRepair(AssessVolume(record, topology, survey), topology, outages);
+    return PlanRepair(AssessVolume(record, topology, survey), topology, outages,
+                      is_cluster_rebuilding);
   }
 
   ReplicaStatus& GetReplica(uint64_t store_id) { return survey.replies.at(store_id)->replicas[0]; }
@@ -103,9 +104,7 @@ constexpr auto kCases = std::to_array<PlanCase>({
 
 class RepairPlanTableTest : public testing::TestWithParam<PlanCase> {};
 
-TEST_P(RepairPlanTableTest, ChoosesTheExpectedStep) {
-  const PlanCase& expected = GetParam();
-  const RepairPlan plan = PlanBuilder(expected.members, expected.is_committed).Plan();
+void ExpectPlan(const RepairPlan& plan, const PlanCase& expected) {
   std::string new_members;
   for (const Member& member : plan.members) {
     new_members += kRoleLetters[std::to_underlying(member.role)] + member.store.address + " ";
@@ -115,8 +114,53 @@ TEST_P(RepairPlanTableTest, ChoosesTheExpectedStep) {
   EXPECT_EQ(plan.needs_writer, expected.needs_writer);
 }
 
+TEST_P(RepairPlanTableTest, ChoosesTheExpectedStep) {
+  ExpectPlan(PlanBuilder(GetParam().members, GetParam().is_committed).Plan(), GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(Cases, RepairPlanTableTest, testing::ValuesIn(kCases),
                          [](const auto& parameter) { return parameter.param.name; });
+
+// The first member is being moved.
+constexpr auto kMoveCases = std::to_array<PlanCase>({
+    {"Copying", "V0c V1c V2c L3r", true, kNone, "", true},
+    {"Copied", "V0c V1c V2c L3c", true, kEnterJoint, "O0 V1 V2 J3 ", false},
+    {"WithinOneNode", "V0c V1c V2c L0c", true, kEnterJoint, "O0 V1 V2 J0 ", false},
+    {"SourceDown", "V0u V1c V2c L3c", true, kEnterJoint, "O0 V1 V2 J3 ", false},
+    {"PeerBrieflyDown", "V0c V1u V2c L3c", true, kNone, "", false},
+    {"PeerResyncing", "V0c V1r V2c L3c", true, kNone, "", true},
+    {"PeerLost", "V0c V1s V2c L3c", true, kEnterJoint, "V0 O1 V2 J3 ", false},
+    {"PeerTimedOut", "V0c V1t V2c L3c", true, kEnterJoint, "V0 O1 V2 J3 ", false},
+    {"PeerLostDuringMoveWithinOneNode", "V0c V1s V2c L0c", true, kDropLearner, "V0 V1 V2 ", false},
+    {"LearnerLost", "V0c V1c V2c L3m", true, kDropLearner, "V0 V1 V2 ", false},
+    {"JointCommitted", "O0c V1c V2c J3c", true, kLeaveJoint, "V1 V2 V3 ", false},
+    {"JoiningBehind", "O0c V1c V2c J3b", true, kNone, "", true},
+    {"JoiningResyncing", "O0c V1c V2c J3r", true, kRevertJoint, "V0 V1 V2 ", true},
+    {"JoiningDown", "O0c V1c V2c J3u", true, kRevertJoint, "V0 V1 V2 ", false},
+});
+
+class MovePlanTableTest : public testing::TestWithParam<PlanCase> {};
+
+TEST_P(MovePlanTableTest, ChoosesTheExpectedStep) {
+  PlanBuilder builder(GetParam().members, GetParam().is_committed);
+  builder.record.move = {1, MoveReason::kBalance};
+  ExpectPlan(builder.Plan(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, MovePlanTableTest, testing::ValuesIn(kMoveCases),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+TEST(RepairPlan, MoveIsAbandonedWhenItsReasonIsGoneOrARebuildNeedsTheBandwidth) {
+  PlanBuilder builder("V0c V1c V2c L3r", true);
+  builder.record.move = {1, MoveReason::kBalance};
+  EXPECT_EQ(builder.Plan(/*is_cluster_rebuilding=*/true).action, kDropLearner);
+  builder.record.move->reason = MoveReason::kDrain;
+  EXPECT_EQ(builder.Plan().action, kDropLearner);
+  builder.nodes[0].record.mode.is_draining = true;
+  EXPECT_EQ(builder.Plan(/*is_cluster_rebuilding=*/true).action, kNone);
+  builder.nodes[3].record.mode.is_draining = true;
+  EXPECT_EQ(builder.Plan().action, kDropLearner);
+}
 
 TEST(RepairPlan, UncommittedTailNeedsAWriterUnlessAClientOwnsTheVolume) {
   PlanBuilder builder("V0c V1c V2c", true);

@@ -56,6 +56,16 @@ class StubClusterTest : public testing::Test {
     return replica_count;
   }
 
+  // Returns the layouts that have a fourth member.
+  std::vector<VolumeLayout> ListReplacements() {
+    std::vector<VolumeLayout> layouts;
+    const std::vector<VolumeRecord> records = Await(catalog_.ListVolumes()).value();
+    for (const VolumeRecord& record : records) {
+      if (record.layout.members.size() > kReplicaCount) layouts.push_back(record.layout);
+    }
+    return layouts;
+  }
+
   // Cancels `task`, as a killed command would, when `store` receives a Request.
   template <typename Request, typename T>
   void InterruptAtRequest(StubStore& store, Task<T> task) {

@@ -32,7 +32,8 @@ Message StubStore::Answer(const CreateReplicaRequest& request) {
                  .volume_id = request.layout.volume_id,
                  .state = request.needs_resync ? ReplicaState::kResyncing : ReplicaState::kIdle,
                  .generation = request.layout.generation},
-      .size_bytes = request.layout.size_bytes};
+      .size_bytes = request.layout.size_bytes,
+      .layout = request.layout};
   return DoneReply{};
 }
 
@@ -52,11 +53,16 @@ Message StubStore::Answer(const SetLayoutRequest& request) {
   if (replica == replicas_.end()) return ErrorReply{{ErrorCode::kNotFound, "unknown replica"}};
   replica->second.status.generation = request.layout.generation;
   replica->second.size_bytes = request.layout.size_bytes;
+  replica->second.layout = request.layout;
   return DoneReply{};
 }
 
+Message StubStore::Answer(const GetLayoutRequest& request) {
+  return GetLayoutReply{replicas_.at(request.replica_id).layout};
+}
+
 Message StubStore::Answer(const GetStatusRequest& request) {
-  GetStatusReply reply;
+  GetStatusReply reply{.recent_blocks_per_second = recent_blocks_per_second_};
   for (const auto& [replica_id, replica] : replicas_) {
     reply.statistics.reserved_bytes += replica.size_bytes;
     if (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) {

@@ -17,6 +17,7 @@ class StubStore {
   struct Replica {
     ReplicaStatus status;
     uint64_t size_bytes = 0;
+    VolumeLayout layout;
     std::map<uint64_t, std::optional<Hash128>> block_hashes;  // Other blocks are holes.
   };
 
@@ -31,6 +32,7 @@ class StubStore {
   void SetRequestHook(std::function<Status(const Message&)> on_request) {
     on_request_ = std::move(on_request);
   }
+  void SetRecentBlocksPerSecond(uint64_t rate) { recent_blocks_per_second_ = rate; }
   // Closes the listener and every connection.
   void Stop();
 
@@ -49,12 +51,14 @@ class StubStore {
   Message Answer(const CreateReplicaRequest& request);
   Message Answer(const DeleteReplicaRequest& request);
   Message Answer(const SetLayoutRequest& request);
+  Message Answer(const GetLayoutRequest& request);
   Message Answer(const GetStatusRequest& request);
   Message Answer(const ListBlocksRequest& request);
   Message Answer(const HashBlocksRequest& request);
 
   const StoreAddress address_;
   std::map<uint64_t, Replica> replicas_;
+  uint64_t recent_blocks_per_second_ = 0;
   uint64_t request_count_ = 0;
   uint64_t reported_replica_count_ = 0;
   std::function<Status(const Message&)> on_request_;

@@ -88,6 +88,15 @@ TEST_F(VerificationTest, FindsChangedMissingExtraAndDamagedBlocks) {
   EXPECT_EQ(report.damaged_block_count, 1);
 }
 
+TEST_F(VerificationTest, CountsACopyThatWasRepairedMeanwhile) {
+  const std::optional<Hash128> intact_hash = std::exchange(GetHashes(1).at(10), std::nullopt);
+  Timer repair_timer(loop_, [&] { GetHashes(1)[10] = intact_hash; });
+  repair_timer.Start(500ms);
+  const VerifyReport report = Await(VerifyVolume(cluster_, "vm")).value();
+  EXPECT_TRUE(report.IsIdentical());
+  EXPECT_EQ(report.repaired_block_count, 1);
+}
+
 TEST_F(VerificationTest, FindsADifferenceWhileTheCommitSeqNeverStops) {
   GetHashes(1)[10] = Hash128{7, 7};
   uint64_t commit_seq = 0;

@@ -1,0 +1,173 @@
+#include "controller/move_planner.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/sim/runtime/simulation.h"
+
+namespace walbd {
+namespace {
+
+constexpr uint64_t kVolumeSize = 100 * kGiB;
+constexpr uint64_t kStoreSize = 40 * kTiB;
+constexpr double kTolerance = 0.02;
+
+// Records without stores. A planned move completes at once.
+class MovePlannerTest : public testing::Test {
+ protected:
+  void AddNodes(size_t node_count, size_t nodes_per_rack, uint64_t store_size = kStoreSize) {
+    for (size_t count = 0; count < node_count; ++count) {
+      const size_t index = nodes_.size();
+      NodeRecord node{.name = fmt::format("node{}", index),
+                      .rack = fmt::format("rack{}", index / nodes_per_rack),
+                      .stores = {{{index + 1, "address"}, store_size}}};
+      nodes_.push_back({std::move(node), true});
+    }
+  }
+
+  void AddVolumes(size_t volume_count, uint64_t size_bytes = kVolumeSize) {
+    const Topology topology(nodes_);
+    Placer placer = MakePlacer(topology);
+    for (size_t count = 0; count < volume_count; ++count) {
+      VolumeLayout& layout = records_.emplace_back().layout;
+      layout.size_bytes = size_bytes;
+      layout.members =
+          placer.PlaceReplicas(loop_, {.size_bytes = size_bytes, .replica_count = 3}).value();
+    }
+  }
+
+  // Returns the number of moves.
+  size_t RunRound() {
+    const Topology topology(nodes_);
+    Placer placer = MakePlacer(topology);
+    MovePlanner planner(topology, placer);
+    for (const VolumeRecord& record : records_) planner.AddVolume(record, /*is_movable=*/true);
+    std::vector<PlannedMove> moves = planner.PlanRebalancing(loop_, kTolerance);
+    moves.insert(moves.end(), planner.GetDrainMoves().begin(), planner.GetDrainMoves().end());
+    size_t move_count = 0;
+    for (const PlannedMove& planned : moves) {
+      const Result<std::vector<Member>> placed = placer.PlaceReplicas(loop_, planned.placement);
+      if (!placed) continue;
+      std::vector<Member>& members = records_[planned.record - records_.data()].layout.members;
+      *std::ranges::find(members, planned.move.replica_id, &Member::replica_id) = placed->front();
+      ++move_count;
+    }
+    return move_count;
+  }
+
+  size_t RunUntilConverged() {
+    size_t total_count = 0;
+    for (int round = 0; round < 100; ++round) {
+      const size_t move_count = RunRound();
+      if (move_count == 0) return total_count;
+      total_count += move_count;
+    }
+    ADD_FAILURE() << "the moves do not end";
+    return total_count;
+  }
+
+  // By node index.
+  std::vector<uint64_t> GetReservedBytes() const {
+    std::vector<uint64_t> sizes(nodes_.size());
+    for (const VolumeRecord& record : records_) {
+      for (const Member& member : record.layout.members) {
+        sizes[member.store.store_id - 1] += record.layout.size_bytes;
+      }
+    }
+    return sizes;
+  }
+
+  size_t GetMinRackCount() const {
+    size_t min_count = kReplicaCount;
+    for (const VolumeRecord& record : records_) {
+      std::set<std::string> racks;
+      for (const Member& member : record.layout.members) {
+        racks.insert(nodes_[member.store.store_id - 1].record.rack);
+      }
+      min_count = std::min(min_count, racks.size());
+    }
+    return min_count;
+  }
+
+  Placer MakePlacer(const Topology& topology) const {
+    Survey survey;
+    const std::vector<uint64_t> sizes = GetReservedBytes();
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      survey.replies[index + 1]->statistics.reserved_bytes = sizes[index];
+    }
+    return {topology, survey};
+  }
+
+  sim::Simulation simulation_;
+  sim::Process& loop_ = simulation_.CreateProcess("controller");
+  std::vector<Registered<NodeRecord>> nodes_;
+  std::vector<VolumeRecord> records_;
+};
+
+TEST_F(MovePlannerTest, NewRackOfAFleetIsFilledWithFewMovesAndThenNothingMoves) {
+  AddNodes(120, 20);
+  AddVolumes(8000);
+  EXPECT_EQ(RunRound(), 0);
+  AddNodes(20, 20);
+  const double mean_count = 3 * 8000.0 / 140;
+  EXPECT_LE(RunUntilConverged(), 20 * mean_count * (1 + kTolerance));
+  for (const uint64_t size_bytes : GetReservedBytes()) {
+    EXPECT_NEAR(size_bytes / kVolumeSize, mean_count, mean_count * kTolerance);
+  }
+  EXPECT_EQ(GetMinRackCount(), 3);
+}
+
+TEST_F(MovePlannerTest, UnequalStoresAndVolumesConvergeByReservedFraction) {
+  AddNodes(6, 1);
+  for (const uint64_t size_bytes : {2 * kTiB, kVolumeSize, kGiB}) AddVolumes(20, size_bytes);
+  AddNodes(3, 1, 4 * kStoreSize);
+  RunUntilConverged();
+  const std::vector<uint64_t> sizes = GetReservedBytes();
+  for (size_t index = 0; index < 6; ++index) EXPECT_LT(sizes[index], sizes.back() / 3);
+}
+
+TEST_F(MovePlannerTest, BalanceNeverPutsTwoReplicasInOneRack) {
+  AddNodes(9, 3);
+  AddVolumes(300);
+  for (int count = 0; count < 3; ++count) {
+    AddNodes(1, 3);
+    nodes_.back().record.rack = "rack0";
+  }
+  EXPECT_GT(RunUntilConverged(), 0);
+  EXPECT_EQ(GetMinRackCount(), 3);
+  EXPECT_NEAR(GetReservedBytes().back() / kVolumeSize, 50, 1);
+}
+
+TEST_F(MovePlannerTest, ReplicasAreSeparatedAsRacksAreAdded) {
+  AddNodes(4, 4);
+  AddVolumes(100);
+  for (size_t rack_count = 1; rack_count <= 3; ++rack_count) {
+    RunUntilConverged();
+    EXPECT_EQ(GetMinRackCount(), rack_count);
+    AddNodes(4, 4);
+  }
+}
+
+TEST_F(MovePlannerTest, ReplicasOnOneNodeAreSeparated) {
+  AddNodes(3, 1);
+  AddVolumes(1);
+  std::vector<Member>& members = records_[0].layout.members;
+  members[1].store = members[0].store;
+  EXPECT_EQ(RunUntilConverged(), 1);
+  EXPECT_EQ(GetMinRackCount(), 3);
+}
+
+TEST_F(MovePlannerTest, DrainEmptiesItsNodeAndWaitsForAMaintenance) {
+  AddNodes(4, 1);
+  AddVolumes(100);
+  nodes_[0].record.mode.is_draining = true;
+  nodes_[1].record.mode.is_in_maintenance = true;
+  EXPECT_EQ(RunRound(), 0);
+  nodes_[1].record.mode.is_in_maintenance = false;
+  RunUntilConverged();
+  EXPECT_EQ(GetReservedBytes()[0], 0);
+}
+
+}  // namespace
+}  // namespace walbd
