@@ -32,7 +32,10 @@ std::span<UringLoop* const> EventWaiter::Wait(std::span<UringLoop* const> loops)
   }
   if (ready_loops_.empty()) {
     TimePoint deadline = TimePoint::max();
-    for (const UringLoop* loop : loops) deadline = std::min(deadline, loop->GetWorkDeadline());
+    for (UringLoop* loop : loops) {
+      loop->GetPolledSources().PrepareToSleep();
+      deadline = std::min(deadline, loop->GetWorkDeadline());
+    }
     CollectEvents(loops, deadline == TimePoint::max()
                              ? std::nullopt
                              : std::optional(std::max(deadline, now) - now));

@@ -87,7 +87,7 @@ int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
 
 TimePoint UringLoop::GetWorkDeadline() const {
   // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
-  const bool has_work = !socket_context_->streams_to_flush.empty() ||
+  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() ||
                         (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
   return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
 }
@@ -101,6 +101,7 @@ void UringLoop::HandleEvents() {
   iteration_time_ = ReadClock();
   poller_->DispatchEvents();
   if (ring_) ring_->DispatchCompletions();
+  polled_sources_.DoWork(*iteration_time_);
   RunTimers();
   if (ring_) ring_->Submit();
   socket_context_->FlushStreams();

@@ -19,6 +19,7 @@
 #include "io/event_loop.h"
 #include "io/event_waiter.h"
 #include "io/file_descriptor.h"
+#include "io/polled_source.h"
 
 namespace walbd {
 
@@ -84,6 +85,8 @@ class UringLoop final : public EventLoop {
   Result<std::unique_ptr<Watch>> WatchReadable(int descriptor,
                                                std::move_only_function<void()> on_readable);
 
+  PolledSourceSet& GetPolledSources() { return polled_sources_; }
+
   // Takes the socket out of `stream`, which this loop created. It must not be called from the
   // stream's own OnReceive: pause the stream and call it from a Timer. Fails if it is closed.
   Result<DetachedStream> DetachStream(std::unique_ptr<Stream> stream);
@@ -114,6 +117,7 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<Watch> ring_watch_;
   FileDescriptor wakeup_event_;
   std::unique_ptr<Watch> wakeup_watch_;
+  PolledSourceSet polled_sources_;
   EventWaiter waiter_;
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
   std::atomic<Duration> busy_time_{};
