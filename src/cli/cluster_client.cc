@@ -79,15 +79,20 @@ Status ClusterClient::DeleteVolume(const std::string& name) {
   return Run(walbd::DeleteVolume, name, /*ignore_unreachable=*/false);
 }
 
+Result<GatewayRecord> ClusterClient::FindGateway(const std::string& name) {
+  Catalog catalog(*metadata_);
+  const auto gateways = loop_->RunTask(catalog.ListGateways());
+  if (!gateways) return std::unexpected(gateways.error());
+  return SelectGateway(*gateways, name);
+}
+
 Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
                                                 const std::string& gateway_name,
                                                 bool requires_tcp) {
   Catalog catalog(*metadata_);
   const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
   if (!layout) return std::unexpected(layout.error());
-  const auto gateways = loop_->RunTask(catalog.ListGateways());
-  if (!gateways) return std::unexpected(gateways.error());
-  const Result<GatewayRecord> gateway = SelectGateway(*gateways, gateway_name);
+  const Result<GatewayRecord> gateway = FindGateway(gateway_name);
   if (!gateway) return std::unexpected(gateway.error());
   for (const std::string& text : gateway->nbd_addresses) {
     const Result<Address> address = ParseAddress(text);

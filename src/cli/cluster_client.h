@@ -40,8 +40,9 @@ class ClusterClient {
   // Fails with kAlreadyExists if the name is taken.
   Status CreateVolume(const std::string& name, uint64_t size_bytes);
   Status DeleteVolume(const std::string& name);
-  // Returns the NBD URI of an existing volume. An empty `gateway_name` selects the first gateway
-  // that is running.
+  // An empty `name` selects the first gateway that is running.
+  Result<GatewayRecord> FindGateway(const std::string& name);
+  // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
   Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
                                    bool requires_tcp = false);
 

@@ -133,6 +133,7 @@ class SectionReader {
       return StoreAddressText(gateway.nbd_addresses.emplace_back())(text);
     });
     if (gateway.nbd_addresses.empty()) gateway.nbd_addresses.emplace_back(kDefaultNbdAddress);
+    table.ReadString("vhost_user_directory", StorePath(gateway.vhost_user_directory));
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
   }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "cli/attach_command.h"
 #include "cli/bench/bench_command.h"
 #include "cli/catalog_commands.h"
 #include "cli/command_line.h"
@@ -32,6 +33,7 @@ int main(int argument_count, char** arguments) {
   walbd::CommandLine command_line;
   walbd::AddDevCommand(command_line);
   walbd::AddVolumeCommands(command_line);
+  walbd::AddAttachCommand(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
   walbd::AddNodeCommands(command_line);

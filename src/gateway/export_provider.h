@@ -41,7 +41,7 @@ class ExportHandle {
   virtual ExportInfo GetInfo() const = 0;
   // Moves `stream` to the volume's thread, where `create_connection` runs. The stream is closed if
   // the volume has been detached meanwhile. It is called at most once, from a timer, with the
-  // stream's receive paused.
+  // stream's receive paused. `stream` is null if `create_connection` has its own transport.
   virtual void Serve(std::unique_ptr<Stream> stream, ConnectionFactory create_connection) = 0;
 };
 

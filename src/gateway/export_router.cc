@@ -42,14 +42,17 @@ class ExportRouter::Handle final : public ExportHandle {
   ExportInfo GetInfo() const override { return info_; }
 
   void Serve(std::unique_ptr<Stream> stream, ConnectionFactory create_connection) override {
-    worker_.PostWithStream(
-        std::move(stream),
-        [volume_id = volume_id_, handle_id = handle_id_, create = std::move(create_connection)](
-            ExportTable& table, std::unique_ptr<Stream> moved_stream) mutable {
-          Export* volume_export = table.FindExport(volume_id);
-          if (volume_export == nullptr || !moved_stream) return;
-          volume_export->AddConnection(handle_id, std::move(moved_stream), std::move(create));
-        });
+    const bool has_stream = stream != nullptr;
+    auto add_connection = [volume_id = volume_id_, handle_id = handle_id_, has_stream,
+                           create = std::move(create_connection)](
+                              ExportTable& table,
+                              std::unique_ptr<Stream> moved_stream = {}) mutable {
+      Export* volume_export = table.FindExport(volume_id);
+      if (volume_export == nullptr || (has_stream && !moved_stream)) return;
+      volume_export->AddConnection(handle_id, std::move(moved_stream), std::move(create));
+    };
+    has_stream ? worker_.PostWithStream(std::move(stream), std::move(add_connection))
+               : worker_.Post(std::move(add_connection));
   }
 
  private:

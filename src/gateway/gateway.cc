@@ -10,6 +10,8 @@
 #include "gateway/export_router.h"
 #include "gateway/loop_worker.h"
 #include "gateway/nbd/server.h"
+#include "gateway/vhost_user/server.h"
+#include "gateway/vhost_user/socket_directory.h"
 #include "io/loop_pool.h"
 #include "metadata/catalog.h"
 #include "metadata/registration.h"
@@ -74,7 +76,10 @@ class ThreadedGateway final : public Gateway {
       if (Status listening = nbd_server_->Listen(address); !listening) co_return listening;
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
-    const GatewayRecord record{.name = options.name, .nbd_addresses = options.nbd_addresses};
+    if (Status started = StartVhostUser(loop, options); !started) co_return started;
+    const GatewayRecord record{.name = options.name,
+                               .nbd_addresses = options.nbd_addresses,
+                               .vhost_user_directory = options.vhost_user_directory};
     registration_.emplace(loop, store, record);
     co_await registration_->WaitUntilRegistered();
     co_return Status();
@@ -82,6 +87,8 @@ class ThreadedGateway final : public Gateway {
 
   Task<> Stop() override {
     nbd_server_.reset();
+    vhost_user_sockets_.reset();
+    vhost_user_server_.reset();
     co_await router_->CloseExports();
     if (const Status stopped = co_await registration_->Stop(); !stopped) {
       spdlog::warn("cannot revoke the gateway's lease: {}", stopped.error().message);
@@ -91,6 +98,19 @@ class ThreadedGateway final : public Gateway {
   const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
 
  private:
+  Status StartVhostUser(UringLoop& loop, const GatewayOptions& options) {
+    if (options.vhost_user_directory.empty()) return {};
+    vhost_user_server_.emplace(loop, *router_);
+    auto sockets = vhost_user::SocketDirectory::Open(
+        loop, options.vhost_user_directory,
+        std::bind_front(&vhost_user::Server::AddFrontEnd, &*vhost_user_server_));
+    if (!sockets) return std::unexpected(std::move(sockets.error()));
+    vhost_user_sockets_ = std::move(*sockets);
+    spdlog::info("gateway {}: serving vhost-user in {}", options.name,
+                 options.vhost_user_directory);
+    return {};
+  }
+
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
     std::vector<UringLoop*> loops;
@@ -111,6 +131,8 @@ class ThreadedGateway final : public Gateway {
   std::unique_ptr<LoopPool> pool_;
   std::optional<ExportRouter> router_;
   std::optional<nbd::Server> nbd_server_;
+  std::optional<vhost_user::Server> vhost_user_server_;
+  std::unique_ptr<vhost_user::SocketDirectory> vhost_user_sockets_;
   std::optional<Registration> registration_;
 };
 

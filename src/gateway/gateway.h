@@ -18,6 +18,8 @@ struct GatewayOptions {
   std::string name;  // Unique in the cluster. Shown as the owner of attached volumes.
   // At least one. Each is "unix:PATH", or "HOST:PORT" on a loopback interface.
   std::vector<std::string> nbd_addresses;
+  // An absolute path. It holds the vhost-user sockets. Empty disables vhost-user.
+  std::string vhost_user_directory;
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
 };
 

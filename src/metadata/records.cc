@@ -96,7 +96,9 @@ void ParseFields(JsonView json, NodeRecord& record) {
 }
 
 Json FormatFields(const GatewayRecord& record) {
-  return {{"name", record.name}, {"nbd_addresses", record.nbd_addresses}};
+  return {{"name", record.name},
+          {"nbd_addresses", record.nbd_addresses},
+          {"vhost_user_directory", record.vhost_user_directory}};
 }
 
 void ParseFields(JsonView json, GatewayRecord& record) {
@@ -104,6 +106,7 @@ void ParseFields(JsonView json, GatewayRecord& record) {
   for (const JsonView address : ParseArray(GetField(json, "nbd_addresses"))) {
     record.nbd_addresses.emplace_back(ParseString(address));
   }
+  record.vhost_user_directory = ParseString(GetField(json, "vhost_user_directory"));
 }
 
 Json FormatFields(const ProgressRecord& record) {

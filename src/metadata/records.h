@@ -56,6 +56,7 @@ struct NodeRecord {
 struct GatewayRecord {
   std::string name;
   std::vector<std::string> nbd_addresses;  // Each is "HOST:PORT" or "unix:PATH".
+  std::string vhost_user_directory;        // Empty if it has none.
 
   bool operator==(const GatewayRecord&) const = default;
 };

@@ -62,6 +62,12 @@ void AddTargetOptions(CLI::App& command, BenchOptions& options) {
   command.add_flag("--keep", options.keeps_volumes, "Keep the created volumes")->needs(create);
   command.add_option("--gateway", targets.gateway_names, "Gateways to use in turn; repeatable")
       ->allow_extra_args(false);
+  CLI::Option* vhost_user = command
+                                .add_flag("--vhost-user", targets.uses_vhost_user,
+                                          "Reach the volumes through vhost-user, not NBD")
+                                ->excludes("--uri");
+  AddNumberOption(command, "--queues", targets.queue_count, 1, 256, "Virtqueues per volume")
+      ->needs(vhost_user);
 }
 
 void AddLoadOptions(CLI::App& command, Workload& workload) {
@@ -148,7 +154,7 @@ Status RunBenchCommand(const BenchOptions& options, const CommandLine& command_l
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { ++interrupt_count; });
   }
-  TargetSet target_set;
+  TargetSet target_set(options.workload.depth);
   status = target_set.AddTargets(options.targets, command_line, interrupt_count);
   if (status) status = RunAndReport(options, target_set.GetTargets());
   if (options.keeps_volumes) return status;

@@ -1,10 +1,15 @@
 #include "cli/bench/target_set.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <chrono>
 #include <thread>
 
+#include "cli/attach_command.h"
 #include "cli/bench/nbd_client.h"
+#include "cli/bench/vhost_user_client.h"
+#include "cli/bench/workload.h"
 
 namespace walbd::bench {
 namespace {
@@ -17,7 +22,9 @@ constexpr Duration kDetachTimeout = 10s;
 Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& command_line,
                              const std::atomic<int>& interrupt_count) {
   for (const std::string& uri : options.uris) {
-    if (Status status = AddTarget(uri, uri, /*is_zeroed=*/false); !status) return status;
+    if (Status status = AddTarget(CreateNbdTarget(uri, uri), /*is_zeroed=*/false); !status) {
+      return status;
+    }
   }
   if (options.volume_names.empty() && options.create_count == 0) return {};
 
@@ -28,20 +35,23 @@ Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& co
   cluster_ = std::move(*cluster);
 
   for (const std::string& name : options.volume_names) {
-    if (Status status = AddVolume(options, name, /*is_zeroed=*/false); !status) return status;
+    Status added = AddTarget(CreateVolumeTarget(options, name), /*is_zeroed=*/false);
+    if (!added) return added;
   }
   for (uint32_t index = 0; index < options.create_count; ++index) {
     if (interrupt_count > 0) return MakeError(ErrorCode::kUnavailable, "interrupted by a signal");
     const std::string name = fmt::format("{}-{}", options.name_prefix, index);
     if (Status status = cluster_->CreateVolume(name, options.size_bytes); !status) return status;
     created_names_.push_back(name);
-    if (Status status = AddVolume(options, name, /*is_zeroed=*/true); !status) return status;
+    Status added = AddTarget(CreateVolumeTarget(options, name), /*is_zeroed=*/true);
+    if (!added) return added;
   }
   return {};
 }
 
 Status TargetSet::DeleteCreatedVolumes() {
   const TimePoint deadline = std::chrono::steady_clock::now() + kDetachTimeout;
+  for (const std::string& path : created_sockets_) ::unlink(path.c_str());
   Status first_failure;
   for (const std::string& name : created_names_) {
     Status status = cluster_->DeleteVolume(name);
@@ -55,24 +65,33 @@ Status TargetSet::DeleteCreatedVolumes() {
   return first_failure;
 }
 
-Status TargetSet::AddTarget(const std::string& name, const std::string& uri, bool is_zeroed) {
-  // Two drivers of one volume would report each other's writes as mismatches.
-  if (!is_zeroed && std::ranges::find(targets_, name, &Target::name) != targets_.end()) {
-    return MakeError(ErrorCode::kInvalidArgument, "target '{}' is given twice", name);
-  }
-  Result<Target> target = CreateNbdTarget(name, uri);
+Status TargetSet::AddTarget(Result<Target> target, bool is_zeroed) {
   if (!target) return std::unexpected(target.error());
+  // Two drivers of one volume would report each other's writes as mismatches.
+  if (!is_zeroed && std::ranges::find(targets_, target->name, &Target::name) != targets_.end()) {
+    return MakeError(ErrorCode::kInvalidArgument, "target '{}' is given twice", target->name);
+  }
   target->is_zeroed = is_zeroed;
   targets_.push_back(std::move(*target));
   return {};
 }
 
-Status TargetSet::AddVolume(const TargetOptions& options, const std::string& name, bool is_zeroed) {
+Result<Target> TargetSet::CreateVolumeTarget(const TargetOptions& options,
+                                             const std::string& name) {
   const std::vector<std::string>& gateways = options.gateway_names;
-  const Result<std::string> uri = cluster_->GetVolumeUri(
-      name, gateways.empty() ? "" : gateways[targets_.size() % gateways.size()]);
-  if (!uri) return std::unexpected(uri.error());
-  return AddTarget(name, *uri, is_zeroed);
+  const std::string gateway = gateways.empty() ? "" : gateways[targets_.size() % gateways.size()];
+  if (!options.uses_vhost_user) {
+    const Result<std::string> uri = cluster_->GetVolumeUri(name, gateway);
+    if (!uri) return std::unexpected(uri.error());
+    return CreateNbdTarget(name, *uri);
+  }
+  const Result<DiskAttachment> disk =
+      PrepareAttachment(*cluster_, name, gateway, FrontEnd::kVhostUser);
+  if (!disk) return std::unexpected(disk.error());
+  // The created volumes come last.
+  if (!created_names_.empty()) created_sockets_.push_back(disk->address.unix_path);
+  return CreateVhostUserTarget(name, disk->address.unix_path, std::max(depth_, kScanDepth),
+                               options.queue_count);
 }
 
 }  // namespace walbd::bench

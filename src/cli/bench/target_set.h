@@ -20,11 +20,15 @@ struct TargetOptions {
   uint64_t size_bytes = 512 * kMiB;
   std::string name_prefix = "bench";
   std::vector<std::string> gateway_names;  // Volumes use them in turn. Empty for the first gateway.
+  bool uses_vhost_user = false;            // For the cluster's volumes.
+  uint32_t queue_count = 1;
 };
 
 // The targets that the command line selects, and the volumes that were created for them.
 class TargetSet {
  public:
+  explicit TargetSet(uint32_t depth) : depth_(depth) {}
+
   // Fails early if `interrupt_count` becomes nonzero. Volumes may exist after a failure.
   Status AddTargets(const TargetOptions& options, const CommandLine& command_line,
                     const std::atomic<int>& interrupt_count);
@@ -35,12 +39,14 @@ class TargetSet {
   Status DeleteCreatedVolumes();
 
  private:
-  Status AddTarget(const std::string& name, const std::string& uri, bool is_zeroed);
-  Status AddVolume(const TargetOptions& options, const std::string& name, bool is_zeroed);
+  Status AddTarget(Result<Target> target, bool is_zeroed);
+  Result<Target> CreateVolumeTarget(const TargetOptions& options, const std::string& name);
 
+  uint32_t depth_;
   std::unique_ptr<ClusterClient> cluster_;
   std::vector<Target> targets_;
   std::vector<std::string> created_names_;
+  std::vector<std::string> created_sockets_;
 };
 
 }  // namespace walbd::bench

@@ -7,9 +7,7 @@
 namespace walbd::bench {
 namespace {
 
-// Prefill and read-back keep kScanDepth requests per volume in flight. They shrink the requests so
-// that all volumes together stay near kScanBytesInFlight.
-constexpr uint64_t kScanDepth = 8;
+// Prefill and read-back shrink their requests so that all volumes together stay near this.
 constexpr uint64_t kScanBytesInFlight = 32 * kMiB;
 
 uint64_t GetScanRequestSize(size_t volume_count) {

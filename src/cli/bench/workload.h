@@ -10,6 +10,8 @@
 namespace walbd::bench {
 
 inline constexpr uint64_t kSectorSize = 512;
+// The requests per volume that prefill and read-back keep in flight.
+inline constexpr uint32_t kScanDepth = 8;
 
 enum class Pattern : uint8_t {
   kUniform,

@@ -72,8 +72,9 @@ std::string MakeGatewayConfig(const DevLayout& layout, uint32_t index) {
   const bool socket_path_fits =
       (layout.directory / name / "nbd.sock").native().size() < sizeof(sockaddr_un::sun_path);
   return fmt::format(
-      "{}\n[gateway]\nname = \"{}\"\nlisten = [{}\"{}\"]\n", MakeClusterSection(layout), name,
-      socket_path_fits ? "\"unix:nbd.sock\", " : "", GetAddress(layout, kEtcdPortCount + index));
+      "{}\n[gateway]\nname = \"{}\"\nlisten = [{}\"{}\"]\nvhost_user_directory = \"vhost\"\n",
+      MakeClusterSection(layout), name, socket_path_fits ? "\"unix:nbd.sock\", " : "",
+      GetAddress(layout, kEtcdPortCount + index));
 }
 
 }  // namespace

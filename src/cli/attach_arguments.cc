@@ -1,0 +1,127 @@
+#include "cli/attach_arguments.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <linux/virtio_blk.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/units.h"
+#include "gateway/export_provider.h"
+
+namespace walbd {
+namespace {
+
+constexpr int kQueueSize = 256;
+// After this long without a connection, QEMU's NBD client fails the guest's requests.
+constexpr int kNbdReconnectDelaySeconds = 365 * 24 * 3600;
+
+std::string EscapeQemuValue(const std::string& text) {
+  return absl::StrReplaceAll(text, {{",", ",,"}});
+}
+
+std::string QuoteShellWord(const std::string& word) {
+  const auto is_plain = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("-_./,=:@").contains(character);
+  };
+  if (std::ranges::all_of(word, is_plain)) return word;
+  return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+}
+
+// A parser replaces literal white space in an attribute with spaces.
+std::string EscapeXmlAttribute(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"&", "&amp;"},
+                                    {"<", "&lt;"},
+                                    {"'", "&apos;"},
+                                    {"\t", "&#9;"},
+                                    {"\n", "&#10;"},
+                                    {"\r", "&#13;"}});
+}
+
+std::string GetSerial(const DiskAttachment& disk) {
+  return disk.volume_name.substr(0, VIRTIO_BLK_ID_BYTES);
+}
+
+std::vector<std::string> MakeVhostUserArguments(const DiskAttachment& disk) {
+  return {"-chardev",
+          fmt::format("socket,id=walbd-{},path={},reconnect=1", disk.volume_name,
+                      EscapeQemuValue(disk.address.unix_path)),
+          "-device",
+          fmt::format("vhost-user-blk-pci,id=walbd-{0},chardev=walbd-{0},queue-size={1}",
+                      disk.volume_name, kQueueSize)};
+}
+
+std::vector<std::string> MakeNbdArguments(const DiskAttachment& disk) {
+  const Address& address = disk.address;
+  const std::string server =
+      address.IsUnix() ? "server.type=unix,server.path=" + EscapeQemuValue(address.unix_path)
+                       : fmt::format("server.type=inet,server.host={},server.port={}",
+                                     EscapeQemuValue(address.host), address.port);
+  // A node name has at most 31 characters.
+  const std::string node_name = fmt::format("walbd-{:016x}", disk.volume_id);
+  return {"-blockdev",
+          fmt::format("driver=nbd,node-name={},{},export={},reconnect-delay={},{}", node_name,
+                      server, disk.GetExportName(), kNbdReconnectDelaySeconds,
+                      disk.is_read_only ? "read-only=on" : "discard=unmap"),
+          "-device",
+          fmt::format("virtio-blk-pci,id=walbd-{},drive={},serial={},physical_block_size={},"
+                      "write-cache=off",
+                      disk.volume_name, node_name, GetSerial(disk), kBlockSize)};
+}
+
+}  // namespace
+
+std::string DiskAttachment::GetExportName() const {
+  return volume_name + std::string(is_read_only ? kReadOnlySuffix : "");
+}
+
+std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes) {
+  std::vector<std::string> words =
+      disk.front_end == FrontEnd::kNbd ? MakeNbdArguments(disk) : MakeVhostUserArguments(disk);
+  if (memory_bytes != 0) {
+    const uint64_t memory_mib = DivideRoundingUp(memory_bytes, kMiB);
+    words.insert(words.begin(),
+                 {"-m", fmt::format("{}M", memory_mib), "-object",
+                  fmt::format("memory-backend-memfd,id=memory,size={}M,share=on", memory_mib),
+                  "-machine", "memory-backend=memory"});
+  }
+  std::ranges::transform(words, words.begin(), QuoteShellWord);
+  return fmt::format("{}\n", fmt::join(words, " "));
+}
+
+std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device) {
+  const std::string path = EscapeXmlAttribute(disk.address.unix_path);
+  const std::string target = EscapeXmlAttribute(target_device);
+  if (disk.front_end == FrontEnd::kVhostUser) {
+    return fmt::format(R"(<disk type='vhostuser' device='disk'>
+  <driver name='qemu' type='raw' queue_size='{}'/>
+  <source type='unix' path='{}'>
+    <reconnect enabled='yes' timeout='1'/>
+  </source>
+  <target dev='{}' bus='virtio'/>
+</disk>
+)",
+                       kQueueSize, path, target);
+  }
+  const std::string host =
+      disk.address.IsUnix() ? fmt::format("transport='unix' socket='{}'", path)
+                            : fmt::format("name='{}' port='{}'",
+                                          EscapeXmlAttribute(disk.address.host), disk.address.port);
+  return fmt::format(R"(<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='directsync' discard='unmap'/>
+  <source protocol='nbd' name='{}'>
+    <host {}/>
+    <reconnect delay='{}'/>
+  </source>
+  <blockio logical_block_size='512' physical_block_size='{}'/>
+  <serial>{}</serial>
+  <target dev='{}' bus='virtio'/>{}
+</disk>
+)",
+                     disk.GetExportName(), host, kNbdReconnectDelaySeconds, kBlockSize,
+                     GetSerial(disk), target, disk.is_read_only ? "\n  <readonly/>" : "");
+}
+
+}  // namespace walbd

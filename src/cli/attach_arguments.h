@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "io/address.h"
+
+namespace walbd {
+
+enum class FrontEnd : uint8_t { kVhostUser, kNbd };
+
+// A volume as the disk of a virtual machine.
+struct DiskAttachment {
+  std::string volume_name;  // A valid name.
+  uint64_t volume_id = 0;
+  bool is_read_only = false;
+  FrontEnd front_end = FrontEnd::kVhostUser;
+  Address address;  // The vhost-user socket or the NBD server.
+
+  std::string GetExportName() const;
+};
+
+// Returns one line, quoted for a POSIX shell. If `memory_bytes` is not zero, it also gives the
+// guest that much memory, shared as vhost-user requires.
+std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes);
+
+// Returns a <disk> element. `target_device` is its name in the domain, such as "vdb".
+std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device);
+
+}  // namespace walbd

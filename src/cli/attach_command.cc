@@ -1,0 +1,125 @@
+#include "cli/attach_command.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <thread>
+
+#include "cli/cluster_command.h"
+#include "cli/files.h"
+#include "gateway/vhost_user/socket_directory.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kSocketTimeout = 10s;
+
+struct AttachArguments {
+  std::string name;
+  std::string gateway_name;
+  std::string front_end = "vhost-user";
+  std::string format = "qemu";
+  std::string target_device = "vdb";
+  uint64_t memory_bytes = 0;
+  bool is_read_only = false;
+};
+
+Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
+                                           const std::string& export_name) {
+  if (gateway.vhost_user_directory.empty()) {
+    return MakeError(ErrorCode::kUnsupported, "gateway '{}' has no vhost_user_directory configured",
+                     gateway.name);
+  }
+  const auto path = vhost_user::GetSocketPath(gateway.vhost_user_directory, export_name);
+  if (!path) return std::unexpected(path.error());
+  if (::mknod(path->c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST) {
+    return MakeFileError("create", *path);
+  }
+  const TimePoint deadline = std::chrono::steady_clock::now() + kSocketTimeout;
+  for (std::error_code error; !std::filesystem::is_socket(*path, error);) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return MakeError(ErrorCode::kTimeout,
+                       "'{}' has not become a socket within {} s: is gateway '{}' running on this "
+                       "host?",
+                       path->native(), kSocketTimeout / 1s, gateway.name);
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return path->native();
+}
+
+Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& disk) {
+  if (disk.front_end == FrontEnd::kVhostUser) {
+    const Result<std::string> path = RequestVhostUserSocket(gateway, disk.GetExportName());
+    if (!path) return std::unexpected(path.error());
+    return Address{.unix_path = *path};
+  }
+  for (const std::string& text : gateway.nbd_addresses) {
+    Result<Address> address = ParseAddress(text);
+    if (address && address->IsLoopback()) return address;
+  }
+  return MakeError(ErrorCode::kNotFound, "gateway '{}' has no Unix or loopback NBD address",
+                   gateway.name);
+}
+
+Status RunAttachArguments(ClusterClient& client, const AttachArguments& arguments) {
+  const FrontEnd front_end = arguments.front_end == "nbd" ? FrontEnd::kNbd : FrontEnd::kVhostUser;
+  const Result<DiskAttachment> disk = PrepareAttachment(
+      client, arguments.name, arguments.gateway_name, front_end, arguments.is_read_only);
+  if (!disk) return std::unexpected(disk.error());
+  const bool is_libvirt = arguments.format == "libvirt";
+  fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
+                              : FormatQemuArguments(*disk, arguments.memory_bytes));
+  if (front_end == FrontEnd::kVhostUser && (is_libvirt || arguments.memory_bytes == 0)) {
+    fmt::print(stderr, "note: vhost-user needs shared guest memory: {}\n",
+               is_libvirt ? "<memoryBacking><source type='memfd'/><access mode='shared'/>"
+                            "</memoryBacking>"
+                          : "--memory SIZE adds the arguments for it");
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddAttachCommand(CommandLine& command_line) {
+  auto arguments = std::make_shared<AttachArguments>();
+  CLI::App& command = *command_line.GetRoot().get_subcommand("volume")->add_subcommand(
+      "attach-args", "Print the QEMU arguments or libvirt XML for a volume, on the VM's host");
+  SetClusterAction(command_line, command, arguments, RunAttachArguments);
+  command.add_option("NAME", arguments->name, "Volume name")->required();
+  command.add_option("--front-end", arguments->front_end, "Protocol between QEMU and the gateway")
+      ->check(CLI::IsMember({"vhost-user", "nbd"}))
+      ->capture_default_str();
+  command.add_option("--format", arguments->format, "Output format")
+      ->check(CLI::IsMember({"qemu", "libvirt"}))
+      ->capture_default_str();
+  command.add_option("--gateway", arguments->gateway_name,
+                     "Gateway name (default: the first running)");
+  command.add_flag("--read-only", arguments->is_read_only, "Attach the read-only export");
+  AddSizeOption(command, "--memory", arguments->memory_bytes,
+                "For qemu: also give the guest this much shared memory");
+  command.add_option("--target", arguments->target_device, "For libvirt: the disk's device name")
+      ->capture_default_str();
+}
+
+Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::string& volume_name,
+                                         const std::string& gateway_name, FrontEnd front_end,
+                                         bool is_read_only) {
+  Catalog catalog(client.GetAccess().metadata);
+  const Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(volume_name));
+  if (!layout) return std::unexpected(layout.error());
+  const Result<GatewayRecord> gateway = client.FindGateway(gateway_name);
+  if (!gateway) return std::unexpected(gateway.error());
+  DiskAttachment disk{.volume_name = volume_name,
+                      .volume_id = layout->volume_id,
+                      .is_read_only = is_read_only || layout->settings.is_read_only,
+                      .front_end = front_end};
+  const Result<Address> address = FindAddress(*gateway, disk);
+  if (!address) return std::unexpected(address.error());
+  disk.address = *address;
+  return disk;
+}
+
+}  // namespace walbd

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "gateway/export_connection.h"
+#include "gateway/vhost_user/block_request.h"
+#include "gateway/vhost_user/device.h"
+#include "io/polled_source.h"
+#include "io/uring_loop.h"
+
+namespace walbd::vhost_user {
+
+// A device on its way to or on a volume's thread. The destructor passes `device` to `on_returned`,
+// so the lender also gets it back if it never reaches a connection. Null means that it was closed.
+struct DeviceLease {
+  ~DeviceLease() { on_returned(std::move(device)); }
+
+  std::unique_ptr<Device> device;
+  Callback<std::unique_ptr<Device>> on_returned;
+};
+
+// Serves a device's queues from a volume, from when one starts until all have stopped. It then
+// returns the device and closes. If it closes for any other reason it destroys the device: the
+// front end reconnects, and the in-flight tables name the requests to submit again.
+//
+// A write's data is copied once, before anything reads it. Checksums and all replicas use that
+// copy, so a guest that changes the buffer in flight gets some mix of its versions, the same
+// everywhere.
+class Connection final : public ExportConnection, private PolledSource {
+ public:
+  // Requests stay in the rings while either limit is reached.
+  static constexpr size_t kMaxOutstandingCount = 1024;
+  static constexpr uint64_t kMaxOutstandingBytes = 64 * kMiB;
+
+  // `context.loop` is a UringLoop.
+  Connection(const Context& context, std::unique_ptr<DeviceLease> lease);
+  ~Connection() override { CloseTransport(); }
+
+  void Start() override;
+  void CloseIfPeerClosed() override;
+  void OnConnectionAdded() override {}  // CloseIfPeerClosed is exact on a Unix socket.
+  void OnSizeChanged() override;
+
+ private:
+  // What completing a request needs.
+  struct Reply {
+    size_t queue_index = 0;
+    uint16_t head = 0;
+    SegmentList writable;
+  };
+
+  void CloseTransport() override;
+  bool HasWork() const override;
+  void DoWork() override;
+  void SetNotificationsEnabled(bool is_enabled) override;
+
+  UringLoop& GetUringLoop() const { return dynamic_cast<UringLoop&>(GetLoop()); }
+  Device& GetDevice() const { return *lease_->device; }
+  bool IsAtLimit() const;
+  void Fail(const Error& error);
+  // Returns whether it did. Nothing that was read from a faulted memory may reach the volume.
+  bool FailIfMemoryFaulted();
+  void HandleMessages();
+  Status WatchDescriptors();
+  void ReturnDeviceIfUnused();
+
+  void FetchRequest(size_t queue_index);
+  void SubmitRequest(const BlockRequest& request, const SegmentList& readable, Reply reply);
+  size_t TrackRequest(std::string_view operation, const BlockRequest& request, Reply reply);
+  void OnRequestDone(size_t index, bool is_successful, const BufferList& data = {});
+  void CompleteRequest(const Reply& reply, uint8_t status, const BufferList& data = {});
+  void PublishCompletions();
+
+  std::unique_ptr<DeviceLease> lease_;  // Null once closed.
+  std::vector<std::unique_ptr<Watch>> watches_;
+  std::vector<Reply> replies_;  // By the index from AddRequest.
+  size_t next_queue_index_ = 0;
+  bool is_started_ = false;
+  Timer message_timer_;
+  Timer publish_timer_;
+};
+
+}  // namespace walbd::vhost_user

@@ -1,0 +1,371 @@
+#include "gateway/vhost_user/device.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+
+#include "gateway/vhost_user/block_request.h"
+
+namespace walbd::vhost_user {
+namespace {
+
+constexpr uint64_t kFeatures = kBlockFeatures | kFeatureLogAll | kFeatureIndirect |
+                               kFeatureEventIndex | kFeatureProtocolFeatures | kFeatureVersion1;
+
+// Bounds both the work of one HandleMessages and the messages behind one that waits.
+constexpr size_t kMaxMessageCount = 32;
+
+struct MessageFormat {
+  size_t min_payload_size = 0;
+  size_t descriptor_count = 0;
+  bool is_for_queue = false;
+};
+
+// Returns nothing for an unsupported message.
+std::optional<MessageFormat> GetMessageFormat(const Message& message) {
+  switch (message.header.type) {
+    case RequestType::kGetFeatures:
+    case RequestType::kGetProtocolFeatures:
+    case RequestType::kGetQueueCount:
+    case RequestType::kSetOwner:
+    case RequestType::kResetOwner:
+      return MessageFormat{};
+    case RequestType::kSetFeatures:
+    case RequestType::kSetProtocolFeatures:
+      return MessageFormat{sizeof(uint64_t)};
+    case RequestType::kSetMemoryTable: {
+      const size_t count = message.GetPayload<MemoryTable>().region_count;
+      return MessageFormat{offsetof(MemoryTable, regions) + (count * sizeof(RegionDescription)),
+                           count};
+    }
+    case RequestType::kSetLogBase:
+      return MessageFormat{sizeof(LogDescription), 1};
+    case RequestType::kSetBackendChannel:
+      return MessageFormat{0, 1};
+    case RequestType::kGetConfig:
+    case RequestType::kSetConfig:
+      return MessageFormat{offsetof(ConfigRange, bytes) + message.GetPayload<ConfigRange>().size};
+    case RequestType::kGetInflightRegion:
+      return MessageFormat{offsetof(InflightDescription, padding)};
+    case RequestType::kSetInflightRegion:
+      return MessageFormat{offsetof(InflightDescription, padding), 1};
+    case RequestType::kSetQueueSize:
+    case RequestType::kSetQueueBase:
+    case RequestType::kGetQueueBase:
+    case RequestType::kSetQueueEnabled:
+      return MessageFormat{sizeof(vhost_vring_state), 0, true};
+    case RequestType::kSetQueueAddresses:
+      return MessageFormat{sizeof(vhost_vring_addr), 0, true};
+    case RequestType::kSetQueueKick:
+      return MessageFormat{sizeof(uint64_t), 1, true};
+    case RequestType::kSetQueueCall:
+    case RequestType::kSetQueueError:
+      return MessageFormat{sizeof(uint64_t),
+                           (message.GetPayload<uint64_t>() & kFlagNoDescriptor) != 0 ? 0U : 1U,
+                           true};
+  }
+  return std::nullopt;
+}
+
+// A write to another kind of file could block the thread or raise SIGPIPE.
+Status TakeEvent(Message& message, FileDescriptor& event) {
+  event = message.descriptors.empty() ? FileDescriptor() : std::move(message.descriptors.front());
+  if (!event.IsValid()) return {};
+  std::error_code error;
+  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", event.Get()), error) !=
+          "anon_inode:[eventfd]" ||
+      ::fcntl(event.Get(), F_SETFL, O_NONBLOCK) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "the file descriptor is not an eventfd");
+  }
+  return {};
+}
+
+Status CheckFeatures(uint64_t features, uint64_t offered_features) {
+  if ((features & ~offered_features) == 0) return {};
+  return MakeError(ErrorCode::kUnsupported, "features {:#x} were not offered",
+                   features & ~offered_features);
+}
+
+// Returns the size of the region.
+Result<uint64_t> ValidateInflightDescription(const InflightDescription& description) {
+  if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
+      description.queue_size > kMaxQueueSize) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} queues of size {} are not 1 to {} queues of size at most {}",
+                     description.queue_count, description.queue_size, kMaxQueueCount,
+                     kMaxQueueSize);
+  }
+  return description.queue_count * InflightTable::GetSize(description.queue_size);
+}
+
+}  // namespace
+
+Device::Device(FileDescriptor socket, std::string export_name, ExportInfo info)
+    : socket_(std::move(socket)), export_name_(std::move(export_name)), info_(info) {}
+
+Status Device::HandleMessages() {
+  Status status = HandleQueuedMessages();
+  for (size_t count = 0; status && count < kMaxMessageCount; ++count) {
+    Result<std::optional<Message>> message = socket_.Receive();
+    if (!message) return std::unexpected(std::move(message.error()));
+    if (!*message) break;
+    if (messages_.size() == kMaxMessageCount) {
+      return MakeError(ErrorCode::kInvalidArgument, "{} messages wait behind a GET_VRING_BASE",
+                       kMaxMessageCount);
+    }
+    messages_.push_back(std::move(**message));
+    status = HandleQueuedMessages();
+  }
+  if (status) UpdateQueues();
+  return status;
+}
+
+bool Device::NeedsVolume() const {
+  return std::ranges::any_of(queues_, [this](const Queue& queue) {
+    return queue.ring &&
+           (queue.is_enabled || are_queues_always_enabled_ || !queue.ring->IsDrained());
+  });
+}
+
+void Device::UpdateSize(uint64_t size_bytes) {
+  info_.size_bytes = size_bytes;
+  if (!backend_channel_ || reported_size_bytes_ == size_bytes) return;
+  if (!backend_channel_->Send({RequestType::kConfigChanged}, {})) backend_channel_.reset();
+}
+
+Status Device::HandleQueuedMessages() {
+  for (; !messages_.empty() && !MustWaitForDrain(messages_.front()); messages_.pop_front()) {
+    if (const Status status = HandleMessage(messages_.front()); !status) {
+      return MakeError(status.error().code, "message type {}: {}",
+                       std::to_underlying(messages_.front().header.type), status.error().message);
+    }
+  }
+  return {};
+}
+
+bool Device::MustWaitForDrain(const Message& message) {
+  const size_t index = message.GetPayload<vhost_vring_state>().index;
+  return message.header.type == RequestType::kGetQueueBase && index < queues_.size() &&
+         queues_[index].ring && !queues_[index].ring->IsDrained();
+}
+
+Status Device::HandleMessage(Message& message) {
+  const std::optional<MessageFormat> format = GetMessageFormat(message);
+  if (!format) return MakeError(ErrorCode::kUnsupported, "it is not supported");
+  if (message.header.payload_size < format->min_payload_size ||
+      message.descriptors.size() != format->descriptor_count) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "it has {} payload bytes and {} file descriptors, expected {} and {}",
+                     message.header.payload_size, message.descriptors.size(),
+                     format->min_payload_size, format->descriptor_count);
+  }
+  has_replied_ = false;
+  const Status status =
+      format->is_for_queue ? HandleQueueMessage(message) : HandleDeviceMessage(message);
+  const bool needs_acknowledgement = (message.header.flags & kFlagNeedsReply) != 0 &&
+                                     (protocol_features_ & kProtocolReplyAck) != 0;
+  if (!status || has_replied_ || !needs_acknowledgement) return status;
+  return SendReply(message, GetBytes(uint64_t{0}));
+}
+
+Status Device::HandleDeviceMessage(Message& message) {
+  switch (message.header.type) {
+    case RequestType::kGetFeatures:
+      return SendReply(message, GetBytes(kFeatures | (IsReadOnly() ? kFeatureReadOnly : 0)));
+    case RequestType::kSetFeatures:
+      return SetFeatures(message.GetPayload<uint64_t>());
+    case RequestType::kGetProtocolFeatures:
+      return SendReply(message, GetBytes(kProtocolFeatures));
+    case RequestType::kSetProtocolFeatures:
+      protocol_features_ = message.GetPayload<uint64_t>();
+      return CheckFeatures(protocol_features_, kProtocolFeatures);
+    case RequestType::kGetQueueCount:
+      return SendReply(message, GetBytes(uint64_t{kMaxQueueCount}));
+    case RequestType::kSetMemoryTable:
+      return SetMemoryTable(message);
+    case RequestType::kSetLogBase: {
+      const Status status =
+          memory_.SetLog(message.descriptors.front(), message.GetPayload<LogDescription>());
+      return status ? SendReply(message, GetBytes(uint64_t{0})) : status;
+    }
+    case RequestType::kSetBackendChannel:
+      backend_channel_.emplace(std::move(message.descriptors.front()));
+      return {};
+    case RequestType::kGetConfig:
+      return SendConfig(message);
+    case RequestType::kGetInflightRegion:
+      return CreateInflightRegion(message);
+    case RequestType::kSetInflightRegion:
+      return SetInflightRegion(message);
+    default:  // The owner has no use, and the only writable configuration is the cache mode.
+      return {};
+  }
+}
+
+Status Device::HandleQueueMessage(Message& message) {
+  const RequestType type = message.header.type;
+  auto [index, value] = message.GetPayload<vhost_vring_state>();
+  if (type == RequestType::kSetQueueCall || type == RequestType::kSetQueueError) {
+    index &= ~kFlagNoDescriptor;
+  }
+  if (index >= kMaxQueueCount) {
+    return MakeError(ErrorCode::kInvalidArgument, "queue index {} exceeds the maximum of {}", index,
+                     kMaxQueueCount - 1);
+  }
+  if (index >= queues_.size()) queues_.resize(index + 1);
+  Queue& queue = queues_[index];
+  if (queue.ring && (type == RequestType::kSetQueueSize || type == RequestType::kSetQueueBase)) {
+    return MakeError(ErrorCode::kInvalidArgument, "queue {} is started", index);
+  }
+
+  switch (type) {
+    case RequestType::kSetQueueSize:
+      queue.size = value;
+      if (std::has_single_bit(value) && value <= kMaxQueueSize) return {};
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "queue size {} is not a power of two of at most {}", value, kMaxQueueSize);
+    case RequestType::kSetQueueBase:
+      queue.base = value;
+      return {};
+    case RequestType::kGetQueueBase:
+      if (queue.ring) queue.base = std::exchange(queue.ring, nullptr)->Stop();
+      return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));
+    case RequestType::kSetQueueAddresses:
+      queue.addresses = message.GetPayload<vhost_vring_addr>();
+      return queue.ring ? queue.ring->MapRings(*queue.addresses) : Status();
+    case RequestType::kSetQueueEnabled:
+      queue.is_enabled = value != 0;
+      return {};
+    case RequestType::kSetQueueKick: {
+      const Status status = TakeEvent(message, queue.kick);
+      return status && !queue.ring ? StartQueue(index) : status;
+    }
+    case RequestType::kSetQueueCall: {
+      const Status status = TakeEvent(message, queue.call);
+      // An interrupt may have gone to the previous descriptor.
+      if (status && queue.ring) SignalEvent(queue.call);
+      return status;
+    }
+    default:
+      return TakeEvent(message, queue.error);
+  }
+}
+
+Status Device::SendReply(const Message& request, ByteSpan payload,
+                         std::span<const int> descriptors) {
+  has_replied_ = true;
+  return socket_.Send({request.header.type, kVersion | kFlagReply}, payload, descriptors);
+}
+
+Status Device::SetFeatures(uint64_t features) {
+  features_ = features;
+  are_queues_always_enabled_ = (features & kFeatureProtocolFeatures) == 0;
+  memory_.SetLoggingEnabled((features & kFeatureLogAll) != 0);
+  // A guest keeps the features of an earlier connection, when the volume may have been read-only.
+  return CheckFeatures(features, kFeatures | kFeatureReadOnly);
+}
+
+Status Device::SetMemoryTable(const Message& message) {
+  const auto table = message.GetPayload<MemoryTable>();
+  Status status =
+      memory_.SetRegions(std::span(table.regions).first(table.region_count), message.descriptors);
+  for (const Queue& queue : queues_) {
+    if (status && queue.ring) status = queue.ring->MapRings(*queue.addresses);
+  }
+  return status;
+}
+
+Status Device::SendConfig(const Message& message) {
+  auto range = message.GetPayload<ConfigRange>();
+  // Fields that were added to the specification later are zero.
+  range.bytes = {};
+  const virtio_blk_config config = MakeBlockConfig(info_.size_bytes);
+  const ByteSpan bytes = GetBytes(config).subspan(std::min<size_t>(range.offset, sizeof(config)));
+  std::ranges::copy(bytes, range.bytes.begin());
+  if (range.offset == 0) reported_size_bytes_ = info_.size_bytes;
+  return SendReply(message, GetBytes(range).first(offsetof(ConfigRange, bytes) + range.size));
+}
+
+Status Device::CreateInflightRegion(const Message& message) {
+  auto description = message.GetPayload<InflightDescription>();
+  const Result<uint64_t> size = ValidateInflightDescription(description);
+  if (!size) return std::unexpected(size.error());
+  const Result<FileDescriptor> file = CreateMemoryFile("walbd-inflight", *size);
+  if (!file) return std::unexpected(file.error());
+  description.size = *size;
+  description.file_offset = 0;
+  return SendReply(message, GetBytes(description), std::array{file->Get()});
+}
+
+Status Device::SetInflightRegion(const Message& message) {
+  if (std::ranges::any_of(queues_, [](const Queue& queue) { return queue.ring != nullptr; })) {
+    return MakeError(ErrorCode::kInvalidArgument, "a queue is started");
+  }
+  const auto description = message.GetPayload<InflightDescription>();
+  const Result<uint64_t> size = ValidateInflightDescription(description);
+  if (!size) return std::unexpected(size.error());
+  if (description.size < *size || description.file_offset % alignof(uint64_t) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the in-flight region has {} bytes at offset {}, expected {} aligned bytes",
+                     description.size, description.file_offset, *size);
+  }
+  auto mapping = memory_.MapFile(message.descriptors.front(), description.file_offset, *size);
+  if (!mapping) return std::unexpected(std::move(mapping.error()));
+  inflight_description_ = description;
+  inflight_mapping_ = std::move(*mapping);
+  return {};
+}
+
+// The specification starts a queue at its first kick. A previous back end may have consumed that
+// kick, or suppressed it, so the queue starts as soon as it has the descriptor.
+Status Device::StartQueue(size_t index) {
+  Queue& queue = queues_[index];
+  if (queue.size == 0 || !queue.addresses) {
+    return MakeError(ErrorCode::kInvalidArgument, "queue {} has no size or no addresses", index);
+  }
+  Virtqueue::Options options{.size = queue.size,
+                             .addresses = *queue.addresses,
+                             .has_event_index = (features_ & kFeatureEventIndex) != 0,
+                             .base = queue.base};
+  if (inflight_mapping_) {
+    const InflightDescription& region = inflight_description_;
+    if (index >= region.queue_count || queue.size > region.queue_size) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "queue {} of size {} exceeds the in-flight region of {} queues of size {}",
+                       index, queue.size, region.queue_count, region.queue_size);
+    }
+    const size_t table_size = InflightTable::GetSize(region.queue_size);
+    options.inflight.emplace(inflight_mapping_->GetBytes().subspan(index * table_size, table_size),
+                             queue.size);
+  }
+  Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
+  if (!ring) return std::unexpected(std::move(ring.error()));
+  queue.ring = std::move(*ring);
+  // A previous back end may have been killed between a completion and its interrupt.
+  SignalEvent(queue.call);
+  return {};
+}
+
+void Device::UpdateQueues() {
+  // A queue cannot drain while it fetches, and a write that is not logged would be lost.
+  const bool can_fetch = !IsWaitingForDrain() && !memory_.IsLogMissing();
+  for (const Queue& queue : queues_) {
+    if (!queue.ring) continue;
+    queue.ring->SetAcceptsRequests(can_fetch && (queue.is_enabled || are_queues_always_enabled_));
+  }
+}
+
+void SignalEvent(const FileDescriptor& event) {
+  if (event.IsValid()) ::eventfd_write(event.Get(), 1);
+}
+
+void LogDisconnection(const std::string& export_name, const Error& error) {
+  spdlog::log(error.code == ErrorCode::kUnavailable ? spdlog::level::info : spdlog::level::warn,
+              "volume {}: closing a vhost-user connection: {}", export_name, error.message);
+}
+
+}  // namespace walbd::vhost_user

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "gateway/export_provider.h"
+#include "gateway/vhost_user/guest_memory.h"
+#include "gateway/vhost_user/message_socket.h"
+#include "gateway/vhost_user/virtqueue.h"
+
+namespace walbd::vhost_user {
+
+// One front end's connection and everything that its messages have configured. It refers to no
+// event loop and no volume, so it can move between threads: the server holds it while its queues
+// are stopped, and a Connection while they run.
+class Device {
+ public:
+  struct Queue {
+    uint16_t size = 0;
+    uint16_t base = 0;
+    std::optional<vhost_vring_addr> addresses;
+    bool is_enabled = false;
+    // Non-blocking eventfds. `kick` is valid while the queue is started.
+    FileDescriptor kick;
+    FileDescriptor call;
+    FileDescriptor error;
+    std::unique_ptr<Virtqueue> ring;  // Null while the queue is stopped.
+  };
+
+  Device(FileDescriptor socket, std::string export_name, ExportInfo info);
+
+  // Handles messages that have arrived. It may replace any queue's ring and descriptors, but not
+  // the ring of an unpublished request. After an error the device can only be destroyed.
+  Status HandleMessages();
+  // True if HandleMessages must be called again when a queue has drained.
+  bool IsWaitingForDrain() const { return !messages_.empty(); }
+  // True if a queue may fetch requests or has unfinished ones.
+  bool NeedsVolume() const;
+
+  // Tells the front end of a size that it has not read yet. A queue must be started.
+  void UpdateSize(uint64_t size_bytes);
+
+  const MessageSocket& GetSocket() const { return socket_; }
+  const std::string& GetExportName() const { return export_name_; }
+  bool IsReadOnly() const { return info_.is_read_only; }
+  GuestMemory& GetMemory() { return memory_; }
+  // Ends with the highest queue that a message has named.
+  std::span<Queue> GetQueues() { return queues_; }
+
+ private:
+  // Handles messages in order, up to one that has to wait for a queue to drain.
+  Status HandleQueuedMessages();
+  bool MustWaitForDrain(const Message& message);
+  Status HandleMessage(Message& message);
+  Status HandleDeviceMessage(Message& message);
+  Status HandleQueueMessage(Message& message);
+  Status SendReply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
+
+  Status SetFeatures(uint64_t features);
+  Status SetMemoryTable(const Message& message);
+  Status SendConfig(const Message& message);
+  Status CreateInflightRegion(const Message& message);
+  Status SetInflightRegion(const Message& message);
+  Status StartQueue(size_t index);
+  void UpdateQueues();
+
+  MessageSocket socket_;
+  std::optional<MessageSocket> backend_channel_;
+  std::deque<Message> messages_;
+  bool has_replied_ = false;  // To the message that is being handled.
+
+  const std::string export_name_;
+  ExportInfo info_;
+  std::optional<uint64_t> reported_size_bytes_;
+  uint64_t features_ = 0;
+  uint64_t protocol_features_ = 0;
+  bool are_queues_always_enabled_ = false;
+
+  GuestMemory memory_;
+  InflightDescription inflight_description_;
+  std::unique_ptr<SharedMapping> inflight_mapping_;
+  std::vector<Queue> queues_;
+};
+
+// Does nothing if `event` is invalid.
+void SignalEvent(const FileDescriptor& event);
+
+// Logs why a device is being destroyed.
+void LogDisconnection(const std::string& export_name, const Error& error);
+
+}  // namespace walbd::vhost_user

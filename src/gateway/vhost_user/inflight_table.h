@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+
+namespace walbd::vhost_user {
+
+// One queue's record of the requests that have been fetched and not yet published as used. It is in
+// memory that the front end keeps while the back end restarts, in the layout that the vhost-user
+// specification gives for split queues.
+//
+// The process may be killed between any two stores. Only Recover reads the memory.
+class InflightTable {
+ public:
+  static size_t GetSize(uint16_t queue_size);
+
+  // `bytes` has GetSize(queue_size) bytes, is aligned to 8 and outlives the table.
+  InflightTable(std::span<uint8_t> bytes, uint16_t queue_size);
+
+  // Comes first. Returns the heads that the previous back end left unfinished, in the order in
+  // which it fetched them. `used_index` is that of the used ring.
+  Result<std::vector<uint16_t>> Recover(uint16_t used_index);
+
+  void RecordFetch(uint16_t head);
+  // These two go before and after the store to the used ring's index that publishes `heads`.
+  void BeginPublish(std::span<const uint16_t> heads);
+  void EndPublish(std::span<const uint16_t> heads, uint16_t used_index);
+  // Marks the table as unused. The queue's next start may have any index.
+  void Clear();
+
+ private:
+  struct Header;
+  struct Entry;
+
+  Header* header_;
+  std::span<Entry> entries_;
+  uint64_t next_counter_ = 0;
+};
+
+}  // namespace walbd::vhost_user

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "gateway/export_provider.h"
+#include "io/file_descriptor.h"
+#include "io/uring_loop.h"
+
+namespace walbd::vhost_user {
+
+// Answers front ends while their queues are stopped, and attaches a volume only while they run. So
+// the destination of a live migration can connect while the source still uses the volume.
+//
+// A device whose volume is in use waits, with its requests in the rings. That includes use by
+// another device of this server, unless the volume is read-only.
+class Server {
+ public:
+  // `provider` outlives the server. Destroying the server closes the devices that are not attached.
+  Server(UringLoop& loop, ExportProvider& provider);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
+
+  // `socket` is a front end's connection. It can reach no volume but `export_name`.
+  void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
+
+ private:
+  class Session;
+
+  UringLoop& loop_;
+  ExportProvider& provider_;
+  uint64_t next_session_id_ = 0;
+  absl::btree_multiset<std::string> attached_names_;
+  absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
+};
+
+}  // namespace walbd::vhost_user

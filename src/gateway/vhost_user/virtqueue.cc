@@ -1,0 +1,163 @@
+#include "gateway/vhost_user/virtqueue.h"
+
+#include <utility>
+
+namespace walbd::vhost_user {
+namespace {
+
+// Returns null unless the range is in one region and aligned.
+template <typename T>
+T* FindRing(const GuestMemory& memory, uint64_t user_address, size_t size, size_t alignment) {
+  uint8_t* bytes = memory.FindUserRange(user_address, size);
+  return reinterpret_cast<uintptr_t>(bytes) % alignment == 0 ? reinterpret_cast<T*>(bytes)
+                                                             : nullptr;
+}
+
+}  // namespace
+
+Virtqueue::Virtqueue(GuestMemory& memory, const Options& options)
+    : memory_(memory),
+      size_(options.size),
+      has_event_index_(options.has_event_index),
+      inflight_(options.inflight),
+      next_available_index_(options.base),
+      known_available_index_(options.base),
+      is_head_fetched_(options.size) {}
+
+Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const Options& options) {
+  WALBD_CHECK(std::has_single_bit(options.size));
+  std::unique_ptr<Virtqueue> queue(new Virtqueue(memory, options));
+  if (Status mapped = queue->MapRings(options.addresses); !mapped) {
+    return std::unexpected(std::move(mapped.error()));
+  }
+  queue->published_index_ = LoadShared(queue->used_->idx);
+  if (queue->inflight_) {
+    const Result<std::vector<uint16_t>> heads = queue->inflight_->Recover(queue->published_index_);
+    if (!heads) return std::unexpected(heads.error());
+    queue->recovered_heads_.assign(heads->begin(), heads->end());
+    // Requests are fetched in order, and each is either published or in the table.
+    queue->next_available_index_ = queue->published_index_ + heads->size();
+    queue->known_available_index_ = queue->next_available_index_;
+  }
+  return queue;
+}
+
+uint16_t Virtqueue::Stop() {
+  WALBD_CHECK(IsDrained());
+  SetKicksEnabled(true);
+  if (inflight_) inflight_->Clear();
+  return next_available_index_;
+}
+
+Status Virtqueue::MapRings(const vhost_vring_addr& addresses) {
+  const size_t event_size = has_event_index_ ? sizeof(uint16_t) : 0;
+  descriptors_ = FindRing<vring_desc>(memory_, addresses.desc_user_addr, size_ * sizeof(vring_desc),
+                                      VRING_DESC_ALIGN_SIZE);
+  available_ = FindRing<vring_avail>(memory_, addresses.avail_user_addr,
+                                     sizeof(vring_avail) + (size_ * sizeof(uint16_t)) + event_size,
+                                     VRING_AVAIL_ALIGN_SIZE);
+  used_ = FindRing<vring_used>(memory_, addresses.used_user_addr,
+                               sizeof(vring_used) + (size_ * sizeof(vring_used_elem)) + event_size,
+                               VRING_USED_ALIGN_SIZE);
+  if (descriptors_ == nullptr || available_ == nullptr || used_ == nullptr) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "the rings of queue {} at {:#x}, {:#x} and {:#x} are misaligned or not in "
+                     "guest memory",
+                     addresses.index, addresses.desc_user_addr, addresses.avail_user_addr,
+                     addresses.used_user_addr);
+  }
+  used_log_address_.reset();
+  if ((addresses.flags & GetBitMask(VHOST_VRING_F_LOG)) != 0) {
+    used_log_address_ = addresses.log_guest_addr;
+  }
+  return {};
+}
+
+Status Virtqueue::Fetch(DescriptorChain& chain) {
+  const Status status = FetchChain(chain);
+  if (!status) {
+    has_failed_ = true;
+    return status;
+  }
+  is_head_fetched_[chain.head] = true;
+  ++fetched_count_;
+  if (!recovered_heads_.empty()) {
+    recovered_heads_.pop_front();
+    return {};
+  }
+  ++next_available_index_;
+  if (inflight_) inflight_->RecordFetch(chain.head);
+  return {};
+}
+
+Status Virtqueue::FetchChain(DescriptorChain& chain) {
+  if (recovered_heads_.empty() && known_available_index_ == next_available_index_) {
+    known_available_index_ = LoadShared(available_->idx);
+    const auto count = static_cast<uint16_t>(known_available_index_ - next_available_index_);
+    if (count == 0 || count > size_) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the available index moved from {} to {} in a queue of size {}",
+                       next_available_index_, known_available_index_, size_);
+    }
+  }
+  const uint16_t head = recovered_heads_.empty()
+                            ? LoadShared(available_->ring[next_available_index_ & (size_ - 1)])
+                            : recovered_heads_.front();
+  if (Status status = ReadDescriptorChain(memory_, {descriptors_, size_}, head, chain); !status) {
+    return status;
+  }
+  if (is_head_fetched_[head]) {
+    return MakeError(ErrorCode::kInvalidArgument, "descriptor {} is already in flight", head);
+  }
+  if (chain.writable.GetSize() == 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "the chain at descriptor {} has no status byte",
+                     head);
+  }
+  return {};
+}
+
+template <typename T>
+void Virtqueue::StoreUsed(T& field, std::type_identity_t<T> value) {
+  StoreShared(field, value);
+  if (!used_log_address_) return;
+  const auto offset = reinterpret_cast<uint8_t*>(&field) - reinterpret_cast<uint8_t*>(used_);
+  memory_.MarkDirty(*used_log_address_ + offset, sizeof(T));
+}
+
+void Virtqueue::Complete(uint16_t head, uint32_t written_size) {
+  WALBD_CHECK(is_head_fetched_[head]);
+  vring_used_elem& element =
+      used_->ring[(published_index_ + completed_heads_.size()) & (size_ - 1)];
+  StoreUsed(element.id, head);
+  StoreUsed(element.len, written_size);
+  completed_heads_.push_back(head);
+}
+
+bool Virtqueue::Publish() {
+  const uint16_t old_index = published_index_;
+  published_index_ += completed_heads_.size();
+  if (inflight_) inflight_->BeginPublish(completed_heads_);
+  StoreUsed(used_->idx, published_index_);
+  if (inflight_) inflight_->EndPublish(completed_heads_, published_index_);
+  for (const uint16_t head : completed_heads_) is_head_fetched_[head] = false;
+  fetched_count_ -= completed_heads_.size();
+  completed_heads_.clear();
+
+  // The guest stores its request for an interrupt and then loads the used index.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (!has_event_index_) return (LoadShared(available_->flags) & VRING_AVAIL_F_NO_INTERRUPT) == 0;
+  return vring_need_event(LoadShared(available_->ring[size_]), published_index_, old_index) != 0;
+}
+
+void Virtqueue::SetKicksEnabled(bool is_enabled) {
+  if (!has_event_index_) {
+    StoreUsed(used_->flags, is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
+  } else {
+    // The guest kicks when its index passes the event index, so one that it has passed disables.
+    StoreUsed(GetAvailableEvent(*used_, size_), next_available_index_ - (is_enabled ? 0 : 1));
+  }
+  // The guest stores the available index and then loads the request for a kick.
+  if (is_enabled) std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+}  // namespace walbd::vhost_user

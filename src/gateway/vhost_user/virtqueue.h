@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "gateway/vhost_user/descriptor_chain.h"
+#include "gateway/vhost_user/guest_memory.h"
+#include "gateway/vhost_user/inflight_table.h"
+
+namespace walbd::vhost_user {
+
+// The device's side of a started split virtqueue. A request is fetched, completed and published.
+// Completions may be in any order.
+//
+// The indexes that govern memory accesses are private copies, so nothing that the guest stores in
+// the rings moves an access outside them. A guest that violates the specification makes the queue
+// fail: it then fetches nothing, and still publishes the requests that it has fetched.
+class Virtqueue {
+ public:
+  struct Options {
+    uint16_t size = 0;  // A power of two, at most kMaxQueueSize.
+    vhost_vring_addr addresses{};
+    bool has_event_index = false;
+    uint16_t base = 0;  // The next available index. With `inflight`, the used ring determines it.
+    std::optional<InflightTable> inflight;
+  };
+
+  // `memory` outlives the queue.
+  static Result<std::unique_ptr<Virtqueue>> Start(GuestMemory& memory, const Options& options);
+  // Requires IsDrained. Returns the next available index. The queue can only be destroyed
+  // afterwards.
+  uint16_t Stop();
+
+  // Must follow every change of the memory's regions. After a failure the queue can only be
+  // destroyed.
+  Status MapRings(const vhost_vring_addr& addresses);
+
+  // While false, Fetch returns only the requests that a previous back end left unfinished.
+  void SetAcceptsRequests(bool accepts_requests) { accepts_requests_ = accepts_requests; }
+  bool CanFetch() const {
+    return !has_failed_ &&
+           (!recovered_heads_.empty() ||
+            (accepts_requests_ && LoadShared(available_->idx) != next_available_index_));
+  }
+  // Requires CanFetch. The chain has a writable byte. An error makes the queue fail.
+  Status Fetch(DescriptorChain& chain);
+  void Complete(uint16_t head, uint32_t written_size);
+  bool HasCompletions() const { return !completed_heads_.empty(); }
+  // Makes the completions visible. Returns whether the guest asked for an interrupt.
+  bool Publish();
+  // True if every request that this or a previous back end fetched has been published.
+  bool IsDrained() const {
+    return fetched_count_ == 0 && (has_failed_ || recovered_heads_.empty());
+  }
+
+  // After enabling, check CanFetch: the guest may have added a request without a kick.
+  void SetKicksEnabled(bool is_enabled);
+
+ private:
+  Virtqueue(GuestMemory& memory, const Options& options);
+
+  Status FetchChain(DescriptorChain& chain);
+  // Stores to a field of the used ring, and logs that.
+  template <typename T>
+  void StoreUsed(T& field, std::type_identity_t<T> value);
+
+  GuestMemory& memory_;
+  const uint16_t size_;
+  const bool has_event_index_;
+  std::optional<InflightTable> inflight_;
+
+  vring_desc* descriptors_ = nullptr;
+  vring_avail* available_ = nullptr;
+  vring_used* used_ = nullptr;
+  std::optional<uint64_t> used_log_address_;
+
+  uint16_t next_available_index_;
+  uint16_t known_available_index_;  // The ring's index when it was last validated.
+  uint16_t published_index_ = 0;
+  bool accepts_requests_ = false;
+  bool has_failed_ = false;
+  std::deque<uint16_t> recovered_heads_;
+  std::vector<uint16_t> completed_heads_;
+  std::vector<bool> is_head_fetched_;
+  size_t fetched_count_ = 0;  // Includes completed_heads_.
+};
+
+}  // namespace walbd::vhost_user
