@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import signal
 from pathlib import Path
 from typing import Iterator
 
@@ -96,6 +97,15 @@ class PowerCutFileSystem:
 
     def send_command(self, *words: object) -> None:
         os.setxattr(self.mount_point, "user.command", " ".join(map(str, words)).encode())
+
+    @contextlib.contextmanager
+    def pause(self) -> Iterator[None]:
+        """No operation completes meanwhile, as on a hung disk."""
+        self._child.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._child.send_signal(signal.SIGCONT)
 
     def close(self) -> None:
         stop_child(self._child)
