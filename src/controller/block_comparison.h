@@ -33,6 +33,7 @@ class BlockComparison {
 
  private:
   int round_count_ = 0;
+  bool had_exact_mismatch_ = false;  // In the last round.
   std::array<std::optional<Hash128>, kReplicaCount> last_hashes_;
   std::bitset<kReplicaCount> has_changed_;
   std::bitset<kReplicaCount> has_matched_next_;  // Replica i agreed with replica (i + 1) % 3.

@@ -40,9 +40,22 @@ TEST(BlockComparison, HoleAndZeroBlockDifferOnlyAtOneCommitSeq) {
   const Hash128 zeros = ComputeHash128(std::array<uint8_t, kBlockSize>{});
   for (const bool is_exact : {false, true}) {
     const BlockSamples samples{{{Hash128{}, is_exact}, {zeros, is_exact}, {zeros, is_exact}}};
-    EXPECT_EQ(BlockComparison().AddRound(samples),
+    BlockComparison comparison;
+    if (is_exact) {
+      EXPECT_EQ(comparison.AddRound(samples), std::nullopt);
+    }
+    EXPECT_EQ(comparison.AddRound(samples),
               is_exact ? BlockVerdict::kDifferent : BlockVerdict::kIdentical);
   }
+}
+
+TEST(BlockComparison, CopyRepairedFromANewerPeerIsIdentical) {
+  const Hash128 older{1, 1};
+  const Hash128 newer{2, 1};
+  BlockComparison comparison;
+  EXPECT_EQ(comparison.AddRound({{{older, true}, {newer, true}, {older, true}}}), std::nullopt);
+  EXPECT_EQ(comparison.AddRound({{{newer, false}, {newer, true}, {newer, false}}}),
+            BlockVerdict::kIdentical);
 }
 
 class VerificationTest : public StubClusterTest {
