@@ -82,6 +82,11 @@ void MemberSession::SendAttach() {
 
 void MemberSession::ScheduleRetry() { retry_timer_.Start(retry_delay_.TakeDelay()); }
 
+void MemberSession::RecordSentMarks(const LogMarks& marks) {
+  sent_marks_ = marks;
+  marks_time_ = client_.GetLoop().GetTime();
+}
+
 void MemberSession::Detach(const LogMarks& marks) {
   // The marks apply only to a log that is matched with this writer's current one.
   if (exchange_) exchange_->Send(DetachRequest{.marks = IsFollowing() ? marks : sent_marks_});
@@ -93,7 +98,7 @@ void MemberSession::Detach(const LogMarks& marks) {
 void MemberSession::Follow(const EpochHistory& epochs, const LogMarks& marks) {
   WALBD_CHECK(state_ == State::kPromised);
   state_ = State::kMatching;
-  sent_marks_ = marks;
+  RecordSentMarks(marks);
   exchange_->Send(FollowRequest{.marks = marks, .epochs = epochs});
 }
 
@@ -115,7 +120,8 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
   uint64_t in_flight_cost = window.GetCost(durable_seq, sent_seq_);
   while (sent_seq_ < window.GetLastSeq() && in_flight_cost < progress_.window_blocks) {
     AppendRequest& request = window.GetRequest(++sent_seq_);
-    request.marks = sent_marks_ = marks;
+    request.marks = marks;
+    RecordSentMarks(marks);
     exchange_->Send(request);
     in_flight_cost += request.entry.GetCost();
   }
@@ -124,12 +130,12 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
 
 void MemberSession::SendCatchUp(const CatchUpRequest& request) {
   is_catch_up_current_ = true;
-  sent_marks_ = request.marks;
+  RecordSentMarks(request.marks);
   exchange_->Send(request);
 }
 
 void MemberSession::SendMarks(const LogMarks& marks, uint64_t confirmation_round) {
-  sent_marks_ = marks;
+  RecordSentMarks(marks);
   exchange_->Send(MarkRequest{.marks = marks, .confirmation_round = confirmation_round});
 }
 

@@ -80,6 +80,9 @@ class MemberSession : private Exchange::Handler {
   bool SendEntries(LogWindow& window, const LogMarks& marks);
   void SendCatchUp(const CatchUpRequest& request);
   bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
+  // Returns when the member was last sent marks.
+  TimePoint GetMarksTime() const { return marks_time_; }
+  void ExpediteMarks() { marks_time_ = TimePoint::min(); }
   // The next three require that the member is following.
   void SendMarks(const LogMarks& marks, uint64_t confirmation_round = 0);
   void SendRead(const ReadRequest& request) { exchange_->Send(request); }
@@ -96,6 +99,7 @@ class MemberSession : private Exchange::Handler {
   void OnRejection(Rejection& rejection);
   void SendAttach();
   void ScheduleRetry();
+  void RecordSentMarks(const LogMarks& marks);
 
   StoreClient& client_;
   Member member_;
@@ -111,6 +115,7 @@ class MemberSession : private Exchange::Handler {
   std::string connection_error_;
   uint64_t sent_seq_ = 0;
   LogMarks sent_marks_;
+  TimePoint marks_time_;
   bool is_catch_up_current_ = false;
   LagLimiter lag_limiter_;
   Backoff retry_delay_;

@@ -16,7 +16,10 @@ using Phase = Attacher::Phase;
 constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
 // Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
 constexpr uint64_t kMaxRetainedBlocks = 4096;
-constexpr Duration kMarksDelay = 10ms;
+// New marks wait this long for an entry to ride on. A member may need them to admit more entries,
+// so the delay is short while writes are outstanding (journal/commit-marks.md).
+constexpr Duration kBusyMarksDelay = 10ms;
+constexpr Duration kIdleMarksDelay = 50ms;
 
 }  // namespace
 
@@ -148,7 +151,8 @@ void Replicator::AdvanceCommit() {
   marks_.commit_seq = quorum_seq;
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
-    marks_timer_.Defer();  // The adopted entries may fill the members' spill reserves.
+    // The adopted entries may fill the members' spill reserves.
+    for (const auto& member : members_) member->ExpediteMarks();
   }
   if (quorum_seq >= last_resent_seq_) reads_.SetEnabled(true);
   window_.CompleteThrough(quorum_seq, loop_.GetTime());
@@ -158,12 +162,10 @@ void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
   if (attacher_.GetPhase() == Phase::kActive) NumberEntries();
-  bool has_stale_marks = false;
   for (const auto& member : members_) {
     if (member->SendEntries(window_, marks_)) SendCatchUp(*member);
-    has_stale_marks |= member->HasStaleMarks(marks_);
   }
-  if (has_stale_marks && !marks_timer_.IsPending()) marks_timer_.Start(kMarksDelay);
+  SendStaleMarks();
 }
 
 void Replicator::TrimWindow() {
@@ -257,8 +259,16 @@ void Replicator::SendCatchUp(MemberSession& member) {
 }
 
 void Replicator::SendStaleMarks() {
+  const bool is_idle =
+      window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
+  const TimePoint limit = loop_.GetTime() - (is_idle ? kIdleMarksDelay : kBusyMarksDelay);
   for (const auto& member : members_) {
-    if (member->HasStaleMarks(marks_)) member->SendMarks(marks_);
+    if (!member->HasStaleMarks(marks_)) continue;
+    if (member->GetMarksTime() <= limit) {
+      member->SendMarks(marks_);
+    } else {
+      marks_timer_.StartOrKeepEarlier(member->GetMarksTime() - limit);
+    }
   }
 }
 

@@ -1,0 +1,27 @@
+# When commit marks leave
+
+**Problem.** Most volumes of a fleet write a few dozen times a second, and a store pays about 5 µs for
+each message that it sends, whatever it carries. A write that no other follows causes a second
+exchange: the commit mark, a journal record for it, the report that the entry is stable, and a last
+mark that releases it. The marks left 10 ms after they first changed, even if an entry had carried
+them in between.
+
+## Measurement
+
+Eight volumes with Poisson arrivals, one 6 s run each. The figures are TCP segments at one store per
+client write, from `ss`. They do not depend on the machine's load, and are about 10% low because
+writes that coincide share a segment.
+
+| Writes/s per volume | 10 ms after the change: in, out | 50 ms after the last mark: in, out |
+|--:|--:|--:|
+| 5 | 2.85, 1.82 | 2.50, 1.70 |
+| 50 | 2.09, 1.64 | 1.08, 1.04 |
+| 200 | 1.24, 1.13 | 0.92, 0.90 |
+
+## Decision
+
+A member gets separate marks only when it has had none for 50 ms, or for 10 ms while writes are
+outstanding, since it may need them to admit more. The cost is that the last entry of a volume holds
+up the flusher for up to 60 ms instead of 20. That is 36 MB of a 2 GiB journal at the full rate, and
+well below the 300 ms after which the entry would be spilled. A longer delay would help only volumes
+whose rate is too low to matter.
