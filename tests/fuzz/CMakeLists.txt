@@ -19,6 +19,7 @@ set(cluster_sources fuzz_cluster.cc)
 set(wire_sources ${cluster_sources} mutating_proxy.cc)
 walbd_add_fuzzer(nbd ../unit/gateway/gateway_fixture.cc ../unit/gateway/memory_writer.cc
                  ../unit/gateway/nbd_test_client.cc)
+walbd_add_fuzzer(vhost ../unit/gateway/memory_writer.cc ../unit/gateway/vhost_user_fixture.cc)
 walbd_add_fuzzer(request ${wire_sources})
 walbd_add_fuzzer(reply ${wire_sources})
 walbd_add_fuzzer(disk ${cluster_sources})
