@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from urllib.parse import quote
 
 from .cluster import Cluster
@@ -61,7 +62,7 @@ def start_load(context: Context, load: Load, options: Command) -> Iterator[LoadG
         "--pattern", load.pattern, "--block-size", load.block_size,
         "--read-percent", load.read_percent, "--rate", load.rate, "--rate-limit", load.rate_limit,
         "--volume-zipf", load.volume_zipf, "--burst-volumes", load.burst_volumes,
-        "--threads", load.threads, *options]
+        "--threads", load.threads, *(["--vhost-user"] if load.uses_vhost_user else []), *options]
     with ThreadPoolExecutor(1) as executor, start_process(command) as process:
         assert process.stdout
         yield LoadGenerator(process, executor.submit(process.stdout.read))
@@ -89,8 +90,9 @@ def run_on_null_server(context: Context, load: Load) -> Json:
         wait_until(pid_path.exists, 10, "nbdkit listens")
         targets = [f"--uri=nbd+unix:///{index}?socket={quote(str(socket_path))}"
                    for index in range(load.volume_count)]
-        return run_load(context, load, [*targets, "--no-verify", "--warmup", 0.5,
-                                        "--duration", FLOOR_DURATION_SECONDS])
+        return run_load(context, replace(load, uses_vhost_user=False),
+                        [*targets, "--no-verify", "--warmup", 0.5,
+                         "--duration", FLOOR_DURATION_SECONDS])
 
 
 def extract_metrics(report: Json) -> dict[str, float]:

@@ -34,6 +34,7 @@ class Load:
     volume_zipf: float = 0
     burst_volumes: int = 0
     threads: int = 4
+    uses_vhost_user: bool = False
 
 
 @dataclass(frozen=True)

@@ -52,14 +52,30 @@ def measure_many_connections(context: Context, row: Row) -> Measurement:
     return measurement
 
 
-def measure_against_uniform(context: Context, row: Row) -> Measurement:
+def measure_with_reference(context: Context, row: Row,
+                           reference_load: Load) -> tuple[Measurement, Measurement]:
+    """Measures `reference_load` and then the row's on the same volumes. Returns the row's first."""
     context = replace(context, duration_seconds=context.duration_seconds / 2)
     with start_cluster(context, row.topology) as cluster:
-        uniform = measure_new_volumes(context, cluster, replace(row.load, pattern="uniform"))
+        reference = measure_new_volumes(context, cluster, reference_load)
         measurement = measure_load(context, cluster, row.load,
                                    build_checked_options(cluster, row.load, cluster.volume_names))
         verify_replicas(cluster, measurement)
-    merge_conditions(measurement, uniform)
+    merge_conditions(measurement, reference)
+    return measurement, reference
+
+
+def measure_against_nbd(context: Context, row: Row) -> Measurement:
+    measurement, nbd = measure_with_reference(context, row,
+                                              replace(row.load, uses_vhost_user=False))
+    nbd_mean_ms = measurement.metrics["nbd_write_mean_ms"] = nbd.metrics["write_mean_ms"]
+    measurement.metrics["mean_over_nbd"] = measurement.metrics["write_mean_ms"] / nbd_mean_ms
+    return measurement
+
+
+def measure_against_uniform(context: Context, row: Row) -> Measurement:
+    measurement, uniform = measure_with_reference(context, row,
+                                                  replace(row.load, pattern="uniform"))
     measurement.metrics["rate_over_uniform"] = (measurement.metrics["writes_per_second"]
                                                 / uniform.metrics["writes_per_second"])
     return measurement
