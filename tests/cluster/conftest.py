@@ -26,6 +26,8 @@ def pytest_addoption(parser):
                      help="the executable under test; nbd_history and power_cut_fs are beside it")
     parser.addoption("--log-directory", type=Path, help="where to copy the logs of failed tests")
     parser.addoption("--fault-count", type=int, default=25, help="faults per randomized test")
+    parser.addoption("--postgresql", action="store_true",
+                     help="also run the guest tests that need the package postgresql-15")
 
 
 def pytest_runtest_setup(item):
