@@ -94,6 +94,12 @@ int64_t TmpfsDevice::MakeSystemCall(const FileOperation& operation) const {
   }
   const FileOperation::Vectors vectors = operation.GetVectors();
   const auto vector_count = static_cast<int>(vectors.size());
+  // The scalar calls are cheaper, and RWF_DSYNC has no effect on tmpfs.
+  if (vector_count == 1) {
+    const auto [bytes, size] = vectors.front();
+    return operation.type == Type::kRead ? ::pread(GetDescriptor(), bytes, size, offset)
+                                         : ::pwrite(GetDescriptor(), bytes, size, offset);
+  }
   if (operation.type == Type::kRead) {
     return ::preadv(GetDescriptor(), vectors.data(), vector_count, offset);
   }

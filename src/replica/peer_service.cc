@@ -51,8 +51,10 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
   if (!status) co_return std::unexpected(std::move(status.error()));
   ListBlocksReply reply;
   if (request.changed_after_seq && *request.changed_after_seq <= request.min_commit_seq) {
-    std::optional<BlockList> changed = core_.log.ListChangedBlocks(
-        *request.changed_after_seq, request.min_commit_seq, request.first_block);
+    Future<std::optional<BlockList>> listed;
+    core_.log.ListChangedBlocks(*request.changed_after_seq, request.min_commit_seq,
+                                request.first_block, listed.MakeCallback());
+    std::optional<BlockList> changed = co_await listed;
     reply.is_incremental = changed.has_value();
     if (changed) reply.blocks = std::move(*changed);
   }

@@ -76,17 +76,16 @@ struct JournalState {
   }
 };
 
+// ReplicaCheckpoints follow it until the record ends. A replica may have several.
 struct Checkpoint {
   // A snapshot lists every replica in full. Its checksum updates are still only changes.
   bool is_snapshot = false;
   JournalState journal;
   std::vector<uint64_t> deleted_replica_ids;  // Applied first.
-  std::vector<ReplicaCheckpoint> replicas;
   std::vector<ChecksumUpdate> checksum_updates;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.is_snapshot, self.journal, self.deleted_replica_ids, self.replicas,
-          self.checksum_updates);
+    visit(self.is_snapshot, self.journal, self.deleted_replica_ids, self.checksum_updates);
   }
 };
 

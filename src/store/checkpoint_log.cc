@@ -4,14 +4,18 @@
 #include <array>
 #include <utility>
 
-#include "store/sealed_record.h"
-
 namespace walbd {
 namespace {
 
 // Compaction may add this fraction to the bytes that checkpoints write.
 constexpr uint64_t kLogBytesPerCompactionByte = 2;
 constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
+
+uint64_t GetTotalSize(const BufferList& buffers) {
+  uint64_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
 
 }  // namespace
 
@@ -60,7 +64,7 @@ Task<> CheckpointLog::WriteRoot(uint64_t position) {
   root_position_ = position;
 }
 
-Task<std::optional<Checkpoint>> CheckpointLog::ReadCheckpoint(size_t mirror, Buffer& record) {
+Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(size_t mirror, Buffer& record) {
   const RingRegion region = superblock_.GetCheckpointLog(mirror);
   record = co_await device_.ReadRing(region, written_position_, kBlockSize);
   const std::optional<Envelope> envelope =
@@ -69,14 +73,9 @@ Task<std::optional<Checkpoint>> CheckpointLog::ReadCheckpoint(size_t mirror, Buf
   const uint64_t size = envelope->GetPaddedSize();
   if (size > kBlockSize) record = co_await device_.ReadRing(region, written_position_, size);
   const std::optional<ByteSpan> body = UnsealRecord(record.span(), kCheckpointMagic);
-  uint64_t salt = 0;
-  uint64_t position = 0;
-  Checkpoint checkpoint;
-  if (!body || !Decode(*body, salt, position, checkpoint) || salt != superblock_.salt ||
-      position != written_position_) {
-    co_return std::nullopt;
-  }
-  co_return checkpoint;
+  constexpr size_t kPrefixSize = 2 * sizeof(uint64_t);
+  if (!body || body->size() < kPrefixSize || !StartsCheckpoint(record)) co_return std::nullopt;
+  co_return body->subspan(kPrefixSize);
 }
 
 bool CheckpointLog::StartsCheckpoint(const Buffer& record) const {
@@ -86,7 +85,7 @@ bool CheckpointLog::StartsCheckpoint(const Buffer& record) const {
   return salt == superblock_.salt && position == written_position_;
 }
 
-Task<Status> CheckpointLog::Recover(std::function<Status(Checkpoint&)> apply) {
+Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, ByteSpan)> apply) {
   const std::optional<uint64_t> root_position = co_await ReadRoot();
   if (!root_position)
     co_return MakeError(ErrorCode::kCorruption, "both checkpoint roots are damaged");
@@ -94,12 +93,14 @@ Task<Status> CheckpointLog::Recover(std::function<Status(Checkpoint&)> apply) {
   written_position_ = root_position_;
   while (true) {
     std::array<Buffer, 2> records;
-    std::optional<Checkpoint> first = co_await ReadCheckpoint(0, records[0]);
-    std::optional<Checkpoint> second = co_await ReadCheckpoint(1, records[1]);
-    std::optional<Checkpoint>& checkpoint = first ? first : second;
+    const std::optional<ByteSpan> first = co_await ReadCheckpoint(0, records[0]);
+    const std::optional<ByteSpan> second = co_await ReadCheckpoint(1, records[1]);
     const bool is_at_root = written_position_ == root_position_;
-    if (!checkpoint && !is_at_root && !StartsCheckpoint(records[1])) break;
-    if (!checkpoint || (is_at_root && !checkpoint->is_snapshot)) {
+    if (!first && !second && !is_at_root && !StartsCheckpoint(records[1])) break;
+    Decoder decoder(first.value_or(second.value_or(ByteSpan())));
+    Checkpoint checkpoint;
+    decoder(checkpoint);
+    if (!decoder.IsValid() || (is_at_root && !checkpoint.is_snapshot)) {
       co_return MakeError(ErrorCode::kCorruption,
                           "both copies of the checkpoint at position {} are damaged",
                           written_position_);
@@ -107,13 +108,15 @@ Task<Status> CheckpointLog::Recover(std::function<Status(Checkpoint&)> apply) {
     const Buffer& record = records[first ? 0 : 1];
     if (!first || !second) {
       loop_.CountEvent("store.checkpoint_mirror_repaired");
-      co_await WriteMirror(first ? 1 : 0, record);
+      const BufferList copy = {record};
+      co_await WriteMirror(first ? 1 : 0, copy);
     }
-    if (checkpoint->is_snapshot) {
+    if (checkpoint.is_snapshot) {
       snapshot_position_ = written_position_;
       snapshot_size_ = record.size();
     }
-    if (Status applied = apply(*checkpoint); !applied) co_return applied;
+    if (Status applied = apply(checkpoint, decoder.GetRemainingBytes()); !applied)
+      co_return applied;
     written_position_ += record.size();
   }
   prepared_position_ = written_position_;
@@ -134,36 +137,48 @@ bool CheckpointLog::NeedsSnapshot() const {
                         superblock_.checkpoint_log_size / 8);
 }
 
-Buffer CheckpointLog::Prepare(const Checkpoint& checkpoint) {
-  Buffer record = SealRecord(kCheckpointMagic, superblock_.salt, prepared_position_, checkpoint);
-  if (checkpoint.is_snapshot) {
+RecordBuilder& CheckpointLog::StartRecord(const Checkpoint& checkpoint) {
+  builder_.Append(superblock_.salt, prepared_position_, checkpoint);
+  return builder_;
+}
+
+Task<BufferList> CheckpointLog::FinishRecord(bool is_snapshot, WorkPacer& pacer) {
+  BufferList record = co_await builder_.Seal(kCheckpointMagic, pacer);
+  if (is_snapshot) {
     snapshot_position_ = prepared_position_;
-    snapshot_size_ = record.size();
+    snapshot_size_ = GetTotalSize(record);
   }
-  prepared_position_ += record.size();
-  return record;
+  prepared_position_ += GetTotalSize(record);
+  co_return record;
 }
 
-Task<> CheckpointLog::WriteMirror(size_t mirror, Buffer record) {
-  written_bytes_ += record.size();
-  Future<> written;
-  device_.WriteRing(superblock_.GetCheckpointLog(mirror), written_position_, {record},
-                    written.MakeCallback());
-  co_await written;
+Task<> CheckpointLog::WriteMirror(size_t mirror, const BufferList& record) {
+  uint64_t position = written_position_;
+  for (const Buffer& chunk : record) {
+    // A device in memory would otherwise complete them all in one loop iteration.
+    if (position > written_position_) co_await Sleep(loop_, Duration::zero());
+    Future<> written;
+    device_.WriteRing(superblock_.GetCheckpointLog(mirror), position, {chunk},
+                      written.MakeCallback());
+    co_await written;
+    position += chunk.size();
+    written_bytes_ += chunk.size();
+  }
 }
 
-Task<> CheckpointLog::Write(Buffer record) {
+Task<> CheckpointLog::Write(BufferList record) {
   const uint64_t log_size = superblock_.checkpoint_log_size;
-  const uint64_t end_position = written_position_ + record.size();
+  const uint64_t size = GetTotalSize(record);
+  const uint64_t end_position = written_position_ + size;
   // While compacting, half of the log stays free for the next snapshot.
   const auto must_wait = [&] {
     return end_position - root_position_ > log_size ||
            end_position - snapshot_position_ > log_size / 2;
   };
   while (tasks_.GetTaskCount() > 0 && must_wait()) co_await compacted_.Wait();
-  if (record.size() > log_size / 2 || end_position - root_position_ > log_size) {
-    device_.Fail({ErrorCode::kNoSpace,
-                  fmt::format("a checkpoint of {} bytes does not fit its log", record.size())});
+  if (size > log_size / 2 || end_position - root_position_ > log_size) {
+    device_.Fail(
+        {ErrorCode::kNoSpace, fmt::format("a checkpoint of {} bytes does not fit its log", size)});
   }
   // One mirror at a time: if the second has any part of the record, the first has all of it.
   for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {

@@ -7,6 +7,7 @@
 #include "store/checkpoint_format.h"
 #include "store/checksum_table.h"
 #include "store/device_io.h"
+#include "store/sealed_record.h"
 
 namespace walbd {
 
@@ -20,26 +21,30 @@ class CheckpointLog {
   CheckpointLog(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
                 ChecksumTable& table);
 
-  // Passes each checkpoint to `apply`, in order, and repairs a mirror that lacks one.
-  Task<Status> Recover(std::function<Status(Checkpoint&)> apply);
+  // Passes each checkpoint to `apply`, in order, with the encoding of its ReplicaCheckpoints, and
+  // repairs a mirror that lacks one.
+  Task<Status> Recover(std::function<Status(const Checkpoint&, ByteSpan)> apply);
   // Resumes a compaction that a crash interrupted.
   void ResumeCompaction();
 
   // Whether the next checkpoint must be a snapshot.
   bool NeedsSnapshot() const;
-  // Gives `checkpoint` the next position. Its record must be passed to Write, in the same order.
-  Buffer Prepare(const Checkpoint& checkpoint);
-  Task<> Write(Buffer record);
+  // Starts the record of the next checkpoint. The caller appends the ReplicaCheckpoints.
+  RecordBuilder& StartRecord(const Checkpoint& checkpoint);
+  // The result must be passed to Write, in the same order.
+  Task<BufferList> FinishRecord(bool is_snapshot, WorkPacer& pacer);
+  Task<> Write(BufferList record);
 
   uint64_t GetDurablePosition() const { return written_position_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
 
  private:
   Task<std::optional<uint64_t>> ReadRoot();
-  Task<std::optional<Checkpoint>> ReadCheckpoint(size_t mirror, Buffer& record);
+  // Returns the body, after the salt and position, if `record` is a valid checkpoint.
+  Task<std::optional<ByteSpan>> ReadCheckpoint(size_t mirror, Buffer& record);
   // Whether `record`, which may be damaged, was written at the position that recovery has reached.
   bool StartsCheckpoint(const Buffer& record) const;
-  Task<> WriteMirror(size_t mirror, Buffer record);
+  Task<> WriteMirror(size_t mirror, const BufferList& record);
   Task<> WriteRoot(uint64_t position);
   Task<> Compact(uint64_t snapshot_position);
 
@@ -53,6 +58,7 @@ class CheckpointLog {
   uint64_t written_position_ = 0;
   uint64_t prepared_position_ = 0;
   uint64_t written_bytes_ = 0;
+  RecordBuilder builder_;
   Condition compacted_;
   TaskGroup tasks_;
 };

@@ -9,57 +9,73 @@ namespace walbd {
 namespace {
 
 constexpr size_t kMaxDiscardExtents = 4;  // Discarding on tmpfs occupies the thread.
+// A snapshot lists a replica in pieces of this many mappings or ranges.
+constexpr size_t kMaxPieceSize = 2048;
+constexpr uint64_t kMappingsPerWorkUnit = 4;
 
-ReplicaCheckpoint TakeChanges(ReplicaRecord& replica) {
-  ReplicaCheckpoint changes = std::exchange(replica.base.changes, {});
+void AppendChanges(ReplicaRecord& replica, RecordBuilder& builder) {
+  ReplicaCheckpoint& changes = replica.base.changes;
   changes.replica_id = replica.id;
   changes.flushed_seq = replica.base.flushed_seq;
   changes.flushed_epoch = replica.base.flushed_epoch;
   changes.changed_after_seq = replica.base.changed_after_seq;
-  return changes;
+  builder.Append(changes);
+  changes = {};
 }
 
 }  // namespace
 
-void Checkpointer::Add(RoundResult round) {
+Task<> Checkpointer::Add(RoundResult round) {
+  WorkPacer& pacer = core_.flush_pacer;
   Checkpoint& checkpoint = round.checkpoint;
   checkpoint.journal = core_.flushed_state;
-  if (core_.checkpoints.NeedsSnapshot()) {
-    AddSnapshot(checkpoint);
+  checkpoint.is_snapshot = core_.checkpoints.NeedsSnapshot();
+  RecordBuilder& builder = core_.checkpoints.StartRecord(checkpoint);
+  if (checkpoint.is_snapshot) {
+    size_t range_budget = core_.superblock.checkpoint_log_size / 16 / GetEncodedSize(BlockRange());
+    for (const auto& replica : core_.replicas) {
+      if (replica->base.exists) co_await AppendSnapshot(*replica, builder, range_budget);
+    }
   } else {
     for (ReplicaRecord* replica : round.changed_replicas) {
-      checkpoint.replicas.push_back(TakeChanges(*replica));
+      AppendChanges(*replica, builder);
+      if (pacer.CountWork(1)) co_await pacer.Yield();
     }
   }
-  Buffer record = core_.checkpoints.Prepare(checkpoint);
+  BufferList record = co_await core_.checkpoints.FinishRecord(checkpoint.is_snapshot, pacer);
   checkpoint = {.journal = core_.flushed_state};
   pending_.push_back({std::move(record), std::move(round)});
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(FinishRounds());
 }
 
-void Checkpointer::AddSnapshot(Checkpoint& checkpoint) {
-  checkpoint.is_snapshot = true;
-  checkpoint.deleted_replica_ids.clear();
-  size_t range_budget = core_.superblock.checkpoint_log_size / 16 / GetEncodedSize(BlockRange());
-  for (const auto& replica : core_.replicas) {
-    ReplicaRecord::Base& base = replica->base;
-    if (!base.exists) continue;
-    BlockList changed = ListRanges(base.changed_blocks, 0, base.settings.block_count, range_budget);
-    if (changed.end_block < base.settings.block_count) {
+// While it yields, only a release changes the base state. That empties the change record, which the
+// next piece or checkpoint records.
+Task<> Checkpointer::AppendSnapshot(ReplicaRecord& replica, RecordBuilder& builder,
+                                    size_t& range_budget) {
+  WorkPacer& pacer = core_.flush_pacer;
+  ReplicaRecord::Base& base = replica.base;
+  base.changes = {.settings = base.settings, .spill = base.spill};
+  std::optional<uint32_t> index = replica.extents.FindNextIndex(0);
+  for (uint64_t block = 0; index || block < base.settings.block_count;) {
+    std::vector<ExtentMapping>& mappings = base.changes.mappings;
+    for (; index && mappings.size() < kMaxPieceSize;
+         index = replica.extents.FindNextIndex(*index + 1)) {
+      const MappedExtent& mapped = *replica.extents.Find(*index);
+      if (mapped.is_checkpointed) mappings.push_back({*index, mapped.extent});
+    }
+    BlockList changed =
+        ListRanges(base.changed_blocks, block, base.settings.block_count, kMaxPieceSize);
+    block = changed.end_block;
+    const uint64_t work = 1 + mappings.size() / kMappingsPerWorkUnit + changed.ranges.size();
+    if (changed.ranges.size() > range_budget) {
       core_.loop.CountEvent("store.change_record_dropped");  // A resync then compares hashes.
-      base.changed_blocks = Roaring();
-      base.changed_after_seq = base.flushed_seq;
-      changed.ranges.clear();
+      replica.ClearChangeRecord(base.flushed_seq);
+    } else {
+      range_budget -= changed.ranges.size();
+      base.changes.changed_blocks = std::move(changed.ranges);
     }
-    range_budget -= changed.ranges.size();
-    base.changes = {.settings = base.settings,
-                    .spill = base.spill,
-                    .changed_blocks = std::move(changed.ranges)};
-    for (const auto& [logical_index, mapped] : replica->extents) {
-      if (mapped.is_checkpointed) base.changes.mappings.push_back({logical_index, mapped.extent});
-    }
-    std::ranges::sort(base.changes.mappings, {}, &ExtentMapping::logical_index);
-    checkpoint.replicas.push_back(TakeChanges(*replica));
+    AppendChanges(replica, builder);
+    if (pacer.CountWork(work)) co_await pacer.Yield();
   }
 }
 

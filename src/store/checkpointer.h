@@ -11,7 +11,7 @@ namespace walbd {
 
 // What a flush round leaves to be made durable, and what may be reused afterwards.
 struct RoundResult {
-  Checkpoint checkpoint;  // Without its replicas.
+  Checkpoint checkpoint;
   std::vector<ReplicaRecord*> changed_replicas;
   bool needs_sync = false;
   std::vector<uint32_t> freed_extents;
@@ -27,8 +27,8 @@ class Checkpointer {
   Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished)
       : core_(core), on_finished_(std::move(on_finished)), finished_(core.loop) {}
 
-  // Encodes the checkpoint from the replicas' current base state.
-  void Add(RoundResult round);
+  // Encodes the checkpoint from the replicas' base state. No other round may run meanwhile.
+  Task<> Add(RoundResult round);
   size_t GetPendingCount() const { return pending_.size(); }
   // Of the last sync and checkpoint write.
   Duration GetLastDuration() const { return last_duration_; }
@@ -36,11 +36,12 @@ class Checkpointer {
 
  private:
   struct Pending {
-    Buffer record;
+    BufferList record;
     RoundResult round;
   };
 
-  void AddSnapshot(Checkpoint& checkpoint);
+  // `range_budget` limits the ranges of all change records together.
+  Task<> AppendSnapshot(ReplicaRecord& replica, RecordBuilder& builder, size_t& range_budget);
   Task<> FinishRounds();
   Task<> FreeExtents(std::vector<uint32_t> extents);
 

@@ -10,14 +10,15 @@
 namespace walbd {
 namespace {
 
-// The work between two yields grows with the appends of one loop iteration. A fixed amount lets the
-// flusher fall behind a saturated thread, and its data then leaves the processor's cache.
-constexpr uint64_t kWorkPerYield = 1024;
-constexpr uint64_t kWorkPerAppendedBlock = 8;
-constexpr uint64_t kMaxWorkPerYield = 8192;
 constexpr uint64_t kMaxWriteSize = 512 * kKiB;
 // Bounds how long a journal write can queue behind the flusher in the device.
 constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
+// The most writes that are sorted in one step.
+constexpr ptrdiff_t kMaxSortSize = 2048;
+// The blocks of a discard that are planned in one step.
+constexpr uint32_t kMaxDiscardBlocks = 1024 * kExtentBlocks;
+// Replicas that are in no round free their entries this many times in a lap of the journal.
+constexpr uint64_t kSweepsPerJournal = 32;
 
 }  // namespace
 
@@ -26,7 +27,7 @@ void FlushRound::AddBatch(const Batch& batch) {
   for (const Batch::Touch& touch : batch.touches) AddReplica(*touch.replica);
   for (const auto& [replica, record] : batch.controls) {
     if (record.kind == RecordKind::kDelete) {
-      RemoveReplica(*replica);
+      deleted_replicas_.push_back(replica->shared_from_this());
     } else if (replica != nullptr) {
       replica->ApplyToBase(record);
     } else if (record.kind == RecordKind::kSuspectBoot) {
@@ -40,13 +41,21 @@ void FlushRound::AddBatch(const Batch& batch) {
 }
 
 void FlushRound::AddReplica(ReplicaRecord& replica) {
-  if (!std::exchange(replica.is_in_round, true)) work_.push_back({replica.shared_from_this()});
+  if (!std::exchange(replica.is_in_round, true)) work_.push_back({&replica});
 }
 
 // A deleted replica is flushed like any other until here: a crash could still bring it back.
-void FlushRound::RemoveReplica(ReplicaRecord& replica) {
-  for (const auto& [logical_index, mapped] : replica.extents)
-    result_.freed_extents.push_back(mapped.extent);
+Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
+  const ExtentMap& extents = replica.extents;
+  for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1)) {
+    result_.freed_extents.push_back(extents.Find(*index)->extent);
+    if (pacer_.CountWork(1)) co_await pacer_.Yield();
+  }
+  while (replica.TryFreeEntry(UINT64_MAX) || replica.flushed_seq < replica.commit_seq) {
+    if (replica.flushed_seq < replica.commit_seq)
+      replica.dirty_map.Remove(replica.GetEntry(++replica.flushed_seq).entry);
+    if (pacer_.CountWork(1)) co_await pacer_.Yield();
+  }
   for (const uint32_t extent : replica.base.spill.extents) result_.freed_extents.push_back(extent);
   result_.freed_spill_extent_count += replica.base.spill.extents.size();
   replica.base.exists = false;
@@ -57,43 +66,41 @@ void FlushRound::RemoveReplica(ReplicaRecord& replica) {
   core_.replicas.remove(replica.shared_from_this());
 }
 
-bool FlushRound::CountWork(uint64_t unit_count) {
-  unyielded_work_ += unit_count;
-  const uint64_t appended_count = core_.statistics.appended_blocks - appended_blocks_at_yield_;
-  if (unyielded_work_ <
-      kWorkPerYield + std::min(kWorkPerAppendedBlock * appended_count, kMaxWorkPerYield))
-    return false;
-  unyielded_work_ = 0;
-  appended_blocks_at_yield_ = core_.statistics.appended_blocks;
-  return true;
-}
-
 Task<> FlushRound::Run() {
+  for (const auto& replica : deleted_replicas_) co_await RemoveReplica(*replica);
   for (ReplicaWork& work : work_) work.replica->is_in_round = false;
   std::erase_if(work_, [](const ReplicaWork& work) { return !work.replica->base.exists; });
   for (ReplicaWork& work : work_) SelectEntries(work);
+  co_await PlanEntries();
   for (ReplicaWork& work : work_) {
-    co_await PlanEntries(work);
-    co_await PlanSpill(work);
+    if (!std::ranges::equal(work.unstable_entries, work.replica->base.spill.entries, {},
+                            &LogEntry::position, &LogEntry::position)) {
+      co_await PlanSpill(work);
+    }
+    const size_t write_count = writes_.size();
     PlanCopies(work);
+    if (pacer_.CountWork(writes_.size() - write_count)) co_await pacer_.Yield();
   }
   OperationCounter earlier_reads = std::exchange(core_.block_reads, {});
+  co_await SortWrites();
   co_await earlier_reads.WaitUntilAtMost(0);
   co_await WriteBlocks();
   for (const ChecksumUpdate& update : result_.checkpoint.checksum_updates) {
     core_.checksums.Apply(update);
-    if (CountWork(1)) co_await Sleep(core_.loop, Duration::zero());
+    if (pacer_.CountWork(update.count > 1 ? 8 : 1)) co_await pacer_.Yield();
   }
+  co_await RetireEntries();
+  result_.changed_replicas.reserve(work_.size());
   for (ReplicaWork& work : work_) {
-    co_await RetireEntries(work);
-    co_await FreeEmptyExtents(*work.replica);
+    if (!work.replica->possibly_empty_indexes.empty()) co_await FreeEmptyExtents(*work.replica);
     CollectCallbacks(work);
-    result_.changed_replicas.push_back(work.replica.get());
+    result_.changed_replicas.push_back(work.replica);
   }
-  for (const auto& replica : core_.replicas)
-    replica->FreeEntries(core_.journal.GetIntactPosition());
+  const uint64_t sweep_size = core_.superblock.journal_size / kSweepsPerJournal;
+  if (start_position_ / sweep_size != core_.flushed_state.position / sweep_size)
+    co_await FreeIdleEntries();
   ReportProgress(1);
-  checkpointer_.Add(std::move(result_));
+  co_await checkpointer_.Add(std::move(result_));
 }
 
 void FlushRound::ReportProgress(double fraction) {
@@ -128,20 +135,32 @@ void FlushRound::SelectEntries(ReplicaWork& work) const {
   if (work.flush_through_seq <= replica.flushed_seq) work.flush_through_seq = 0;
 }
 
-Task<> FlushRound::PlanEntries(ReplicaWork& work) {
-  ReplicaRecord& replica = *work.replica;
-  for (uint64_t seq = replica.flushed_seq + 1; seq <= work.flush_through_seq; ++seq) {
-    const LogEntry& entry = replica.GetEntry(seq).entry;
-    cost_ += entry.GetCost();
-    if (entry.kind == EntryKind::kZero) PlanDiscard(replica, entry.blocks);
-    for (size_t index = 0; index < entry.checksums.size(); ++index) {
-      // Recovery also knows a newer stable version, so this one is never needed.
-      const uint64_t newest_seq = replica.dirty_map.Find(entry.blocks.first + index);
-      if (newest_seq > seq && newest_seq <= replica.stable_seq) continue;
-      PlanWrite(replica, entry.blocks.first + index, entry.checksums[index], entry.payload,
-                index * kBlockSize);
+Task<> FlushRound::PlanEntries() {
+  for (const ReplicaWork& work : work_) {
+    ReplicaRecord& replica = *work.replica;
+    for (uint64_t seq = replica.flushed_seq + 1; seq <= work.flush_through_seq; ++seq) {
+      const StoredEntry& stored = replica.GetEntry(seq);
+      const LogEntry& entry = stored.entry;
+      cost_ += entry.GetCost();
+      if (entry.kind == EntryKind::kZero) co_await PlanZeroEntry(replica, entry.blocks);
+      const bool may_be_superseded = stored.is_superseded || replica.dirty_map.HasZeros();
+      for (size_t index = 0; index < entry.checksums.size(); ++index) {
+        const uint64_t block = entry.blocks.first + index;
+        // Recovery also knows a newer stable version, so this one is never needed.
+        const uint64_t newest_seq = may_be_superseded ? replica.dirty_map.Find(block) : seq;
+        if (newest_seq > seq && newest_seq <= replica.stable_seq) continue;
+        PlanWrite(replica, block, entry.checksums[index], entry.payload, index * kBlockSize);
+      }
+      if (pacer_.CountWork(entry.GetCost())) co_await pacer_.Yield();
     }
-    if (CountWork(entry.GetCost())) co_await Sleep(core_.loop, Duration::zero());
+  }
+}
+
+Task<> FlushRound::PlanZeroEntry(ReplicaRecord& replica, BlockRange blocks) {
+  for (uint64_t first = blocks.first, end = 0; first < blocks.GetEnd(); first = end) {
+    end = std::min(RoundUp(first + 1, kMaxDiscardBlocks), blocks.GetEnd());
+    PlanDiscard(replica, {first, static_cast<uint32_t>(end - first)});
+    if (pacer_.CountWork((end - first) / kExtentBlocks)) co_await pacer_.Yield();
   }
 }
 
@@ -151,12 +170,13 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
   const auto index = static_cast<uint16_t>(block % kExtentBlocks);
   MappedExtent& mapped = core_.MapExtent(replica, logical_index);
   std::vector<ChecksumUpdate>& updates = result_.checkpoint.checksum_updates;
-  if (!std::exchange(mapped.is_checkpointed, true)) {
+  if (!mapped.is_checkpointed) {
+    mapped.is_checkpointed = true;
     replica.base.changes.mappings.push_back({logical_index, mapped.extent});
     updates.push_back({mapped.extent, 0, kExtentBlocks, kHoleChecksum});
   }
   updates.push_back({mapped.extent, index, 1, checksum});
-  discarded_extents_.erase(mapped.extent);
+  if (!discarded_extents_.isEmpty()) discarded_extents_.remove(mapped.extent);
   AddBlockWrite(mapped.extent, index, source, source_offset);
 }
 
@@ -170,25 +190,20 @@ void FlushRound::AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& so
 
 void FlushRound::PlanDiscard(ReplicaRecord& replica, BlockRange blocks) {
   VisitExtents(blocks, [&](uint32_t logical_index, uint16_t index, uint16_t count) {
-    const auto mapped = replica.extents.find(logical_index);
-    if (mapped == replica.extents.end()) return;
+    const MappedExtent* mapped = replica.extents.Find(logical_index);
+    if (mapped == nullptr) return;
     // Repeated discards of a whole extent add nothing until it is written again.
-    if (discarded_extents_.contains(mapped->second.extent)) return;
-    if (count == kExtentBlocks) discarded_extents_.insert(mapped->second.extent);
+    if (discarded_extents_.contains(mapped->extent)) return;
+    if (count == kExtentBlocks) discarded_extents_.add(mapped->extent);
     replica.possibly_empty_indexes.push_back(logical_index);
-    if (!mapped->second.is_checkpointed) return;
-    result_.checkpoint.checksum_updates.push_back(
-        {mapped->second.extent, index, count, kHoleChecksum});
+    if (!mapped->is_checkpointed) return;
+    result_.checkpoint.checksum_updates.push_back({mapped->extent, index, count, kHoleChecksum});
   });
 }
 
 // A changed spill is written whole to new extents. The old ones are freed by the checkpoint.
 Task<> FlushRound::PlanSpill(ReplicaWork& work) {
   ReplicaRecord::Base& base = work.replica->base;
-  if (std::ranges::equal(work.unstable_entries, base.spill.entries, {}, &LogEntry::position,
-                         &LogEntry::position)) {
-    co_return;
-  }
   if (!work.unstable_entries.empty()) {
     core_.loop.CountEvent("store.spill");
     co_await checkpointer_.WaitUntilIdle();  // It frees the spill before the last.
@@ -207,6 +222,7 @@ Task<> FlushRound::PlanSpill(ReplicaWork& work) {
     }
   }
   base.changes.spill = base.spill;
+  if (pacer_.CountWork(slot)) co_await pacer_.Yield();
 }
 
 void FlushRound::PlanCopies(ReplicaWork& work) {
@@ -220,7 +236,7 @@ void FlushRound::PlanCopies(ReplicaWork& work) {
     }
     for (const BlockRange& range : request.GetWrittenRanges()) {
       VisitExtents(range, [&](uint32_t logical_index, uint16_t, uint16_t) {
-        if (replica.extents.contains(logical_index)) return;
+        if (replica.extents.Find(logical_index) != nullptr) return;
         core_.MapExtent(replica, logical_index);
         replica.possibly_empty_indexes.push_back(logical_index);  // Its copies may all be dropped.
       });
@@ -245,10 +261,27 @@ void FlushRound::PlanCopies(ReplicaWork& work) {
   }
 }
 
-Task<> FlushRound::WriteBlocks() {
-  std::ranges::sort(writes_, [](const BlockWrite& left, const BlockWrite& right) {
+Task<> FlushRound::SortWrites() {
+  const auto is_before = [](const BlockWrite& left, const BlockWrite& right) {
     return std::tie(left.offset, right.order) < std::tie(right.offset, left.order);
-  });
+  };
+  // A quicksort that can yield: each range is split at its median until it is small.
+  absl::InlinedVector<std::span<BlockWrite>, 8> ranges = {writes_};
+  while (!ranges.empty()) {
+    const std::span<BlockWrite> range = ranges.back();
+    ranges.pop_back();
+    if (std::ssize(range) <= kMaxSortSize) {
+      std::ranges::sort(range, is_before);
+    } else {
+      std::ranges::nth_element(range, range.begin() + std::ssize(range) / 2, is_before);
+      ranges.push_back(range.first(range.size() / 2));
+      ranges.push_back(range.subspan(range.size() / 2));
+    }
+    if (pacer_.CountWork(range.size() / 2)) co_await pacer_.Yield();
+  }
+}
+
+Task<> FlushRound::WriteBlocks() {
   const auto superseded = std::ranges::unique(writes_, {}, &BlockWrite::offset);
   writes_.erase(superseded.begin(), superseded.end());
   result_.needs_sync = !writes_.empty();
@@ -285,44 +318,41 @@ Task<> FlushRound::WriteBlocks() {
   co_await flushers.WaitUntilAtMost(0);
 }
 
-Task<> FlushRound::RetireEntries(ReplicaWork& work) {
-  ReplicaRecord& replica = *work.replica;
-  while (replica.flushed_seq < work.flush_through_seq) {
-    StoredEntry& stored = replica.GetEntry(replica.flushed_seq + 1);
-    LogEntry& entry = stored.entry;
-    for (size_t index = 0; stored.has_damage && index < entry.checksums.size(); ++index) {
-      const uint64_t block = entry.blocks.first + index;
-      if (replica.dirty_map.Find(block) == entry.position.seq &&
-          ComputeBlockChecksum(entry.payload.data() + index * kBlockSize) !=
-              entry.checksums[index]) {
-        replica.damaged_blocks.push_back(block);
-      }
+Task<> FlushRound::RetireEntries() {
+  for (const ReplicaWork& work : work_) {
+    ReplicaRecord& replica = *work.replica;
+    while (replica.flushed_seq < work.flush_through_seq) {
+      if (pacer_.CountWork(replica.RetireEntry())) co_await pacer_.Yield();
     }
-    replica.dirty_map.Remove(entry);
-    replica.ReleaseExtents(entry);
-    replica.RecordChange(entry);
-    if (entry.kind == EntryKind::kEpochStart) replica.base.flushed_epoch = MakeEpochRecord(entry);
-    entry.payload = Buffer();
-    replica.base.flushed_seq = ++replica.flushed_seq;
-    if (CountWork(entry.GetCost())) co_await Sleep(core_.loop, Duration::zero());
+    replica.ReportDamagedBlocks();
+    while (replica.TryFreeEntry(core_.journal.GetIntactPosition())) {
+      if (pacer_.CountWork(1)) co_await pacer_.Yield();
+    }
   }
-  replica.ReportDamagedBlocks();
+}
+
+Task<> FlushRound::FreeIdleEntries() {
+  for (const auto& replica : core_.replicas) {
+    while (replica->TryFreeEntry(core_.journal.GetIntactPosition())) {
+      if (pacer_.CountWork(1)) co_await pacer_.Yield();
+    }
+  }
 }
 
 Task<> FlushRound::FreeEmptyExtents(ReplicaRecord& replica) {
   for (const uint32_t logical_index : std::exchange(replica.possibly_empty_indexes, {})) {
-    if (CountWork(1)) co_await Sleep(core_.loop, Duration::zero());
-    if (!replica.extents.contains(logical_index)) continue;
-    const uint32_t extent = replica.extents.at(logical_index).extent;
-    co_await core_.checksums.Load(extent);
-    const MappedExtent mapped = replica.extents.at(logical_index);
+    if (pacer_.CountWork(8)) co_await pacer_.Yield();
+    const MappedExtent* mapped = replica.extents.Find(logical_index);
+    if (mapped == nullptr) continue;
+    co_await core_.checksums.Load(mapped->extent);
     const auto is_hole = [](uint32_t checksum) { return checksum == kHoleChecksum; };
-    if (mapped.pending_write_count > 0 ||
-        !std::ranges::all_of(*core_.checksums.Find(extent), is_hole))
+    if (mapped->pending_write_count > 0 ||
+        !std::ranges::all_of(*core_.checksums.Find(mapped->extent), is_hole))
       continue;
-    if (mapped.is_checkpointed) replica.base.changes.mappings.push_back({logical_index, kNoExtent});
-    replica.extents.erase(logical_index);
-    result_.freed_extents.push_back(extent);
+    if (mapped->is_checkpointed)
+      replica.base.changes.mappings.push_back({logical_index, kNoExtent});
+    result_.freed_extents.push_back(mapped->extent);
+    replica.extents.Erase(logical_index);
   }
 }
 
@@ -334,9 +364,10 @@ void FlushRound::CollectCallbacks(ReplicaWork& work) {
   }
   std::erase_if(work.replica->flush_requests, [&](FlushRequest& request) {
     if (request.seq > work.replica->flushed_seq) return false;
-    AddCallback([replica = work.replica, done = std::move(request.done)]() mutable {
-      if (!replica->is_deleted) done();
-    });
+    AddCallback(
+        [replica = work.replica->shared_from_this(), done = std::move(request.done)]() mutable {
+          if (!replica->is_deleted) done();
+        });
     return true;
   });
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -38,7 +36,7 @@ class FlushRound {
 
  private:
   struct ReplicaWork {
-    std::shared_ptr<ReplicaRecord> replica;
+    ReplicaRecord* replica = nullptr;
     uint64_t flush_through_seq = 0;
     std::vector<LogEntry> unstable_entries;
     std::vector<BlockCopyRequest> copies;
@@ -51,32 +49,33 @@ class FlushRound {
     const Buffer* source = nullptr;
   };
 
-  void RemoveReplica(ReplicaRecord& replica);
+  Task<> RemoveReplica(ReplicaRecord& replica);
   void SelectEntries(ReplicaWork& work) const;
-  Task<> PlanEntries(ReplicaWork& work);
+  Task<> PlanEntries();
+  Task<> PlanZeroEntry(ReplicaRecord& replica, BlockRange blocks);
   Task<> PlanSpill(ReplicaWork& work);
   void PlanCopies(ReplicaWork& work);
   void PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t checksum, const Buffer& source,
                  size_t source_offset);
   void PlanDiscard(ReplicaRecord& replica, BlockRange blocks);
   void AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source, size_t source_offset);
+  Task<> SortWrites();
   Task<> WriteBlocks();
-  Task<> RetireEntries(ReplicaWork& work);
+  Task<> RetireEntries();
   Task<> FreeEmptyExtents(ReplicaRecord& replica);
+  Task<> FreeIdleEntries();
   void CollectCallbacks(ReplicaWork& work);
   // Tells the throttle that `fraction` of the round is complete.
   void ReportProgress(double fraction);
-  // Returns true when the round has done enough work to yield to the event loop.
-  bool CountWork(uint64_t unit_count);
 
   StoreCore& core_;
+  WorkPacer& pacer_ = core_.flush_pacer;
   Checkpointer& checkpointer_;
   const uint32_t flusher_count_;
   std::vector<ReplicaWork> work_;
   std::vector<BlockWrite> writes_;
-  absl::flat_hash_set<uint32_t> discarded_extents_;  // Discarded whole, and not written since.
-  uint64_t unyielded_work_ = 0;
-  uint64_t appended_blocks_at_yield_ = core_.statistics.appended_blocks;
+  Roaring discarded_extents_;  // Discarded whole, and not written since.
+  std::vector<std::shared_ptr<ReplicaRecord>> deleted_replicas_;
   const uint64_t start_position_ = core_.flushed_state.position;
   uint64_t cost_ = 0;  // Of the entries that are flushed or skipped.
   double reported_fraction_ = 0;

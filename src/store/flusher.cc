@@ -118,11 +118,14 @@ Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
   while (const Batch* batch = core_.journal.PeekBatch()) {
     if (batch->position - start_position >= max_size || (!may_spill && HasUnstableEntry(*batch)))
       break;
+    const size_t touch_count = batch->touches.size();
     round.AddBatch(core_.journal.TakeBatch());
+    if (core_.flush_pacer.CountWork(1 + touch_count / 4)) co_await core_.flush_pacer.Yield();
   }
-  for (const auto& replica : core_.replicas) {
-    if (!replica->copy_requests.empty() || !replica->flush_requests.empty())
-      round.AddReplica(*replica);
+  for (auto replica = core_.replicas.begin(); may_have_requests_ && replica != core_.replicas.end();
+       ++replica) {
+    if (!(*replica)->copy_requests.empty() || !(*replica)->flush_requests.empty())
+      round.AddReplica(**replica);
   }
   co_await round.Run();
   busy_time_ = GetBusyTime();

@@ -137,12 +137,12 @@ void Journal::AddControl(ReplicaRecord* replica, ControlRecord record) {
 
 void Journal::ScheduleCommit(ReplicaRecord& replica) {
   if (std::exchange(replica.has_pending_commit, true)) return;
-  pending_commits_.push_back(replica.shared_from_this());
+  pending_commits_.push_back(&replica);
   if (!commit_timer_.IsPending()) commit_timer_.Start(kCommitDelay);
 }
 
 void Journal::AddPendingCommits() {
-  for (const auto& replica : pending_commits_) {
+  for (ReplicaRecord* replica : pending_commits_) {
     replica->has_pending_commit = false;
     AddCommitRecord(*replica);
   }

@@ -111,7 +111,8 @@ class Journal {
   uint32_t previous_checksum_ = 0;
   uint64_t boot_count_ = 0;
   PayloadPool payload_pool_;
-  std::vector<std::shared_ptr<ReplicaRecord>> pending_commits_;
+  // It is emptied before a batch is submitted, so before any replica's deletion is durable.
+  std::vector<ReplicaRecord*> pending_commits_;
   std::vector<ReplicaRecord*> advanced_replicas_;
   std::deque<std::pair<uint64_t, Callback<>>> durable_callbacks_;  // With the position they await.
   uint64_t batch_count_ = 0;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "protocol/validation.h"
@@ -23,7 +24,7 @@ class Recovery {
   Task<Result<RecoveryResult>> Run();
 
  private:
-  Status ApplyCheckpoint(Checkpoint& checkpoint);
+  Status ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas);
   Status ApplyReplicaCheckpoint(ReplicaCheckpoint& changes);
   Status ClaimExtents();
   Task<Status> LoadSpill(ReplicaRecord& replica);
@@ -36,7 +37,7 @@ class Recovery {
   Roaring updated_extents_;
 };
 
-Status Recovery::ApplyCheckpoint(Checkpoint& checkpoint) {
+Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas) {
   if (checkpoint.journal.position % kBlockSize != 0 ||
       checkpoint.journal.position > kMaxLogCounter) {
     return MakeError(ErrorCode::kCorruption, "a checkpoint has an illegal journal position");
@@ -50,7 +51,10 @@ Status Recovery::ApplyCheckpoint(Checkpoint& checkpoint) {
     replicas_.erase(id);
     core_.replicas.remove_if([id](const auto& replica) { return replica->id == id; });
   }
-  for (ReplicaCheckpoint& changes : checkpoint.replicas) {
+  ReplicaCheckpoint changes;
+  for (Decoder decoder(encoded_replicas); !decoder.GetRemainingBytes().empty();) {
+    decoder(changes);
+    if (!decoder.IsValid()) return MakeInconsistencyError("the checkpoint", changes.replica_id);
     if (Status applied = ApplyReplicaCheckpoint(changes); !applied) return applied;
   }
   for (const ChecksumUpdate& update : checkpoint.checksum_updates) {
@@ -87,9 +91,10 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
   if (changes.is_change_record_cleared) base.changed_blocks = Roaring();
   for (const BlockRange& range : changes.changed_blocks) AddRange(base.changed_blocks, range);
   for (const auto& [logical_index, extent] : changes.mappings) {
-    slot->extents.erase(logical_index);
-    if (extent != kNoExtent)
-      slot->extents[logical_index] = {.extent = extent, .is_checkpointed = true};
+    if (uint64_t{logical_index} * kExtentBlocks >= block_count)
+      return MakeInconsistencyError("the extent map", changes.replica_id);
+    slot->extents.Erase(logical_index);
+    if (extent != kNoExtent) slot->extents.Insert(logical_index, extent).is_checkpointed = true;
   }
   return {};
 }
@@ -97,9 +102,10 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
 Status Recovery::ClaimExtents() {
   for (const auto& replica : core_.replicas) {
     bool is_valid = replica->base.spill.extents.size() <= kSpillExtentCount / 2;
-    for (const auto& [logical_index, mapped] : replica->extents) {
-      is_valid &= core_.allocator.Claim(mapped.extent);
-      updated_extents_.remove(mapped.extent);
+    const ExtentMap& extents = replica->extents;
+    for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1)) {
+      is_valid &= core_.allocator.Claim(extents.Find(*index)->extent);
+      updated_extents_.remove(extents.Find(*index)->extent);
     }
     for (const uint32_t extent : replica->base.spill.extents)
       is_valid &= core_.allocator.Claim(extent);
@@ -208,7 +214,7 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
 }
 
 Task<Result<RecoveryResult>> Recovery::Run() {
-  auto apply_checkpoint = [this](Checkpoint& checkpoint) { return ApplyCheckpoint(checkpoint); };
+  auto apply_checkpoint = std::bind_front(&Recovery::ApplyCheckpoint, this);
   Status status = co_await core_.checkpoints.Recover(apply_checkpoint);
   if (status) status = ClaimExtents();
   for (const auto& replica : core_.replicas) {

@@ -19,7 +19,7 @@ namespace walbd {
 // the event loop, never inside a call, and are dropped if the replica is deleted or the store
 // fails.
 //
-//   freed seq <= stable seq <= commit seq <= last seq,  stable seq <= durable seq <= last seq
+//   stable seq <= commit seq <= last seq,  stable seq <= durable seq <= last seq
 class ReplicaLog {
  public:
   class Observer {
@@ -61,8 +61,6 @@ class ReplicaLog {
   virtual uint64_t GetCommitSeq() const = 0;
   // The entries up to this seq, and a commit mark that covers them, are durable.
   virtual uint64_t GetStableSeq() const = 0;
-  // The entries up to this seq are no longer available to ReadEntries.
-  virtual uint64_t GetFreedSeq() const = 0;
   virtual const EpochHistory& GetEpochs() const = 0;
   virtual ByteSpan GetMetadata() const = 0;
   // Set by SetSuspect, and by Store::Open for a rolled-back disk or a lost journal header.
@@ -112,7 +110,7 @@ class ReplicaLog {
   virtual void Read(std::span<const BlockRange> ranges, Callback<BlockData> done) = 0;
   // Returns consecutive entries after `after_seq`, up to the durable seq: as many as fit in a total
   // cost of `max_blocks` (at least kMaxEntryBlocks), and at least one if any exists. The error is
-  // kNotFound if the first one is freed, and kCorruption if it is damaged.
+  // kNotFound if the first one is flushed and no longer kept, and kCorruption if it is damaged.
   virtual void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                            Callback<Result<std::vector<LogEntry>>> done) = 0;
   // Lists the blocks in [first_block, end_block) that are not holes as of the commit seq at the
@@ -122,9 +120,9 @@ class ReplicaLog {
                                    Callback<BlockList> done) = 0;
   // Lists, from `first_block` on, a superset of the blocks that the entries in
   // (after_seq, through_seq] write or discard. Returns nullopt if the store cannot prove that it
-  // knows them all. `through_seq` is at most the commit seq.
-  virtual std::optional<BlockList> ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
-                                                     uint64_t first_block) = 0;
+  // knows them all. `through_seq` is at most the commit seq. The page may end early.
+  virtual void ListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
+                                 Callback<std::optional<BlockList>> done) = 0;
 };
 
 }  // namespace walbd

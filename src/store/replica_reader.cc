@@ -9,9 +9,6 @@
 namespace walbd {
 namespace {
 
-// Bound the time that one page of a block list takes.
-constexpr uint64_t kMaxListedIndexes = 32768;
-constexpr size_t kMaxListedExtents = 128;
 // A journal read continues across this much data of other replicas.
 constexpr uint64_t kMaxJournalReadGap = 16 * kKiB;
 constexpr uint64_t kMaxJournalReadSize = kMiB;
@@ -36,9 +33,9 @@ std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> 
           location = {entry.checksums[index], &entry.payload, index * kBlockSize};
         continue;
       }
-      const auto mapped = replica_.extents.find(static_cast<uint32_t>(block / kExtentBlocks));
-      if (mapped == replica_.extents.end()) continue;
-      const uint32_t extent = mapped->second.extent;
+      const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks);
+      if (mapped == nullptr) continue;
+      const uint32_t extent = mapped->extent;
       const ChecksumTable::Checksums* checksums = core_.checksums.Find(extent);
       if (checksums == nullptr) return extent;
       const uint64_t index = block % kExtentBlocks;
@@ -135,8 +132,7 @@ void ReplicaReader::ReadEntries(uint64_t after_seq, uint32_t max_blocks,
 Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
                                      Callback<Result<std::vector<LogEntry>>> done) {
   co_await Sleep(core_.loop, Duration::zero());
-  replica_.FreeEntries(core_.journal.GetIntactPosition());
-  bool is_freed = after_seq < replica_.freed_seq;
+  bool is_freed = !replica_.IsReadable(after_seq + 1, core_.journal.GetIntactPosition());
   struct Run {
     uint64_t position = 0;
     Buffer data;
@@ -177,7 +173,6 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   if (!flushed_entries.empty()) {
     core_.loop.CountEvent("store.retained_entries_read");
     is_freed = flushed_entries.front().second < core_.journal.GetIntactPosition();
-    replica_.FreeEntries(core_.journal.GetIntactPosition());
   }
   if (core_.device.HasFailed()) co_return;
   if (is_freed) co_return done(MakeError(ErrorCode::kNotFound, "seq {} is freed", after_seq + 1));
@@ -187,67 +182,6 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   }
   entries.erase(damaged, entries.end());
   done(std::move(entries));
-}
-
-void ReplicaReader::AddUnflushedBlocks(uint64_t through_seq, bool includes_zeros,
-                                       uint64_t first_block, uint64_t end_block, Roaring& blocks) {
-  for (uint64_t seq = replica_.flushed_seq + 1; seq <= through_seq; ++seq) {
-    const LogEntry& entry = replica_.GetEntry(seq).entry;
-    if ((includes_zeros || entry.kind == EntryKind::kWrite) && entry.blocks.first < end_block &&
-        entry.blocks.GetEnd() > first_block) {
-      AddRange(blocks, entry.blocks);
-    }
-  }
-}
-
-void ReplicaReader::ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
-                                        Callback<BlockList> done) {
-  tasks_.Spawn(RunListAllocatedBlocks(first_block, end_block, std::move(done)));
-}
-
-Task<> ReplicaReader::RunListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
-                                             Callback<BlockList> done) {
-  co_await Sleep(core_.loop, Duration::zero());
-  std::vector<uint32_t> logical_indexes;
-  const uint64_t first_index = first_block / kExtentBlocks;
-  for (uint64_t index = first_index; !replica_.extents.empty() && index * kExtentBlocks < end_block;
-       ++index) {
-    if (index - first_index == kMaxListedIndexes || logical_indexes.size() == kMaxListedExtents) {
-      end_block = index * kExtentBlocks;
-    } else if (replica_.extents.contains(static_cast<uint32_t>(index))) {
-      logical_indexes.push_back(static_cast<uint32_t>(index));
-    }
-  }
-  // Blocks move from the journal to the block region, so the journal is listed first.
-  Roaring blocks;
-  AddUnflushedBlocks(replica_.commit_seq, false, first_block, end_block, blocks);
-  for (const uint32_t logical_index : logical_indexes) {
-    const ChecksumTable::Checksums* checksums = nullptr;
-    while (checksums == nullptr && replica_.extents.contains(logical_index)) {
-      const uint32_t extent = replica_.extents.at(logical_index).extent;
-      checksums = core_.checksums.Find(extent);
-      if (checksums == nullptr) co_await core_.checksums.Load(extent);
-    }
-    for (uint32_t first = 0, end = 0; checksums != nullptr && first < kExtentBlocks;
-         first = ++end) {
-      while (end < kExtentBlocks && (*checksums)[end] != kHoleChecksum) ++end;
-      AddRange(blocks, {uint64_t{logical_index} * kExtentBlocks + first, end - first});
-    }
-  }
-  if (!core_.device.HasFailed())
-    done(ListRanges(blocks, first_block, end_block, kMaxBlockListRanges));
-}
-
-std::optional<BlockList> ReplicaReader::ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
-                                                          uint64_t first_block) {
-  const uint64_t block_count = replica_.settings.block_count;
-  // Flushed entries are in the change record, unless they were released when they were flushed.
-  if (after_seq < std::max(replica_.base.changed_after_seq, replica_.reset_seq))
-    return std::nullopt;
-  Roaring blocks;
-  AddUnflushedBlocks(through_seq, true, first_block, block_count, blocks);
-  if (after_seq < replica_.flushed_seq) blocks |= replica_.base.changed_blocks;
-  return ListRanges(blocks, first_block, block_count, kMaxBlockListRanges);
 }
 
 }  // namespace walbd

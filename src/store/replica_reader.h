@@ -19,9 +19,6 @@ class ReplicaReader {
   void Read(std::span<const BlockRange> ranges, Callback<BlockData>&& done);
   void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                    Callback<Result<std::vector<LogEntry>>> done);
-  void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block, Callback<BlockList> done);
-  std::optional<BlockList> ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
-                                             uint64_t first_block);
 
  private:
   struct PendingRead {
@@ -47,10 +44,6 @@ class ReplicaReader {
   Task<> LoadPageAndRead(uint32_t extent, std::vector<BlockRange> ranges, Callback<BlockData> done);
   Task<> RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
                         Callback<Result<std::vector<LogEntry>>> done);
-  Task<> RunListAllocatedBlocks(uint64_t first_block, uint64_t end_block, Callback<BlockList> done);
-  // Adds the blocks of the unflushed entries up to `through_seq` that start below `end_block`.
-  void AddUnflushedBlocks(uint64_t through_seq, bool includes_zeros, uint64_t first_block,
-                          uint64_t end_block, Roaring& blocks);
 
   StoreCore& core_;
   ReplicaRecord& replica_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checksum.h"
+
 namespace walbd {
 namespace {
 
@@ -47,7 +49,10 @@ void ReplicaRecord::Apply(const ControlRecord& record) {
 }
 
 void ReplicaRecord::Commit(uint64_t seq) {
-  while (commit_seq < seq) dirty_map.Add(GetEntry(++commit_seq).entry);
+  const auto mark_superseded = [this](uint64_t older_seq) {
+    GetEntry(older_seq).is_superseded = true;
+  };
+  while (commit_seq < seq) dirty_map.Add(GetEntry(++commit_seq).entry, mark_superseded);
 }
 
 void ReplicaRecord::MarkStable(uint64_t seq) {
@@ -89,6 +94,25 @@ void ReplicaRecord::Release(uint64_t seq) {
     ClearChangeRecord(base.flushed_seq);
 }
 
+uint32_t ReplicaRecord::RetireEntry() {
+  StoredEntry& stored = GetEntry(flushed_seq + 1);
+  LogEntry& entry = stored.entry;
+  for (size_t index = 0; stored.has_damage && index < entry.checksums.size(); ++index) {
+    const uint64_t block = entry.blocks.first + index;
+    if (dirty_map.Find(block) == entry.position.seq &&
+        ComputeBlockChecksum(entry.payload.data() + index * kBlockSize) != entry.checksums[index]) {
+      damaged_blocks.push_back(block);
+    }
+  }
+  dirty_map.Remove(entry);
+  ReleaseExtents(entry);
+  RecordChange(entry);
+  if (entry.kind == EntryKind::kEpochStart) base.flushed_epoch = MakeEpochRecord(entry);
+  entry.payload = Buffer();
+  base.flushed_seq = ++flushed_seq;
+  return entry.GetCost();
+}
+
 void ReplicaRecord::RecordChange(const LogEntry& entry) {
   if (entry.position.seq <= released_seq) {
     base.changed_after_seq = entry.position.seq;  // Release has emptied the record.
@@ -108,18 +132,24 @@ void ReplicaRecord::ClearChangeRecord(uint64_t seq) {
 void ReplicaRecord::ReleaseExtents(const LogEntry& entry) {
   if (entry.kind != EntryKind::kWrite) return;
   VisitExtents(entry.blocks, [this](uint32_t logical_index, uint16_t, uint16_t) {
-    --extents.at(logical_index).pending_write_count;
+    --extents.Find(logical_index)->pending_write_count;
   });
 }
 
-void ReplicaRecord::FreeEntries(uint64_t min_journal_position) {
-  for (; freed_seq < flushed_seq; ++freed_seq, entries.pop_front()) {
-    const StoredEntry& stored = entries.front();
-    if (freed_seq >= released_seq && stored.is_in_journal &&
-        stored.batch_position >= min_journal_position) {
-      break;
-    }
+bool ReplicaRecord::IsReadable(uint64_t seq, uint64_t min_journal_position) {
+  if (seq <= freed_seq || seq > flushed_seq) return seq > flushed_seq;
+  const StoredEntry& stored = GetEntry(seq);
+  return stored.is_in_journal && stored.batch_position >= min_journal_position;
+}
+
+bool ReplicaRecord::TryFreeEntry(uint64_t min_journal_position) {
+  if (freed_seq == flushed_seq ||
+      (freed_seq >= released_seq && IsReadable(freed_seq + 1, min_journal_position))) {
+    return false;
   }
+  ++freed_seq;
+  entries.pop_front();
+  return true;
 }
 
 void ReplicaRecord::ReportDamagedBlocks() {
@@ -141,14 +171,16 @@ void AddRange(Roaring& blocks, BlockRange range) {
 BlockList ListRanges(const Roaring& blocks, uint64_t first_block, uint64_t end_block,
                      size_t max_range_count) {
   constexpr uint64_t kRunProbeBlocks = 4096;
+  constexpr size_t kMaxStepCount = 16384;
   BlockList list{.end_block = end_block};
+  if (first_block >= end_block) return list;
   auto position = blocks.begin();
   position.equalorlarger(static_cast<uint32_t>(first_block));
-  while (position != blocks.end() && *position < end_block) {
+  for (size_t step = 0; position != blocks.end() && *position < end_block; ++step) {
     const uint64_t block = *position;
     const bool is_adjacent = !list.ranges.empty() && list.ranges.back().GetEnd() == block &&
                              list.ranges.back().count < UINT32_MAX / 2;
-    if (!is_adjacent && list.ranges.size() == max_range_count) {
+    if (step == kMaxStepCount || (!is_adjacent && list.ranges.size() == max_range_count)) {
       list.end_block = block;
       break;
     }

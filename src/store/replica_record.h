@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <deque>
 #include <list>
@@ -11,6 +9,7 @@
 
 #include "store/checkpoint_format.h"
 #include "store/dirty_map.h"
+#include "store/extent_map.h"
 #include "store/journal_format.h"
 #include "store/replica_log.h"
 
@@ -41,12 +40,7 @@ struct StoredEntry {
   uint32_t payload_offset = 0;  // From the start of the batch.
   bool is_in_journal = true;    // False if it was recovered from a spill.
   bool has_damage = false;
-};
-
-struct MappedExtent {
-  uint32_t extent = 0;
-  uint32_t pending_write_count = 0;  // Unflushed entries that write to it.
-  bool is_checkpointed = false;      // A checkpoint has, or is about to get, the mapping.
+  bool is_superseded = false;  // A later committed write covers at least one of its blocks.
 };
 
 struct CopierState {
@@ -75,6 +69,8 @@ struct FlushRequest {
 // One replica in memory, at two points of the journal: at its head, where mutations apply, and at
 // the position that the flusher has reached, which the next checkpoint records.
 struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
+  ReplicaRecord(uint64_t replica_id, DirtyMap::Table& table) : id(replica_id), dirty_map(table) {}
+
   uint64_t GetLastSeq() const { return freed_seq + entries.size(); }
   LogPosition GetLastPosition() const {
     return {.epoch = epochs.empty() ? 0 : epochs.back().epoch, .seq = GetLastSeq()};
@@ -93,22 +89,38 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   // Applies a record at the flusher's position.
   void ApplyToBase(const ControlRecord& record);
   void Release(uint64_t seq);
+  // The entry after the flushed seq is now in the block region. Returns its cost.
+  uint32_t RetireEntry();
   // Records the blocks of `entry`, the next one flushed, for a peer that has not released it.
   void RecordChange(const LogEntry& entry);
   // Empties the change record, which then starts after `seq`.
   void ClearChangeRecord(uint64_t seq);
   // Called when `entry` is in the block region or leaves the log.
   void ReleaseExtents(const LogEntry& entry);
-  // Forgets flushed entries that no peer needs or that start below `min_journal_position`.
-  void FreeEntries(uint64_t min_journal_position);
+  // False if the entry is flushed and has been forgotten or starts below `min_journal_position`.
+  bool IsReadable(uint64_t seq, uint64_t min_journal_position);
+  // Forgets the oldest entry, and returns true, if it is flushed and either no peer needs it or it
+  // starts below `min_journal_position`.
+  bool TryFreeEntry(uint64_t min_journal_position);
   // Passes `damaged_blocks` to the observer, if there is one.
   void ReportDamagedBlocks();
 
-  uint64_t id = 0;
+  const uint64_t id;
   ReplicaLog::Observer* observer = nullptr;
   bool is_deleted = false;
   Callback<> on_deleted;  // Runs when its extents are free.
   bool is_in_round = false;
+
+  // For the journal.
+  uint64_t touched_batch_position = UINT64_MAX;
+  size_t touch_index = 0;
+  bool has_pending_commit = false;
+  bool has_pending_notification = false;
+
+  // For admission.
+  int64_t virtual_time = 0;
+  bool is_throttled = false;
+  bool is_blocked = false;
 
   // At the head.
   ReplicaSettings settings;
@@ -127,7 +139,7 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   uint64_t reset_seq = 0;  // The base of the last ResetLog.
   uint64_t unstable_cost = 0;
   DirtyMap dirty_map;
-  absl::flat_hash_map<uint32_t, MappedExtent> extents;  // By logical index.
+  ExtentMap extents;
   std::vector<uint32_t> possibly_empty_indexes;
   std::vector<std::shared_ptr<CopierState>> copiers;
   std::deque<BlockCopyRequest> copy_requests;
@@ -145,17 +157,6 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
     Roaring changed_blocks;
     ReplicaCheckpoint changes;  // The optional parts of the next checkpoint.
   } base;
-
-  // For the journal.
-  uint64_t touched_batch_position = UINT64_MAX;
-  size_t touch_index = 0;
-  bool has_pending_commit = false;
-  bool has_pending_notification = false;
-
-  // For admission.
-  int64_t virtual_time = 0;
-  bool is_throttled = false;
-  bool is_blocked = false;
 };
 
 // Calls `visit(logical_index, index_in_extent, count)` for each extent that `blocks` overlaps.
@@ -170,7 +171,8 @@ void VisitExtents(BlockRange blocks, auto visit) {
 }
 
 void AddRange(Roaring& blocks, BlockRange range);
-// Returns the blocks in [first_block, end_block) as at most `max_range_count` ranges.
+// Returns the blocks in [first_block, end_block) as at most `max_range_count` ranges. The page also
+// ends early to bound the time of the call.
 BlockList ListRanges(const Roaring& blocks, uint64_t first_block, uint64_t end_block,
                      size_t max_range_count);
 

@@ -9,6 +9,7 @@
 #include "base/buffer.h"
 #include "base/codec.h"
 #include "base/units.h"
+#include "store/work_pacer.h"
 
 namespace walbd {
 
@@ -40,5 +41,28 @@ Buffer SealRecord(uint64_t magic, const auto&... values) {
   SealInPlace(record, magic, envelope.body_size);
   return record;
 }
+
+// Builds a record of any size in pieces, so that no step takes long.
+class RecordBuilder {
+ public:
+  static constexpr size_t kChunkSize = 256 * kKiB;
+
+  void Append(const auto&... values) {
+    const size_t offset = pending_size_;
+    pending_size_ += GetEncodedSize(values...);
+    if (pending_bytes_.size() < pending_size_) pending_bytes_.resize(2 * pending_size_);
+    EncodeTo(pending_bytes_.data() + offset, values...);
+    if (pending_size_ >= kChunkSize) MoveToChunks();
+  }
+  // Returns the sealed record in buffers of at most kChunkSize, and empties the builder.
+  Task<BufferList> Seal(uint64_t magic, WorkPacer& pacer);
+
+ private:
+  void MoveToChunks();
+
+  BufferList chunks_;
+  std::vector<uint8_t> pending_bytes_ = std::vector<uint8_t>(kBlockSize);
+  size_t pending_size_ = sizeof(Envelope);
+};
 
 }  // namespace walbd

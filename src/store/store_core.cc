@@ -11,6 +11,7 @@ StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
                      std::move_only_function<void()> on_durable)
     : loop(event_loop),
       superblock(stored_superblock),
+      dirty_table(superblock.journal_size),
       device(loop, std::move(raw_device)),
       checksums(loop, device, superblock),
       checkpoints(loop, device, superblock, checksums),
@@ -19,16 +20,16 @@ StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
       allocator(superblock.extent_count) {}
 
 ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {
-  ReplicaRecord& replica = *replicas.emplace_back(std::make_shared<ReplicaRecord>());
-  replica.id = replica_id;
-  return replica;
+  return *replicas.emplace_back(std::make_shared<ReplicaRecord>(replica_id, dirty_table));
 }
 
 bool StoreCore::CanMapExtents(const ReplicaRecord& replica,
                               std::span<const BlockRange> blocks) const {
-  const uint64_t unmapped_count = CountUnmappedExtents(replica, blocks);
-  return unmapped_count == 0 ||
-         allocator.GetFreeCount() >= GetUnusedSpillReserve() + unmapped_count;
+  const uint64_t free_count = allocator.GetFreeCount();
+  const uint64_t spare_count = free_count - std::min(free_count, GetUnusedSpillReserve());
+  // An entry of one range rarely needs the lookups.
+  return (blocks.size() == 1 && blocks.front().count <= spare_count) ||
+         CountUnmappedExtents(replica, blocks) <= spare_count;
 }
 
 uint64_t StoreCore::CountUnmappedExtents(const ReplicaRecord& replica,
@@ -38,7 +39,7 @@ uint64_t StoreCore::CountUnmappedExtents(const ReplicaRecord& replica,
   for (const BlockRange& range : blocks) {
     VisitExtents(range, [&](uint32_t logical_index, uint16_t, uint16_t) {
       if (std::exchange(previous_index, logical_index) == logical_index) return;
-      if (!replica.extents.contains(logical_index)) ++unmapped_count;
+      if (replica.extents.Find(logical_index) == nullptr) ++unmapped_count;
     });
   }
   return unmapped_count;
@@ -49,7 +50,7 @@ uint64_t StoreCore::GetReservedExtentCount() const {
   for (const auto& replica : replicas) {
     // A suspect replica takes no more writes, and its replacement may need the space.
     extent_count += replica->settings.is_suspect
-                        ? replica->extents.size() + kSpillExtentCount
+                        ? replica->extents.GetCount() + kSpillExtentCount
                         : CountReservedExtents(replica->settings.block_count);
   }
   return extent_count;
@@ -65,12 +66,10 @@ Status StoreCore::CheckReservation(uint64_t extent_count) const {
 }
 
 MappedExtent& StoreCore::MapExtent(ReplicaRecord& replica, uint32_t logical_index) {
-  const auto [position, is_new] = replica.extents.try_emplace(logical_index);
-  if (is_new) {
-    position->second.extent = allocator.Allocate();
-    checksums.Apply({position->second.extent, 0, kExtentBlocks, kHoleChecksum});
-  }
-  return position->second;
+  if (MappedExtent* mapped = replica.extents.Find(logical_index)) return *mapped;
+  const uint32_t extent = allocator.Allocate();
+  checksums.Apply({extent, 0, kExtentBlocks, kHoleChecksum});
+  return replica.extents.Insert(logical_index, extent);
 }
 
 void StoreCore::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {

@@ -14,6 +14,7 @@
 #include "store/journal.h"
 #include "store/replica_record.h"
 #include "store/throttle.h"
+#include "store/work_pacer.h"
 
 namespace walbd {
 
@@ -46,6 +47,7 @@ struct StoreCore {
 
   EventLoop& loop;
   const Superblock superblock;
+  DirtyMap::Table dirty_table;
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.
   std::list<std::shared_ptr<ReplicaRecord>> replicas;
   StoreDevice device;
@@ -63,6 +65,7 @@ struct StoreCore {
       block_reads;  // Of the block region. Each flush round waits for the earlier ones.
   std::vector<std::shared_ptr<ReplicaRecord>> blocked_replicas;
   StoreStatistics statistics;
+  WorkPacer flush_pacer{loop, statistics};
 };
 
 // Applies a batch's records of the whole store.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "store/block_lister.h"
 #include "store/flusher.h"
 #include "store/replica_log.h"
 #include "store/replica_reader.h"
@@ -14,7 +15,11 @@ namespace walbd {
 class StoredReplica final : public ReplicaLog {
  public:
   StoredReplica(StoreCore& core, Flusher& flusher, ReplicaRecord& record)
-      : core_(core), flusher_(flusher), record_(record), reader_(core, record) {}
+      : core_(core),
+        flusher_(flusher),
+        record_(record),
+        reader_(core, record),
+        lister_(core, record) {}
 
   // Applies `record` to the replica and journals it.
   void Mutate(ControlRecord record);
@@ -28,7 +33,6 @@ class StoredReplica final : public ReplicaLog {
   uint64_t GetDurableSeq() const override { return record_.durable_seq; }
   uint64_t GetCommitSeq() const override { return record_.commit_seq; }
   uint64_t GetStableSeq() const override { return record_.stable_seq; }
-  uint64_t GetFreedSeq() const override { return record_.freed_seq; }
   const EpochHistory& GetEpochs() const override { return record_.epochs; }
   ByteSpan GetMetadata() const override { return record_.settings.metadata; }
   bool IsSuspect() const override { return record_.settings.is_suspect; }
@@ -62,11 +66,11 @@ class StoredReplica final : public ReplicaLog {
   }
   void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
                            Callback<BlockList> done) override {
-    reader_.ListAllocatedBlocks(first_block, end_block, std::move(done));
+    lister_.ListAllocatedBlocks(first_block, end_block, std::move(done));
   }
-  std::optional<BlockList> ListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
-                                             uint64_t first_block) override {
-    return reader_.ListChangedBlocks(after_seq, through_seq, first_block);
+  void ListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
+                         Callback<std::optional<BlockList>> done) override {
+    lister_.ListChangedBlocks(after_seq, through_seq, first_block, std::move(done));
   }
 
  private:
@@ -74,6 +78,7 @@ class StoredReplica final : public ReplicaLog {
   Flusher& flusher_;
   ReplicaRecord& record_;
   ReplicaReader reader_;
+  BlockLister lister_;
 };
 
 }  // namespace walbd

@@ -61,7 +61,6 @@ void ReplicaModel::MarkDurable(uint64_t state_index) {
 
 void ReplicaModel::OnDurable() {
   const uint64_t durable_seq = log_->GetDurableSeq();
-  EXPECT_LE(log_->GetFreedSeq(), log_->GetStableSeq());
   EXPECT_LE(log_->GetStableSeq(), std::min(durable_seq, log_->GetCommitSeq()));
   EXPECT_LE(durable_seq, log_->GetLastPosition().seq);
   if (log_->GetStableSeq() > GetState().base.seq) stable_seq_ = log_->GetStableSeq();
@@ -228,7 +227,7 @@ void ReplicaModel::StartReadEntries() {
                      state = GetState()](const Result<std::vector<LogEntry>>& entries) {
                       if (!entries) {
                         EXPECT_EQ(entries.error().code, ErrorCode::kNotFound);
-                        EXPECT_LT(after_seq, log_->GetFreedSeq());
+                        EXPECT_LT(after_seq, log_->GetStableSeq());
                         return;
                       }
                       for (size_t index = 0; index < entries->size(); ++index) {
@@ -261,18 +260,21 @@ void ReplicaModel::StartListAllocatedBlocks() {
 }
 
 void ReplicaModel::CheckChangedBlocks() {
-  const ModelState& state = GetState();
   const uint64_t through_seq = log_->GetCommitSeq();
   const uint64_t after_seq = GenerateBelow(through_seq + 1);
-  const std::optional<BlockList> list = log_->ListChangedBlocks(after_seq, through_seq, 0);
-  if (!list) return;
-  ASSERT_GE(after_seq, state.base.seq);
-  for (uint64_t seq = after_seq + 1; seq <= through_seq; ++seq) {
-    const BlockRange blocks = state.GetEntry(seq).blocks;
-    for (uint64_t block = blocks.first; block < blocks.GetEnd(); ++block) {
-      ASSERT_TRUE(IsListed(*list, block)) << "block " << block << " of seq " << seq;
+  const auto check = [=, state = GetState()](const std::optional<BlockList>& list) {
+    if (!list) return;
+    ASSERT_GE(after_seq, state.base.seq);
+    ASSERT_GT(list->end_block, 0U);
+    for (uint64_t seq = after_seq + 1; seq <= through_seq; ++seq) {
+      const BlockRange blocks = state.GetEntry(seq).blocks;
+      for (uint64_t block = blocks.first; block < std::min(blocks.GetEnd(), list->end_block);
+           ++block) {
+        ASSERT_TRUE(IsListed(*list, block)) << "block " << block << " of seq " << seq;
+      }
     }
-  }
+  };
+  log_->ListChangedBlocks(after_seq, through_seq, 0, check);
 }
 
 void ReplicaModel::Detach() {

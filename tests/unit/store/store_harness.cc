@@ -163,6 +163,19 @@ Result<std::vector<LogEntry>> StoreHarness::ReadEntries(ReplicaLog& log, uint64_
       [&](auto done) { log.ReadEntries(after_seq, kMaxUnstableBlocks, done); });
 }
 
+std::optional<std::vector<BlockRange>> StoreHarness::ListChangedBlocks(ReplicaLog& log,
+                                                                       uint64_t after_seq) {
+  std::vector<BlockRange> ranges;
+  for (uint64_t block = 0; block < log.GetBlockCount();) {
+    const auto list = Await<std::optional<BlockList>>(
+        [&](auto done) { log.ListChangedBlocks(after_seq, log.GetCommitSeq(), block, done); });
+    if (!list) return std::nullopt;
+    ranges.insert(ranges.end(), list->ranges.begin(), list->ranges.end());
+    block = list->end_block;
+  }
+  return ranges;
+}
+
 void StoreHarness::WaitUntil(const std::function<bool()>& predicate) {
   // The predicate may have an effect, so it is not evaluated again once it holds.
   bool is_satisfied = false;

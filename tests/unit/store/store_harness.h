@@ -66,6 +66,8 @@ class StoreHarness {
   void Copy(ReplicaLog::Copier& copier, BlockRange blocks, Tag first_tag);
   Tags Read(ReplicaLog& log, BlockRange blocks);
   Result<std::vector<LogEntry>> ReadEntries(ReplicaLog& log, uint64_t after_seq);
+  // Joins all pages.
+  std::optional<std::vector<BlockRange>> ListChangedBlocks(ReplicaLog& log, uint64_t after_seq);
   void WaitUntil(const std::function<bool()>& predicate);
   void WaitUntilDrained();
 

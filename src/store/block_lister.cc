@@ -1,0 +1,101 @@
+#include "store/block_lister.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/checksum.h"
+
+namespace walbd {
+namespace {
+
+// Bounds the checksum pages that one page of a list loads.
+constexpr size_t kMaxListedExtents = 128;
+constexpr size_t kRangesPerStep = 2048;
+
+}  // namespace
+
+Task<Roaring> BlockLister::CollectUnflushedBlocks(uint64_t through_seq, bool includes_zeros,
+                                                  uint64_t first_block, uint64_t end_block) {
+  Roaring blocks;
+  for (uint64_t seq = replica_.flushed_seq + 1; seq <= through_seq;
+       seq = std::max(seq, replica_.flushed_seq) + 1) {
+    const LogEntry& entry = replica_.GetEntry(seq).entry;
+    if ((includes_zeros || entry.kind == EntryKind::kWrite) && entry.blocks.first < end_block &&
+        entry.blocks.GetEnd() > first_block) {
+      AddRange(blocks, entry.blocks);
+    }
+    if (pacer_.CountWork(1)) co_await pacer_.Yield();
+  }
+  co_return blocks;
+}
+
+Task<> BlockLister::AddWrittenBlocks(uint32_t logical_index, Roaring& blocks) {
+  const ChecksumTable::Checksums* checksums = nullptr;
+  while (checksums == nullptr) {
+    const MappedExtent* mapped = replica_.extents.Find(logical_index);
+    if (mapped == nullptr) co_return;
+    checksums = core_.checksums.Find(mapped->extent);
+    if (checksums == nullptr) co_await core_.checksums.Load(mapped->extent);
+  }
+  for (uint32_t first = 0, end = 0; first < kExtentBlocks; first = ++end) {
+    while (end < kExtentBlocks && (*checksums)[end] != kHoleChecksum) ++end;
+    AddRange(blocks, {uint64_t{logical_index} * kExtentBlocks + first, end - first});
+  }
+  if (pacer_.CountWork(kExtentBlocks / 4)) co_await pacer_.Yield();
+}
+
+Task<BlockList> BlockLister::ListPage(const Roaring& blocks, uint64_t first_block,
+                                      uint64_t end_block) {
+  BlockList list{.end_block = first_block};
+  while (list.end_block < end_block && list.ranges.size() + kRangesPerStep <= kMaxBlockListRanges) {
+    if (list.end_block > first_block) co_await pacer_.Yield();
+    const BlockList step = ListRanges(blocks, list.end_block, end_block, kRangesPerStep);
+    list.ranges.insert(list.ranges.end(), step.ranges.begin(), step.ranges.end());
+    list.end_block = step.end_block;
+  }
+  co_return list;
+}
+
+Task<> BlockLister::RunListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
+                                           Callback<BlockList> done) {
+  co_await pacer_.Yield();
+  std::vector<uint32_t> logical_indexes;
+  const ExtentMap& extents = replica_.extents;
+  for (auto index = extents.FindNextIndex(first_block / kExtentBlocks);
+       index && uint64_t{*index} * kExtentBlocks < end_block;
+       index = extents.FindNextIndex(*index + 1)) {
+    if (logical_indexes.size() == kMaxListedExtents) {
+      end_block = uint64_t{*index} * kExtentBlocks;
+    } else {
+      logical_indexes.push_back(*index);
+    }
+  }
+  Roaring blocks =
+      co_await CollectUnflushedBlocks(replica_.commit_seq, false, first_block, end_block);
+  for (const uint32_t index : logical_indexes) co_await AddWrittenBlocks(index, blocks);
+  BlockList list = co_await ListPage(blocks, first_block, end_block);
+  if (!core_.device.HasFailed()) done(std::move(list));
+}
+
+Task<> BlockLister::RunListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
+                                         uint64_t first_block,
+                                         Callback<std::optional<BlockList>> done) {
+  co_await pacer_.Yield();
+  uint64_t end_block = replica_.settings.block_count;
+  Roaring blocks = co_await CollectUnflushedBlocks(through_seq, true, first_block, end_block);
+  if (after_seq < replica_.flushed_seq) {
+    const BlockList flushed =
+        co_await ListPage(replica_.base.changed_blocks, first_block, end_block);
+    end_block = flushed.end_block;
+    for (const BlockRange& range : flushed.ranges) {
+      AddRange(blocks, range);
+      if (pacer_.CountWork(1)) co_await pacer_.Yield();
+    }
+  }
+  std::optional<BlockList> list = co_await ListPage(blocks, first_block, end_block);
+  // Flushed entries are in the change record, unless they were released. Both seqs only grow.
+  if (after_seq < std::max(replica_.base.changed_after_seq, replica_.reset_seq)) list.reset();
+  if (!core_.device.HasFailed()) done(std::move(list));
+}
+
+}  // namespace walbd

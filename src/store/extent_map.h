@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "store/checkpoint_format.h"
+
+namespace walbd {
+
+struct MappedExtent {
+  uint32_t extent = kNoExtent;
+  uint32_t pending_write_count : 26 = 0;  // Unflushed entries that write to it.
+  uint32_t is_checkpointed : 1 = false;   // A checkpoint has, or is about to get, the mapping.
+};
+
+// Maps a replica's logical indexes to extents. It is a two-level array, so it never rehashes, takes
+// 8 bytes per extent, and can be traversed in order and in steps while it changes.
+class ExtentMap {
+ public:
+  // Null if the index is not mapped. The pointer is valid until the map is destroyed.
+  MappedExtent* Find(uint32_t logical_index) const {
+    const size_t index = logical_index / kChunkSize;
+    if (index >= chunks_.size() || !chunks_[index]) return nullptr;
+    MappedExtent& mapped = (*chunks_[index])[logical_index % kChunkSize];
+    return mapped.extent == kNoExtent ? nullptr : &mapped;
+  }
+
+  // Returns the lowest mapped index that is at least `logical_index`.
+  std::optional<uint32_t> FindNextIndex(uint32_t logical_index) const {
+    while (logical_index / kChunkSize < chunks_.size()) {
+      if (Find(logical_index) != nullptr) return logical_index;
+      logical_index +=
+          chunks_[logical_index / kChunkSize] ? 1 : kChunkSize - logical_index % kChunkSize;
+    }
+    return std::nullopt;
+  }
+
+  // `logical_index` is not mapped.
+  MappedExtent& Insert(uint32_t logical_index, uint32_t extent) {
+    const size_t index = logical_index / kChunkSize;
+    if (index >= chunks_.size()) chunks_.resize(index + 1);
+    if (!chunks_[index]) chunks_[index] = std::make_unique<Chunk>();
+    ++count_;
+    return (*chunks_[index])[logical_index % kChunkSize] = {.extent = extent};
+  }
+
+  void Erase(uint32_t logical_index) {
+    if (MappedExtent* mapped = Find(logical_index)) {
+      *mapped = {};
+      --count_;
+    }
+  }
+
+  uint32_t GetCount() const { return count_; }
+
+ private:
+  static constexpr uint32_t kChunkSize = 256;
+  using Chunk = std::array<MappedExtent, kChunkSize>;
+
+  std::vector<std::unique_ptr<Chunk>> chunks_;
+  uint32_t count_ = 0;
+};
+
+}  // namespace walbd
