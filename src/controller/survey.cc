@@ -38,18 +38,24 @@ void AddReplicaId(GetStatusRequest& request, uint64_t replica_id) {
   request.replica_ids->push_back(replica_id);
 }
 
+// True if the two agree on whether a writer is attached: on its epoch if so, otherwise on the log.
+bool AreSettled(const ReplicaStatus& first, const ReplicaStatus& second) {
+  if (first.state != second.state) return false;
+  if (first.state == ReplicaState::kIdle) return first.last_position == second.last_position;
+  // Every replica is kReplaying until the first entry of a new epoch arrives.
+  return first.state == ReplicaState::kFollowing && first.promised_epoch == second.promised_epoch;
+}
+
 // Returns the ids of the volumes that a writer may be attaching to or detaching from.
 absl::flat_hash_set<uint64_t> FindVolumesInTransition(Survey& survey) {
   absl::flat_hash_set<uint64_t> volume_ids;
-  absl::flat_hash_set<uint64_t> followed_volume_ids;
+  absl::flat_hash_map<uint64_t, const ReplicaStatus*> first_replicas;
   VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
-    if (replica.state == ReplicaState::kFollowing) followed_volume_ids.insert(replica.volume_id);
-  });
-  VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
-    if ((replica.state == ReplicaState::kIdle || replica.state == ReplicaState::kReplaying) &&
-        followed_volume_ids.contains(replica.volume_id)) {
-      volume_ids.insert(replica.volume_id);
-    }
+    if (replica.state == ReplicaState::kResyncing || replica.state == ReplicaState::kSuspect)
+      return;
+    const ReplicaStatus* first =
+        first_replicas.try_emplace(replica.volume_id, &replica).first->second;
+    if (!AreSettled(*first, replica)) volume_ids.insert(replica.volume_id);
   });
   return volume_ids;
 }
