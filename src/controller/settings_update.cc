@@ -5,7 +5,6 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
-#include "metadata/keys.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -40,14 +39,6 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
   }
 }
 
-Task<Status> CheckGatewayExists(KeyValueStore& metadata, std::string name) {
-  if (Status valid = ValidateName("gateway", name); !valid) co_return valid;
-  const Result<KeyValue> entry = co_await metadata.Get(keys::kGatewayPrefix + name);
-  if (!entry) co_return std::unexpected(entry.error());
-  if (entry->revision != 0) co_return Status();
-  co_return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
-}
-
 }  // namespace
 
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
@@ -66,8 +57,8 @@ Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string nam
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
                                          std::string destination_name,
                                          bool replaces_open_handover) {
-  const Status exists = co_await CheckGatewayExists(cluster.metadata, destination_name);
-  if (!exists) co_return std::unexpected(exists.error());
+  const Status valid = ValidateName("gateway", destination_name);
+  if (!valid) co_return std::unexpected(valid.error());
   const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
     if (settings.is_importing) {
       return MakeError(ErrorCode::kConflict, "volume {} is being imported", name);

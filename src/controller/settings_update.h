@@ -18,7 +18,7 @@ using SettingsEditor = std::function<Status(const VolumeStatus& volume, VolumeSe
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
                                           SettingsEditor edit);
 
-// Permits the registered gateway `destination_name` to take the volume with its first write. Fails
+// Permits the gateway `destination_name` to take the volume with its first write. Fails
 // with kConflict if that gateway owns the volume, or if a handover to another gateway is open and
 // `replaces_open_handover` is false.
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -15,6 +16,8 @@ struct CheckedVolume {
   std::string name;
   uint64_t block_count = 0;  // The size that clients may rely on.
   VolumeHistory history;
+  // A session on one of these gateways may be in standby: it fences no other until it writes.
+  std::set<std::string> handover_destinations;
 };
 
 // The checks that span all volumes of one run, and the run's first violation.

@@ -1,6 +1,7 @@
 #include "tests/sim/checker/volume_history.h"
 
 #include <array>
+#include <utility>
 
 namespace walbd::sim {
 
@@ -27,7 +28,9 @@ void VolumeHistory::RecordAttach(size_t session_index) {
 void VolumeHistory::BeginWrite(size_t session_index, uint64_t write_id, CellRange cells,
                                bool is_zero) {
   ++now_;
-  if (sessions_[session_index].is_fenced) return;
+  Session& session = sessions_[session_index];
+  if (std::exchange(session.is_standby, false)) session.begin_time = now_;
+  if (session.is_fenced) return;
   pending_writes_[write_id] = {session_index, cells};
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
     GetBlock(block).BeginWrite(write_id, cells.ClipToBlock(block), is_zero, now_);
@@ -41,6 +44,9 @@ Status VolumeHistory::AcknowledgeWrite(uint64_t write_id) {
     return MakeError(ErrorCode::kConflict,
                      "P1: write {} was acknowledged twice, or began after its session was fenced",
                      write_id);
+  }
+  if (const size_t index = pending.mapped().session_index; !sessions_[index].attach_time) {
+    RecordAttach(index);
   }
   const CellRange cells = pending.mapped().cells;
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {

@@ -29,6 +29,9 @@ class VolumeHistory {
   // Returns the session's index.
   size_t BeginSession();
   void RecordAttach(size_t session_index);
+  // Instead of RecordAttach. The session counts as beginning with its first write, and as attaching
+  // when a write is acknowledged.
+  void RecordStandby(size_t session_index) { sessions_[session_index].is_standby = true; }
 
   // `write_id` is above every earlier one, and is never used for another volume.
   void BeginWrite(size_t session_index, uint64_t write_id, CellRange cells, bool is_zero);
@@ -46,6 +49,7 @@ class VolumeHistory {
     LogicalTime begin_time = 0;
     std::optional<LogicalTime> attach_time;
     bool is_fenced = false;
+    bool is_standby = false;  // Until its first write.
   };
 
   struct PendingWrite {

@@ -36,7 +36,11 @@ void Session::Open(
   Attachment::Callbacks callbacks;
   callbacks.on_attached = [this] {
     spdlog::info("{} has attached", name_);
-    volume_.history.RecordAttach(session_index_);
+    if (volume_.handover_destinations.contains(process_.GetHost())) {
+      volume_.history.RecordStandby(session_index_);
+    } else {
+      volume_.history.RecordAttach(session_index_);
+    }
     is_attached_ = true;
     if (on_attached_) on_attached_();
   };

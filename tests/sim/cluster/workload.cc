@@ -51,7 +51,8 @@ void Workload::SubmitRequests() {
 
 Request Workload::GenerateRequest() {
   Request request;
-  if (random_.GenerateBool(options_.read_probability)) {
+  if (options_.initial_read_count > 0 || random_.GenerateBool(options_.read_probability)) {
+    if (options_.initial_read_count > 0) --options_.initial_read_count;
     const bool is_query = random_.GenerateBool(options_.allocation_query_probability);
     request.kind = is_query ? RequestKind::kGetAllocation : RequestKind::kRead;
   } else if (random_.GenerateBool(options_.zero_probability)) {

@@ -11,6 +11,7 @@ namespace walbd::sim {
 struct WorkloadOptions {
   uint32_t queue_depth = 16;
   double read_probability = 0.2;
+  uint64_t initial_read_count = 0;          // This many requests precede the first write.
   double allocation_query_probability = 0;  // Of a read.
   double zero_probability = 0;              // Of a write.
   // A request starts in one of the first `hot_block_count` blocks with `hot_probability`.

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "controller/settings_update.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/random_options.h"
@@ -24,7 +25,8 @@ class RandomRun {
         injector_(cluster, damager_),
         nbd_probability_(random_.GenerateBool(0.6) ? 0 : 0.8),
         session_change_probability_(random_.GenerateBool() ? 0.05 : 0.4),
-        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2) {
+        volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2),
+        handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5) {
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
   }
@@ -63,6 +65,9 @@ class RandomRun {
                                           &RandomRun::CompareReplicas};
       admin_tasks_.Spawn((this->*random_.ChooseElement(kOperations))());
     }
+    if (admin_tasks_.GetTaskCount() == 0 && random_.GenerateBool(handover_probability_)) {
+      Migrate();
+    }
     injector_.InjectFault(host);
   }
 
@@ -74,7 +79,10 @@ class RandomRun {
   Client* AddClient(CheckedVolume& volume, AttachMode mode, GatewayHost& gateway) {
     const bool uses_nbd = mode == AttachMode::kClient && random_.GenerateBool(nbd_probability_);
     if (!gateway.IsRunning() || (gateway.IsPaused() && !uses_nbd)) return nullptr;
-    const WorkloadOptions options = GenerateWorkloadOptions(random_);
+    WorkloadOptions options = GenerateWorkloadOptions(random_);
+    if (volume.handover_destinations.contains(gateway.GetName())) {
+      options.initial_read_count = random_.GenerateLogUniform(1, 255) - 1;
+    }
     Client& client = uses_nbd ? gateway.AddNbdClient(volume, options)
                               : gateway.AddWriterClient(volume, mode, options);
     client.workload.AddRequests(random_.GenerateLogUniform(1, 63));
@@ -109,6 +117,35 @@ class RandomRun {
     }
     if (random_.GenerateBool(0.9)) {
       AddClient(volume, random_.GenerateBool() ? AttachMode::kForced : AttachMode::kClient);
+    }
+  }
+
+  // Opens a volume on a handover's destination while its source keeps writing.
+  void Migrate() {
+    CheckedVolume& volume = *random_.ChooseElement(cluster_.GetVolumes());
+    GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+    volume.handover_destinations.insert(gateway.GetName());
+    admin_tasks_.Spawn(HandOver(volume.name, gateway.GetName()));
+    cluster_.RunFor(GenerateLogUniformDuration(random_, 1ms, 200ms));
+    AddClient(volume, AttachMode::kClient, gateway);
+    AddLoad();
+    cluster_.RunFor(GenerateLogUniformDuration(random_, 20us, 50ms));
+  }
+
+  Task<> HandOver(std::string name, std::string destination_name) {
+    const ClusterAccess access = cluster_.GetAdminAccess();
+    EventLoop& loop = cluster_.GetAdmin().GetProcess();
+    spdlog::info("handing {} over to {}", name, destination_name);
+    Task<Result<VolumeLayout>> start = random_.GenerateBool(0.8)
+                                           ? StartHandover(access, name, destination_name)
+                                           : TakeOverVolume(access, name, destination_name);
+    co_await start;
+    co_await Sleep(loop, GenerateLogUniformDuration(random_, 5ms, 20s));
+    spdlog::info("ending the handover of {}", name);
+    while (true) {
+      const Result<VolumeLayout> ended = co_await EndHandover(access, name);
+      if (ended) break;
+      co_await Sleep(loop, 1s);
     }
   }
 
@@ -258,6 +295,7 @@ class RandomRun {
   double nbd_probability_;
   double session_change_probability_;
   double volume_change_probability_;
+  double handover_probability_;
   std::optional<std::string> event_host_;  // Present during WaitForInfrequentEvent.
   TaskGroup admin_tasks_;
 };

@@ -83,13 +83,18 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "store.spill_recovered",
       "store.throttled",
       "store.torn_batch",
+      "writer.attach_after_handover",
       "writer.attach_backoff",
       "writer.entries_resent",
       "writer.fenced",
+      "writer.handed_over",
+      "writer.read_beside_owner",
       "writer.read_hedged",
       "writer.refused",
       "writer.slow_member_ignored",
+      "writer.standby_maintenance",
       "writer.start_timeout",
+      "writer.takeover",
       "writer.unusable_read_reply",
   });
   // About a minute on a machine with several cores.

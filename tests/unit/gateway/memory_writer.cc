@@ -60,8 +60,10 @@ void MemoryWriter::GetAllocation(uint64_t offset, uint64_t size,
 }
 
 void MemoryWriter::UpdateLayout(const VolumeLayout& layout) {
+  if (!layout.IsNewerThan(options_.layout)) return;
   options_.layout = layout;
   volume_.bytes.resize(GetSize());
+  options_.on_layout_changed();
 }
 
 void MemoryWriter::Submit(uint64_t offset, uint64_t size, Callback<> operation) {
