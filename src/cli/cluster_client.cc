@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "gateway/export_provider.h"
 #include "io/address.h"
 #include "metadata/catalog.h"
 #include "metadata/etcd_client.h"
@@ -87,16 +88,17 @@ Result<GatewayRecord> ClusterClient::FindGateway(const std::string& name) {
 }
 
 Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
-                                                const std::string& gateway_name,
-                                                bool requires_tcp) {
+                                                const std::string& gateway_name, bool requires_tcp,
+                                                bool is_read_only) {
   Catalog catalog(*metadata_);
   const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
   if (!layout) return std::unexpected(layout.error());
   const Result<GatewayRecord> gateway = FindGateway(gateway_name);
   if (!gateway) return std::unexpected(gateway.error());
+  const std::string export_name = name + std::string(is_read_only ? kReadOnlySuffix : "");
   for (const std::string& text : gateway->nbd_addresses) {
     const Result<Address> address = ParseAddress(text);
-    if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, name);
+    if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, export_name);
   }
   return MakeError(ErrorCode::kNotFound, "gateway '{}' has no TCP address", gateway->name);
 }

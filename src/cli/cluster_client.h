@@ -44,7 +44,7 @@ class ClusterClient {
   Result<GatewayRecord> FindGateway(const std::string& name);
   // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
   Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
-                                   bool requires_tcp = false);
+                                   bool requires_tcp = false, bool is_read_only = false);
 
  private:
   ClusterClient(Config config, std::unique_ptr<UringLoop> loop,

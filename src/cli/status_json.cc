@@ -6,6 +6,7 @@
 #include <iterator>
 
 #include "cli/config.h"
+#include "cli/volume/settings_format.h"
 
 namespace walbd {
 namespace {
@@ -131,7 +132,8 @@ Json ToJson(const VolumeLayout& layout) {
   return {{"name", layout.name},
           {"id", FormatId(layout.volume_id)},
           {"size_bytes", layout.size_bytes},
-          {"generation", layout.generation}};
+          {"generation", layout.generation},
+          {"settings", ToJson(layout.settings)}};
 }
 
 Json ToJson(const VerifyReport& report) {

@@ -10,6 +10,7 @@
 #include "cli/status_diagnosis.h"
 #include "cli/status_json.h"
 #include "cli/text_table.h"
+#include "cli/volume/settings_format.h"
 
 namespace walbd {
 namespace {
@@ -172,12 +173,13 @@ std::string FormatNodeList(std::span<const NodeStatus> nodes) {
 
 std::string FormatVolumeList(std::span<const VolumeStatus> volumes) {
   std::vector<TableRow> rows = {
-      {"VOLUME", "SIZE", "HEALTH", "CURRENT", "OWNER", "RESYNC", "PROBLEM"}};
+      {"VOLUME", "SIZE", "HEALTH", "CURRENT", "OWNER", "SETTINGS", "RESYNC", "PROBLEM"}};
   for (const VolumeStatus& volume : volumes) {
     rows.push_back({volume.record.layout.name, FormatSize(volume.record.layout.size_bytes),
                     std::string(GetHealthName(volume.health)),
                     fmt::format("{}/{}", volume.current_replica_count, kReplicaCount),
                     volume.owner_name.value_or("-"),
+                    FormatSettings(volume.record.layout.settings, "-"),
                     FormatResync(volume.resync_total_blocks, volume.resync_remaining_blocks),
                     DescribeVolume(volume)});
   }
@@ -188,10 +190,11 @@ std::string FormatVolumeDetails(const VolumeStatus& volume) {
   const VolumeLayout& layout = volume.record.layout;
   const std::string text = fmt::format(
       "Name:        {}\nId:          {}\nSize:        {} ({} bytes)\nGeneration:  {}\n"
-      "Health:      {}{}\nOwner:       {}\n\n",
+      "Health:      {}{}\nOwner:       {}\nSettings:    {}\n\n",
       layout.name, FormatId(layout.volume_id), FormatSize(layout.size_bytes), layout.size_bytes,
       layout.generation, GetHealthName(volume.health),
-      volume.problem.empty() ? "" : ": " + volume.problem, volume.owner_name.value_or("none"));
+      volume.problem.empty() ? "" : ": " + volume.problem, volume.owner_name.value_or("none"),
+      FormatSettings(layout.settings, "default"));
   std::vector<TableRow> rows = {
       {"REPLICA", "NODE", "ADDRESS", "ROLE", "CONDITION", "COMMIT", "RESYNC"}};
   for (const MemberStatus& member : volume.members) {

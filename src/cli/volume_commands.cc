@@ -1,12 +1,12 @@
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <unistd.h>
-
-#include <iostream>
 
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
+#include "cli/confirmation.h"
 #include "cli/status_text.h"
+#include "cli/volume/commands.h"
+#include "cli/volume/progress_bar.h"
+#include "cli/volume/settings_options.h"
 
 namespace walbd {
 namespace {
@@ -18,30 +18,19 @@ struct VolumeArguments {
   uint64_t size_bytes = 0;
   uint32_t count = 0;
   std::string gateway_name;
+  SettingsOptions settings;
+  bool is_read_only = false;
   bool requires_tcp = false;
   bool prints_json = false;
   bool is_confirmed = false;
   bool ignores_unreachable = false;
 };
 
-Status Confirm(const VolumeArguments& arguments, std::string_view action) {
-  if (arguments.is_confirmed) return {};
-  if (isatty(STDIN_FILENO) == 0) {
-    return MakeError(ErrorCode::kInvalidArgument, "stdin is not a terminal: pass --yes to {}",
-                     action);
-  }
-  fmt::print(stderr, "Really {}? [y/N] ", action);
-  std::string answer;
-  std::getline(std::cin, answer);
-  answer = absl::AsciiStrToLower(absl::StripAsciiWhitespace(answer));
-  if (answer == "y" || answer == "yes") return {};
-  return MakeError(ErrorCode::kInvalidArgument, "cancelled; nothing was changed");
-}
-
-Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments) {
+Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments,
+                         const VolumeSettings& settings) {
   std::vector<VolumeSpec> specs(arguments.count);
   for (size_t index = 0; index < specs.size(); ++index) {
-    specs[index] = {fmt::format("{}-{}", arguments.name, index), arguments.size_bytes};
+    specs[index] = {fmt::format("{}-{}", arguments.name, index), arguments.size_bytes, settings};
   }
   std::vector<VolumeLayout> layouts;
   std::optional<Error> first_error;
@@ -71,8 +60,9 @@ Status PrintChangedLayout(const Result<VolumeLayout>& layout, const VolumeArgume
 }
 
 Status RunCreate(ClusterClient& client, const VolumeArguments& arguments) {
-  if (arguments.count != 0) return CreateManyVolumes(client, arguments);
-  const VolumeSpec spec = {arguments.name, arguments.size_bytes};
+  VolumeSpec spec = {arguments.name, arguments.size_bytes};
+  if (Status applied = arguments.settings.ApplyTo(spec.settings); !applied) return applied;
+  if (arguments.count != 0) return CreateManyVolumes(client, arguments, spec.settings);
   return PrintChangedLayout(client.Run(CreateVolume, spec), arguments, "Created");
 }
 
@@ -99,17 +89,17 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(arguments.name));
   if (!record) return std::unexpected(record.error());
-  Status status =
-      Confirm(arguments, fmt::format("delete volume '{}' ({}) and its data", arguments.name,
-                                     FormatSize(record->layout.size_bytes)));
+  Status status = Confirm(arguments.is_confirmed,
+                          fmt::format("delete volume '{}' ({}) and its data", arguments.name,
+                                      FormatSize(record->layout.size_bytes)));
   if (status) status = client.Run(DeleteVolume, arguments.name, arguments.ignores_unreachable);
   if (status) fmt::print("Deleted volume {}\n", arguments.name);
   return status;
 }
 
 Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<std::string> uri =
-      client.GetVolumeUri(arguments.name, arguments.gateway_name, arguments.requires_tcp);
+  const Result<std::string> uri = client.GetVolumeUri(
+      arguments.name, arguments.gateway_name, arguments.requires_tcp, arguments.is_read_only);
   if (!uri) return std::unexpected(uri.error());
   fmt::print("{}\n", *uri);
   return {};
@@ -132,17 +122,11 @@ std::string FormatVerifyReport(const VerifyReport& report) {
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
   VerifyOptions options;
-  const bool shows_progress = isatty(STDERR_FILENO) != 0;
-  if (shows_progress) {
-    options.on_progress = [shown = uint64_t{0}](uint64_t next_block, uint64_t block_count) mutable {
-      const uint64_t percentage = 100 * next_block / block_count;
-      if (std::exchange(shown, percentage) != percentage) {
-        fmt::print(stderr, "\rComparing: {}%", percentage);
-      }
-    };
-  }
+  options.on_progress = [progress = std::make_unique<ProgressBar>("Comparing")](
+                            uint64_t next_block, uint64_t block_count) {
+    progress->Update(next_block * kBlockSize, block_count * kBlockSize);
+  };
   const Result<VerifyReport> report = client.Run(VerifyVolume, arguments.name, std::move(options));
-  if (shows_progress) fmt::print(stderr, "\r\x1b[K");  // Erases the progress line.
   if (!report) return std::unexpected(report.error());
   PrintValue(*report, arguments.prints_json, FormatVerifyReport);
   if (report->IsIdentical()) return {};
@@ -155,8 +139,8 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   if (!plan) return std::unexpected(plan.error());
   fmt::print("{}\n", plan->description);
   std::fflush(stdout);
-  Status status =
-      Confirm(arguments, fmt::format("recover volume '{}' with this loss", arguments.name));
+  Status status = Confirm(arguments.is_confirmed,
+                          fmt::format("recover volume '{}' with this loss", arguments.name));
   if (!status) return status;
   return PrintChangedLayout(client.Run(ForceRecovery, *plan), arguments, "Started recovery of");
 }
@@ -186,6 +170,9 @@ void AddVolumeCommands(CommandLine& command_line) {
       add_command("force-recover", "Recover a volume from its last replica, losing what it lacks",
                   RunForceRecover);
 
+  AddSettingsCommands(command_line, volume);
+  AddImageCommands(command_line, volume);
+
   for (CLI::App* command : {&create, &resize}) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")
         ->required();
@@ -198,9 +185,11 @@ void AddVolumeCommands(CommandLine& command_line) {
   }
   create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
       ->check(CLI::Range(1U, kMaxCreateCount));
+  arguments->settings.AddTo(create);
   remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
                   "Delete even if too few replicas answer to show that it is not attached");
   uri.add_option("--gateway", arguments->gateway_name, "Gateway name (default: the first running)");
+  uri.add_flag("--read-only", arguments->is_read_only, "Name the export that refuses writes");
   uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
 }
 

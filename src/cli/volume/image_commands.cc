@@ -1,0 +1,125 @@
+#include <chrono>
+
+#include "cli/cluster_command.h"
+#include "cli/volume/commands.h"
+#include "cli/volume/image_transfer.h"
+#include "cli/volume/interruption.h"
+#include "cli/volume/settings_options.h"
+#include "controller/settings_update.h"
+#include "metadata/catalog.h"
+
+namespace walbd {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct ImageArguments {
+  std::string name;
+  std::string path;
+  std::optional<uint64_t> size_bytes;
+  SettingsOptions settings;
+  bool may_overwrite = false;
+};
+
+std::string FormatSummary(const VolumeLayout& layout, uint64_t data_bytes,
+                          Clock::time_point start_time) {
+  return fmt::format("volume {} ({}): {} of data in {:.1f} s", layout.name,
+                     FormatSize(layout.size_bytes), FormatSize(data_bytes),
+                     std::chrono::duration<double>(Clock::now() - start_time).count());
+}
+
+// Does nothing unless `name` is an incomplete import, with `volume_id` if that is given.
+Status DeleteIncompleteImport(ClusterClient& client, const std::string& name,
+                              std::optional<uint64_t> volume_id) {
+  Catalog catalog(client.GetAccess().metadata);
+  const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(name));
+  if (!record && record.error().code == ErrorCode::kNotFound) return {};
+  if (!record) return std::unexpected(record.error());
+  const VolumeLayout& layout = record->layout;
+  if (!layout.settings.is_importing || volume_id.value_or(layout.volume_id) != layout.volume_id) {
+    return {};
+  }
+  return client.DeleteVolume(name);
+}
+
+Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, const VolumeLayout& layout) {
+  Result<uint64_t> data_bytes = CopyImageToVolume(client, image, layout);
+  if (!data_bytes) return data_bytes;
+  const auto mark_complete = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
+    settings.is_importing = false;
+    if (volume.record.layout.volume_id == layout.volume_id) return {};
+    return MakeError(ErrorCode::kConflict, "volume {} was replaced during its import", layout.name);
+  };
+  const Result<VolumeLayout> completed = client.Run(UpdateSettings, layout.name, mark_complete);
+  if (!completed) return std::unexpected(completed.error());
+  return data_bytes;
+}
+
+Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
+  const Clock::time_point start_time = Clock::now();
+  Result<ImageReader> image = ImageReader::Open(arguments.path, arguments.size_bytes);
+  if (!image) return std::unexpected(image.error());
+  VolumeSpec spec{arguments.name, RoundUp(image->GetSize(), kBlockSize), {.is_importing = true}};
+  Status status = arguments.settings.ApplyTo(spec.settings);
+  if (status) status = DeleteIncompleteImport(client, spec.name, std::nullopt);
+  if (!status) return status;
+
+  CatchInterruptions();
+  const Result<VolumeLayout> layout = client.Run(CreateVolume, spec);
+  if (!layout) return std::unexpected(layout.error());
+  const Result<uint64_t> data_bytes = FillVolume(client, *image, *layout);
+  if (data_bytes) {
+    fmt::print("Imported {}\n", FormatSummary(*layout, *data_bytes, start_time));
+    return {};
+  }
+  status = DeleteIncompleteImport(client, spec.name, layout->volume_id);
+  if (status) return std::unexpected(data_bytes.error());
+  return MakeError(data_bytes.error().code, "{}; the incomplete volume could not be deleted: {}",
+                   data_bytes.error().message, status.error().message);
+}
+
+Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
+  const Clock::time_point start_time = Clock::now();
+  Catalog catalog(client.GetAccess().metadata);
+  const Result<VolumeLayout> layout =
+      client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
+  if (!layout) return std::unexpected(layout.error());
+  if (const auto& handover = layout->settings.handover) {
+    // Owning the volume could keep the source's restarted gateway out.
+    return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
+                     layout->name, handover->destination_name);
+  }
+  CatchInterruptions();
+  const Result<std::unique_ptr<ImageWriter>> image =
+      ImageWriter::Create(arguments.path, layout->size_bytes, arguments.may_overwrite);
+  if (!image) return std::unexpected(image.error());
+  const Result<uint64_t> data_bytes = CopyVolumeToImage(client, *layout, **image);
+  if (!data_bytes) return std::unexpected(data_bytes.error());
+  if (Status finished = (*image)->Finish(); !finished) return finished;
+  // The image itself may be on stdout, under any path.
+  fmt::print(stderr, "Exported {}\n", FormatSummary(*layout, *data_bytes, start_time));
+  return {};
+}
+
+}  // namespace
+
+void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
+  auto arguments = std::make_shared<ImageArguments>();
+  CLI::App& import_command = *volume.add_subcommand("import", "Create a volume from a raw image");
+  CLI::App& export_command =
+      *volume.add_subcommand("export", "Copy a volume that is not attached to a raw image");
+  SetClusterAction(command_line, import_command, arguments, RunImport);
+  SetClusterAction(command_line, export_command, arguments, RunExport);
+  for (CLI::App* command : {&import_command, &export_command}) {
+    command->add_option("NAME", arguments->name, "Volume name")->required();
+    command->add_option("IMAGE", arguments->path, "A file, a block device, or - for a pipe")
+        ->required();
+  }
+  AddSizeOption(import_command, "--size", arguments->size_bytes,
+                "The image's exact size. Required for a pipe");
+  arguments->settings.AddTo(import_command);
+  export_command.add_flag("--overwrite", arguments->may_overwrite,
+                          "Replace an existing file, or write to a block device");
+}
+
+}  // namespace walbd

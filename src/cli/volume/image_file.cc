@@ -1,0 +1,240 @@
+#include "cli/volume/image_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <utility>
+
+#include "base/units.h"
+#include "cli/files.h"
+#include "cli/volume/interruption.h"
+
+namespace walbd {
+namespace {
+
+constexpr uint64_t kChunkSize = 1 * kMiB;
+
+bool IsZeroBlock(const uint8_t* block) {
+  static constexpr std::array<uint8_t, kBlockSize> kZeros{};
+  return std::memcmp(block, kZeros.data(), kBlockSize) == 0;
+}
+
+FileDescriptor DuplicateDescriptor(int descriptor) {
+  return FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+}
+
+std::unexpected<Error> MakeExistsError(const std::string& path) {
+  return MakeError(ErrorCode::kAlreadyExists, "'{}' exists: pass --overwrite to replace it", path);
+}
+
+// Leaves the position at the start.
+Result<uint64_t> MeasureSize(const FileDescriptor& descriptor, const std::string& path) {
+  const off_t size = lseek(descriptor.Get(), 0, SEEK_END);
+  if (size < 0 || lseek(descriptor.Get(), 0, SEEK_SET) < 0) return MakeFileError("seek in", path);
+  return size;
+}
+
+}  // namespace
+
+std::vector<ImageExtent> RemoveZeroBlocks(const ImageExtent& extent) {
+  WALBD_CHECK(extent.data.size() % kBlockSize == 0);
+  std::vector<ImageExtent> runs;
+  for (size_t position = 0; position < extent.data.size(); position += kBlockSize) {
+    if (IsZeroBlock(extent.data.data() + position)) continue;
+    Buffer block = extent.data.Slice(position, kBlockSize);
+    if (runs.empty() || !runs.back().data.TryExtend(block)) {
+      runs.push_back({extent.offset + position, std::move(block)});
+    }
+  }
+  return runs;
+}
+
+Result<ImageReader> ImageReader::Open(const std::string& path,
+                                      std::optional<uint64_t> expected_size) {
+  ImageReader reader;
+  reader.path_ = path;
+  reader.descriptor_ = path == kStandardStreamPath
+                           ? DuplicateDescriptor(STDIN_FILENO)
+                           : FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat attributes{};
+  if (!reader.descriptor_.IsValid() || fstat(reader.descriptor_.Get(), &attributes) != 0) {
+    return MakeFileError("open", path);
+  }
+  reader.is_regular_file_ = S_ISREG(attributes.st_mode);
+  if (reader.is_regular_file_ || S_ISBLK(attributes.st_mode)) {
+    const Result<uint64_t> size = MeasureSize(reader.descriptor_, path);
+    if (!size) return std::unexpected(size.error());
+    if (expected_size.value_or(*size) != *size) {
+      return MakeError(ErrorCode::kInvalidArgument, "image '{}' has {} bytes, but --size is {}",
+                       path, *size, expected_size.value_or(0));
+    }
+    expected_size = *size;
+  } else if (S_ISDIR(attributes.st_mode)) {
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' is a directory, not an image", path);
+  } else if (!expected_size) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'{}' is not a file or a block device: pass its exact size with --size", path);
+  }
+  if (expected_size == 0) return MakeError(ErrorCode::kInvalidArgument, "'{}' is empty", path);
+  reader.size_bytes_ = expected_size.value_or(0);
+  return reader;
+}
+
+Result<ImageExtent> ImageReader::ReadNext() {
+  if (Status skipped = SkipHole(); !skipped) return std::unexpected(skipped.error());
+  const uint64_t size = std::min(kChunkSize, size_bytes_ - offset_);
+  if (size == 0) {
+    std::array<uint8_t, 1> excess{};
+    const Result<size_t> excess_size = ReadFully(excess);
+    if (!excess_size) return std::unexpected(excess_size.error());
+    if (*excess_size == 0) return ImageExtent{.offset = offset_};
+    return MakeError(ErrorCode::kInvalidArgument, "image '{}' has more than {} bytes", path_,
+                     size_bytes_);
+  }
+  const Buffer data = Buffer::Allocate(RoundUp(size, kBlockSize));
+  const Result<size_t> read_size = ReadFully(data.span().first(size));
+  if (!read_size) return std::unexpected(read_size.error());
+  if (*read_size < size) {
+    return MakeError(ErrorCode::kInvalidArgument, "image '{}' ended after {} of {} bytes", path_,
+                     offset_ + *read_size, size_bytes_);
+  }
+  std::ranges::fill(data.span().subspan(size), 0);
+  return ImageExtent{std::exchange(offset_, offset_ + size), data};
+}
+
+Result<size_t> ImageReader::ReadFully(std::span<uint8_t> output) {
+  size_t total_size = 0;
+  while (total_size < output.size()) {
+    if (Status running = CheckInterruption(); !running) return std::unexpected(running.error());
+    const ssize_t size = read(descriptor_.Get(), &output[total_size], output.size() - total_size);
+    if (size == 0) break;
+    if (size < 0 && errno != EINTR) return MakeFileError("read", path_);
+    total_size += std::max<ssize_t>(size, 0);
+  }
+  return total_size;
+}
+
+Status ImageReader::SkipHole() {
+  if (!is_regular_file_ || offset_ == size_bytes_) return {};
+  off_t data_offset = lseek(descriptor_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
+  // ENXIO also means that the file has shrunk, which reading its last block then reveals.
+  if (data_offset < 0 && errno == ENXIO) data_offset = static_cast<off_t>(size_bytes_);
+  if (data_offset < 0) return MakeFileError("seek in", path_);
+  offset_ = std::min<uint64_t>(data_offset, size_bytes_ - 1) / kBlockSize * kBlockSize;
+  if (lseek(descriptor_.Get(), static_cast<off_t>(offset_), SEEK_SET) >= 0) return {};
+  return MakeFileError("seek in", path_);
+}
+
+ImageWriter::ImageWriter(std::string path, uint64_t size_bytes, bool may_overwrite)
+    : path_(std::move(path)), size_bytes_(size_bytes), may_overwrite_(may_overwrite) {}
+
+ImageWriter::~ImageWriter() {
+  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+}
+
+Result<std::unique_ptr<ImageWriter>> ImageWriter::Create(const std::string& path,
+                                                         uint64_t size_bytes, bool may_overwrite) {
+  std::unique_ptr<ImageWriter> writer(new ImageWriter(path, size_bytes, may_overwrite));
+  struct stat attributes{};
+  const bool exists = path != kStandardStreamPath && stat(path.c_str(), &attributes) == 0;
+  const bool is_regular_file = S_ISREG(attributes.st_mode);
+  const bool is_block_device = S_ISBLK(attributes.st_mode);
+  if ((is_regular_file || is_block_device) && !may_overwrite) return MakeExistsError(path);
+  const bool is_in_place = path == kStandardStreamPath || (exists && !is_regular_file);
+  const Status opened =
+      is_in_place ? writer->OpenInPlace(is_block_device) : writer->CreateTemporaryFile();
+  if (!opened) return std::unexpected(opened.error());
+  return writer;
+}
+
+Status ImageWriter::CreateTemporaryFile() {
+  std::error_code error;
+  const std::filesystem::path target =
+      std::filesystem::weakly_canonical(std::filesystem::path(".") / path_, error);
+  if (!error) path_ = target;  // A symbolic link keeps pointing to the image.
+  std::string temporary_path = path_.string() + ".partial-XXXXXX";
+  descriptor_ = FileDescriptor(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!descriptor_.IsValid()) return MakeFileError("create", path_);
+  temporary_path_ = std::move(temporary_path);
+  return {};
+}
+
+Status ImageWriter::OpenInPlace(bool is_block_device) {
+  // O_EXCL refuses a block device that is mounted.
+  const int flags = O_WRONLY | O_CLOEXEC | (is_block_device ? O_EXCL : 0);
+  descriptor_ = path_ == kStandardStreamPath ? DuplicateDescriptor(STDOUT_FILENO)
+                                             : FileDescriptor(open(path_.c_str(), flags));
+  if (!descriptor_.IsValid()) return MakeFileError("open", path_);
+  if (isatty(descriptor_.Get()) != 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "refusing to write an image to a terminal");
+  }
+  if (!is_block_device) return {};
+  const Result<uint64_t> device_size = MeasureSize(descriptor_, path_);
+  if (!device_size) return std::unexpected(device_size.error());
+  if (*device_size >= size_bytes_) return {};
+  return MakeError(ErrorCode::kNoSpace, "device '{}' has {} bytes, and the volume has {}",
+                   path_.string(), *device_size, size_bytes_);
+}
+
+Status ImageWriter::Write(const ImageExtent& extent) {
+  for (const ImageExtent& run : RemoveZeroBlocks(extent)) {
+    if (Status advanced = AdvanceTo(run.offset); !advanced) return advanced;
+    if (Status written = WriteFully(run.data.span()); !written) return written;
+  }
+  return {};
+}
+
+Status ImageWriter::AdvanceTo(uint64_t offset) {
+  WALBD_CHECK(offset >= offset_);
+  if (offset == offset_) return {};
+  if (!temporary_path_.empty()) {
+    offset_ = offset;
+    if (lseek(descriptor_.Get(), static_cast<off_t>(offset), SEEK_SET) >= 0) return {};
+    return MakeFileError("seek in", path_);
+  }
+  const Buffer zeros = Buffer::AllocateZeroed(std::min(kChunkSize, offset - offset_));
+  Status status;
+  while (status && offset_ < offset) {
+    status = WriteFully(zeros.span().first(std::min(zeros.size(), offset - offset_)));
+  }
+  return status;
+}
+
+Status ImageWriter::WriteFully(ByteSpan bytes) {
+  offset_ += bytes.size();
+  while (!bytes.empty()) {
+    if (Status running = CheckInterruption(); !running) return running;
+    const ssize_t size = write(descriptor_.Get(), bytes.data(), bytes.size());
+    if (size < 0 && errno != EINTR) return MakeFileError("write", path_);
+    bytes = bytes.subspan(std::max<ssize_t>(size, 0));
+  }
+  return {};
+}
+
+Status ImageWriter::Finish() {
+  if (temporary_path_.empty()) {
+    if (Status advanced = AdvanceTo(size_bytes_); !advanced) return advanced;
+  } else if (ftruncate(descriptor_.Get(), static_cast<off_t>(size_bytes_)) != 0) {
+    return MakeFileError("extend", path_);
+  }
+  // A pipe has nothing to sync.
+  if (fsync(descriptor_.Get()) != 0 && errno != EINVAL) return MakeFileError("sync", path_);
+  if (temporary_path_.empty()) return {};
+  // The name may have appeared during the copy. NFS does not support RENAME_NOREPLACE.
+  if (!may_overwrite_ && access(path_.c_str(), F_OK) == 0) return MakeExistsError(path_);
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) return MakeFileError("create", path_);
+  temporary_path_.clear();
+  const FileDescriptor directory(open(path_.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (!directory.IsValid() || fsync(directory.Get()) != 0) {
+    return MakeFileError("sync", path_.parent_path());
+  }
+  return {};
+}
+
+}  // namespace walbd

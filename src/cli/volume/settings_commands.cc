@@ -1,0 +1,119 @@
+#include "cli/cluster_command.h"
+#include "cli/confirmation.h"
+#include "cli/volume/commands.h"
+#include "cli/volume/settings_format.h"
+#include "cli/volume/settings_options.h"
+#include "controller/settings_update.h"
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+struct SettingsArguments {
+  std::string name;
+  std::string gateway_name;
+  SettingsOptions settings;
+  bool prints_json = false;
+  bool is_confirmed = false;
+};
+
+Status PrintLayout(const Result<VolumeLayout>& layout, const SettingsArguments& arguments,
+                   const std::string& text) {
+  if (!layout) return std::unexpected(layout.error());
+  PrintValue(*layout, arguments.prints_json, [&text](const VolumeLayout&) { return text + "\n"; });
+  return {};
+}
+
+// A mistyped destination would lock every real gateway out.
+Status CheckGatewayExists(ClusterClient& client, const std::string& name) {
+  if (Status valid = ValidateName("gateway", name); !valid) return valid;
+  const Result<KeyValue> entry =
+      client.GetLoop().RunTask(client.GetAccess().metadata.Get(keys::kGatewayPrefix + name));
+  if (!entry) return std::unexpected(entry.error());
+  if (entry->revision != 0) return {};
+  return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
+}
+
+Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
+  if (arguments.settings == SettingsOptions()) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "nothing to set: pass --iops, --bandwidth, a burst, --read-only or --writable");
+  }
+  const auto edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
+    if (arguments.settings.is_read_only == true && !settings.is_read_only && volume.owner_name) {
+      return MakeError(ErrorCode::kConflict,
+                       "volume {} is attached by {}, whose writes would fail; detach it first",
+                       arguments.name, *volume.owner_name);
+    }
+    return arguments.settings.ApplyTo(settings);
+  };
+  const Result<VolumeLayout> layout = client.Run(UpdateSettings, arguments.name, edit);
+  if (!layout) return std::unexpected(layout.error());
+  return PrintLayout(layout, arguments,
+                     fmt::format("Volume {}: {}", arguments.name,
+                                 FormatSettings(layout->settings, "writable, no limits")));
+}
+
+Status RunStartHandover(ClusterClient& client, const SettingsArguments& arguments) {
+  if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
+  return PrintLayout(
+      client.Run(StartHandover, arguments.name, arguments.gateway_name, false), arguments,
+      fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
+                  "When one of the two VMs has exited, run: walbd volume handover end {0}",
+                  arguments.name, arguments.gateway_name));
+}
+
+Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
+  return PrintLayout(client.Run(EndHandover, arguments.name), arguments,
+                     fmt::format("Volume {} has no open handover", arguments.name));
+}
+
+Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
+  if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
+  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  if (!volume) return std::unexpected(volume.error());
+  Status confirmed =
+      Confirm(arguments.is_confirmed,
+              fmt::format("take volume '{}' from {} and drop its unacknowledged writes",
+                          arguments.name, volume->owner_name.value_or("its last owner")));
+  if (!confirmed) return confirmed;
+  return PrintLayout(
+      client.Run(TakeOverVolume, arguments.name, arguments.gateway_name), arguments,
+      fmt::format("Only {1} can attach volume {0} now.\n"
+                  "When the old VM is certain to be gone, run: walbd volume handover end {0}",
+                  arguments.name, arguments.gateway_name));
+}
+
+}  // namespace
+
+void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
+  auto arguments = std::make_shared<SettingsArguments>();
+  const auto add_command = [&](CLI::App& parent, const std::string& name,
+                               const std::string& description, auto action) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, description);
+    SetClusterAction(command_line, command, arguments, action);
+    command.add_option("NAME", arguments->name, "Volume name")->required();
+    AddJsonFlag(command, arguments->prints_json);
+    return command;
+  };
+
+  arguments->settings.AddTo(
+      add_command(volume, "set", "Change a volume's rate limits or make it read-only", RunSet));
+  CLI::App& handover =
+      *volume.add_subcommand("handover", "Pass a volume to another gateway for a live migration");
+  command_line.AddConfigOption(handover);
+  CLI::App& start = add_command(
+      handover, "start", "Let a second gateway open the volume and take it", RunStartHandover);
+  add_command(handover, "end", "Finish or cancel a handover or a takeover", RunEndHandover);
+  CLI::App& takeover =
+      add_command(volume, "takeover", "Fence a hung host and pass its volume on", RunTakeover);
+  for (CLI::App* command : {&start, &takeover}) {
+    command->add_option("--to", arguments->gateway_name, "The destination gateway")
+        ->type_name("GATEWAY")
+        ->required();
+  }
+  takeover.add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
+}
+
+}  // namespace walbd

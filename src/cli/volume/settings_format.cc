@@ -1,0 +1,40 @@
+#include "cli/volume/settings_format.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include <vector>
+
+#include "cli/size.h"
+
+namespace walbd {
+
+std::string FormatSettings(const VolumeSettings& settings, std::string default_text) {
+  std::vector<std::string> parts;
+  if (settings.is_importing) parts.emplace_back("import incomplete");
+  if (settings.handover) parts.push_back("handover to " + settings.handover->destination_name);
+  if (settings.is_read_only) parts.emplace_back("read-only");
+  if (const RateLimit& limit = settings.request_limit; limit.per_second != 0) {
+    parts.push_back(fmt::format("{} IOPS", limit.per_second));
+    if (limit.burst != 0) parts.back() += fmt::format(" (burst {})", limit.burst);
+  }
+  if (const RateLimit& limit = settings.byte_limit; limit.per_second != 0) {
+    parts.push_back(FormatSize(limit.per_second) + "/s");
+    if (limit.burst != 0) parts.back() += fmt::format(" (burst {})", FormatSize(limit.burst));
+  }
+  if (parts.empty()) return default_text;
+  return absl::StrJoin(parts, ", ");
+}
+
+nlohmann::ordered_json ToJson(const VolumeSettings& settings) {
+  using Json = nlohmann::ordered_json;
+  return {{"iops", settings.request_limit.per_second},
+          {"iops_burst", settings.request_limit.burst},
+          {"bandwidth_bytes", settings.byte_limit.per_second},
+          {"bandwidth_burst_bytes", settings.byte_limit.burst},
+          {"read_only", settings.is_read_only},
+          {"importing", settings.is_importing},
+          {"handover_to", settings.handover ? Json(settings.handover->destination_name) : Json()}};
+}
+
+}  // namespace walbd

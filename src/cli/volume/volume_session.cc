@@ -1,0 +1,77 @@
+#include "cli/volume/volume_session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "cli/volume/interruption.h"
+#include "gateway/export.h"
+#include "metadata/catalog.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kStallReportInterval = 10s;
+
+}  // namespace
+
+VolumeSession::VolumeSession(ClusterClient& client) : client_(client), changed_(client.GetLoop()) {}
+
+Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owner_name) {
+  UringLoop& loop = client_.GetLoop();
+  const TimePoint retry_deadline = loop.GetTime() + Export::kAttachRetryTimeout;
+  while (true) {
+    WriterOptions options{.layout = layout, .owner_name = owner_name};
+    options.on_attached = [this] {
+      is_attached_ = true;
+      changed_.NotifyAll();
+    };
+    options.on_stopped = [this](const Error& error) { OnRequestDone(std::unexpected(error)); };
+    options.on_layout_doubtful = [this] {
+      if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RefreshLayout());
+    };
+    status_ = {};
+    writer_ = Writer::Create(client_.GetAccess().stores, std::move(options));
+    Status status = WaitUntil([this] { return is_attached_; });
+    if (status || is_attached_ || status.error().code != ErrorCode::kConflict ||
+        loop.GetTime() >= retry_deadline) {
+      return status;
+    }
+    loop.RunTask(Sleep(loop, kPollInterval));
+  }
+}
+
+void VolumeSession::OnRequestDone(const Status& status) {
+  if (status_) status_ = status;
+  changed_.NotifyAll();
+}
+
+Status VolumeSession::WaitUntil(const std::function<bool()>& predicate) {
+  client_.GetLoop().RunTask(HandleEventsUntil(predicate));
+  return status_;
+}
+
+Task<> VolumeSession::HandleEventsUntil(const std::function<bool()>& predicate) {
+  EventLoop& loop = client_.GetLoop();
+  co_await Sleep(loop, Duration::zero());
+  TimePoint report_time = loop.GetTime() + kStallReportInterval;
+  while (status_ && (status_ = CheckInterruption()) && !predicate()) {
+    co_await changed_.Wait(kPollInterval);
+    if (loop.GetTime() < report_time) continue;
+    report_time += kStallReportInterval;
+    spdlog::warn("waiting for volume {}: {}", writer_->GetLayout().name, writer_->DescribeState());
+  }
+}
+
+Task<> VolumeSession::RefreshLayout() {
+  Catalog catalog(client_.GetAccess().metadata);
+  const VolumeLayout layout = writer_->GetLayout();
+  const Result<VolumeRecord> record = co_await catalog.GetVolume(layout.name);
+  if (record) writer_->UpdateLayout(record->layout);
+  const Result<bool> is_deleted = co_await catalog.HasTombstone(layout.volume_id);
+  if (!is_deleted.value_or(false)) co_return;
+  OnRequestDone(MakeError(ErrorCode::kNotFound, "volume {} was deleted", layout.name));
+}
+
+}  // namespace walbd

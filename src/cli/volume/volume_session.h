@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "cli/cluster_client.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+// A command's own attachment of a volume, which needs no gateway. Its methods block. Destroying it
+// releases the volume and drops the callbacks of outstanding requests.
+class VolumeSession {
+ public:
+  // `client` outlives it.
+  explicit VolumeSession(ClusterClient& client);
+
+  // Fails with kConflict if another session owns the volume.
+  Status Attach(const VolumeLayout& layout, const std::string& owner_name);
+  // Valid after Attach.
+  Writer& GetWriter() { return *writer_; }
+
+  // Every request's callback calls this.
+  void OnRequestDone(const Status& status);
+  // Handles events, at least once, until `predicate` is true. Fails after a failed request, the
+  // loss of the volume, or an interruption. It reports a stall on stderr.
+  Status WaitUntil(const std::function<bool()>& predicate);
+
+ private:
+  Task<> HandleEventsUntil(const std::function<bool()>& predicate);
+  Task<> RefreshLayout();
+
+  ClusterClient& client_;
+  Status status_;
+  bool is_attached_ = false;
+  Condition changed_;
+  std::unique_ptr<Writer> writer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd
