@@ -26,11 +26,13 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 find_package(simdjson REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 find_library(ROARING_LIBRARY roaring REQUIRED)
@@ -40,13 +42,13 @@ walbd_add_component(base fmt::fmt spdlog::spdlog absl::btree absl::flat_hash_map
                     absl::flat_hash_set absl::inlined_vector absl::strings PkgConfig::isal
                     PkgConfig::xxhash ${ROARING_LIBRARY})
 
-walbd_add_component(io walbd_base PkgConfig::uring Threads::Threads)
+walbd_add_component(io walbd_base OpenSSL::SSL PkgConfig::uring Threads::Threads)
 
 walbd_add_component(protocol walbd_io)
 
 walbd_add_component(store walbd_protocol)
 
-walbd_add_component(metadata walbd_protocol CURL::libcurl nlohmann_json::nlohmann_json
+walbd_add_component(metadata walbd_protocol PkgConfig::nghttp2 nlohmann_json::nlohmann_json
                     simdjson::simdjson)
 
 walbd_add_component(replica walbd_store)
@@ -61,7 +63,7 @@ walbd_add_component(gateway walbd_metadata walbd_writer)
 
 walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus-cpp::pull)
 
-walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
+walbd_add_component(cli walbd_metrics CLI11::CLI11 CURL::libcurl tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
 

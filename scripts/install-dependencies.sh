@@ -18,9 +18,12 @@ build_packages=(
   libisal-dev
   libjemalloc-dev
   libnbd-dev
+  libnghttp2-dev
+  libprotozero-dev
   libroaring-dev
   libsimdjson-dev
   libspdlog-dev
+  libssl-dev
   libsystemd-dev
   libtomlplusplus-dev
   liburing-dev
@@ -37,6 +40,7 @@ test_packages=(
   clang-format-19
   clang-tidy-19
   e2fsprogs
+  etcd-client
   fio
   flake8
   fuse3

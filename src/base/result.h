@@ -23,7 +23,8 @@ enum class ErrorCode : uint8_t {
   kUnsupported,
   kIo,
   kReadOnly,
-  kLast = kReadOnly,
+  kPermissionDenied,
+  kLast = kPermissionDenied,
 };
 
 struct Error {

@@ -61,10 +61,12 @@ void PrintVolumes(const std::vector<UnrecordedVolume>& volumes, const RebuildOpt
              options.is_dry_run ? "Would restore" : "Restored", restored_count, volumes.size());
 }
 
-// An etcd that has lost its data has no cluster id either, until a server restarts.
+// An etcd that has lost its data has no cluster id either, until a controller restarts.
 Status RestoreClusterId(const Config& config) {
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
   if (!client) return std::unexpected(client.error());
+  Status applied = (*client)->GetLoop().RunTask((*client)->ApplyAccessPolicy());
+  if (!applied) return applied;
   Catalog catalog((*client)->GetAccess().metadata);
   const Result<uint64_t> cluster_id =
       (*client)->GetLoop().RunTask(catalog.InitializeCluster(config.cluster_id));
@@ -95,7 +97,8 @@ Status RunRebuild(const Config& config, const RebuildArguments& arguments) {
 
 void AddCatalogCommands(CommandLine& command_line) {
   auto arguments = std::make_shared<RebuildArguments>();
-  CLI::App& catalog = *command_line.GetRoot().add_subcommand("catalog", "Repair the records in etcd");
+  CLI::App& catalog =
+      *command_line.GetRoot().add_subcommand("catalog", "Repair the records in etcd");
   catalog.require_subcommand(1);
   CLI::App& rebuild = *catalog.add_subcommand(
       "rebuild", "Restore missing volume records from the stores, after etcd has lost data");

@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "gateway/export_provider.h"
+#include "gateway/nbd/server.h"
 #include "io/address.h"
+#include "metadata/access_policy.h"
 #include "metadata/catalog.h"
 #include "metadata/etcd_client.h"
 
@@ -37,6 +39,10 @@ ClusterClient::ClusterClient(Config config, std::unique_ptr<UringLoop> loop,
       stores_(*loop_, config_.cluster_id) {}
 
 Result<std::unique_ptr<ClusterClient>> ClusterClient::Create(const Config& config) {
+  Result<std::shared_ptr<tls::Credentials>> credentials =
+      tls::Credentials::Load(config.credentials);
+  if (!credentials) return std::unexpected(credentials.error());
+  tls::SetProcessCredentials(std::move(*credentials));
   Result<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
   if (!loop) return std::unexpected(loop.error());
   Result<std::unique_ptr<KeyValueStore>> metadata = CreateEtcdClient(**loop, config.etcd);
@@ -56,18 +62,33 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
 }
 
 Task<Status> ClusterClient::JoinCluster() {
-  Catalog catalog(*metadata_);
   for (Duration delay = kFirstJoinRetryDelay;; delay = std::min(2 * delay, kMaxJoinRetryDelay)) {
-    const Result<uint64_t> recorded_id = co_await catalog.InitializeCluster(config_.cluster_id);
-    if (recorded_id || (recorded_id.error().code != ErrorCode::kUnavailable &&
-                        recorded_id.error().code != ErrorCode::kTimeout)) {
+    const Result<uint64_t> recorded_id = co_await InitializeOrGetClusterId();
+    if (recorded_id ||
+        (!IsTransient(recorded_id.error()) && recorded_id.error().code != ErrorCode::kNotFound)) {
       co_return CheckClusterId(recorded_id);
     }
     if (delay == kFirstJoinRetryDelay) {
-      spdlog::warn("waiting for etcd: {}", recorded_id.error().message);
+      spdlog::warn("waiting for etcd, and for a controller to initialize it: {}",
+                   recorded_id.error().message);
     }
     co_await Sleep(*loop_, delay);
   }
+}
+
+Task<Status> ClusterClient::ApplyAccessPolicy() {
+  return walbd::ApplyAccessPolicy(*metadata_, config_.etcd);
+}
+
+// The id is recorded last, so no node or gateway starts while etcd admits every certificate.
+Task<Result<uint64_t>> ClusterClient::InitializeOrGetClusterId() {
+  Catalog catalog(*metadata_);
+  if (!kUnrestrictedRoles.Contains(tls::GetProcessCredentials()->GetRole())) {
+    co_return co_await catalog.GetClusterId();
+  }
+  const Status applied = co_await ApplyAccessPolicy();
+  if (!applied) co_return std::unexpected(applied.error());
+  co_return co_await catalog.InitializeCluster(config_.cluster_id);
 }
 
 Status ClusterClient::CreateVolume(const std::string& name, uint64_t size_bytes) {
@@ -112,7 +133,10 @@ Status ClusterClient::CheckClusterId(const Result<uint64_t>& recorded_id) const 
 
 std::string FormatNbdUri(const std::string& address, const std::string& volume_name) {
   const std::string socket_path = ParseAddress(address).value_or(Address()).unix_path;
-  if (socket_path.empty()) return fmt::format("nbd://{}/{}", address, volume_name);
+  if (socket_path.empty()) {
+    return fmt::format("{}://{}/{}", nbd::RequiresTls(address) ? "nbds" : "nbd", address,
+                       volume_name);
+  }
   std::string uri = fmt::format("nbd+unix:///{}?socket=", volume_name);
   for (const char character : socket_path) {
     if (absl::ascii_isalnum(character) || std::string_view("/-._~").contains(character)) {

@@ -19,7 +19,7 @@ namespace walbd {
 // thread that created the object.
 class ClusterClient {
  public:
-  // Contacts nothing.
+  // Contacts nothing. It makes the configured certificate the process's own.
   static Result<std::unique_ptr<ClusterClient>> Create(const Config& config);
   // Like Create, and checks that etcd answers and holds the configured cluster.
   static Result<std::unique_ptr<ClusterClient>> Connect(const Config& config);
@@ -33,9 +33,11 @@ class ClusterClient {
     return loop_->RunTask(operation(GetAccess(), std::forward<Arguments>(arguments)...));
   }
 
-  // For servers: waits for as long as etcd is unreachable, records the cluster id in an empty etcd,
-  // and fails if it holds another cluster.
+  // For servers: waits for as long as etcd is unreachable, and fails if it holds another
+  // cluster. A controller initializes an empty etcd, and the other roles wait for that.
   Task<Status> JoinCluster();
+  // See metadata/access_policy.h.
+  Task<Status> ApplyAccessPolicy();
 
   // Fails with kAlreadyExists if the name is taken.
   Status CreateVolume(const std::string& name, uint64_t size_bytes);
@@ -50,6 +52,7 @@ class ClusterClient {
   ClusterClient(Config config, std::unique_ptr<UringLoop> loop,
                 std::unique_ptr<KeyValueStore> metadata);
 
+  Task<Result<uint64_t>> InitializeOrGetClusterId();
   Status CheckClusterId(const Result<uint64_t>& recorded_id) const;
 
   const Config config_;

@@ -13,9 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kDefaultStorePort = 7400;
-constexpr std::string_view kDefaultNbdAddress = "127.0.0.1:10809";
-
 TomlReader::StringVisitor StoreName(std::string_view kind, std::string& name) {
   return [kind, &name](const std::string& text) {
     name = text;
@@ -59,13 +56,17 @@ class SectionReader {
     table.ReadString("id", StoreParsed(ParseClusterId, config_.cluster_id));
     table.ReadStringArray("etcd_endpoints", [this](const std::string& url) -> Status {
       config_.etcd.endpoints.push_back(url);
-      if (url.starts_with("http://") || url.starts_with("https://")) return {};
-      return MakeError(ErrorCode::kInvalidArgument, "'{}' must start with http:// or https://",
-                       url);
+      const Result<std::string> address = ParseEtcdEndpoint(url);
+      return address ? Status() : std::unexpected(address.error());
     });
-    table.ReadString("etcd_ca_file", StorePath(config_.etcd.ca_file));
-    table.ReadString("etcd_certificate_file", StorePath(config_.etcd.certificate_file));
-    table.ReadString("etcd_key_file", StorePath(config_.etcd.key_file));
+    tls::CredentialOptions& credentials = config_.credentials;
+    credentials = {.ca_file = directory_ / kCaCertificateFileName,
+                   .certificate_file = directory_ / kCertificateFileName,
+                   .key_file = directory_ / kKeyFileName};
+    table.ReadString("ca_file", StorePath(credentials.ca_file));
+    table.ReadString("certificate_file", StorePath(credentials.certificate_file));
+    table.ReadString("key_file", StorePath(credentials.key_file));
+    table.ReadBoolean("encrypt_local", credentials.encrypts_local_connections);
   }
 
   void ReadController(TomlReader& table) {
@@ -107,10 +108,11 @@ class SectionReader {
     store.advertised_address = store.listen_address;
     table.ReadString("advertise", StoreAddressText(store.advertised_address));
 
-    const std::string host = ParseAddress(store.advertised_address).value_or(Address()).host;
-    if (host == "0.0.0.0" || host == "::") {
-      table.RejectKey("advertise",
-                      fmt::format("must be set to an address that peers can reach, not {}", host));
+    const Address advertised = ParseAddress(store.advertised_address).value_or(Address());
+    if (advertised.IsWildcard()) {
+      table.RejectKey(
+          "advertise",
+          fmt::format("must be set to an address that peers can reach, not {}", advertised.host));
     }
     for (const NodeStoreOptions& other : stores) {
       if (table.HasKey("path") && other.path == store.path) {

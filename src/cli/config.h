@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "controller/controller.h"
 #include "gateway/gateway.h"
+#include "io/tls/credentials.h"
 #include "metadata/etcd_client.h"
 #include "node/node_options.h"
 
@@ -23,10 +24,18 @@ struct MetricsConfig {
   bool exports_volume_series = false;
 };
 
+inline constexpr uint16_t kDefaultStorePort = 7400;
+inline constexpr const char* kDefaultNbdAddress = "unix:/run/walbd/nbd.sock";
+// The default credentials, beside the configuration file.
+inline constexpr const char* kCaCertificateFileName = "ca-cert.pem";
+inline constexpr const char* kCertificateFileName = "cert.pem";
+inline constexpr const char* kKeyFileName = "key.pem";
+
 struct Config {
   std::filesystem::path path;  // Of the file that was loaded.
   uint64_t cluster_id = 0;
   EtcdOptions etcd;
+  tls::CredentialOptions credentials;
   ControllerOptions controller;
   std::optional<NodeOptions> node;
   std::optional<GatewayOptions> gateway;

@@ -6,6 +6,7 @@
 #include "cli/attach_command.h"
 #include "cli/bench/bench_command.h"
 #include "cli/catalog_commands.h"
+#include "cli/cluster/cluster_commands.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/dev/dev_command.h"
@@ -32,6 +33,7 @@ int main(int argument_count, char** arguments) {
 
   walbd::CommandLine command_line;
   walbd::AddDevCommand(command_line);
+  walbd::AddClusterCommands(command_line);
   walbd::AddVolumeCommands(command_line);
   walbd::AddAttachCommand(command_line);
   walbd::AddServerCommands(command_line);

@@ -43,12 +43,18 @@ Task<> StartService(std::string_view name, ClusterClient& client, Service& servi
 
 }  // namespace
 
-Status RunServer(const std::string& name, const Config& config, const std::string& metrics_address,
-                 const ServiceFactory& make_service) {
+Status RunServer(Role role, const std::string& name, const Config& config,
+                 const std::string& metrics_address, const ServiceFactory& make_service) {
   const Result<FileDescriptor> signals = OpenStopSignals();
   if (!signals) return std::unexpected(signals.error());
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
   if (!client) return std::unexpected(client.error());
+  if (const Role held_role = tls::GetProcessCredentials()->GetRole(); held_role != role) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the certificate '{}' has the role '{}', and this command needs '{}'",
+                     config.credentials.certificate_file, GetRoleName(held_role),
+                     GetRoleName(role));
+  }
   UringLoop& loop = (*client)->GetLoop();
   Result<std::unique_ptr<Watch>> watch = loop.WatchReadable(signals->Get(), [&] { loop.Stop(); });
   if (!watch) return std::unexpected(watch.error());

@@ -28,9 +28,9 @@ class Service {
 using ServiceFactory = std::function<std::unique_ptr<Service>(ClusterClient&)>;
 
 // Joins the cluster, starts the service, reports readiness to $NOTIFY_SOCKET, and stops the service
-// on SIGTERM or SIGINT. It must be called before the process has a second thread. It exports
-// metrics unless `metrics_address` is empty.
-Status RunServer(const std::string& name, const Config& config, const std::string& metrics_address,
-                 const ServiceFactory& make_service);
+// on SIGTERM or SIGINT. It fails unless the configured certificate has `role`. It must be called
+// before the process has a second thread. It exports metrics unless `metrics_address` is empty.
+Status RunServer(Role role, const std::string& name, const Config& config,
+                 const std::string& metrics_address, const ServiceFactory& make_service);
 
 }  // namespace walbd

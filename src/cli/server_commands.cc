@@ -66,6 +66,7 @@ class ControllerService final : public Service {
 
   Task<Status> Start() override {
     controller_ = Controller::Start(client_.GetAccess(), options_);
+    tasks_.Spawn(MaintainAccessPolicy());
     co_return Status();
   }
 
@@ -81,9 +82,21 @@ class ControllerService final : public Service {
   }
 
  private:
+  // An etcd that has lost its data admits every certificate again.
+  Task<> MaintainAccessPolicy() {
+    while (true) {
+      co_await Sleep(client_.GetLoop(), 10s);
+      const Status applied = co_await client_.ApplyAccessPolicy();
+      if (!applied && !IsTransient(applied.error())) {
+        spdlog::warn("cannot apply etcd's access policy: {}", applied.error().message);
+      }
+    }
+  }
+
   ClusterClient& client_;
   ControllerOptions options_;
   std::unique_ptr<Controller> controller_;
+  TaskGroup tasks_;
 };
 
 struct NodeArguments {
@@ -101,9 +114,10 @@ Status RunNode(const Config& config, const NodeArguments& arguments) {
   if (!config.node) return MakeMissingSectionError(config, "node");
   NodeOptions options = *config.node;
   options.volatile_cache = arguments.volatile_cache;
-  return RunServer(options.name, config, config.metrics.node_address, [&](ClusterClient& client) {
-    return std::make_unique<NodeService>(client, config, options);
-  });
+  return RunServer(Role::kNode, options.name, config, config.metrics.node_address,
+                   [&](ClusterClient& client) {
+                     return std::make_unique<NodeService>(client, config, options);
+                   });
 }
 
 Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
@@ -136,7 +150,7 @@ Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
 
 Status RunGateway(const Config& config) {
   if (!config.gateway) return MakeMissingSectionError(config, "gateway");
-  return RunServer(config.gateway->name, config, config.metrics.gateway_address,
+  return RunServer(Role::kGateway, config.gateway->name, config, config.metrics.gateway_address,
                    [&](ClusterClient& client) {
                      return std::make_unique<GatewayService>(client, *config.gateway,
                                                              config.metrics.exports_volume_series);
@@ -144,8 +158,8 @@ Status RunGateway(const Config& config) {
 }
 
 Status RunController(const Config& config) {
-  return RunServer(config.controller.name, config, config.metrics.controller_address,
-                   [&](ClusterClient& client) {
+  return RunServer(Role::kController, config.controller.name, config,
+                   config.metrics.controller_address, [&](ClusterClient& client) {
                      return std::make_unique<ControllerService>(client, config.controller);
                    });
 }

@@ -17,6 +17,7 @@ struct Address {
   bool IsUnix() const { return !unix_path.empty(); }
   // True if only this machine can reach it: a Unix socket, "localhost", 127.0.0.0/8 or ::1.
   bool IsLoopback() const;
+  bool IsWildcard() const { return host == "0.0.0.0" || host == "::"; }
 };
 
 // Checks the syntax only. It does not resolve names.

@@ -19,14 +19,6 @@ namespace {
 
 using Endpoints = Result<std::vector<Endpoint>>;
 
-Task<Status> WaitForEvents(Poller& poller, int descriptor, uint32_t events) {
-  Future<uint32_t> ready;
-  Poller::Registration registration(poller, ready.MakeCallback());
-  if (Status status = registration.SetEvents(descriptor, events); !status) co_return status;
-  co_await ready;
-  co_return Status();
-}
-
 // getaddrinfo cannot be canceled, so its thread is detached and shares only `event` and the future.
 Result<std::future<Endpoints>> StartNameLookup(const Address& address,
                                                const std::shared_ptr<FileDescriptor>& event) {
@@ -70,6 +62,14 @@ Task<Result<FileDescriptor>> ConnectEndpoint(Poller& poller, const Endpoint& end
 }
 
 }  // namespace
+
+Task<Status> WaitForEvents(Poller& poller, int descriptor, uint32_t events) {
+  Future<uint32_t> ready;
+  Poller::Registration registration(poller, ready.MakeCallback());
+  if (Status status = registration.SetEvents(descriptor, events); !status) co_return status;
+  co_await ready;
+  co_return Status();
+}
 
 Task<Result<FileDescriptor>> ConnectSocket(Poller& poller, std::string address) {
   const Result<Address> parsed = ParseAddress(address);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "base/result.h"
@@ -8,6 +9,9 @@
 #include "io/poller.h"
 
 namespace walbd {
+
+// Resumes when `descriptor` has one of the EPOLL* bits in `events`.
+Task<Status> WaitForEvents(Poller& poller, int descriptor, uint32_t events);
 
 // Connects to the first endpoint of `address` that accepts, without blocking the loop. Every
 // failure except a malformed address is kUnavailable.

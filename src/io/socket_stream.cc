@@ -50,6 +50,7 @@ SocketStream::~SocketStream() {
 
 void SocketStream::Adopt(DetachedStream detached) {
   socket_ = std::move(detached.socket);
+  tls_session_ = std::move(detached.tls_session);
   receive_buffer_.Assign(detached.unconsumed_bytes);
   Send(Buffer::CopyFrom(detached.unsent_bytes));
 }
@@ -59,12 +60,36 @@ void SocketStream::Connect(const std::string& address) { connect_task_.Spawn(Run
 Task<> SocketStream::RunConnect(std::string address) {
   Result<FileDescriptor> socket = co_await ConnectSocket(context_.poller, std::move(address));
   if (socket) {
-    socket_ = std::move(*socket);
-    ScheduleFlush();
-    notification_timer_.Defer();
+    co_await Establish(std::move(*socket));
   } else {
     Close(std::move(socket.error()));
   }
+}
+
+void SocketStream::Authenticate(const AuthenticationOptions& options) {
+  if (error_) return Close(*error_);
+  authentication_ = std::make_unique<tls::AuthenticationRequest>(
+      tls::AuthenticationRequest{options, tls::GetProcessCredentials(), send_queue_.CopyBytes()});
+  send_queue_.Consume(send_queue_.GetSize());
+  if (!socket_.IsValid()) return;
+  registration_.Remove();
+  is_waiting_for_space_ = false;
+  connect_task_.Spawn(Establish(std::move(socket_)));
+}
+
+Task<> SocketStream::Establish(FileDescriptor socket) {
+  if (const std::unique_ptr<tls::AuthenticationRequest> request = std::move(authentication_)) {
+    Result<tls::AuthenticatedSocket> authenticated =
+        co_await tls::AuthenticateSocket(context_.poller, std::move(socket), *request);
+    if (!authenticated) co_return Close(std::move(authenticated.error()));
+    WALBD_CHECK(receive_buffer_.GetSize() == 0);
+    socket = std::move(authenticated->socket);
+    peer_role_ = authenticated->peer_role;
+    tls_session_ = std::move(authenticated->session);
+  }
+  socket_ = std::move(socket);
+  ScheduleFlush();
+  notification_timer_.Defer();
 }
 
 Result<DetachedStream> SocketStream::Detach() {
@@ -75,7 +100,8 @@ Result<DetachedStream> SocketStream::Detach() {
   const Buffer unconsumed = receive_buffer_.GetBytes();
   return DetachedStream{.socket = std::move(socket_),
                         .unconsumed_bytes = {unconsumed.span().begin(), unconsumed.span().end()},
-                        .unsent_bytes = send_queue_.CopyBytes()};
+                        .unsent_bytes = send_queue_.CopyBytes(),
+                        .tls_session = std::move(tls_session_)};
 }
 
 void SocketStream::SetHandler(StreamHandler* handler) {
@@ -145,7 +171,9 @@ void SocketStream::Flush() {
   std::array<iovec, IOV_MAX> vector_storage;
   const std::span<iovec> vectors = send_queue_.FillVectors(vector_storage);
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  const ssize_t sent_size = ::sendmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t sent_size = tls_session_
+                                ? tls_session_->Send(socket_, vectors)
+                                : ::sendmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (sent_size < 0 && errno != EAGAIN && errno != EINTR) {
     // The peer's last bytes may explain the failure. The shutdown puts an end after them.
     error_ = MakeConnectionError(errno);
@@ -161,6 +189,11 @@ void SocketStream::Flush() {
 }
 
 void SocketStream::Receive() {
+  if (tls_session_) {
+    Status status = tls_session_->Receive(socket_, receive_buffer_, required_size_);
+    if (!status) Close(std::move(status.error()));
+    return;
+  }
   const std::span<uint8_t> space = receive_buffer_.PrepareSpace(required_size_);
   const ssize_t received_size = ::recv(socket_.Get(), space.data(), space.size(), MSG_DONTWAIT);
   const int error_number = errno;

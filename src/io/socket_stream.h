@@ -14,6 +14,7 @@
 #include "io/receive_buffer.h"
 #include "io/send_queue.h"
 #include "io/stream.h"
+#include "io/tls/authentication.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
@@ -55,6 +56,8 @@ class SocketStream final : public Stream {
   size_t GetQueuedBytes() const override { return CanSend() ? send_queue_.GetSize() : 0; }
   void SetReceivePaused(bool paused) override;
   bool HasPeerClosed() const override;
+  void Authenticate(const AuthenticationOptions& options) override;
+  Role GetPeerRole() const override { return peer_role_; }
 
  private:
   friend struct SocketContext;
@@ -63,6 +66,8 @@ class SocketStream final : public Stream {
   bool CanReceive() const { return handler_ != nullptr && !is_receive_paused_; }
 
   Task<> RunConnect(std::string address);
+  // Runs the handshake that Authenticate has requested, if any, and then starts using `socket`.
+  Task<> Establish(FileDescriptor socket);
   void OnEvents(uint32_t events);
   void UpdateEvents();
   void ScheduleFlush();
@@ -74,7 +79,10 @@ class SocketStream final : public Stream {
   void Close(Error error);
 
   SocketContext& context_;
-  FileDescriptor socket_;  // Invalid while connecting and after Close.
+  FileDescriptor socket_;  // Invalid while connecting or authenticating, and after Close.
+  std::unique_ptr<tls::Session> tls_session_;  // Null unless the connection is encrypted.
+  std::unique_ptr<tls::AuthenticationRequest> authentication_;  // Set until the handshake starts.
+  Role peer_role_ = Role::kNbdClient;
   Poller::Registration registration_;
   StreamHandler* handler_ = nullptr;
   // Set by the first failure. After a failed send the socket stays open until it has been read.

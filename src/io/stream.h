@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "io/role.h"
 
 namespace walbd {
 
@@ -28,6 +30,14 @@ class StreamHandler {
   virtual void OnClosed(const Error& error) = 0;
 };
 
+struct AuthenticationOptions {
+  bool is_server = false;
+  RoleSet accepted_roles;     // The peer's certificate must have one of them.
+  std::string_view protocol;  // A string literal: the ALPN name of what follows the handshake.
+  // If the peer is on this host and allows it too, TLS ends after the handshake.
+  bool allows_local_plaintext = false;
+};
+
 // A reliable, ordered byte stream. Destroying it closes the connection and drops queued bytes.
 class Stream {
  public:
@@ -47,6 +57,13 @@ class Stream {
   virtual void SetReceivePaused(bool paused) = 0;
   // True if the peer has closed its end, even if bytes that it sent earlier are still unread.
   virtual bool HasPeerClosed() const = 0;
+
+  // Starts mutual TLS with the process's certificate. Bytes queued so far leave in plaintext, and
+  // later ones after the handshake. A failure is reported through OnClosed. It is called at most
+  // once, when the handler has consumed every received byte or is about to.
+  virtual void Authenticate(const AuthenticationOptions& options) = 0;
+  // Valid once OnReceive has delivered bytes that followed Authenticate.
+  virtual Role GetPeerRole() const = 0;
 };
 
 // Accepts connections until it is destroyed.

@@ -20,6 +20,7 @@
 #include "io/event_waiter.h"
 #include "io/file_descriptor.h"
 #include "io/polled_source.h"
+#include "io/tls/session.h"
 
 namespace walbd {
 
@@ -32,6 +33,7 @@ struct DetachedStream {
   FileDescriptor socket;
   std::vector<uint8_t> unconsumed_bytes;
   std::vector<uint8_t> unsent_bytes;
+  std::unique_ptr<tls::Session> tls_session;  // Null unless the connection is encrypted.
 };
 
 // Watches a file descriptor until it is destroyed.

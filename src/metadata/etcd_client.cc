@@ -1,308 +1,249 @@
 #include "metadata/etcd_client.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
+#include <utility>
 
-#include <nlohmann/json.hpp>
-#include <stdexcept>
-
-#include "metadata/http_client.h"
+#include "metadata/protobuf.h"
 
 namespace walbd {
 namespace {
 
-using Json = nlohmann::json;
-using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+using Resend = EtcdTransport::Resend;
 
-constexpr Duration kMaxConnectTimeout = 2s;
-constexpr Duration kWatchCheckInterval = 5s;
-constexpr long kKeepAliveSeconds = 5;
-constexpr int kGrpcInvalidArgument = 3;
-constexpr int kGrpcNotFound = 5;
-constexpr int kGrpcResourceExhausted = 8;
+// The field numbers of etcd's rpc.proto and kv.proto.
+namespace field {
+constexpr uint32_t kHeader = 1;  // Of every response.
+constexpr uint32_t kHeaderRevision = 3;
+constexpr uint32_t kKey = 1;  // Of KeyValue, and of the range, put, delete and watch requests.
+constexpr uint32_t kRangeEnd = 2;
+constexpr uint32_t kRangeLimit = 3;
+constexpr uint32_t kRangeEntries = 2;
+constexpr uint32_t kRangeHasMore = 3;
+constexpr uint32_t kEntryModRevision = 3;
+constexpr uint32_t kEntryValue = 5;
+constexpr uint32_t kTxnCompare = 1;
+constexpr uint32_t kTxnSuccess = 2;
+constexpr uint32_t kTxnSucceeded = 2;
+constexpr uint32_t kTxnResponses = 3;
+constexpr uint32_t kCompareTarget = 2;
+constexpr uint32_t kCompareKey = 3;
+constexpr uint32_t kCompareModRevision = 6;
+constexpr uint32_t kOperationRange = 1;  // Also of its response.
+constexpr uint32_t kOperationPut = 2;
+constexpr uint32_t kOperationDelete = 3;
+constexpr uint32_t kPutValue = 2;
+constexpr uint32_t kPutLease = 3;
+constexpr uint32_t kGrantTimeToLive = 1;
+constexpr uint32_t kLeaseRequestId = 1;
+constexpr uint32_t kLeaseReplyId = 2;
+constexpr uint32_t kLeaseReplyTimeToLive = 3;
+constexpr uint32_t kWatchCreate = 1;
+constexpr uint32_t kWatchStartRevision = 3;
+constexpr uint32_t kWatchCanceled = 4;
+constexpr uint32_t kWatchEvents = 11;
+constexpr uint32_t kEventIsDelete = 1;
+constexpr uint32_t kEventEntry = 2;
+}  // namespace field
 
-// The gateway encodes bytes in base64 and 64-bit integers as strings, and omits fields that are
-// zero, false or empty. The Parse functions throw on malformed input, and ParseReply catches.
-
-int64_t ParseInteger(const Json& object, const char* field) {
-  int64_t value = 0;
-  if (!absl::SimpleAtoi(object.value(field, "0"), &value)) throw std::invalid_argument(field);
-  return value;
-}
-
-std::string ParseBytes(const Json& object, const char* field) {
-  std::string bytes;
-  const auto text = object.find(field);
-  if (text != object.end() && !absl::Base64Unescape(text->get_ref<const std::string&>(), &bytes)) {
-    throw std::invalid_argument(field);
-  }
-  return bytes;
-}
-
-const Json& ParseArray(const Json& object, const char* field) {
-  static const Json kEmptyArray = Json::array();
-  const auto array = object.find(field);
-  return array == object.end() ? kEmptyArray : *array;
-}
-
-Revision ParseRevision(const Json& reply) { return ParseInteger(reply.at("header"), "revision"); }
-
-KeyValue ParseKeyValue(const Json& entry) {
-  return {ParseBytes(entry, "key"), ParseBytes(entry, "value"),
-          ParseInteger(entry, "mod_revision")};
-}
-
-// A streaming method nests its error in an object.
-Error ParseError(const Json& reply) {
-  const Json& error = reply.at("error").is_object() ? reply.at("error") : reply;
-  const int grpc_code = error.value("code", error.value("grpc_code", 0));
-  Error parsed{ErrorCode::kUnavailable, error.value("message", "unknown error")};
-  if (grpc_code == kGrpcInvalidArgument) parsed.code = ErrorCode::kInvalidArgument;
-  if (grpc_code == kGrpcNotFound) parsed.code = ErrorCode::kNotFound;
-  if (grpc_code == kGrpcResourceExhausted && parsed.message.contains("space exceeded")) {
-    parsed.code = ErrorCode::kNoSpace;
-  }
-  return parsed;
-}
+constexpr int64_t kCompareTargetMod = 2;
 
 template <typename T>
-using ReplyParser = Result<T> (*)(const Json&);
+using ReplyParser = Result<T> (*)(const ProtobufView&);
 
 template <typename T>
-Result<T> ParseReply(std::string_view text, ReplyParser<T> parse) {
+Result<T> ParseReply(std::string_view bytes, ReplyParser<T> parse) {
   try {
-    const Json reply = Json::parse(text);
-    if (reply.contains("error")) return std::unexpected(ParseError(reply));
-    return parse(reply);
-  } catch (const std::exception&) {
-    return MakeError(ErrorCode::kUnavailable, "malformed reply \"{}\"",
-                     absl::CHexEscape(std::string(text.substr(0, 100))));
+    return parse(ProtobufView(bytes));
+  } catch (const protozero::exception& error) {
+    return MakeError(ErrorCode::kUnavailable, "malformed reply from etcd: {}", error.what());
   }
 }
 
-Result<RangePage> ParseRangeReply(const Json& reply) {
-  RangePage page{.has_more = reply.value("more", false), .revision = ParseRevision(reply)};
-  for (const Json& entry : ParseArray(reply, "kvs")) page.entries.push_back(ParseKeyValue(entry));
+Revision ParseRevision(const ProtobufView& reply) {
+  return reply.GetMessage(field::kHeader).GetInteger(field::kHeaderRevision);
+}
+
+KeyValue ParseKeyValue(const ProtobufView& entry) {
+  return {std::string(entry.GetBytes(field::kKey)), std::string(entry.GetBytes(field::kEntryValue)),
+          entry.GetInteger(field::kEntryModRevision)};
+}
+
+Result<RangePage> ParseRangeReply(const ProtobufView& reply) {
+  RangePage page{.has_more = reply.GetInteger(field::kRangeHasMore) != 0,
+                 .revision = ParseRevision(reply)};
+  for (const ProtobufView& entry : reply.GetMessages(field::kRangeEntries)) {
+    page.entries.push_back(ParseKeyValue(entry));
+  }
   return page;
 }
 
-Result<Revision> ParseTransactionReply(const Json& reply) {
-  const Revision revision = ParseRevision(reply);
-  if (reply.value("succeeded", false)) return revision;
+Result<Revision> ParseTransactionReply(const ProtobufView& reply) {
+  if (reply.GetInteger(field::kTxnSucceeded) != 0) return ParseRevision(reply);
   return MakeError(ErrorCode::kConflict, "a compared key has changed");
 }
 
-Result<LeaseId> ParseGrantReply(const Json& reply) {
-  const LeaseId lease_id = ParseInteger(reply, "ID");
-  if (lease_id == 0) throw std::invalid_argument("ID");
-  return lease_id;
+// An absent key is an empty entry.
+Result<std::vector<KeyValue>> ParseKeysReply(const ProtobufView& reply) {
+  std::vector<KeyValue> entries;
+  for (const ProtobufView& response : reply.GetMessages(field::kTxnResponses)) {
+    entries.push_back(ParseKeyValue(
+        response.GetMessage(field::kOperationRange).GetMessage(field::kRangeEntries)));
+  }
+  return entries;
 }
 
-Status ParseRenewalReply(const Json& reply) {
-  if (ParseInteger(reply.at("result"), "TTL") > 0) return {};
+Result<LeaseId> ParseGrantReply(const ProtobufView& reply) {
+  if (const LeaseId lease_id = reply.GetInteger(field::kLeaseReplyId)) return lease_id;
+  return MakeError(ErrorCode::kUnavailable, "etcd granted no lease");
+}
+
+Status ParseRenewalReply(const ProtobufView& reply) {
+  if (reply.GetInteger(field::kLeaseReplyTimeToLive) > 0) return {};
   return MakeError(ErrorCode::kNotFound, "the lease has ended");
 }
 
-Status ParseRevocationReply(const Json& reply) {
-  ParseRevision(reply);
-  return {};
-}
+Status IgnoreReply(const ProtobufView& /*reply*/) { return {}; }
 
 struct WatchReply {
   Revision revision = 0;
   std::vector<WatchEvent> events;
 };
 
-Result<WatchReply> ParseWatchReply(const Json& reply) {
-  const Json& result = reply.at("result");
-  if (result.value("canceled", false)) {
+Result<WatchReply> ParseWatchReply(const ProtobufView& reply) {
+  if (reply.GetInteger(field::kWatchCanceled) != 0) {
     return MakeError(ErrorCode::kUnavailable, "the watch was canceled or its revision compacted");
   }
-  WatchReply parsed{.revision = ParseRevision(result)};
-  for (const Json& event : ParseArray(result, "events")) {
-    KeyValue entry = ParseKeyValue(event.at("kv"));
+  WatchReply parsed{.revision = ParseRevision(reply)};
+  for (const ProtobufView& event : reply.GetMessages(field::kWatchEvents)) {
+    KeyValue entry = ParseKeyValue(event.GetMessage(field::kEventEntry));
     WatchEvent& added = parsed.events.emplace_back(std::move(entry.key));
     added.revision = entry.revision;
-    if (event.value("type", "PUT") == "PUT") added.value = std::move(entry.value);
+    if (event.GetInteger(field::kEventIsDelete) == 0) added.value = std::move(entry.value);
   }
   return parsed;
 }
 
-Json FormatTransaction(const Transaction& transaction) {
-  Json request{{"compare", Json::array()}, {"success", Json::array()}};
+ProtobufBuilder FormatTransaction(const Transaction& transaction) {
+  ProtobufBuilder request;
   for (const Comparison& comparison : transaction.comparisons) {
-    request["compare"].push_back({{"key", absl::Base64Escape(comparison.key)},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", std::to_string(comparison.revision)}});
+    request.AddMessage(field::kTxnCompare,
+                       ProtobufBuilder()
+                           .AddInteger(field::kCompareTarget, kCompareTargetMod)
+                           .AddBytes(field::kCompareKey, comparison.key)
+                           .AddInteger(field::kCompareModRevision, comparison.revision));
   }
   for (const Mutation& mutation : transaction.mutations) {
-    Json operation{{"key", absl::Base64Escape(mutation.key)}};
+    ProtobufBuilder operation;
+    operation.AddBytes(field::kKey, mutation.key);
     if (mutation.value) {
-      operation["value"] = absl::Base64Escape(*mutation.value);
-      operation["lease"] = std::to_string(mutation.lease_id);
+      operation.AddBytes(field::kPutValue, *mutation.value)
+          .AddInteger(field::kPutLease, mutation.lease_id);
     }
-    const char* kind = mutation.value ? "request_put" : "request_delete_range";
-    request["success"].push_back({{kind, std::move(operation)}});
+    const uint32_t kind = mutation.value ? field::kOperationPut : field::kOperationDelete;
+    request.AddMessage(field::kTxnSuccess, ProtobufBuilder().AddMessage(kind, operation));
   }
   return request;
 }
 
 class EtcdClient final : public KeyValueStore {
  public:
-  EtcdClient(EtcdOptions options, HeaderList headers, std::unique_ptr<HttpClient> http)
-      : options_(std::move(options)), headers_(std::move(headers)), http_(std::move(http)) {}
+  explicit EtcdClient(std::unique_ptr<EtcdTransport> transport)
+      : transport_(std::move(transport)) {}
 
-  EventLoop& GetLoop() const override { return http_->GetLoop(); }
+  EventLoop& GetLoop() const override { return transport_->GetLoop(); }
 
   Task<Result<RangePage>> ReadRange(RangeRequest request) override {
-    const Json body{{"key", absl::Base64Escape(request.begin_key)},
-                    {"range_end", absl::Base64Escape(request.end_key)},
-                    {"limit", request.max_entry_count}};
-    return Call("kv/range", body.dump(), ParseRangeReply, Resend::kAlways);
+    ProtobufBuilder body;
+    body.AddBytes(field::kKey, request.begin_key)
+        .AddBytes(field::kRangeEnd, request.end_key)
+        .AddInteger(field::kRangeLimit, static_cast<int64_t>(request.max_entry_count));
+    return Call("KV/Range", body.Build(), ParseRangeReply, Resend::kAlways);
+  }
+
+  Task<Result<std::vector<KeyValue>>> ReadKeys(std::vector<std::string> keys) override {
+    ProtobufBuilder request;
+    for (const std::string& key : keys) {
+      const ProtobufBuilder range = ProtobufBuilder().AddBytes(field::kKey, key);
+      request.AddMessage(field::kTxnSuccess,
+                         ProtobufBuilder().AddMessage(field::kOperationRange, range));
+    }
+    auto call = Call("KV/Txn", request.Build(), ParseKeysReply, Resend::kAlways);
+    Result<std::vector<KeyValue>> entries = co_await std::move(call);
+    if (!entries) co_return entries;
+    if (entries->size() != keys.size()) {
+      co_return MakeError(ErrorCode::kUnavailable, "etcd answered {} of {} reads", entries->size(),
+                          keys.size());
+    }
+    for (size_t index = 0; index < keys.size(); ++index) {
+      (*entries)[index].key = std::move(keys[index]);
+    }
+    co_return entries;
   }
 
   Task<Result<Revision>> Commit(Transaction transaction) override {
-    return Call("kv/txn", FormatTransaction(transaction).dump(), ParseTransactionReply,
+    return Call("KV/Txn", FormatTransaction(transaction).Build(), ParseTransactionReply,
                 Resend::kIfUnsent);
   }
 
   Task<Result<LeaseId>> GrantLease(Duration time_to_live) override {
-    const Json body{{"TTL", time_to_live / 1s}};
-    return Call("lease/grant", body.dump(), ParseGrantReply, Resend::kAlways);
+    return Call("Lease/LeaseGrant",
+                ProtobufBuilder().AddInteger(field::kGrantTimeToLive, time_to_live / 1s).Build(),
+                ParseGrantReply, Resend::kAlways);
   }
 
   Task<Status> RenewLease(LeaseId lease_id) override {
-    const Json body{{"ID", std::to_string(lease_id)}};
-    return Call("lease/keepalive", body.dump(), ParseRenewalReply, Resend::kAlways);
+    return CallWithLease("Lease/LeaseKeepAlive", lease_id, ParseRenewalReply);
   }
 
   Task<Status> RevokeLease(LeaseId lease_id) override {
-    const Json body{{"ID", std::to_string(lease_id)}};
-    return Call("lease/revoke", body.dump(), ParseRevocationReply, Resend::kAlways);
+    return CallWithLease("Lease/LeaseRevoke", lease_id, IgnoreReply);
   }
 
-  Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override;
-
- private:
-  enum class Resend : uint8_t { kAlways, kIfUnsent };
-
-  template <typename T>
-  Task<Result<T>> Call(const char* method, std::string body, ReplyParser<T> parse, Resend resend);
-
-  const std::string& GetEndpoint(uint64_t failover_count) const {
-    return options_.endpoints[failover_count % options_.endpoints.size()];
-  }
-  Error AddEndpoint(uint64_t failover_count, const Error& error) const {
-    return {error.code, fmt::format("etcd at {}: {}", GetEndpoint(failover_count), error.message)};
-  }
-
-  const EtcdOptions options_;
-  HeaderList headers_;
-  std::unique_ptr<HttpClient> http_;
-  uint64_t failover_count_ = 0;  // It selects the endpoint in use.
-};
-
-template <typename T>
-Task<Result<T>> EtcdClient::Call(const char* method, std::string body, ReplyParser<T> parse,
-                                 Resend resend) {
-  for (size_t attempt = 1;; ++attempt) {
-    const uint64_t failover_count = failover_count_;
-    HttpPost post(*http_, fmt::format("{}/v3/{}", GetEndpoint(failover_count), method), body,
-                  options_.request_timeout);
-    while (!post.IsFinished()) co_await post.WaitForProgress();
-    const Status transfer = post.GetResult();
-    Result<T> result =
-        transfer ? ParseReply(post.GetResponse(), parse) : std::unexpected(transfer.error());
-    if (result) co_return result;
-    const bool is_transient = IsTransient(result.error());
-    if (is_transient && failover_count_ == failover_count) ++failover_count_;
-    if (!is_transient || attempt == options_.endpoints.size() ||
-        (resend == Resend::kIfUnsent && post.WasRequestSent())) {
-      co_return std::unexpected(AddEndpoint(failover_count, result.error()));
-    }
-  }
-}
-
-Task<Error> EtcdClient::Watch(std::string prefix, Revision after_revision, WatchHandler on_event) {
-  Json body;
-  body["create_request"]["key"] = absl::Base64Escape(prefix);
-  body["create_request"]["range_end"] = absl::Base64Escape(GetPrefixEnd(prefix));
-  body["create_request"]["start_revision"] = std::to_string(after_revision + 1);
-  const uint64_t failover_count = failover_count_;
-  HttpPost post(*http_, GetEndpoint(failover_count) + "/v3/watch", body.dump(), std::nullopt);
-  // A paused server keeps the stream open and silent, but other requests to it time out.
-  while (!post.IsFinished() && failover_count_ == failover_count) {
-    co_await post.WaitForProgress(kWatchCheckInterval);
-    std::string_view unparsed = post.GetResponse();
-    for (size_t end = unparsed.find('\n'); end != std::string::npos; end = unparsed.find('\n')) {
-      const Result<WatchReply> reply = ParseReply(unparsed.substr(0, end), ParseWatchReply);
-      if (!reply) co_return AddEndpoint(failover_count, reply.error());
+  Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override {
+    ProtobufBuilder creation;
+    creation.AddBytes(field::kKey, prefix)
+        .AddBytes(field::kRangeEnd, GetPrefixEnd(prefix))
+        .AddInteger(field::kWatchStartRevision, after_revision + 1);
+    const auto on_message = [&](const std::string& message) -> Status {
+      const Result<WatchReply> reply = ParseReply(message, ParseWatchReply);
+      if (!reply) return std::unexpected(reply.error());
       // etcd accepts a watch from a future revision, as after a restore from a snapshot.
       if (reply->revision < after_revision) {
-        co_return AddEndpoint(failover_count, {ErrorCode::kUnavailable, "its revision went back"});
+        return MakeError(ErrorCode::kUnavailable, "its revision went back");
       }
       for (const WatchEvent& event : reply->events) on_event(event);
-      unparsed.remove_prefix(end + 1);
-    }
-    post.GetResponse().erase(0, post.GetResponse().size() - unparsed.size());
+      return {};
+    };
+    Task<Error> watch = transport_->CallStreaming(
+        "Watch/Watch", ProtobufBuilder().AddMessage(field::kWatchCreate, creation).Build(),
+        on_message);
+    co_return co_await std::move(watch);
   }
-  co_return AddEndpoint(failover_count, {ErrorCode::kUnavailable, "the watch lost its connection"});
-}
 
-Status ValidateEndpoint(const std::string& endpoint) {
-  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
-  if ((endpoint.starts_with("http://") || endpoint.starts_with("https://")) &&
-      curl_url_set(url.get(), CURLUPART_URL, endpoint.c_str(), 0) == CURLUE_OK) {
-    return {};
+ private:
+  template <typename T>
+  Task<Result<T>> Call(const char* method, std::string request, ReplyParser<T> parse,
+                       Resend resend) {
+    Task<Result<std::string>> call = transport_->Call(method, std::move(request), resend);
+    const Result<std::string> reply = co_await std::move(call);
+    if (!reply) co_return std::unexpected(reply.error());
+    co_return ParseReply(*reply, parse);
   }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "etcd endpoint \"{}\" is not http://HOST:PORT or https://HOST:PORT", endpoint);
-}
 
-CURL* CreateTransferTemplate(const EtcdOptions& options, curl_slist* headers) {
-  CURL* easy = curl_easy_init();
-  WALBD_CHECK(easy != nullptr);
-  curl_easy_setopt(easy, CURLOPT_PROXY, "");
-  curl_easy_setopt(easy, CURLOPT_NOSIGNAL, 1L);
-  // Without it, aborting a transfer blocks until its name lookup has finished.
-  curl_easy_setopt(easy, CURLOPT_QUICK_EXIT, 1L);
-  // Over TLS, etcd hands HTTP/2 connections to gRPC.
-  curl_easy_setopt(easy, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-  curl_easy_setopt(easy, CURLOPT_HTTPHEADER, headers);
-  curl_easy_setopt(easy, CURLOPT_CONNECTTIMEOUT_MS,
-                   static_cast<long>(std::min(options.request_timeout, kMaxConnectTimeout) / 1ms));
-  curl_easy_setopt(easy, CURLOPT_TCP_KEEPALIVE, 1L);
-  curl_easy_setopt(easy, CURLOPT_TCP_KEEPIDLE, kKeepAliveSeconds);
-  curl_easy_setopt(easy, CURLOPT_TCP_KEEPINTVL, kKeepAliveSeconds);
-  const auto set_path = [easy](CURLoption option, const std::string& path) {
-    if (!path.empty()) curl_easy_setopt(easy, option, path.c_str());
-  };
-  set_path(CURLOPT_CAINFO, options.ca_file);
-  set_path(CURLOPT_SSLCERT, options.certificate_file);
-  set_path(CURLOPT_SSLKEY, options.key_file);
-  if (!options.ca_file.empty()) curl_easy_setopt(easy, CURLOPT_CAPATH, nullptr);
-  return easy;
-}
+  Task<Status> CallWithLease(const char* method, LeaseId lease_id, ReplyParser<void> parse) {
+    return Call(method, ProtobufBuilder().AddInteger(field::kLeaseRequestId, lease_id).Build(),
+                parse, Resend::kAlways);
+  }
+
+  std::unique_ptr<EtcdTransport> transport_;
+};
 
 }  // namespace
 
-Result<std::unique_ptr<KeyValueStore>> CreateEtcdClient(UringLoop& loop, EtcdOptions options) {
-  if (options.endpoints.empty()) {
-    return MakeError(ErrorCode::kInvalidArgument, "no etcd endpoint is configured");
-  }
-  for (std::string& endpoint : options.endpoints) {
-    if (Status valid = ValidateEndpoint(endpoint); !valid) return std::unexpected(valid.error());
-    if (endpoint.ends_with('/')) endpoint.pop_back();
-  }
-  // A member that is cut off from its cluster then fails requests and ends watches at once.
-  HeaderList headers(curl_slist_append(nullptr, "Grpc-Metadata-hasleader: true"),
-                     curl_slist_free_all);
-  WALBD_CHECK(curl_slist_append(headers.get(), "Content-Type: application/json") != nullptr);
-  Result<std::unique_ptr<HttpClient>> http =
-      HttpClient::Create(loop, CreateTransferTemplate(options, headers.get()));
-  if (!http) return std::unexpected(http.error());
-  return std::make_unique<EtcdClient>(std::move(options), std::move(headers), std::move(*http));
+Result<std::unique_ptr<KeyValueStore>> CreateEtcdClient(EventLoop& loop,
+                                                        const EtcdOptions& options) {
+  Result<std::unique_ptr<EtcdTransport>> transport = EtcdTransport::Create(loop, options);
+  if (!transport) return std::unexpected(transport.error());
+  return std::make_unique<EtcdClient>(std::move(*transport));
 }
 
 }  // namespace walbd

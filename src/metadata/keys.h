@@ -1,6 +1,7 @@
 #pragma once
 
-// The keys in etcd. A key is a prefix followed by a name or a hexadecimal id.
+// The keys in etcd. A key is a prefix followed by a name or a hexadecimal id. A key that a
+// node or a gateway writes needs a grant in access_policy.h.
 
 #include <fmt/core.h>
 
@@ -12,6 +13,9 @@
 
 namespace walbd::keys {
 
+inline constexpr const char* kRootPrefix = "/walbd/";
+// Followed by a checksum of each access policy that has been applied.
+inline constexpr const char* kAccessPolicyPrefix = "/walbd/access-policies/";
 inline constexpr const char* kCluster = "/walbd/cluster";
 // The elected controller's name, under its lease.
 inline constexpr const char* kLeader = "/walbd/leader";
@@ -26,6 +30,7 @@ inline constexpr const char* kVolumePrefix = "/walbd/catalog/volumes/";
 inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
 inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
 inline constexpr const char* kTombstonePrefix = "/walbd/tombstones/";
+inline constexpr const char* kPublisherPrefix = "/walbd/publishers/";
 // A ProgressRecord for each node.
 inline constexpr const char* kProgressPrefix = "/walbd/progress/";
 
@@ -44,7 +49,7 @@ inline std::string GetVolumeKey(std::string_view name) {
 
 // The value is the name of the node that last published the store's progress.
 inline std::string GetPublisherKey(uint64_t store_id) {
-  return fmt::format("/walbd/publishers/{:016x}", store_id);
+  return fmt::format("{}{:016x}", kPublisherPrefix, store_id);
 }
 
 // The value is the name that the deleted volume had.

@@ -5,7 +5,18 @@
 #include <algorithm>
 #include <vector>
 
+#include "protocol/authorization.h"
+
 namespace walbd {
+namespace {
+
+std::unique_ptr<Stream> ConnectToStore(EventLoop& loop, const std::string& address) {
+  std::unique_ptr<Stream> stream = loop.Connect(address);
+  stream->Authenticate(kStoreClientAuthentication);
+  return stream;
+}
+
+}  // namespace
 
 // One connection to one store. It removes itself from the client when it fails or is unused.
 class StoreLink : private Channel::Handler {
@@ -13,7 +24,7 @@ class StoreLink : private Channel::Handler {
   StoreLink(StoreClient& client, StoreAddress store)
       : client_(client),
         store_(std::move(store)),
-        channel_(client.loop_, client.loop_.Connect(store_.address), *this),
+        channel_(client.loop_, ConnectToStore(client.loop_, store_.address), *this),
         unused_timer_(client.loop_, [this] {
           if (exchanges_.empty()) RemoveFromClient();
         }) {

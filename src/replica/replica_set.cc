@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <concepts>
 #include <memory>
 #include <utility>
 
 #include "base/codec.h"
+#include "protocol/authorization.h"
 #include "protocol/validation.h"
 
 namespace walbd {
@@ -14,9 +14,6 @@ namespace {
 
 constexpr size_t kMaxEncodedLayoutSize = 8 * kKiB;
 constexpr size_t kMaxOwnerNameSize = 512;
-
-template <typename T, typename... Types>
-concept AnyOf = (std::same_as<T, Types> || ...);
 
 Status ValidateLayout(const VolumeLayout& layout) {
   if (GetEncodedSize(layout) <= kMaxEncodedLayoutSize) return layout.Validate();

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <list>
+#include <optional>
 #include <utility>
 
+#include "protocol/authorization.h"
 #include "protocol/channel.h"
 #include "replica/replica_set.h"
 #include "replica/reply_address.h"
@@ -38,6 +40,7 @@ class ClientConnection : private Channel::Handler {
                    ReplicaSet& replicas)
       : identity_(identity),
         replicas_(replicas),
+        stream_(*stream),
         channel_(loop, std::move(stream), *this),
         client_{.link = std::make_shared<ClientLink>()} {
     client_.link->channel = &channel_;
@@ -56,25 +59,37 @@ class ClientConnection : private Channel::Handler {
  private:
   void OnMessage(uint64_t tag, Message& message) override {
     client_.tag = tag;
-    if (has_hello_) return replicas_.OnRequest(message, client_);
-    const Status status = CheckHello(message, identity_);
-    has_hello_ = status.has_value();
-    if (status) return;
-    channel_.Send(0, ErrorReply{status.error()});
-    channel_.Fail(status.error());
+    if (!role_) {
+      role_ = stream_.GetPeerRole();
+      if (const Status status = CheckHello(message, identity_); !status) Refuse(status.error());
+    } else if (MaySend(*role_, message)) {
+      replicas_.OnRequest(message, client_);
+    } else {
+      Refuse({ErrorCode::kPermissionDenied,
+              fmt::format("a certificate with the role '{}' may not send message type {}",
+                          GetRoleName(*role_), message.index())});
+    }
+  }
+
+  void Refuse(const Error& error) {
+    channel_.Send(0, ErrorReply{error});
+    channel_.Fail(error);
   }
 
   void OnFailed(const Error& error) override {
-    spdlog::log(error.code == ErrorCode::kCorruption ? spdlog::level::warn : spdlog::level::debug,
+    const bool is_peer_faulty =
+        error.code == ErrorCode::kCorruption || error.code == ErrorCode::kPermissionDenied;
+    spdlog::log(is_peer_faulty ? spdlog::level::warn : spdlog::level::debug,
                 "store {:016x} closes a connection: {}", identity_.store_id, error.message);
     std::exchange(on_closed_, nullptr)();
   }
 
   const StoreIdentity identity_;
   ReplicaSet& replicas_;
+  const Stream& stream_;  // Owned by the channel.
   Channel channel_;
   ReplyAddress client_;
-  bool has_hello_ = false;
+  std::optional<Role> role_;  // Set by the first message, which is a hello.
   Callback<> on_closed_;
 };
 
@@ -99,6 +114,7 @@ class ListeningServer final : public StoreServer {
 
  private:
   void Accept(std::unique_ptr<Stream> stream) {
+    stream->Authenticate(kStoreServerAuthentication);
     const auto connection =
         connections_.emplace(connections_.end(), loop_, std::move(stream), identity_, replicas_);
     connection->SetCloseHandler([this, connection] { connections_.erase(connection); });

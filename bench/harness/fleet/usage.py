@@ -1,6 +1,7 @@
 """The CPU time, memory and etcd traffic of a running cluster."""
 
 import re
+import ssl
 import time
 import urllib.request
 from collections.abc import Mapping
@@ -36,7 +37,10 @@ def read_cpu_seconds(cluster: Cluster) -> dict[str, float]:
 
 def read_etcd_counters(cluster: Cluster) -> dict[str, float]:
     config = tomllib.loads(cluster.config_path.read_text())["cluster"]
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    context = ssl.create_default_context(cafile=cluster.directory / "ca-cert.pem")
+    context.load_cert_chain(cluster.directory / "cert.pem", cluster.directory / "key.pem")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=context))
     with opener.open(f"{config['etcd_endpoints'][0]}/metrics", timeout=60) as response:
         text = response.read().decode()
     return {name: sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))

@@ -28,7 +28,7 @@ CLI::App& AddDevSubcommand(CLI::App& dev, const std::string& name, const std::st
 }
 
 void AddProcessName(CLI::App& command, DevArguments& arguments) {
-  command.add_option("NAME", arguments.process_name, "etcd0, controller0, nodeN or gatewayN")
+  command.add_option("NAME", arguments.process_name, "etcdN, controllerN, nodeN or gatewayN")
       ->required();
 }
 
@@ -46,6 +46,12 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
   command.add_option("--gateways", options.gateway_count, "Number of gateways")
       ->check(CLI::Range(0U, kMaxDevGatewayCount))
       ->default_str(std::to_string(defaults.gateway_count));
+  command.add_option("--etcd-members", options.etcd_member_count, "Number of etcd members")
+      ->check(CLI::IsMember({1U, 3U, kMaxDevEtcdMemberCount}))
+      ->default_str(std::to_string(defaults.etcd_member_count));
+  command.add_option("--controllers", options.controller_count, "Number of controllers")
+      ->check(CLI::Range(1U, kMaxDevControllerCount))
+      ->default_str(std::to_string(defaults.controller_count));
   AddSizeOption(command, "--journal-size", options.journal_size, "Journal size of each store")
       ->default_str(FormatSize(defaults.journal_size));
   AddSizeOption(command, "--store-size", options.store_size, "Size of each sparse store file")
@@ -54,6 +60,8 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
       ->check(CLI::Range(1, UINT16_MAX));
   command.add_flag("--volatile-cache,!--no-volatile-cache", options.volatile_cache,
                    "Keep unsynced writes in process memory, so that SIGKILL is a power cut");
+  command.add_flag("--encrypt-local", options.encrypt_local,
+                   "Encrypt the connections to stores, as between separate machines");
   command.add_flag("--no-start", arguments.skips_start, "Only write the configuration files");
 }
 

@@ -5,6 +5,8 @@
 #include <string>
 #include <utility>
 
+#include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/config_text.h"
 #include "cli/config.h"
 #include "cli/files.h"
 #include "cli/toml_reader.h"
@@ -14,40 +16,45 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kEtcdPortCount = 2;
+constexpr const char* kHost = "127.0.0.1";
+constexpr uint32_t kPortsPerEtcdMember = 2;
 
+uint32_t GetEtcdPortCount(const DevLayout& layout) {
+  return kPortsPerEtcdMember * layout.etcd_member_count;
+}
+
+std::string GetControllerName(uint32_t index) { return fmt::format("controller{}", index); }
 std::string GetNodeName(uint32_t index) { return fmt::format("node{}", index); }
 std::string GetGatewayName(uint32_t index) { return fmt::format("gateway{}", index); }
 std::string GetStoreFileName(uint32_t index) { return fmt::format("store{}.img", index); }
 
 std::string GetAddress(const DevLayout& layout, uint32_t port_index) {
-  return fmt::format("127.0.0.1:{}", layout.base_port + port_index);
+  return FormatHostPort(kHost, layout.base_port + port_index);
+}
+
+std::vector<Address> ListEtcdMembers(const DevLayout& layout) {
+  std::vector<Address> members(layout.etcd_member_count, {.host = kHost});
+  for (uint32_t index = 0; index < members.size(); ++index) {
+    members[index].port = layout.base_port + index * kPortsPerEtcdMember;
+  }
+  return members;
 }
 
 std::string MakeClusterSection(const DevLayout& layout) {
-  return fmt::format("[cluster]\nid = \"{}\"\netcd_endpoints = [\"http://{}\"]\n",
-                     FormatId(layout.cluster_id), GetAddress(layout, 0));
+  return FormatClusterSection(layout.cluster_id, ListEtcdEndpoints(ListEtcdMembers(layout))) +
+         (layout.encrypt_local ? "encrypt_local = true\n" : "");
 }
 
 // A single member elects itself, so the short election timeout only shortens the start.
-std::string MakeEtcdConfig(const DevLayout& layout) {
-  return fmt::format(R"(name: etcd0
-data-dir: data
-listen-client-urls: http://{0}
-advertise-client-urls: http://{0}
-listen-peer-urls: http://{1}
-initial-advertise-peer-urls: http://{1}
-initial-cluster: etcd0=http://{1}
-heartbeat-interval: 20
-election-timeout: 200
-auto-compaction-mode: periodic
-auto-compaction-retention: 5m
-enable-grpc-gateway: true
-enable-v2: false
-logger: zap
-log-level: error
-)",
-                     GetAddress(layout, 0), GetAddress(layout, 1));
+std::string MakeEtcdConfig(const DevLayout& layout, uint32_t index) {
+  return FormatEtcdConfig(layout.cluster_id, ListEtcdMembers(layout), index) +
+         "log-level: error\n" +
+         (layout.etcd_member_count == 1 ? "heartbeat-interval: 20\nelection-timeout: 200\n" : "");
+}
+
+std::string MakeControllerConfig(const DevLayout& layout, uint32_t index) {
+  return fmt::format("{}\n[controller]\nname = \"{}\"\n", MakeClusterSection(layout),
+                     GetControllerName(index));
 }
 
 std::string MakeNodeConfig(const DevLayout& layout, uint32_t node_index) {
@@ -57,7 +64,7 @@ std::string MakeNodeConfig(const DevLayout& layout, uint32_t node_index) {
     text += fmt::format("rack = \"rack{}\"\n", node_index / layout.nodes_per_rack);
   }
   const uint32_t first_port_index =
-      kEtcdPortCount + layout.gateway_count + node_index * layout.stores_per_node;
+      GetEtcdPortCount(layout) + layout.gateway_count + node_index * layout.stores_per_node;
   for (uint32_t index = 0; index < layout.stores_per_node; ++index) {
     text += fmt::format(
         "\n[[node.stores]]\npath = \"{}\"\nsize = {}\njournal_size = {}\nlisten = \"{}\"\n",
@@ -74,13 +81,40 @@ std::string MakeGatewayConfig(const DevLayout& layout, uint32_t index) {
   return fmt::format(
       "{}\n[gateway]\nname = \"{}\"\nlisten = [{}\"{}\"]\nvhost_user_directory = \"vhost\"\n",
       MakeClusterSection(layout), name, socket_path_fits ? "\"unix:nbd.sock\", " : "",
-      GetAddress(layout, kEtcdPortCount + index));
+      GetAddress(layout, GetEtcdPortCount(layout) + index));
+}
+
+// A process or the administrator.
+struct DevIdentity {
+  tls::Subject subject;
+  fs::path config_path;
+  std::string config;
+};
+
+std::vector<DevIdentity> ListDevIdentities(const DevLayout& layout) {
+  std::vector<DevIdentity> identities = {
+      {{Role::kAdmin, "admin"}, layout.GetClientConfigPath(), MakeClusterSection(layout)}};
+  const auto add_processes = [&](Role role, uint32_t count, auto get_name, auto make_config) {
+    for (uint32_t index = 0; index < count; ++index) {
+      tls::Subject subject{role, get_name(index)};
+      if (role == Role::kEtcd || role == Role::kGateway) subject.hosts = {kHost};
+      const char* file_name = role == Role::kEtcd ? kEtcdConfigFileName : kConfigFileName;
+      identities.push_back(
+          {subject, layout.directory / subject.name / file_name, make_config(layout, index)});
+    }
+  };
+  add_processes(Role::kEtcd, layout.etcd_member_count, GetEtcdMemberName, MakeEtcdConfig);
+  add_processes(Role::kController, layout.controller_count, GetControllerName,
+                MakeControllerConfig);
+  add_processes(Role::kNode, layout.node_count, GetNodeName, MakeNodeConfig);
+  add_processes(Role::kGateway, layout.gateway_count, GetGatewayName, MakeGatewayConfig);
+  return identities;
 }
 
 }  // namespace
 
 uint32_t DevLayout::GetPortCount() const {
-  return kEtcdPortCount + gateway_count + node_count * stores_per_node;
+  return GetEtcdPortCount(*this) + gateway_count + node_count * stores_per_node;
 }
 
 std::vector<ProcessSpec> DevProcesses::ListAll() const {
@@ -99,6 +133,9 @@ Result<DevLayout> LoadDevLayout(const fs::path& directory) {
     table.ReadInteger("nodes_per_rack", layout.nodes_per_rack, 0, kMaxDevNodeCount);
     table.ReadInteger("stores_per_node", layout.stores_per_node, 1, kMaxDevStoresPerNode);
     table.ReadInteger("gateways", layout.gateway_count, 0, kMaxDevGatewayCount);
+    table.ReadInteger("etcd_members", layout.etcd_member_count, 1, kMaxDevEtcdMemberCount);
+    table.ReadInteger("controllers", layout.controller_count, 1, kMaxDevControllerCount);
+    table.ReadBoolean("encrypt_local", layout.encrypt_local);
     table.ReadInteger("base_port", layout.base_port, 1, UINT16_MAX);
     table.ReadSize("journal_size", layout.journal_size, kMinJournalSize);
     table.ReadSize("store_size", layout.store_size, kMinJournalSize);
@@ -114,10 +151,12 @@ Status SaveDevLayout(const DevLayout& layout) {
   const std::string text = fmt::format(
       "# The options of `walbd dev up`. Each process has its own configuration file.\n"
       "cluster_id = \"{}\"\nnodes = {}\nstores_per_node = {}\ngateways = {}\nbase_port = {}\n"
-      "journal_size = {}\nstore_size = {}\nvolatile_cache = {}\nnodes_per_rack = {}\n",
+      "journal_size = {}\nstore_size = {}\nvolatile_cache = {}\nnodes_per_rack = {}\n"
+      "etcd_members = {}\ncontrollers = {}\nencrypt_local = {}\n",
       FormatId(layout.cluster_id), layout.node_count, layout.stores_per_node, layout.gateway_count,
       layout.base_port, layout.journal_size, layout.store_size, layout.volatile_cache,
-      layout.nodes_per_rack);
+      layout.nodes_per_rack, layout.etcd_member_count, layout.controller_count,
+      layout.encrypt_local);
   return WriteTextFile(layout.GetLayoutPath(), text);
 }
 
@@ -129,14 +168,19 @@ DevProcesses ListDevProcesses(const DevLayout& layout) {
         name, directory, {executable, command, "--config", directory / "walbd.toml"}};
   };
   DevProcesses processes;
-  const fs::path etcd_directory = layout.directory / "etcd0";
-  processes.etcd.push_back(
-      {"etcd0", etcd_directory, {"etcd", "--config-file", etcd_directory / "etcd.yml"}});
+  for (uint32_t index = 0; index < layout.etcd_member_count; ++index) {
+    const std::string name = GetEtcdMemberName(index);
+    const fs::path directory = layout.directory / name;
+    processes.etcd.push_back(
+        {name, directory, {"etcd", "--config-file", directory / kEtcdConfigFileName}});
+  }
   for (uint32_t index = 0; index < layout.node_count; ++index) {
     ProcessSpec& node = processes.nodes.emplace_back(make_spec(GetNodeName(index), "node"));
     if (layout.volatile_cache) node.arguments.emplace_back("--volatile-cache");
   }
-  processes.clients.push_back(make_spec("controller0", "controller"));
+  for (uint32_t index = 0; index < layout.controller_count; ++index) {
+    processes.clients.push_back(make_spec(GetControllerName(index), "controller"));
+  }
   for (uint32_t index = 0; index < layout.gateway_count; ++index) {
     processes.clients.push_back(make_spec(GetGatewayName(index), "gateway"));
   }
@@ -144,23 +188,27 @@ DevProcesses ListDevProcesses(const DevLayout& layout) {
 }
 
 Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& created_paths) {
-  std::vector<std::pair<fs::path, std::string>> files = {
-      {layout.GetClientConfigPath(), MakeClusterSection(layout)},
-      {layout.directory / "etcd0/etcd.yml", MakeEtcdConfig(layout)},
-      {layout.directory / "controller0/walbd.toml", MakeClusterSection(layout)}};
-  for (uint32_t index = 0; index < layout.node_count; ++index) {
-    files.emplace_back(layout.directory / GetNodeName(index) / "walbd.toml",
-                       MakeNodeConfig(layout, index));
+  const bool is_new = !fs::exists(layout.directory / kCaKeyFileName);
+  const Result<Issuer> issuer =
+      is_new ? Issuer::Create(layout.directory, layout.cluster_id) : Issuer::Load(layout.directory);
+  if (!issuer) return std::unexpected(issuer.error());
+  if (is_new) {
+    for (const char* name : {kCaKeyFileName, kCaCertificateFileName, kEtcdPeerDirectoryName}) {
+      created_paths.push_back(layout.directory / name);
+    }
   }
-  for (uint32_t index = 0; index < layout.gateway_count; ++index) {
-    files.emplace_back(layout.directory / GetGatewayName(index) / "walbd.toml",
-                       MakeGatewayConfig(layout, index));
-  }
-  for (const auto& [path, content] : files) {
-    if (fs::exists(path)) continue;
-    if (fs::create_directory(path.parent_path())) created_paths.push_back(path.parent_path());
-    if (Status status = WriteTextFile(path, content); !status) return status;
-    created_paths.push_back(path);
+  for (const auto& [subject, config_path, config] : ListDevIdentities(layout)) {
+    const fs::path directory = config_path.parent_path();
+    if (!fs::exists(directory)) created_paths.push_back(directory);
+    if (!fs::exists(directory / kKeyFileName)) {
+      Status issued = issuer->Issue(subject, kDefaultCertificateValidity, directory);
+      if (!issued) return issued;
+      created_paths.push_back(directory / kKeyFileName);
+      created_paths.push_back(directory / kCertificateFileName);
+    }
+    if (fs::exists(config_path)) continue;
+    if (Status status = WriteTextFile(config_path, config); !status) return status;
+    created_paths.push_back(config_path);
   }
   return {};
 }

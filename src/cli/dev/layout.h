@@ -15,6 +15,8 @@ namespace walbd {
 inline constexpr uint32_t kMaxDevNodeCount = 1000;
 inline constexpr uint32_t kMaxDevStoresPerNode = 64;
 inline constexpr uint32_t kMaxDevGatewayCount = 256;
+inline constexpr uint32_t kMaxDevEtcdMemberCount = 5;
+inline constexpr uint32_t kMaxDevControllerCount = 5;
 
 struct DevLayout {
   std::filesystem::path directory;  // Absolute.
@@ -23,10 +25,13 @@ struct DevLayout {
   uint32_t nodes_per_rack = 0;  // 0 if the nodes have no rack.
   uint32_t stores_per_node = 1;
   uint32_t gateway_count = 1;
+  uint32_t etcd_member_count = 1;
+  uint32_t controller_count = 1;
   uint32_t base_port = 0;
   uint64_t journal_size = 2 * kGiB;
   uint64_t store_size = kTiB;
   bool volatile_cache = false;
+  bool encrypt_local = false;
 
   uint32_t GetPortCount() const;
   std::filesystem::path GetLayoutPath() const { return directory / "dev.toml"; }
@@ -37,7 +42,7 @@ struct DevLayout {
 struct DevProcesses {
   std::vector<ProcessSpec> etcd;
   std::vector<ProcessSpec> nodes;
-  std::vector<ProcessSpec> clients;  // The controller and the gateways.
+  std::vector<ProcessSpec> clients;  // The controllers and the gateways.
 
   std::vector<ProcessSpec> ListAll() const;
 };
@@ -48,8 +53,8 @@ Status SaveDevLayout(const DevLayout& layout);
 
 DevProcesses ListDevProcesses(const DevLayout& layout);
 
-// Creates the directories and configuration files that are missing, and appends each to
-// `created_paths`, also on failure.
+// Creates the directories, certificates and configuration files that are missing, and appends each
+// to `created_paths`, also on failure.
 Status CreateMissingDevFiles(const DevLayout& layout,
                              std::vector<std::filesystem::path>& created_paths);
 

@@ -7,9 +7,9 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <random>
 #include <ranges>
 
+#include "cli/cluster/cluster_directory.h"
 #include "cli/files.h"
 #include "cli/size.h"
 #include "store/store.h"
@@ -65,6 +65,9 @@ Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout)
   apply("--nodes-per-rack", options.nodes_per_rack, layout.nodes_per_rack, is_new);
   apply("--stores-per-node", options.stores_per_node, layout.stores_per_node, is_new);
   apply("--gateways", options.gateway_count, layout.gateway_count, is_new);
+  apply("--etcd-members", options.etcd_member_count, layout.etcd_member_count, is_new);
+  apply("--controllers", options.controller_count, layout.controller_count, is_new);
+  apply("--encrypt-local", options.encrypt_local, layout.encrypt_local, is_new);
   apply("--base-port", options.base_port, layout.base_port, is_new);
   apply("--journal-size", options.journal_size, layout.journal_size, is_new);
   apply("--store-size", options.store_size, layout.store_size, is_new);
@@ -96,16 +99,14 @@ Status ValidateLayout(const DevLayout& layout) {
 }
 
 Result<DevLayout> MakeNewLayout(const fs::path& directory, const DevUpOptions& options) {
-  std::random_device random;
-  DevLayout layout{.directory = directory,
-                   .cluster_id = std::uniform_int_distribution<uint64_t>(1)(random)};
+  DevLayout layout{.directory = directory, .cluster_id = GenerateClusterId()};
   if (fs::exists(layout.GetClientConfigPath())) {
     return MakeError(ErrorCode::kAlreadyExists, "'{}' exists, but '{}' does not; use another --dir",
                      layout.GetClientConfigPath().string(), layout.GetLayoutPath().string());
   }
   WALBD_CHECK(ApplyOptions(options, /*is_new=*/true, layout));
   if (options.base_port) return layout;
-  const Result<uint32_t> base_port = FindFreePorts(layout.GetPortCount(), random());
+  const Result<uint32_t> base_port = FindFreePorts(layout.GetPortCount(), layout.cluster_id);
   if (!base_port) return std::unexpected(base_port.error());
   layout.base_port = *base_port;
   return layout;
@@ -152,16 +153,19 @@ Result<ProcessSpec> FindProcess(const DevLayout& layout, const std::string& name
   const auto spec = std::ranges::find(specs, name, &ProcessSpec::name);
   if (spec != specs.end()) return *spec;
   return MakeError(ErrorCode::kNotFound,
-                   "'{}' has no process '{}'; it has etcd0, controller0, {} nodes from node0 and "
-                   "{} gateways from gateway0",
-                   layout.directory.string(), name, layout.node_count, layout.gateway_count);
+                   "'{}' has no process '{}'; it has {} etcd members from etcd0, {} controllers "
+                   "from controller0, {} nodes from node0 and {} gateways from gateway0",
+                   layout.directory.string(), name, layout.etcd_member_count,
+                   layout.controller_count, layout.node_count, layout.gateway_count);
 }
 
 }  // namespace
 
 Status StartLocalCluster(const fs::path& directory, const DevUpOptions& options,
                          bool starts_processes) {
-  fs::create_directories(directory);
+  if (const Result<bool> created = CreatePrivateDirectory(directory); !created) {
+    return std::unexpected(created.error());
+  }
   const FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
   if (!lock.IsValid() || flock(lock.Get(), LOCK_EX) != 0) return MakeFileError("lock", directory);
 
@@ -188,7 +192,7 @@ Status StopLocalCluster(const fs::path& directory) {
   const Result<DevLayout> layout = LoadDevLayout(directory);
   if (!layout) return std::unexpected(layout.error());
   const DevProcesses processes = ListDevProcesses(*layout);
-  ResumeProcess(processes.etcd.front());  // The others publish their final state there.
+  std::ranges::for_each(processes.etcd, ResumeProcess);  // The others publish their final state.
   Status status;
   for (const auto* stage : {&processes.clients, &processes.nodes, &processes.etcd}) {
     if (const Status stopped = StopProcesses(*stage); !stopped) status = stopped;
@@ -212,8 +216,9 @@ Status StartLocalProcess(const fs::path& directory, const std::string& name,
     fmt::print("{} is already running\n", name);
     return {};
   }
-  if (!IsProcessRunning(ListDevProcesses(*layout).etcd.front()) && name != "etcd0") {
-    fmt::print("{} has started and waits for etcd0, which is stopped\n", name);
+  const std::vector<ProcessSpec> etcd = ListDevProcesses(*layout).etcd;
+  if (std::ranges::count_if(etcd, IsProcessRunning) <= std::ssize(etcd) / 2) {
+    fmt::print("{} has started and waits for a majority of etcd's members to run\n", name);
     return {};
   }
   return waits_until_ready ? WaitUntilReady(started, kReadyTimeout) : Status();

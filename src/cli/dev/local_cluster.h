@@ -18,10 +18,13 @@ struct DevUpOptions {
   std::optional<uint32_t> nodes_per_rack;
   std::optional<uint32_t> stores_per_node;
   std::optional<uint32_t> gateway_count;
+  std::optional<uint32_t> etcd_member_count;
+  std::optional<uint32_t> controller_count;
   std::optional<uint32_t> base_port;
   std::optional<uint64_t> journal_size;
   std::optional<uint64_t> store_size;
   std::optional<bool> volatile_cache;
+  std::optional<bool> encrypt_local;
 };
 
 // On failure it stops the processes that it started, and removes a cluster that it created.

@@ -12,15 +12,18 @@ namespace {
 
 constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroes;
 constexpr size_t kExportNamePaddingSize = 124;
+constexpr AuthenticationOptions kAuthentication = {
+    .is_server = true, .accepted_roles = {Role::kNbdClient, Role::kAdmin}, .protocol = "nbd"};
 
 }  // namespace
 
 Negotiation::Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
-                         Callback<> on_finished)
+                         bool requires_tls, Callback<> on_finished)
     : loop_(loop),
       stream_(std::move(stream)),
       provider_(provider),
       on_finished_(std::move(on_finished)),
+      awaits_tls_(requires_tls),
       timeout_timer_(loop, [this] { OnTimeout(); }),
       finish_timer_(loop, [this] { Finish(); }) {
   stream_->SetHandler(this);
@@ -47,7 +50,8 @@ void Negotiation::OnSendQueueEmpty() {
   stream_->SetReceivePaused(false);
 }
 
-void Negotiation::OnClosed(const Error& /*error*/) {
+void Negotiation::OnClosed(const Error& error) {
+  if (has_tls_) spdlog::info("an NBD client left during negotiation: {}", error.message);
   handle_.reset();
   tasks_.CancelAll();
   ScheduleFinish();
@@ -77,13 +81,56 @@ StreamHandler::Consumption Negotiation::ReceiveOption(const Buffer& data) {
     return {};
   }
   if (data.size() < kOptionHeaderSize + size) return {0, kOptionHeaderSize + size};
-  state_ = State::kHandlingOption;
-  tasks_.Spawn(HandleOption(data.Slice(kOptionHeaderSize, size)));
+  if (option_ == Option::kStartTls && size == 0 && !has_tls_) {
+    StartTls(data.size() - kOptionHeaderSize);
+  } else {
+    state_ = State::kHandlingOption;
+    tasks_.Spawn(HandleOption(data.Slice(kOptionHeaderSize, size)));
+  }
   return {kOptionHeaderSize + size, 0};
 }
 
+void Negotiation::StartTls(size_t unread_size) {
+  if (unread_size != 0) {
+    Fail(fmt::format("{} plaintext bytes follow NBD_OPT_STARTTLS", unread_size));
+    return;
+  }
+  SendReply(OptionReply::kAck);
+  stream_->Authenticate(kAuthentication);
+  has_tls_ = true;
+  awaits_tls_ = false;
+  // What was negotiated in plaintext does not carry over.
+  features_ = {};
+  allocation_context_export_name_.reset();
+  timeout_timer_.Start(kClientTimeout);
+}
+
 Task<> Negotiation::HandleOption(Buffer data) {
+  if (awaits_tls_ && option_ != Option::kAbort) {
+    RefuseWithoutTls();
+  } else {
+    co_await DispatchOption(std::move(data));
+  }
+  if (handle_) ScheduleFinish();
+  if (state_ == State::kFinished) co_return;
+  state_ = State::kSendingReplies;
+  if (!awaits_tls_) timeout_timer_.Start(kClientTimeout);
+}
+
+void Negotiation::RefuseWithoutTls() {
+  constexpr std::string_view kReason = "this address requires TLS with a client certificate";
+  if (option_ == Option::kExportName) {
+    Fail(kReason);  // This option has no error reply.
+  } else {
+    SendError(OptionReply::kErrorTlsRequired, kReason);
+  }
+}
+
+Task<> Negotiation::DispatchOption(Buffer data) {
   switch (option_) {
+    case Option::kStartTls:
+      SendError(OptionReply::kErrorInvalid, "NBD_OPT_STARTTLS takes no data and is sent once");
+      break;
     case Option::kExportName:
       co_await HandleExportName(data);
       break;
@@ -108,10 +155,6 @@ Task<> Negotiation::HandleOption(Buffer data) {
       SendError(OptionReply::kErrorUnsupported,
                 fmt::format("option {} is not supported", std::to_underlying(option_)));
   }
-  if (handle_) ScheduleFinish();
-  if (state_ == State::kFinished) co_return;
-  state_ = State::kSendingReplies;
-  timeout_timer_.Start(kClientTimeout);
 }
 
 Task<> Negotiation::HandleExportName(Buffer data) {

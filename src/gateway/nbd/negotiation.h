@@ -22,9 +22,10 @@ class Negotiation : private StreamHandler {
   static constexpr Duration kClientTimeout = 30s;
   static constexpr size_t kMaxOptionSize = 64 * kKiB;
 
+  // With `requires_tls`, the client must start TLS first, within one kClientTimeout.
   // `on_finished` runs from the event loop, and destroys the negotiation.
   Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
-              Callback<> on_finished);
+              bool requires_tls, Callback<> on_finished);
 
  private:
   enum class State : uint8_t { kReceiving, kHandlingOption, kSendingReplies, kFinished };
@@ -35,7 +36,11 @@ class Negotiation : private StreamHandler {
 
   Consumption ReceiveClientFlags(const Buffer& data);
   Consumption ReceiveOption(const Buffer& data);
+  // `unread_size` counts the received bytes that follow the option.
+  void StartTls(size_t unread_size);
   Task<> HandleOption(Buffer data);
+  Task<> DispatchOption(Buffer data);
+  void RefuseWithoutTls();
   Task<> HandleExportName(Buffer data);
   Task<> HandleList(Buffer data);
   Task<> HandleInfoOrGo(Buffer data);
@@ -59,6 +64,8 @@ class Negotiation : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   ExportProvider& provider_;
   Callback<> on_finished_;
+  bool awaits_tls_;  // TLS is required and has not started.
+  bool has_tls_ = false;
   State state_ = State::kReceiving;
   std::optional<uint32_t> client_flags_;
   Option option_{};  // The last one received.

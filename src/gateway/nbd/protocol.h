@@ -60,6 +60,7 @@ enum class Option : uint32_t {
   kExportName = 1,
   kAbort = 2,
   kList = 3,
+  kStartTls = 5,
   kInfo = 6,
   kGo = 7,
   kStructuredReply = 8,
@@ -75,6 +76,7 @@ enum class OptionReply : uint32_t {
   kErrorUnsupported = 0x80000001,
   kErrorPolicy = 0x80000002,
   kErrorInvalid = 0x80000003,
+  kErrorTlsRequired = 0x80000005,
   kErrorUnknown = 0x80000006,
 };
 

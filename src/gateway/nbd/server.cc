@@ -1,5 +1,6 @@
 #include "gateway/nbd/server.h"
 
+#include <functional>
 #include <utility>
 
 #include "io/address.h"
@@ -9,28 +10,34 @@ namespace walbd::nbd {
 Status Server::Listen(const std::string& address) {
   if (Status valid = ValidateListenAddress(address); !valid) return valid;
   Result<std::unique_ptr<Listener>> listener =
-      loop_.Listen(address, [this](std::unique_ptr<Stream> stream) { Accept(std::move(stream)); });
+      loop_.Listen(address, std::bind_front(&Server::Accept, this, RequiresTls(address)));
   if (!listener) return std::unexpected(std::move(listener.error()));
   listeners_.push_back(std::move(*listener));
   return {};
 }
 
-void Server::Accept(std::unique_ptr<Stream> stream) {
+void Server::Accept(bool requires_tls, std::unique_ptr<Stream> stream) {
   const uint64_t id = next_negotiation_id_++;
-  negotiations_.emplace(id, std::make_unique<Negotiation>(loop_, std::move(stream), provider_,
-                                                          [this, id] { negotiations_.erase(id); }));
+  negotiations_.emplace(
+      id, std::make_unique<Negotiation>(loop_, std::move(stream), provider_, requires_tls,
+                                        [this, id] { negotiations_.erase(id); }));
 }
 
 Status ValidateListenAddress(const std::string& address) {
   const Result<Address> parsed = ParseAddress(address);
   if (!parsed) return std::unexpected(parsed.error());
-  if (!parsed->IsLoopback()) {
+  if (parsed->IsWildcard()) {
     return MakeError(ErrorCode::kInvalidArgument,
-                     "NBD address '{}' is neither a Unix socket nor a loopback address, and NBD "
-                     "clients are not authenticated",
+                     "NBD address '{}' must name the host that clients connect to and that the "
+                     "gateway's certificate lists",
                      address);
   }
   return {};
+}
+
+bool RequiresTls(const std::string& address) {
+  const Result<Address> parsed = ParseAddress(address);
+  return !parsed || !parsed->IsLoopback();
 }
 
 }  // namespace walbd::nbd

@@ -26,7 +26,7 @@ class Server {
   Status Listen(const std::string& address);
 
  private:
-  void Accept(std::unique_ptr<Stream> stream);
+  void Accept(bool requires_tls, std::unique_ptr<Stream> stream);
 
   EventLoop& loop_;
   ExportProvider& provider_;
@@ -35,7 +35,9 @@ class Server {
   std::vector<std::unique_ptr<Listener>> listeners_;
 };
 
-// Accepts only a Unix socket or a loopback address, because clients are not authenticated.
+// Refuses a wildcard address, which cannot be given to clients.
 Status ValidateListenAddress(const std::string& address);
+// False for a Unix socket or a loopback address, where TLS is optional.
+bool RequiresTls(const std::string& address);
 
 }  // namespace walbd::nbd

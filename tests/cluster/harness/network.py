@@ -51,7 +51,7 @@ class Network:
         for name in ["", *cluster.list_processes()[1:]]:
             with cluster.edit_config(name) as config:
                 config["cluster"]["etcd_endpoints"] = [
-                    f"http://{control.address}:{cluster.base_port}"]
+                    f"https://{control.address}:{cluster.base_port}"]
                 if name.startswith(("node", "gateway")):
                     host = self._add_host(name)
                     cluster.process_prefixes[name] = host.command_prefix

@@ -12,7 +12,8 @@ class ControllerHost final : public Host {
  public:
   ControllerHost(Simulation& simulation, MemoryKeyValueServer& metadata_server,
                  ControllerOptions options)
-      : Host(simulation, metadata_server, options.name), options_(std::move(options)) {}
+      : Host(simulation, metadata_server, options.name, Role::kController),
+        options_(std::move(options)) {}
 
  private:
   void OnStart() override {

@@ -37,7 +37,7 @@ class GatewayHost::NbdFrontEnd {
 
 GatewayHost::GatewayHost(Simulation& simulation, MemoryKeyValueServer& metadata_server,
                          std::string name, Checker& checker)
-    : Host(simulation, metadata_server, std::move(name)), checker_(checker) {}
+    : Host(simulation, metadata_server, std::move(name), Role::kGateway), checker_(checker) {}
 
 GatewayHost::~GatewayHost() = default;
 

@@ -8,7 +8,9 @@ void Host::Start() {
   if (IsRunning()) return;
   spdlog::info("starting {}", name_);
   process_ = &simulation_.CreateProcess(name_);
+  process_->SetRole(role_);
   metadata_ = std::make_unique<MemoryKeyValueStore>(*process_, metadata_server_);
+  metadata_->SetRole(role_);
   metadata_->SetFaults(metadata_faults_);
   store_client_ = std::make_unique<StoreClient>(*process_, kClusterId);
   OnStart();

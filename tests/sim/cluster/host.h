@@ -15,8 +15,12 @@ inline constexpr uint64_t kClusterId = 0xc1;
 // does nothing if the host is already in the requested state.
 class Host {
  public:
-  Host(Simulation& simulation, MemoryKeyValueServer& metadata_server, std::string name)
-      : simulation_(simulation), metadata_server_(metadata_server), name_(std::move(name)) {}
+  Host(Simulation& simulation, MemoryKeyValueServer& metadata_server, std::string name,
+       Role role = Role::kAdmin)
+      : simulation_(simulation),
+        metadata_server_(metadata_server),
+        name_(std::move(name)),
+        role_(role) {}
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
   virtual ~Host() = default;
@@ -48,6 +52,7 @@ class Host {
   Simulation& simulation_;
   MemoryKeyValueServer& metadata_server_;
   std::string name_;
+  Role role_;
   KeyValueFaults metadata_faults_;
   Process* process_ = nullptr;
   std::unique_ptr<MemoryKeyValueStore> metadata_;

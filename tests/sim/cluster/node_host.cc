@@ -8,7 +8,7 @@ namespace walbd::sim {
 
 NodeHost::NodeHost(Simulation& simulation, MemoryKeyValueServer& metadata_server, std::string name,
                    NodeHostOptions options)
-    : Host(simulation, metadata_server, std::move(name)),
+    : Host(simulation, metadata_server, std::move(name), Role::kNode),
       options_(std::move(options)),
       disk_(simulation, options_.disk_size, options_.disk) {}
 

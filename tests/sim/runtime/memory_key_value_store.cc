@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/access_policy.h"
+
 namespace walbd {
 namespace {
 
@@ -176,6 +178,9 @@ Task<Result<RangePage>> MemoryKeyValueStore::ReadRange(RangeRequest request) {
 Task<Result<Revision>> MemoryKeyValueStore::Commit(Transaction transaction) {
   WALBD_CHECK(transaction.comparisons.size() <= kMaxTransactionSize);
   WALBD_CHECK(transaction.mutations.size() <= kMaxTransactionSize);
+  for (const Mutation& mutation : transaction.mutations) {
+    WALBD_CHECK(MayWriteKey(role_, mutation.key));
+  }
   return Call<Revision>([transaction = std::move(transaction)](MemoryKeyValueServer& server) {
     return server.Commit(transaction);
   });

@@ -80,6 +80,8 @@ class MemoryKeyValueStore : public KeyValueStore {
   MemoryKeyValueStore(EventLoop& loop, MemoryKeyValueServer& server);
   ~MemoryKeyValueStore() override;
 
+  // A write that the access policy denies to `role` aborts the program.
+  void SetRole(Role role) { role_ = role; }
   void SetFaults(const KeyValueFaults& faults);
 
   EventLoop& GetLoop() const override { return loop_; }
@@ -98,6 +100,7 @@ class MemoryKeyValueStore : public KeyValueStore {
 
   EventLoop& loop_;
   MemoryKeyValueServer& server_;
+  Role role_ = Role::kAdmin;
   KeyValueFaults faults_;
   Condition watch_condition_;
 };

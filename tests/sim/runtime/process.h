@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,6 +37,10 @@ class Process final : public EventLoop {
 
   Simulation& GetSimulation() const { return simulation_; }
   const std::string& GetHost() const { return host_; }
+  // The role of the process's certificate. Every peer accepts a process without one, and grants it
+  // an administrator's rights.
+  void SetRole(Role role) { role_ = role; }
+  std::optional<Role> GetRole() const { return role_; }
   bool IsAlive() const { return is_alive_; }
   bool IsPaused() const { return is_paused_; }
 
@@ -67,6 +72,7 @@ class Process final : public EventLoop {
 
   Simulation& simulation_;
   std::string host_;
+  std::optional<Role> role_;
   Random random_;
   bool is_alive_ = true;
   bool is_paused_ = false;

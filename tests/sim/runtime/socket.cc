@@ -37,6 +37,14 @@ class Socket::SimulatedStream final : public Stream {
     if (std::exchange(socket_->is_receive_paused_, paused) && !paused) socket_->ScheduleReceive();
   }
   bool HasPeerClosed() const override { return socket_->close_error_.has_value(); }
+  void Authenticate(const AuthenticationOptions& options) override {
+    socket_->accepted_roles_ = options.accepted_roles;
+    socket_->CheckPeerRole();
+  }
+  Role GetPeerRole() const override {
+    WALBD_CHECK(socket_->accepted_roles_.has_value());
+    return socket_->peer_role_.value_or(Role::kAdmin);
+  }
 
  private:
   std::shared_ptr<Socket> socket_;
@@ -79,7 +87,16 @@ void Socket::Pair(const std::shared_ptr<Socket>& client, const std::shared_ptr<S
   client->peer_host_ = server->GetHost();
   server->peer_ = client;
   server->peer_host_ = client->GetHost();
+  client->peer_role_ = server->process_.GetRole();
+  server->peer_role_ = client->process_.GetRole();
+  client->CheckPeerRole();
   client->ScheduleTransmit();
+}
+
+void Socket::CheckPeerRole() {
+  if (accepted_roles_ && peer_role_ && !accepted_roles_->Contains(*peer_role_)) {
+    Reset({ErrorCode::kPermissionDenied, "the peer's role is not accepted"});
+  }
 }
 
 void Socket::Reset(Error error) {

@@ -52,6 +52,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   void Send(Buffer data);
   void Close();
+  // Stands in for the handshake, which takes no time.
+  void CheckPeerRole();
   void OnKill(KillMode mode);
 
   void ScheduleTransmit();
@@ -71,6 +73,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   State state_ = State::kOpen;
   std::weak_ptr<Socket> peer_;
   std::string peer_host_;
+  std::optional<Role> peer_role_;
+  std::optional<RoleSet> accepted_roles_;  // Set by Authenticate.
   StreamHandler* handler_ = nullptr;
 
   ByteQueue send_queue_;

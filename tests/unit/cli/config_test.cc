@@ -14,7 +14,7 @@ using testing::HasSubstr;
 
 constexpr const char* kValidConfig = R"([cluster]
 id = "ff00000000000001"
-etcd_endpoints = ["http://127.0.0.1:2379"]
+etcd_endpoints = ["https://127.0.0.1:2379"]
 [node]
 name = "node0"
 overcommit_ratio = 2
@@ -43,7 +43,7 @@ class ConfigTest : public testing::Test {
     const Result<Config> config = LoadText(text);
     ASSERT_TRUE(config) << config.error().message;
     EXPECT_EQ(config->cluster_id, 0xff00000000000001);
-    EXPECT_THAT(config->etcd.endpoints, ElementsAre("http://127.0.0.1:2379"));
+    EXPECT_THAT(config->etcd.endpoints, ElementsAre("https://127.0.0.1:2379"));
     EXPECT_EQ(config->node->store.overcommit_ratio, 2.0);
     const std::vector<NodeStoreOptions>& stores = config->node->stores;
     ASSERT_EQ(stores.size(), 2U);
@@ -87,8 +87,8 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndKey) {
       {"ratio = 2", "ratio = nan", ":6: node.overcommit_ratio: must be from 1"},
       {"ff00000000000001", "ff000000000000001", ":2: cluster.id: "},
       {"ff00000000000001", "0", ":2: cluster.id: "},
-      {"http://", "", ":3: cluster.etcd_endpoints: '127.0.0.1:2379' must start with http"},
-      {"[\"http://127.0.0.1:2379\"]", "[]", ":3: cluster.etcd_endpoints: must not be empty"},
+      {"https", "http", ":3: cluster.etcd_endpoints: the etcd endpoint 'http://127.0.0.1:2379' is"},
+      {"[\"https://127.0.0.1:2379\"]", "[]", ":3: cluster.etcd_endpoints: must not be empty"},
       {"\"node0\"", "\"node/0\"", ":5: node.name: "},
       {"1 TiB", "1 parsec", ":9: node.stores.size: invalid size"},
       {"8388608", "-1", ":12: node.stores.journal_size: invalid size"},

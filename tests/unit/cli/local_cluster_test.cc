@@ -35,7 +35,7 @@ TEST_F(LocalClusterTest, ProcessesGetLoadableConfigsWithConsecutivePorts) {
   const Config client = LoadConfig(GetPath("walbd.toml")).value();
   const Config gateway = LoadConfig(GetPath("gateway1/walbd.toml")).value();
   const Config node = LoadConfig(GetPath("node2/walbd.toml")).value();
-  EXPECT_THAT(client.etcd.endpoints, ElementsAre("http://127.0.0.1:23000"));
+  EXPECT_THAT(client.etcd.endpoints, ElementsAre("https://127.0.0.1:23000"));
   EXPECT_EQ(gateway.gateway->nbd_addresses.back(), "127.0.0.1:23003");
   EXPECT_EQ(node.node->stores.at(1).listen_address, "127.0.0.1:23009");
   EXPECT_EQ(node.node->stores.at(1).path, GetPath("node2/store1.img"));

@@ -102,7 +102,7 @@ TEST_F(NegotiationTest, AbortIsAcknowledgedAndCloses) {
 
 TEST_F(NegotiationTest, UnsupportedOptionLeavesTheConnectionUsable) {
   const auto client = ConnectAndGreet();
-  for (const uint32_t option : {0U, 5U, 11U, 0xffffffffU}) {
+  for (const uint32_t option : {0U, 11U, 0xffffffffU}) {
     EXPECT_EQ(client->CallOption(static_cast<Option>(option), "data").back().type,
               OptionReply::kErrorUnsupported);
   }
@@ -192,11 +192,13 @@ TEST_F(NegotiationTest, LastSetMetaContextMustSelectAllocationOfTheOpenedExport)
   }
 }
 
-TEST(ListenAddressTest, OnlyLocalAddressesAreValid) {
+TEST(ListenAddressTest, OnlyLocalAddressesWorkWithoutTls) {
   for (const char* address : {"unix:/a", "127.0.0.1:10809", "[::1]:10809", "localhost:10809"}) {
     EXPECT_TRUE(ValidateListenAddress(address)) << address;
+    EXPECT_FALSE(RequiresTls(address)) << address;
   }
-  for (const char* address : {"0.0.0.0:10809", "[::]:10809", "192.0.2.1:10809", "10809"}) {
+  EXPECT_TRUE(RequiresTls("192.0.2.1:10809"));
+  for (const char* address : {"0.0.0.0:10809", "[::]:10809", "10809"}) {
     const Status status = ValidateListenAddress(address);
     ASSERT_FALSE(status) << address;
     EXPECT_THAT(status.error().message, HasSubstr(address));

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <cstdlib>
 
-#include "metadata/http_client.h"
+#include "metadata/access_policy.h"
+#include "metadata/protobuf.h"
 #include "tests/unit/metadata/etcd_server.h"
 #include "tests/unit/metadata/real_time_fixture.h"
 
@@ -12,35 +12,13 @@ namespace {
 
 using testing::HasSubstr;
 
-// Answers one request with fixed bytes.
-class FixedResponder : public StreamHandler {
- public:
-  FixedResponder(std::unique_ptr<Stream> stream, std::string response)
-      : stream_(std::move(stream)), response_(std::move(response)) {
-    stream_->SetHandler(this);
-  }
-
-  Consumption OnReceive(const Buffer& data) override {
-    const std::string response = std::exchange(response_, "");
-    if (!response.empty()) std::ranges::copy(response, stream_->AllocateSendBytes(response.size()));
-    return {.consumed_bytes = data.size()};
-  }
-  void OnClosed(const Error& /*error*/) override {}
-
- private:
-  std::unique_ptr<Stream> stream_;
-  std::string response_;
-};
-
 class EtcdClientTest : public RealTimeFixture {
  protected:
-  Task<> Compact(std::string endpoint, Revision revision) {
-    CURL* transfer_template = curl_easy_init();
-    curl_easy_setopt(transfer_template, CURLOPT_PROXY, "");
-    const auto http = HttpClient::Create(*loop_, transfer_template).value();
-    HttpPost post(*http, endpoint + "/v3/kv/compaction",
-                  fmt::format(R"({{"revision": {}}})", revision), 60s);
-    while (!post.IsFinished()) co_await post.WaitForProgress();
+  void Compact(const std::string& endpoint, Revision revision) {
+    const auto transport = EtcdTransport::Create(*loop_, {{endpoint}, 60s}).value();
+    ASSERT_TRUE(
+        Await(transport->Call("KV/Compact", ProtobufBuilder().AddInteger(1, revision).Build(),
+                              EtcdTransport::Resend::kAlways)));
   }
 
   Task<> PutAndCount(std::string key, int& success_count) {
@@ -57,7 +35,7 @@ class EtcdClientTest : public RealTimeFixture {
 
 TEST_F(EtcdClientTest, RejectsMalformedEndpoints) {
   EXPECT_EQ(CreateEtcdClient(*loop_, {}).error().code, ErrorCode::kInvalidArgument);
-  for (const char* endpoint : {"", "127.0.0.1:22000", "ftp://127.0.0.1:22000", "http://[:port"}) {
+  for (const char* endpoint : {"", "127.0.0.1:22000", "http://127.0.0.1:22000", "https://[:port"}) {
     const auto client = CreateEtcdClient(*loop_, {.endpoints = {endpoint}});
     ASSERT_FALSE(client) << endpoint;
     EXPECT_THAT(client.error().message, HasSubstr(endpoint));
@@ -65,28 +43,56 @@ TEST_F(EtcdClientTest, RejectsMalformedEndpoints) {
 }
 
 TEST_F(EtcdClientTest, RefusedConnectionNamesTheEndpoint) {
+  TestAuthority().AssumeRole(Role::kAdmin);
   const std::string endpoint = ReserveLoopbackUrl();
   store_ = CreateEtcdClient(*loop_, {.endpoints = {endpoint}}).value();
   const Error error = Put("key", "value").error();
   EXPECT_EQ(error.code, ErrorCode::kUnavailable);
-  EXPECT_THAT(error.message, HasSubstr(endpoint));
+  EXPECT_THAT(error.message, HasSubstr(ParseEtcdEndpoint(endpoint).value()));
 }
 
-TEST_F(EtcdClientTest, MalformedReplyIsAnErrorAndNotAConflictOrAnEmptyRange) {
-  for (const std::string body : {"<html>", "{}", "[]", R"({"header": {"revision": 1}})"}) {
-    const std::string endpoint = ReserveLoopbackUrl();
-    const std::string response = fmt::format(
-        "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
-    std::list<FixedResponder> responders;
-    const auto listener = loop_->Listen(endpoint.substr(std::string_view("http://").size()),
-                                        [&](std::unique_ptr<Stream> stream) {
-                                          responders.emplace_back(std::move(stream), response);
-                                        });
-    ASSERT_TRUE(listener);
-    store_ = CreateEtcdClient(*loop_, {.endpoints = {endpoint}, .request_timeout = 60s}).value();
-    EXPECT_THAT(Put("key", "value").error().message, HasSubstr("malformed reply")) << body;
-    EXPECT_THAT(Await(store_->Get("key")).error().message, HasSubstr("malformed reply")) << body;
+TEST_F(EtcdClientTest, ServerWithoutTheEtcdRoleIsRefused) {
+  TestAuthority authority;
+  authority.AssumeRole(Role::kGateway);
+  const std::string endpoint = ReserveLoopbackUrl();
+  std::unique_ptr<Stream> accepted;
+  const auto listener =
+      loop_->Listen(ParseEtcdEndpoint(endpoint).value(), [&](std::unique_ptr<Stream> stream) {
+        accepted = std::move(stream);
+        accepted->Authenticate({true, {Role::kGateway}, "h2"});
+      });
+  store_ = CreateEtcdClient(*loop_, {.endpoints = {endpoint}}).value();
+  EXPECT_THAT(Put("key", "value").error().message, HasSubstr("has the role 'gateway'"));
+}
+
+TEST_F(EtcdClientTest, AccessPolicyAgreesWithMayWriteKey) {
+  EtcdServer etcd;
+  const EtcdOptions options = {.endpoints = {etcd.GetEndpoint()}, .request_timeout = 60s};
+  ConnectToEtcd(options);
+  ASSERT_TRUE(Await(ApplyAccessPolicy(*store_, options)));
+  for (const Role role :
+       {Role::kAdmin, Role::kController, Role::kNode, Role::kGateway, Role::kNbdClient}) {
+    etcd.GetAuthority().AssumeRole(role);
+    store_ = CreateEtcdClient(*loop_, options).value();
+    EXPECT_EQ(Await(store_->Get(keys::kCluster)).has_value(), role != Role::kNbdClient);
+    for (const std::string key :
+         {keys::kCluster, keys::kLeader, keys::kVolumePrefix, keys::kNodePrefix,
+          keys::kLiveNodePrefix, keys::kNodeModePrefix, keys::kProgressPrefix, keys::kGatewayPrefix,
+          keys::kTombstonePrefix, keys::kAccessPolicyPrefix}) {
+      const Result<Revision> written = Put(key, "value");
+      ASSERT_EQ(written.has_value(), MayWriteKey(role, key)) << GetRoleName(role) << " " << key;
+      EXPECT_TRUE(written || written.error().code == ErrorCode::kPermissionDenied);
+    }
   }
+}
+
+TEST_F(EtcdClientTest, ReadKeysReturnsAbsentKeysInOrder) {
+  const EtcdServer etcd;
+  ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}, .request_timeout = 60s});
+  const Revision revision = Put("b", "value").value();
+  EXPECT_THAT(Await(store_->ReadKeys({"c", "b", "a"})).value(),
+              testing::ElementsAre(KeyValue{"c", "", 0}, KeyValue{"b", "value", revision},
+                                   KeyValue{"a", "", 0}));
 }
 
 TEST_F(EtcdClientTest, UnsentTransactionMovesToTheNextEndpoint) {
@@ -96,15 +102,6 @@ TEST_F(EtcdClientTest, UnsentTransactionMovesToTheNextEndpoint) {
                                      .request_timeout = 60s})
                .value();
   EXPECT_TRUE(Put("key", "value"));
-}
-
-TEST_F(EtcdClientTest, IgnoresProxyVariables) {
-  const EtcdServer etcd;
-  ::setenv("http_proxy", ReserveLoopbackUrl().c_str(), 1);
-  ::unsetenv("no_proxy");
-  ::unsetenv("NO_PROXY");
-  ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}});
-  ::unsetenv("http_proxy");
 }
 
 TEST_F(EtcdClientTest, PausedServerTimesOutAndEndsTheWatch) {
@@ -135,7 +132,7 @@ TEST_F(EtcdClientTest, WatchFromACompactedOrFutureRevisionFails) {
   ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}, .request_timeout = 60s});
   const Revision revision = Put("p/a", "1").value();
   ASSERT_TRUE(Put("p/a", "2") && Put("p/a", "3"));
-  Await(Compact(etcd.GetEndpoint(), revision + 2));
+  Compact(etcd.GetEndpoint(), revision + 2);
   Await(RecordEvents("p/", revision));
   EXPECT_THAT(watch_error_->message, HasSubstr("compacted"));
   Await(RecordEvents("p/", revision + 100));
@@ -143,7 +140,7 @@ TEST_F(EtcdClientTest, WatchFromACompactedOrFutureRevisionFails) {
   EXPECT_TRUE(events_.empty());
 }
 
-TEST_F(EtcdClientTest, MoreRequestsThanConnectionsCompleteAndCancellationIsSafe) {
+TEST_F(EtcdClientTest, ConcurrentRequestsCompleteAndCancellationIsSafe) {
   constexpr int kRequestCount = 300;
   const EtcdServer etcd;
   ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}, .request_timeout = 60s});

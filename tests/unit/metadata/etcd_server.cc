@@ -38,7 +38,7 @@ std::string ReserveLoopbackUrl() {
     FileDescriptor reservation = BindLoopback(SOCK_DGRAM, port);
     if (!reservation.IsValid() || !BindLoopback(SOCK_STREAM, port).IsValid()) continue;
     reservations.push_back(std::move(reservation));
-    return fmt::format("http://127.0.0.1:{}", port);
+    return fmt::format("https://127.0.0.1:{}", port);
   }
 }
 
@@ -46,12 +46,16 @@ EtcdServer::EtcdServer() : client_url_(ReserveLoopbackUrl()), peer_url_(ReserveL
   std::string path = testing::TempDir() + "walbd-etcd-XXXXXX";
   WALBD_CHECK(::mkdtemp(path.data()) != nullptr);
   directory_ = path;
+  const tls::CredentialOptions files = authority_.Issue(Role::kEtcd);
+  authority_.AssumeRole(Role::kAdmin);
   std::ofstream(directory_ / "etcd.yml") << fmt::format(
       "name: test\ndata-dir: {0}/data\nlogger: zap\nlog-outputs: [{0}/log]\n"
-      "listen-client-urls: {1}\nadvertise-client-urls: {1}\nenable-grpc-gateway: true\n"
+      "listen-client-urls: {1}\nadvertise-client-urls: {1}\nenable-grpc-gateway: false\n"
       "listen-peer-urls: {2}\ninitial-advertise-peer-urls: {2}\ninitial-cluster: test={2}\n"
-      "heartbeat-interval: 20\nelection-timeout: 100\n",
-      path, client_url_, peer_url_);
+      "heartbeat-interval: 20\nelection-timeout: 100\n"
+      "client-transport-security: &security\n  cert-file: {3}\n  key-file: {4}\n"
+      "  trusted-ca-file: {5}\n  client-cert-auth: true\npeer-transport-security: *security\n",
+      path, client_url_, peer_url_, files.certificate_file, files.key_file, files.ca_file);
   Start();
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "io/uring_loop.h"
 #include "metadata/etcd_client.h"
 
 namespace walbd {

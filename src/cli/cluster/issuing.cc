@@ -1,0 +1,274 @@
+#include "cli/cluster/issuing.h"
+
+#include <sys/stat.h>
+
+#include <set>
+#include <utility>
+
+#include "cli/cluster/config_text.h"
+#include "cli/config.h"
+#include "cli/files.h"
+#include "metadata/records.h"
+
+namespace walbd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint16_t kDefaultEtcdPort = 2379;
+constexpr uint16_t kDefaultNbdPort = 10809;
+
+// Accepts "HOST", "HOST:PORT", "[IPV6]" and "[IPV6]:PORT".
+Result<Address> ParseHost(const std::string& text, uint16_t default_port) {
+  const bool has_port = text.contains(':') && !text.ends_with(']');
+  Result<Address> address =
+      ParseAddress(has_port ? text : fmt::format("{}:{}", text, default_port));
+  if (!address) return address;
+  if (address->IsUnix() || address->IsWildcard()) {
+    return MakeError(ErrorCode::kInvalidArgument, "other machines cannot connect to '{}'", text);
+  }
+  if (Status valid = tls::ValidateHost(address->host); !valid)
+    return std::unexpected(valid.error());
+  return address;
+}
+
+Status CheckAbsent(const fs::path& path) {
+  std::error_code ignored;
+  if (!fs::exists(fs::symlink_status(path, ignored))) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists, and nothing was written",
+                   path.string());
+}
+
+Result<std::vector<Address>> ParseEtcdMembers(const std::vector<std::string>& texts) {
+  if (texts.size() != 1 && texts.size() != 3 && texts.size() != 5) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--etcd names {} members; use 3 or 5, or 1 for a trial", texts.size());
+  }
+  std::vector<Address> members;
+  std::set<std::pair<std::string, uint32_t>> used_ports;
+  for (const std::string& text : texts) {
+    const Result<Address> member = ParseHost(text, kDefaultEtcdPort);
+    if (!member) return std::unexpected(member.error());
+    if (member->port == UINT16_MAX || !used_ports.emplace(member->host, member->port).second ||
+        !used_ports.emplace(member->host, member->port + 1).second) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "the etcd member '{}' needs ports {} and {} for itself", text, member->port,
+                       member->port + 1);
+    }
+    members.push_back(*member);
+  }
+  return members;
+}
+
+Status CheckRoleOptions(const IssueOptions& issue) {
+  const bool has_node_option =
+      !issue.store_paths.empty() || issue.store_size || issue.journal_size || issue.rack;
+  if (issue.role != Role::kNode && has_node_option) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--store, --store-size, --journal-size and --rack apply only to nodes");
+  }
+  if (issue.role != Role::kGateway && issue.socket_path) {
+    return MakeError(ErrorCode::kInvalidArgument, "--socket applies only to gateways");
+  }
+  if (issue.role == Role::kNode && issue.store_paths.empty()) {
+    return MakeError(ErrorCode::kInvalidArgument, "a node needs at least one --store");
+  }
+  return issue.rack ? ValidateName("rack", *issue.rack) : Status();
+}
+
+std::string FormatNodeSection(const IssueOptions& issue, const std::string& name,
+                              const Address& address) {
+  std::string text = fmt::format("\n[node]\nname = \"{}\"\n", name);
+  if (issue.rack) text += fmt::format("rack = \"{}\"\n", *issue.rack);
+  uint32_t port = address.port;
+  for (const std::string& path : issue.store_paths) {
+    text += fmt::format("\n[[node.stores]]\npath = {}\nlisten = \"{}\"\nadvertise = \"{}\"\n",
+                        QuoteForToml(path), FormatHostPort(GetListenHost(address.host), port),
+                        FormatHostPort(address.host, port));
+    if (issue.store_size) text += fmt::format("size = {}\n", *issue.store_size);
+    if (issue.journal_size) text += fmt::format("journal_size = {}\n", *issue.journal_size);
+    ++port;
+  }
+  return text;
+}
+
+std::string FormatGatewaySection(const IssueOptions& issue, const std::string& name,
+                                 const std::optional<Address>& address) {
+  std::string addresses =
+      QuoteForToml(issue.socket_path ? "unix:" + *issue.socket_path : kDefaultNbdAddress);
+  if (address) addresses += ", " + QuoteForToml(FormatHostPort(address->host, address->port));
+  return fmt::format("\n[gateway]\nname = \"{}\"\nlisten = [{}]\n", name, addresses);
+}
+
+// Returns the address of a holder that is a server. A node's host defaults to its name.
+Result<std::optional<Address>> ParseHolderAddress(Role role, const std::string& holder) {
+  const size_t separator = holder.find('=');
+  const bool has_host = separator != std::string::npos;
+  if (!has_host && role != Role::kNode && role != Role::kEtcd) return std::nullopt;
+  if (role != Role::kNode && role != Role::kEtcd && role != Role::kGateway) {
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' names a host, but the role {} has none",
+                     holder, GetRoleName(role));
+  }
+  const Result<Address> address =
+      ParseHost(has_host ? holder.substr(separator + 1) : holder,
+                role == Role::kGateway ? kDefaultNbdPort : kDefaultStorePort);
+  if (!address) return std::unexpected(address.error());
+  return *address;
+}
+
+// Returns the configuration's text after [cluster], or nothing if the role needs no file.
+std::optional<std::string> FormatRoleSections(const IssueOptions& issue, const std::string& name,
+                                              const std::optional<Address>& address) {
+  switch (issue.role) {
+    case Role::kNode:
+      return FormatNodeSection(issue, name, address.value_or(Address()));
+    case Role::kGateway:
+      return FormatGatewaySection(issue, name, address);
+    case Role::kController:
+      return fmt::format("\n[controller]\nname = \"{}\"\n", name);
+    case Role::kAdmin:
+      return "";
+    case Role::kEtcd:
+    case Role::kNbdClient:
+      break;
+  }
+  return std::nullopt;
+}
+
+struct Holder {
+  tls::Subject subject;
+  std::optional<std::string> sections;
+};
+
+Result<std::vector<Holder>> ParseHolders(const fs::path& directory, const IssueOptions& issue) {
+  std::vector<Holder> holders;
+  std::set<std::string> names;
+  for (const std::string& text : issue.holders) {
+    const std::string name = text.substr(0, text.find('='));
+    Status status = ValidateName(GetRoleName(issue.role), name);
+    if (status) status = CheckAbsent(directory / name);
+    if (!status) return std::unexpected(status.error());
+    if (!names.insert(name).second) {
+      return MakeError(ErrorCode::kInvalidArgument, "the name '{}' is given twice", name);
+    }
+    const Result<std::optional<Address>> address = ParseHolderAddress(issue.role, text);
+    if (!address) return std::unexpected(address.error());
+    Holder& holder = holders.emplace_back(tls::Subject{issue.role, name},
+                                          FormatRoleSections(issue, name, *address));
+    // A node's certificate names no host, so no other program accepts it from a server.
+    if (*address && issue.role != Role::kNode) holder.subject.hosts = {(*address)->host};
+  }
+  return holders;
+}
+
+// Returns the directories that have a certificate, the cluster directory itself included.
+std::vector<fs::path> ListCertificateDirectories(const fs::path& directory) {
+  std::vector<fs::path> directories;
+  if (FindCertificate(directory)) directories.push_back(directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (FindCertificate(entry)) directories.push_back(entry);
+  }
+  return directories;
+}
+
+}  // namespace
+
+Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
+                                  const std::vector<std::string>& etcd_members) {
+  const Result<std::vector<Address>> members = ParseEtcdMembers(etcd_members);
+  if (!members) return std::unexpected(members.error());
+  const fs::path& directory = options.directory;
+  if (fs::is_directory(directory) && !fs::is_empty(directory)) {
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "'{}' is not empty; a new cluster needs an empty directory, so that no CA is "
+                     "overwritten",
+                     directory.string());
+  }
+  if (const Result<bool> created = CreatePrivateDirectory(directory); !created) {
+    return std::unexpected(created.error());
+  }
+  if (::chmod(directory.c_str(), S_IRWXU) != 0) return MakeFileError("protect", directory);
+
+  const uint64_t cluster_id = GenerateClusterId();
+  const std::chrono::days validity(options.validity_days);
+  const Result<Issuer> issuer = Issuer::Create(directory, cluster_id);
+  if (!issuer) return std::unexpected(issuer.error());
+  Status status = issuer->Issue({Role::kAdmin, "admin"}, validity, directory);
+  if (status) {
+    status = CreatePrivateFile(directory / kConfigFileName,
+                               FormatClusterSection(cluster_id, ListEtcdEndpoints(*members)));
+  }
+  for (size_t index = 0; status && index < members->size(); ++index) {
+    const std::string name = GetEtcdMemberName(index);
+    status =
+        issuer->Issue({Role::kEtcd, name, {(*members)[index].host}}, validity, directory / name);
+    if (status) {
+      status = CreatePrivateFile(directory / name / kEtcdConfigFileName,
+                                 FormatEtcdConfig(cluster_id, *members, index));
+    }
+  }
+  if (!status) return status;
+  fmt::print("Created cluster {}. Keep {} secret, and back it up.\n", FormatId(cluster_id),
+             (directory / kCaKeyFileName).string());
+  for (size_t index = 0; index < members->size(); ++index) {
+    fmt::print("Copy {} to {}, and run `etcd --config-file {}` in it.\n",
+               (directory / GetEtcdMemberName(index)).string(), (*members)[index].host,
+               kEtcdConfigFileName);
+  }
+  fmt::print("Then use `walbd cluster issue` for a controller, the nodes and the gateways.\n");
+  return {};
+}
+
+Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOptions& issue) {
+  if (Status valid = CheckRoleOptions(issue); !valid) return valid;
+  const Result<Issuer> issuer = Issuer::Load(options.directory);
+  if (!issuer) return std::unexpected(issuer.error());
+  const Result<Config> cluster = LoadConfig(options.directory / kConfigFileName);
+  if (!cluster) return std::unexpected(cluster.error());
+  const Result<std::vector<Holder>> holders = ParseHolders(options.directory, issue);
+  if (!holders) return std::unexpected(holders.error());
+
+  const std::string cluster_section =
+      FormatClusterSection(cluster->cluster_id, cluster->etcd.endpoints);
+  for (const auto& [subject, sections] : *holders) {
+    const fs::path directory = options.directory / subject.name;
+    Status status = issuer->Issue(subject, std::chrono::days(options.validity_days), directory);
+    if (status && sections) {
+      const fs::path path = directory / kConfigFileName;
+      status = CreatePrivateFile(path, cluster_section + *sections);
+      // The loader is the one judge of sizes, ports and paths.
+      if (const Result<Config> config = LoadConfig(path); status && !config) {
+        status = std::unexpected(config.error());
+      }
+    }
+    if (!status) {
+      fs::remove_all(directory);
+      return status;
+    }
+    fmt::print("{}\n", directory.string());
+  }
+  return {};
+}
+
+Status RenewCertificates(const ClusterDirectoryOptions& options,
+                         const std::vector<std::string>& names) {
+  const Result<Issuer> issuer = Issuer::Load(options.directory);
+  if (!issuer) return std::unexpected(issuer.error());
+  std::vector<fs::path> directories;
+  for (const std::string& name : names) {
+    if (Status valid = ValidateName("certificate", name); !valid) return valid;
+    const Result<fs::path> found =
+        FindCertificate(directories.emplace_back(options.directory / name));
+    if (!found) return std::unexpected(found.error());
+  }
+  if (names.empty()) directories = ListCertificateDirectories(options.directory);
+  for (const fs::path& directory : directories) {
+    const Result<std::vector<fs::path>> renewed =
+        issuer->Renew(directory, std::chrono::days(options.validity_days));
+    if (!renewed) return std::unexpected(renewed.error());
+    for (const fs::path& path : *renewed) fmt::print("{}\n", path.string());
+  }
+  return {};
+}
+
+}  // namespace walbd

@@ -1,0 +1,43 @@
+#pragma once
+
+// The actions of `walbd cluster`. Each checks all its input before it writes a file, replaces no
+// key, and prints what it has written.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cli/cluster/cluster_directory.h"
+#include "io/role.h"
+
+namespace walbd {
+
+struct ClusterDirectoryOptions {
+  std::filesystem::path directory;
+  uint32_t validity_days = kDefaultCertificateValidity.count();
+};
+
+struct IssueOptions {
+  Role role = Role::kAdmin;
+  std::vector<std::string> holders;  // "NAME" or "NAME=HOST[:PORT]".
+  // For nodes.
+  std::vector<std::string> store_paths;
+  std::optional<uint64_t> store_size;
+  std::optional<uint64_t> journal_size;
+  std::optional<std::string> rack;
+  // For gateways.
+  std::optional<std::string> socket_path;
+};
+
+// `etcd_members` are "HOST" or "HOST:PORT".
+Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
+                                  const std::vector<std::string>& etcd_members);
+Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOptions& issue);
+// Without `names`, it renews every certificate in the directory.
+Status RenewCertificates(const ClusterDirectoryOptions& options,
+                         const std::vector<std::string>& names);
+
+}  // namespace walbd

@@ -1,0 +1,230 @@
+#include "io/tls/certificate.h"
+
+#include <absl/strings/ascii.h>
+#include <arpa/inet.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <ctime>
+
+#include "base/check.h"
+#include "io/system_error.h"
+
+namespace walbd::tls {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::days kAuthorityValidity(30 * 365);
+constexpr size_t kMaxHostNameSize = 253;
+
+Result<BioPointer> OpenFile(const fs::path& path) {
+  BioPointer file(BIO_new_file(path.c_str(), "re"));
+  if (file) return file;
+  const int error_number = errno;
+  ERR_clear_error();
+  return MakeSystemError(error_number, fmt::format("cannot open '{}'", path.string()));
+}
+
+std::string WriteToString(auto write) {
+  const BioPointer memory(BIO_new(BIO_s_mem()));
+  WALBD_CHECK(write(memory.get()) == 1);
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(memory.get(), &text);
+  return {text, static_cast<size_t>(size)};
+}
+
+void AddSubjectField(X509& certificate, int field, std::string_view text) {
+  // V_ASN1_UTF8STRING stores the bytes as they are, without X.520's limit of 64 characters.
+  WALBD_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), field,
+                                         V_ASN1_UTF8STRING,
+                                         reinterpret_cast<const unsigned char*>(text.data()),
+                                         static_cast<int>(text.size()), -1, 0) == 1);
+}
+
+// `value` has the syntax of x509v3_config(5).
+void AddExtension(X509& certificate, X509& issuer, int type, const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, &issuer, &certificate, nullptr, nullptr, 0);
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, type, value.c_str()));
+  WALBD_CHECK(extension && X509_add_ext(&certificate, extension.get(), -1) == 1);
+}
+
+CertificatePointer CreateUnsignedCertificate(EVP_PKEY& key) {
+  CertificatePointer certificate(X509_new());
+  WALBD_CHECK(certificate && X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
+              X509_set_pubkey(certificate.get(), &key) == 1);
+  AddExtension(*certificate, *certificate, NID_subject_key_identifier, "hash");
+  return certificate;
+}
+
+void SignCertificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key,
+                     std::chrono::days validity) {
+  uint64_t serial_number = 0;
+  WALBD_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)) == 1);
+  WALBD_CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate), serial_number) == 1);
+  WALBD_CHECK(X509_time_adj_ex(X509_getm_notBefore(&certificate), -1, 0, nullptr) != nullptr);
+  WALBD_CHECK(X509_time_adj_ex(X509_getm_notAfter(&certificate), static_cast<int>(validity.count()),
+                               0, nullptr) != nullptr);
+  WALBD_CHECK(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)) == 1);
+  WALBD_CHECK(X509_sign(&certificate, &issuer_key, EVP_sha256()) > 0);
+}
+
+bool IsIpAddress(const std::string& host) {
+  in6_addr address{};
+  return ::inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+         ::inet_pton(AF_INET6, host.c_str(), &address) == 1;
+}
+
+}  // namespace
+
+Status ValidateHost(const std::string& host) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view(".-_").contains(character);
+  };
+  if (IsIpAddress(host) ||
+      (!host.empty() && host.size() <= kMaxHostNameSize && std::ranges::all_of(host, is_allowed))) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument, "'{}' is neither an IP address nor a DNS name",
+                   host);
+}
+
+Result<CertificatePointer> ReadCertificate(const fs::path& path) {
+  const Result<BioPointer> file = OpenFile(path);
+  if (!file) return std::unexpected(file.error());
+  CertificatePointer certificate(PEM_read_bio_X509(file->get(), nullptr, nullptr, nullptr));
+  if (certificate) return certificate;
+  return MakeError(ErrorCode::kInvalidArgument, "'{}' holds no PEM certificate: {}", path.string(),
+                   TakeOpenSslError());
+}
+
+Result<KeyPointer> ReadPrivateKey(const fs::path& path) {
+  const Result<BioPointer> file = OpenFile(path);
+  if (!file) return std::unexpected(file.error());
+  FILE* stream = nullptr;
+  struct stat status{};
+  WALBD_CHECK(BIO_get_fp(file->get(), &stream) == 1 && ::fstat(::fileno(stream), &status) == 0);
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the private key '{}' has mode {:04o}, which gives other users access; "
+                     "change it with chmod 600",
+                     path.string(), status.st_mode & ALLPERMS);
+  }
+  const auto refuse_password = [](char* /*text*/, int /*size*/, int /*mode*/, void* /*data*/) {
+    return -1;
+  };
+  KeyPointer key(PEM_read_bio_PrivateKey(file->get(), nullptr, refuse_password, nullptr));
+  if (key) return key;
+  return MakeError(ErrorCode::kInvalidArgument, "'{}' holds no unencrypted PEM private key: {}",
+                   path.string(), TakeOpenSslError());
+}
+
+std::optional<Role> GetRole(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) {
+    return std::nullopt;
+  }
+  const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return ParseRole({reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
+                    static_cast<size_t>(ASN1_STRING_length(name))});
+}
+
+std::chrono::sys_seconds GetExpiryTime(const X509& certificate) {
+  std::tm time{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
+  return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
+}
+
+KeyPointer GenerateKey() {
+  KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  WALBD_CHECK(key != nullptr);
+  return key;
+}
+
+std::string FormatPem(const X509& certificate) {
+  return WriteToString([&](BIO* output) { return PEM_write_bio_X509(output, &certificate); });
+}
+
+std::string FormatPem(const EVP_PKEY& private_key) {
+  return WriteToString([&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, &private_key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+CertificateAuthority CertificateAuthority::Generate(const std::string& name) {
+  KeyPointer key = GenerateKey();
+  CertificatePointer certificate = CreateUnsignedCertificate(*key);
+  AddSubjectField(*certificate, NID_commonName, name);
+  AddExtension(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  AddExtension(*certificate, *certificate, NID_key_usage, "critical,keyCertSign");
+  SignCertificate(*certificate, *certificate, *key, kAuthorityValidity);
+  return {std::move(certificate), std::move(key)};
+}
+
+Result<CertificateAuthority> CertificateAuthority::Load(const fs::path& certificate_path,
+                                                        const fs::path& key_path) {
+  Result<CertificatePointer> certificate = ReadCertificate(certificate_path);
+  if (!certificate) return std::unexpected(certificate.error());
+  Result<KeyPointer> key = ReadPrivateKey(key_path);
+  if (!key) return std::unexpected(key.error());
+  if (X509_check_private_key(certificate->get(), key->get()) != 1) {
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' is not the key of '{}': {}",
+                     key_path.string(), certificate_path.string(), TakeOpenSslError());
+  }
+  return CertificateAuthority(std::move(*certificate), std::move(*key));
+}
+
+Result<CertificatePointer> CertificateAuthority::Issue(const Subject& subject, EVP_PKEY& key,
+                                                       std::chrono::days validity) const {
+  CertificatePointer certificate = CreateUnsignedCertificate(key);
+  AddSubjectField(*certificate, NID_organizationalUnitName, subject.name);
+  AddSubjectField(*certificate, NID_commonName, GetRoleName(subject.role));
+  const auto add_extension = [&](int type, const std::string& value) {
+    AddExtension(*certificate, *certificate_, type, value);
+  };
+  constexpr RoleSet kServerRoles = {Role::kNode, Role::kGateway, Role::kEtcd};
+  add_extension(NID_authority_key_identifier, "keyid");
+  add_extension(NID_basic_constraints, "critical,CA:FALSE");
+  add_extension(NID_key_usage, "critical,digitalSignature");
+  add_extension(NID_ext_key_usage,
+                kServerRoles.Contains(subject.role) ? "clientAuth,serverAuth" : "clientAuth");
+  std::string alternative_names;
+  for (const std::string& host : subject.hosts) {
+    if (Status valid = ValidateHost(host); !valid) return std::unexpected(valid.error());
+    if (!alternative_names.empty()) alternative_names += ",";
+    alternative_names += (IsIpAddress(host) ? "IP:" : "DNS:") + host;
+  }
+  if (!alternative_names.empty()) add_extension(NID_subject_alt_name, alternative_names);
+  return Sign(std::move(certificate), validity);
+}
+
+Result<CertificatePointer> CertificateAuthority::Renew(X509& previous,
+                                                       std::chrono::days validity) const {
+  if (X509_verify(&previous, key_.get()) != 1) {
+    ERR_clear_error();
+    return MakeError(ErrorCode::kInvalidArgument, "another CA signed the certificate");
+  }
+  return Sign(CertificatePointer(X509_dup(&previous)), validity);
+}
+
+Result<CertificatePointer> CertificateAuthority::Sign(CertificatePointer certificate,
+                                                      std::chrono::days validity) const {
+  const auto remaining = std::chrono::floor<std::chrono::days>(GetExpiryTime(*certificate_) -
+                                                               std::chrono::system_clock::now());
+  if (validity > remaining) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "a validity of {} days exceeds the {} days that remain for the CA",
+                     validity.count(), remaining.count());
+  }
+  SignCertificate(*certificate, *certificate_, *key_, validity);
+  return certificate;
+}
+
+}  // namespace walbd::tls

@@ -1,0 +1,127 @@
+#include "io/tls/credentials.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <utility>
+
+#include "base/check.h"
+#include "io/tls/certificate.h"
+
+namespace walbd::tls {
+namespace {
+
+constexpr std::chrono::days kExpiryWarningPeriod(60);
+
+std::atomic<std::shared_ptr<Credentials>>& GetProcessSlot() {
+  // OpenSSL has been initialized by the time it is set, so it is destroyed before OpenSSL is.
+  static std::atomic<std::shared_ptr<Credentials>> credentials;
+  return credentials;
+}
+
+SslContextPointer CreateContext() {
+  SslContextPointer context(SSL_CTX_new(TLS_method()));
+  WALBD_CHECK(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1 &&
+              SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
+              SSL_CTX_set_num_tickets(context.get(), 0) == 1);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // The peer has the CA's certificate, and would spend a fifth of the handshake decoding a copy.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  return context;
+}
+
+// Returns X509_V_OK or the reason why a peer would refuse `certificate`.
+int VerifyCertificate(SSL_CTX& context, X509& certificate) {
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> verification(X509_STORE_CTX_new());
+  WALBD_CHECK(X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(&context),
+                                  &certificate, nullptr) == 1);
+  X509_verify_cert(verification.get());
+  ERR_clear_error();
+  return X509_STORE_CTX_get_error(verification.get());
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Credentials>> Credentials::Load(CredentialOptions options) {
+  std::shared_ptr<Credentials> credentials(new Credentials(std::move(options)));
+  if (Status loaded = credentials->LoadFiles(); !loaded) return std::unexpected(loaded.error());
+  return credentials;
+}
+
+std::chrono::sys_seconds Credentials::GetExpiryTime() {
+  const std::scoped_lock lock(mutex_);
+  Refresh();
+  return expiry_time_;
+}
+
+SslPointer Credentials::CreateConnection() {
+  const std::scoped_lock lock(mutex_);
+  Refresh();
+  SslPointer connection(SSL_new(context_.get()));
+  WALBD_CHECK(connection != nullptr);
+  return connection;
+}
+
+Credentials::FileTimes Credentials::ReadFileTimes() const {
+  std::error_code ignored;  // A missing file has a time of its own.
+  return {std::filesystem::last_write_time(options_.ca_file, ignored),
+          std::filesystem::last_write_time(options_.certificate_file, ignored),
+          std::filesystem::last_write_time(options_.key_file, ignored)};
+}
+
+Status Credentials::LoadFiles() {
+  file_times_ = ReadFileTimes();
+  const Result<CertificatePointer> certificate = ReadCertificate(options_.certificate_file);
+  if (!certificate) return std::unexpected(certificate.error());
+  const Result<KeyPointer> key = ReadPrivateKey(options_.key_file);
+  if (!key) return std::unexpected(key.error());
+  SslContextPointer context = CreateContext();
+  if (SSL_CTX_load_verify_file(context.get(), options_.ca_file.c_str()) != 1) {
+    ERR_clear_error();
+    return MakeError(ErrorCode::kInvalidArgument, "cannot read CA certificates from '{}'",
+                     options_.ca_file);
+  }
+  if (SSL_CTX_use_cert_and_key(context.get(), certificate->get(), key->get(), nullptr, 1) != 1) {
+    return MakeError(ErrorCode::kInvalidArgument, "cannot use '{}' with the key '{}': {}",
+                     options_.certificate_file, options_.key_file, TakeOpenSslError());
+  }
+  if (const int result = VerifyCertificate(*context, **certificate); result != X509_V_OK) {
+    return MakeError(ErrorCode::kPermissionDenied, "'{}' is not valid under the CA in '{}': {}",
+                     options_.certificate_file, options_.ca_file,
+                     X509_verify_cert_error_string(result));
+  }
+  const std::optional<Role> role = tls::GetRole(**certificate);
+  if (!role || (context_ && *role != role_)) {
+    return MakeError(ErrorCode::kInvalidArgument, "the common name of '{}' is not {}",
+                     options_.certificate_file, context_ ? GetRoleName(role_) : "a role");
+  }
+  if (!context_) role_ = *role;
+  context_ = std::move(context);
+  expiry_time_ = tls::GetExpiryTime(**certificate);
+  return {};
+}
+
+void Credentials::Refresh() {
+  if (ReadFileTimes() != file_times_) {
+    if (const Status loaded = LoadFiles()) {
+      spdlog::info("loaded the certificate '{}' again", options_.certificate_file);
+    } else {
+      spdlog::warn("the previous certificate stays in use: {}", loaded.error().message);
+    }
+  }
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (now < next_warning_time_ || expiry_time_ - now > kExpiryWarningPeriod) return;
+  next_warning_time_ = now + std::chrono::days(1);
+  spdlog::warn("the certificate '{}' expires in {} days; run `walbd cluster renew`",
+               options_.certificate_file,
+               std::chrono::ceil<std::chrono::days>(expiry_time_ - now).count());
+}
+
+void SetProcessCredentials(std::shared_ptr<Credentials> credentials) {
+  GetProcessSlot() = std::move(credentials);
+}
+
+std::shared_ptr<Credentials> GetProcessCredentials() { return GetProcessSlot(); }
+
+}  // namespace walbd::tls

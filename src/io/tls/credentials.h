@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/result.h"
+#include "io/role.h"
+#include "io/tls/openssl.h"
+
+namespace walbd::tls {
+
+struct CredentialOptions {
+  std::string ca_file;  // Every certificate in it is trusted.
+  std::string certificate_file;
+  std::string key_file;
+  // Encrypts connections within one host too, as if they crossed a network. It is off because
+  // encryption costs CPU time on every request (journal/tls-data-path.md). Turn it on if the host
+  // has untrusted users, or if a local address is a tunnel to another host.
+  bool encrypts_local_connections = false;
+};
+
+// A certificate with its key and trusted authorities. Thread-safe.
+class Credentials {
+ public:
+  // Fails unless the certificate has a role, matches the key, is valid now and is signed by a
+  // trusted authority.
+  static Result<std::shared_ptr<Credentials>> Load(CredentialOptions options);
+
+  Role GetRole() const { return role_; }
+  bool EncryptsLocalConnections() const { return options_.encrypts_local_connections; }
+  // Of the certificate that the next connection will use. Like CreateConnection, it reads files.
+  std::chrono::sys_seconds GetExpiryTime();
+
+  // Returns the state of a new connection. If a file has changed, it first loads all three again,
+  // and keeps the previous ones on failure. It therefore blocks on the file system.
+  SslPointer CreateConnection();
+
+ private:
+  using FileTimes = std::array<std::filesystem::file_time_type, 3>;
+
+  explicit Credentials(CredentialOptions options) : options_(std::move(options)) {}
+
+  FileTimes ReadFileTimes() const;
+  Status LoadFiles();
+  // Reloads changed files, and warns once a day of an expiry that is near.
+  void Refresh();
+
+  const CredentialOptions options_;
+  Role role_ = Role::kAdmin;  // Constant after Load.
+
+  std::mutex mutex_;  // Guards the members below.
+  SslContextPointer context_;
+  FileTimes file_times_{};
+  std::chrono::sys_seconds expiry_time_;
+  std::chrono::sys_seconds next_warning_time_;
+};
+
+// A process has one identity, which Stream::Authenticate presents on every loop. Thread-safe.
+void SetProcessCredentials(std::shared_ptr<Credentials> credentials);
+// Null before SetProcessCredentials.
+std::shared_ptr<Credentials> GetProcessCredentials();
+
+}  // namespace walbd::tls

@@ -1,0 +1,158 @@
+#include "io/tls/handshake.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+#include "io/tls/certificate.h"
+
+namespace walbd::tls {
+namespace {
+
+constexpr std::string_view kPlaintextProtocol = "walbd-local";
+
+// The kernel drops packets from a network that claim a loopback address or one of its own.
+bool IsPeerOnThisHost(const FileDescriptor& socket) {
+  sockaddr_storage own{};
+  sockaddr_storage peer{};
+  socklen_t own_size = sizeof(own);
+  socklen_t peer_size = sizeof(peer);
+  if (::getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&own), &own_size) != 0 ||
+      ::getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&peer), &peer_size) != 0) {
+    return false;
+  }
+  if (peer.ss_family == AF_INET) {
+    const in_addr_t address = reinterpret_cast<const sockaddr_in&>(peer).sin_addr.s_addr;
+    return ntohl(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET ||
+           address == reinterpret_cast<const sockaddr_in&>(own).sin_addr.s_addr;
+  }
+  if (peer.ss_family == AF_INET6) {
+    return IN6_ARE_ADDR_EQUAL(&reinterpret_cast<const sockaddr_in6&>(peer).sin6_addr,
+                              &reinterpret_cast<const sockaddr_in6&>(own).sin6_addr);
+  }
+  return peer.ss_family == AF_UNIX;
+}
+
+void AppendProtocol(std::string& protocols, std::string_view name) {
+  protocols.append(1, static_cast<char>(name.size())).append(name);
+}
+
+// An alert that says why the peer did not accept this side's certificate.
+bool IsCertificateAlert(int reason) {
+  switch (reason - SSL_AD_REASON_OFFSET) {
+    case SSL_AD_BAD_CERTIFICATE:
+    case SSL_AD_UNSUPPORTED_CERTIFICATE:
+    case SSL_AD_CERTIFICATE_EXPIRED:
+    case SSL_AD_UNKNOWN_CA:
+    case SSL_AD_DECRYPT_ERROR:
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+Handshake::Handshake(Credentials& credentials, const AuthenticationOptions& options,
+                     const FileDescriptor& socket)
+    : options_(options), connection_(credentials.CreateConnection()) {
+  if (options.allows_local_plaintext && !credentials.EncryptsLocalConnections() &&
+      IsPeerOnThisHost(socket)) {
+    AppendProtocol(protocols_, kPlaintextProtocol);
+  }
+  AppendProtocol(protocols_, options.protocol);
+
+  SSL* connection = connection_.get();
+  SSL_set_app_data(connection, this);
+  SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, VerifyPeer);
+  WALBD_CHECK(SSL_set_fd(connection, socket.Get()) == 1);
+  if (options.is_server) {
+    SSL_CTX_set_alpn_select_cb(SSL_get_SSL_CTX(connection), SelectProtocol, nullptr);
+    SSL_set_accept_state(connection);
+  } else {
+    WALBD_CHECK(SSL_set_alpn_protos(connection, reinterpret_cast<const uint8_t*>(protocols_.data()),
+                                    protocols_.size()) == 0);
+    SSL_set_connect_state(connection);
+  }
+}
+
+Result<bool> Handshake::Advance() {
+  ERR_clear_error();
+  errno = 0;
+  SSL* connection = connection_.get();
+  if (const int result = SSL_do_handshake(connection); result != 1) return HandleFailure(result);
+  if (!ContinuesInPlaintext()) return true;
+  if (options_.is_server) {
+    const int result = SSL_shutdown(connection);
+    return result >= 0 ? true : HandleFailure(result);
+  }
+  uint8_t byte = 0;
+  const int result = SSL_read(connection, &byte, 1);
+  return SSL_get_error(connection, result) == SSL_ERROR_ZERO_RETURN ? true : HandleFailure(result);
+}
+
+std::unique_ptr<Session> Handshake::TakeSession() {
+  if (ContinuesInPlaintext()) return nullptr;
+  return std::make_unique<Session>(std::move(connection_));
+}
+
+int Handshake::VerifyPeer(int is_verified, X509_STORE_CTX* verification) {
+  if (is_verified == 0 || X509_STORE_CTX_get_error_depth(verification) != 0) return is_verified;
+  const auto* connection = static_cast<SSL*>(
+      X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  auto& self = *static_cast<Handshake*>(SSL_get_app_data(connection));
+  self.peer_role_ = GetRole(*X509_STORE_CTX_get_current_cert(verification));
+  if (self.peer_role_ && self.options_.accepted_roles.Contains(*self.peer_role_)) return 1;
+  X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REJECTED);
+  return 0;
+}
+
+int Handshake::SelectProtocol(SSL* connection, const uint8_t** selected, uint8_t* selected_size,
+                              const uint8_t* offered, unsigned offered_size, void* /*unused*/) {
+  const std::string& own = static_cast<Handshake*>(SSL_get_app_data(connection))->protocols_;
+  uint8_t* match = nullptr;
+  const int result =
+      SSL_select_next_proto(&match, selected_size, reinterpret_cast<const uint8_t*>(own.data()),
+                            own.size(), offered, offered_size);
+  *selected = match;
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+bool Handshake::ContinuesInPlaintext() const {
+  const uint8_t* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(connection_.get(), &name, &size);
+  return protocols_.contains(kPlaintextProtocol) &&
+         std::string_view(reinterpret_cast<const char*>(name), size) == kPlaintextProtocol;
+}
+
+Result<bool> Handshake::HandleFailure(int result) const {
+  const int error_number = errno;
+  const int error = SSL_get_error(connection_.get(), result);
+  if (error == SSL_ERROR_WANT_READ) return false;
+  const long verification = SSL_get_verify_result(connection_.get());
+  if (verification == X509_V_ERR_CERT_REJECTED && peer_role_) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the peer's certificate has the role '{}', which is not accepted here",
+                     GetRoleName(*peer_role_));
+  }
+  if (verification != X509_V_OK) {
+    return MakeError(ErrorCode::kPermissionDenied, "the peer's certificate is not valid: {}",
+                     X509_verify_cert_error_string(verification));
+  }
+  if (error != SSL_ERROR_SSL) {
+    return MakeError(ErrorCode::kUnavailable, "the TLS handshake failed: {}",
+                     std::generic_category().message(error_number != 0 ? error_number : EPROTO));
+  }
+  if (IsCertificateAlert(ERR_GET_REASON(ERR_peek_error()))) {
+    return MakeError(ErrorCode::kPermissionDenied, "the peer refused this side's certificate: {}",
+                     TakeOpenSslError());
+  }
+  return MakeError(ErrorCode::kUnavailable, "the TLS handshake failed: {}", TakeOpenSslError());
+}
+
+}  // namespace walbd::tls

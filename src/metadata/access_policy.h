@@ -1,0 +1,43 @@
+#pragma once
+
+// What each role may do in etcd, which takes a certificate's common name for the user's name.
+// Administrators and controllers may do anything. Nodes and gateways may read every key, and write
+// under their prefixes below. Other roles have no user.
+
+#include <array>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/role.h"
+#include "metadata/etcd_transport.h"
+#include "metadata/key_value_store.h"
+#include "metadata/keys.h"
+
+namespace walbd {
+
+struct WriteGrant {
+  Role role;
+  const char* key_prefix;
+};
+
+inline constexpr std::array kWriteGrants = {
+    WriteGrant{Role::kNode, keys::kNodePrefix},
+    WriteGrant{Role::kNode, keys::kLiveNodePrefix},
+    WriteGrant{Role::kNode, keys::kProgressPrefix},
+    WriteGrant{Role::kNode, keys::kPublisherPrefix},
+    WriteGrant{Role::kGateway, keys::kGatewayPrefix},
+    WriteGrant{Role::kGateway, keys::kLiveGatewayPrefix},
+};
+
+inline constexpr RoleSet kUnrestrictedRoles = {Role::kAdmin, Role::kController};
+
+// True if etcd lets `role` put or delete `key`.
+bool MayWriteKey(Role role, std::string_view key);
+
+// Creates etcd's users, roles and grants and enables its authentication, unless `store` records
+// that this policy has been applied. It is idempotent, and removes nothing. The process has one of
+// kUnrestrictedRoles, and `store` is a client of the etcd that `options` names.
+Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options);
+
+}  // namespace walbd
