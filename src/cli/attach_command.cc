@@ -77,6 +77,10 @@ Status RunAttachArguments(ClusterClient& client, const AttachArguments& argument
                is_libvirt ? "<memoryBacking><source type='memfd'/><access mode='shared'/>"
                             "</memoryBacking>"
                           : "--memory SIZE adds the arguments for it");
+  } else if (is_libvirt) {
+    fmt::print(stderr,
+               "note: libvirt before 9.2 ignores <reconnect> on an NBD disk, and a gateway restart "
+               "then fails the guest's I/O\n");
   }
   return {};
 }

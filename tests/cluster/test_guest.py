@@ -6,18 +6,20 @@ import random
 
 import pytest
 
-from harness.cluster import MIB
+from harness.cluster import MIB, NODES
+from harness.databases import PostgreSQL, SQLite
 from harness.guest import Guest, build_initramfs, get_attach_arguments
 from harness.volume import connect
 
 FRONT_ENDS = ("vhost-user", "nbd")
+COMMITS_PER_STEP = 100
 
 
 @pytest.fixture
 def boot_guest(cluster, directory):
     with contextlib.ExitStack() as stack:
-        def boot(initramfs, volume, front_end):
-            arguments = get_attach_arguments(cluster, volume.name, front_end)
+        def boot(initramfs, volume, front_end, options=()):
+            arguments = get_attach_arguments(cluster, volume.name, front_end, options=options)
             guest = stack.enter_context(contextlib.closing(Guest(directory, initramfs, arguments)))
             guest.wait_for_boot()
             return guest
@@ -50,3 +52,84 @@ def test_disk_properties_and_commands(volume, directory, boot_guest, front_end):
     expected[MIB:2 * MIB] = expected[3 * MIB + 512:4 * MIB + 512] = bytes(MIB)
     with connect(volume.get_uri()) as handle:
         assert handle.pread(len(expected), 0) == expected
+
+
+@pytest.mark.parametrize("front_end", FRONT_ENDS)
+def test_read_only_disk_at_a_path_with_special_characters(cluster, volume, directory, boot_guest,
+                                                          front_end):
+    socket_directory = directory / "a b,'c\"$d&<"
+    socket_directory.mkdir()
+    cluster.stop("gateway0")
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["listen"].insert(0, f"unix:{socket_directory}/nbd")
+        config["gateway"]["vhost_user_directory"] = str(socket_directory)
+    cluster.start("gateway0")
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(b"content", 0)
+    guest = boot_guest(build_initramfs(directory), volume, front_end, ["--read-only"])
+    assert guest.run("cat /sys/block/vda/ro; head -c 7 /dev/vda") == "1\ncontent"
+
+
+def test_vhost_user_disk_grows_online_and_after_a_pause(cluster, volume, directory, boot_guest):
+    guest = boot_guest(build_initramfs(directory), volume, "vhost-user")
+
+    def wait_for_size(size):
+        cluster.wait_until(lambda: int(guest.run("cat /sys/block/vda/size")) * 512 == size,
+                           f"the guest's disk has {size} bytes")
+        guest.run(f"dd if=/dev/vda of=/dev/vda bs=1M count=1 seek={size // MIB - 1} oflag=direct")
+
+    cluster.run("volume", "resize", volume.name, "--size", 2 * volume.size)
+    wait_for_size(2 * volume.size)
+    guest.execute("stop")
+    cluster.run("volume", "resize", volume.name, "--size", 3 * volume.size)
+    guest.execute("cont")
+    wait_for_size(3 * volume.size)
+    guest.assert_no_io_errors()
+
+
+@pytest.mark.parametrize("front_end", FRONT_ENDS)
+@pytest.mark.parametrize("database", [SQLite(), PostgreSQL()], ids=["sqlite", "postgresql"])
+def test_database_survives_power_cuts_and_gateway_restarts(request, cluster, volume, directory,
+                                                           boot_guest, front_end, database):
+    if isinstance(database, PostgreSQL) and not request.config.getoption("--postgresql"):
+        pytest.skip("needs --postgresql")
+    initramfs = build_initramfs(directory, ["mke2fs", "e2fsck", *database.programs],
+                                database.data_paths)
+    guest = boot_guest(initramfs, volume, front_end)
+    guest.run("/usr/sbin/mke2fs -q -t ext4 -b 4096 /dev/vda; mount -o discard /dev/vda /mnt")
+    database.start_load(guest)
+
+    def wait_for_commits():
+        target_count = database.count_commits(guest) + COMMITS_PER_STEP
+        cluster.wait_until(lambda: database.count_commits(guest) >= target_count,
+                           "commits continue")
+
+    wait_for_commits()
+    for node in NODES:
+        cluster.kill(node)
+        wait_for_commits()
+        cluster.start(node)
+        volume.wait_until_healthy()
+    for stop, names in [(cluster.kill, ["gateway0"]), (cluster.stop, ["gateway0"]),
+                        (cluster.kill, NODES), (cluster.kill, [*NODES, "gateway0"])]:
+        stop(*names)
+        cluster.start_all()
+        wait_for_commits()
+        volume.wait_until_healthy()
+    guest.assert_no_io_errors()
+
+    # Nothing that is only in the guest's cache, or in any other, may be needed.
+    commit_count = database.count_commits(guest)
+    cluster.kill(*NODES, "gateway0")
+    guest.close()
+    cluster.start_all()
+    guest = boot_guest(initramfs, volume, front_end)
+    guest.run("mount /dev/vda /mnt; umount /mnt; e2fsck -f -n /dev/vda; mount /dev/vda /mnt")
+    recovered_count = database.recover_and_count_commits(guest)
+    print(f"{commit_count} commits seen, {recovered_count} recovered")
+    assert recovered_count >= commit_count
+    guest.assert_no_io_errors()
+    guest.close()
+    volume.wait_until_healthy()
+    volume.verify()
+    volume.assert_undamaged()

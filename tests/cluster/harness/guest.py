@@ -83,10 +83,11 @@ def build_initramfs(directory: Path, programs: Iterable[str] = (),
 
 
 def get_attach_arguments(cluster: Cluster, volume_name: str, front_end: str,
-                         gateway: str = "gateway0") -> list[str]:
+                         gateway: str = "gateway0", options: Iterable[str] = ()) -> list[str]:
     """Returns the QEMU arguments for the volume as /dev/vda, and for the guest's memory."""
     return shlex.split(cluster.run("volume", "attach-args", volume_name, "--front-end", front_end,
-                                   "--gateway", gateway, "--memory", MEMORY_SIZE).stdout)
+                                   "--gateway", gateway, "--memory", MEMORY_SIZE,
+                                   *options).stdout)
 
 
 class Guest:

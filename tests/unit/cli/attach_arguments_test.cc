@@ -1,0 +1,39 @@
+#include "cli/attach_arguments.h"
+
+#include <gmock/gmock.h>
+
+namespace walbd {
+namespace {
+
+using testing::HasSubstr;
+
+DiskAttachment MakeDisk(FrontEnd front_end, Address address) {
+  return {.volume_name = "a-name-of-more-than-20-bytes",
+          .volume_id = 1,
+          .front_end = front_end,
+          .address = std::move(address)};
+}
+
+TEST(AttachArgumentsTest, PathIsEscapedForQemuAndTheShell) {
+  const DiskAttachment disk = MakeDisk(FrontEnd::kVhostUser, {.unix_path = "/a,b 'c'$d"});
+  EXPECT_THAT(FormatQemuArguments(disk, 0), HasSubstr(R"(,path=/a,,b '\''c'\''$d,reconnect=1' )"));
+}
+
+TEST(AttachArgumentsTest, ValuesAreEscapedForXml) {
+  for (const FrontEnd front_end : {FrontEnd::kVhostUser, FrontEnd::kNbd}) {
+    const std::string xml = FormatLibvirtDisk(MakeDisk(front_end, {.unix_path = "/<'&\n"}), "v'd");
+    EXPECT_THAT(xml, HasSubstr("='/&lt;&apos;&amp;&#10;'"));
+    EXPECT_THAT(xml, HasSubstr("dev='v&apos;d'"));
+  }
+}
+
+TEST(AttachArgumentsTest, NbdMayUseTcp) {
+  const DiskAttachment disk = MakeDisk(FrontEnd::kNbd, {.host = "::1", .port = 10809});
+  EXPECT_THAT(FormatQemuArguments(disk, 0),
+              HasSubstr("server.type=inet,server.host=::1,server.port=10809,"));
+  EXPECT_THAT(FormatQemuArguments(disk, 0), HasSubstr(",serial=a-name-of-more-than-,"));
+  EXPECT_THAT(FormatLibvirtDisk(disk, "vdb"), HasSubstr("<host name='::1' port='10809'/>"));
+}
+
+}  // namespace
+}  // namespace walbd
