@@ -66,9 +66,9 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
       members_(members),
       handler_(handler),
       session_id_(GenerateSessionId(loop, options)),
-      contention_timeout_(kMinContentionTimeout),
-      start_timeout_(kMinStartTimeout),
-      layout_check_delay_(kMinLayoutCheckDelay),
+      contention_timeout_(kMinContentionTimeout, kMaxContentionTimeout),
+      start_timeout_(kMinStartTimeout, kMaxStartTimeout),
+      layout_check_delay_(kMinLayoutCheckDelay, kMaxLayoutCheckDelay),
       evaluation_timer_(loop, [this] { Evaluate(); }),
       phase_timer_(loop, [this] { OnPhaseTimer(); }),
       layout_timer_(loop, [this] { CheckLayout(); }),
@@ -108,8 +108,8 @@ void Attacher::OnStartCommitted() {
   if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
   avoided_replica_id_ = 0;
-  contention_timeout_ = kMinContentionTimeout;
-  start_timeout_ = kMinStartTimeout;
+  contention_timeout_.Reset();
+  start_timeout_.Reset();
   // Only the first attach takes the volume by force. A member that rejoins must not take it back.
   StopForcing();
 }
@@ -125,7 +125,7 @@ void Attacher::Evaluate() {
   for (const auto& member : members_) {
     if (member->GetRejection() != nullptr && HandleRejection(*member->GetRejection())) return;
   }
-  if (!layout_timer_.IsPending()) layout_timer_.Start(layout_check_delay_);
+  if (!layout_timer_.IsPending()) layout_timer_.Start(layout_check_delay_.GetDelay());
   if (phase_ == Phase::kProbing) {
     EvaluateProbes();
   } else if (phase_ == Phase::kPromising) {
@@ -216,7 +216,7 @@ void Attacher::EvaluatePromises() {
     // Two sessions may each hold part of a quorum.
     if (!phase_event_time_ && std::ranges::any_of(members_, IsOwned)) phase_event_time_ = now;
     if (!phase_event_time_) return;
-    const Duration remaining = *phase_event_time_ + contention_timeout_ - now;
+    const Duration remaining = *phase_event_time_ + contention_timeout_.GetDelay() - now;
     remaining > Duration::zero() ? phase_timer_.Start(remaining) : BackOff();
     return;
   }
@@ -283,7 +283,7 @@ void Attacher::AdoptHighestLog() {
                      .session_id = is_client ? session_id_ : last_epoch.session_id,
                      .generation = options_.layout.generation});
   phase_ = Phase::kStarting;
-  phase_timer_.Start(start_timeout_);
+  phase_timer_.Start(start_timeout_.GetDelay());
   handler_.OnLogAdopted(epochs_);
   FollowPromisedMembers();
 }
@@ -304,12 +304,12 @@ void Attacher::OnPhaseTimer() {
       return member.IsFollowing() && member.GetProgress().durable_seq >= GetEpoch().first_seq;
     };
     if (HasQuorum(has_start_entry)) {
-      phase_timer_.Start(start_timeout_);  // Only the end of a resync is missing.
+      phase_timer_.Start(start_timeout_.GetDelay());  // Only the end of a resync is missing.
       return;
     }
     loop_.CountEvent("writer.start_timeout");
     avoided_replica_id_ = source_replica_id_;
-    start_timeout_ = std::min(2 * start_timeout_, kMaxStartTimeout);
+    start_timeout_.Increase();
     Restart();
   }
 }
@@ -321,11 +321,11 @@ void Attacher::CheckLayout() {
   const bool is_doubtful = phase_ != Phase::kStopped &&
                            (!HasQuorum(HasPromised) || std::ranges::any_of(members_, is_unknown));
   if (!is_doubtful) {
-    layout_check_delay_ = kMinLayoutCheckDelay;
+    layout_check_delay_.Reset();
     return;
   }
-  layout_check_delay_ = std::min(2 * layout_check_delay_, kMaxLayoutCheckDelay);
-  layout_timer_.Start(layout_check_delay_);
+  layout_check_delay_.Increase();
+  layout_timer_.Start(layout_check_delay_.GetDelay());
   if (options_.on_layout_doubtful) options_.on_layout_doubtful();
 }
 
@@ -334,8 +334,8 @@ void Attacher::BackOff() {
   phase_ = Phase::kBackoff;
   may_hold_claims_ = false;
   for (const auto& member : members_) member->Detach(handler_.GetMarks());
-  phase_timer_.Start(Duration(loop_.GenerateRandom() % (4 * contention_timeout_).count()));
-  contention_timeout_ = std::min(2 * contention_timeout_, kMaxContentionTimeout);
+  phase_timer_.Start(
+      Duration(loop_.GenerateRandom() % (4 * contention_timeout_.TakeDelay()).count()));
 }
 
 void Attacher::Stop(Error error) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/backoff.h"
 #include "io/event_loop.h"
 #include "writer/member_session.h"
 #include "writer/writer.h"
@@ -47,7 +48,7 @@ class Attacher {
   // A member's attach state changed.
   void ScheduleEvaluation() { evaluation_timer_.Defer(); }
   // A member's log grew while the phase was kStarting.
-  void OnStartProgress() { phase_timer_.Start(start_timeout_); }
+  void OnStartProgress() { phase_timer_.Start(start_timeout_.GetDelay()); }
   void OnStartCommitted();
 
  private:
@@ -88,9 +89,9 @@ class Attacher {
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
   std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.
   std::optional<TimePoint> quorum_time_;
-  Duration contention_timeout_;
-  Duration start_timeout_;
-  Duration layout_check_delay_;
+  Backoff contention_timeout_;
+  Backoff start_timeout_;
+  Backoff layout_check_delay_;
   std::optional<Error> stop_error_;
   Timer evaluation_timer_;
   Timer phase_timer_;
