@@ -5,12 +5,14 @@
 namespace walbd {
 namespace {
 
-// An idle connection costs mostly wakeups (journal/idle-cost.md). So the heartbeat timers of a
-// loop expire together, in a few slots, and a heartbeat is answered while its receiver is awake.
-constexpr int64_t kHeartbeatSlotCount = 8;
-constexpr Duration kHeartbeatSlot = Channel::kHeartbeatInterval / kHeartbeatSlotCount;
-constexpr uint64_t kHeartbeatRequestTag = 0;
-constexpr uint64_t kHeartbeatReplyTag = 1;
+// An idle connection costs mostly wakeups (journal/idle-cost.md). So the timers of a loop expire
+// together, in a few slots. Only a client's use more than one, to spread its heartbeats.
+constexpr int64_t kSlotCount = 8;
+constexpr Duration kSlotDuration = Channel::kHeartbeatInterval / kSlotCount;
+// A side sends a heartbeat when this many intervals have ended since it last sent anything. The
+// client is first, so an idle server only answers.
+constexpr int kClientIdleIntervals = 2;
+constexpr int kServerIdleIntervals = 3;
 
 }  // namespace
 
@@ -21,7 +23,12 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handl
       heartbeat_timer_(loop, [this] { OnHeartbeatTimer(); }),
       failure_timer_(loop, [this] { handler_.OnFailed(error_.value_or(Error())); }) {
   stream_->SetHandler(this);
-  StartHeartbeatTimer(1 + static_cast<int64_t>(loop.GenerateRandom() % kHeartbeatSlotCount));
+  StartHeartbeatTimer(kSlotCount - loop.GetTime().time_since_epoch() / kSlotDuration % kSlotCount);
+}
+
+void Channel::BecomeClient() {
+  is_client_ = true;
+  StartHeartbeatTimer(1 + static_cast<int64_t>(loop_.GenerateRandom() % kSlotCount));
 }
 
 void Channel::Send(uint64_t tag, const Message& message) {
@@ -55,8 +62,8 @@ StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
     offset += header->GetFrameSize();
     if (!std::holds_alternative<Heartbeat>(message)) {
       handler_.OnMessage(header->tag, message);
-    } else if (header->tag == kHeartbeatRequestTag && !has_sent_) {
-      Send(kHeartbeatReplyTag, Heartbeat());
+    } else if (!is_client_) {
+      Send(0, Heartbeat());
     }
   }
   return {data.size(), 0};
@@ -67,14 +74,15 @@ void Channel::OnHeartbeatTimer() {
     Fail({ErrorCode::kTimeout, fmt::format("the peer missed {} heartbeats", kMaxSilentIntervals)});
     return;
   }
-  if (!has_sent_) Send(kHeartbeatRequestTag, Heartbeat());
-  has_sent_ = false;
-  StartHeartbeatTimer(kHeartbeatSlotCount);
+  if (++idle_interval_count_ >= (is_client_ ? kClientIdleIntervals : kServerIdleIntervals)) {
+    Send(0, Heartbeat());
+  }
+  StartHeartbeatTimer(kSlotCount);
 }
 
 void Channel::StartHeartbeatTimer(int64_t slot_count) {
-  const Duration elapsed_in_slot = loop_.GetTime().time_since_epoch() % kHeartbeatSlot;
-  heartbeat_timer_.Start(slot_count * kHeartbeatSlot - elapsed_in_slot);
+  const Duration elapsed_in_slot = loop_.GetTime().time_since_epoch() % kSlotDuration;
+  heartbeat_timer_.Start(slot_count * kSlotDuration - elapsed_in_slot);
 }
 
 }  // namespace walbd

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <type_traits>
 
 #include "io/event_loop.h"
 #include "io/stream.h"
@@ -12,6 +13,7 @@
 namespace walbd {
 
 // Exchanges framed messages over a stream, and fails when the peer is silent for too long.
+// The side that sends Hello is the client. It sends heartbeats, and the server answers them.
 class Channel : private StreamHandler {
  public:
   static constexpr Duration kHeartbeatInterval = 1s;
@@ -38,7 +40,8 @@ class Channel : private StreamHandler {
     if constexpr (MessageWithPayload<T>) {
       if (!T::GetPayload(message).empty()) stream_->Send(T::GetPayload(message));
     }
-    has_sent_ = true;
+    if constexpr (std::is_same_v<T, Hello>) BecomeClient();
+    idle_interval_count_ = 0;
   }
   void Send(uint64_t tag, const Message& message);
 
@@ -50,6 +53,7 @@ class Channel : private StreamHandler {
  private:
   Consumption OnReceive(const Buffer& data) override;
   void OnClosed(const Error& error) override { Fail(error); }
+  void BecomeClient();
   void OnHeartbeatTimer();
   void StartHeartbeatTimer(int64_t slot_count);
 
@@ -57,7 +61,8 @@ class Channel : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   Handler& handler_;
   std::optional<Error> error_;
-  bool has_sent_ = false;
+  bool is_client_ = false;
+  int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
   Timer heartbeat_timer_;
   Timer failure_timer_;

@@ -57,6 +57,21 @@ TEST_F(ChannelTest, HeartbeatsKeepAnIdleChannelOpenAndAreNotDelivered) {
   EXPECT_TRUE(server_->messages.empty());
 }
 
+TEST_F(ChannelTest, AClientAndItsServerKeepAnIdleChannelOpen) {
+  client_->channel->Send(0, Hello());
+  simulation_.RunFor(60s);
+  EXPECT_FALSE(client_->error || server_->error);
+}
+
+TEST_F(ChannelTest, AServerThatAnswersNoMessageStillSendsHeartbeats) {
+  client_->channel->Send(0, Hello());
+  for (int index = 0; index < 100; ++index) {
+    simulation_.RunFor(Channel::kHeartbeatInterval / 2);
+    ASSERT_FALSE(client_->error || server_->error);
+    client_->channel->Send(1, DoneReply());
+  }
+}
+
 TEST_F(ChannelTest, FailsWhenThePeerIsSilent) {
   simulation_.GetNetwork().PartitionOneWay("server", "client");
   simulation_.RunFor(Channel::kHeartbeatInterval * (Channel::kMaxSilentIntervals - 1));
