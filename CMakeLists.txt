@@ -77,6 +77,10 @@ target_link_libraries(walbd_unit_costs PRIVATE walbd_io nlohmann_json::nlohmann_
 
 add_subdirectory(packaging)
 
+add_executable(walbd_store_bench bench/store_bench.cc)
+target_link_libraries(walbd_store_bench PRIVATE walbd_store CLI11::CLI11 nlohmann_json::nlohmann_json
+                      $<$<CONFIG:Release>:PkgConfig::jemalloc>)
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()
