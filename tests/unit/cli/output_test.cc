@@ -45,6 +45,7 @@ TEST(StatusTextTest, LargeClusterShowsOnlyTheWorstVolumes) {
   for (size_t index = 0; index < cluster.volumes.size(); ++index) {
     VolumeStatus& volume = cluster.volumes[index];
     volume.record.layout.name = fmt::format("vm{:03}", index);
+    volume.current_replica_count = index < 900 ? 3 : 2;
     if (index < 900) continue;
     volume.health = index == 999 ? Health::kUnavailable : Health::kDegraded;
     volume.resync_total_blocks = 1024;
