@@ -1,5 +1,6 @@
 #include <ctime>
 
+#include "io/tls/credentials.h"
 #include "metrics/service_metrics.h"
 
 namespace walbd {
@@ -9,6 +10,8 @@ void AddProcessMetrics(LoopSampler& sampler, UringLoop& main_loop, const std::st
   sampler.AddLoop(main_loop, "main", [version, start_time](MetricSet& metrics) {
     metrics.AddGauge({"walbd_build_info", "Always 1"}, {{"version", version}}, 1);
     metrics.AddGauge({"process_start_time_seconds", "Since the Unix epoch"}, {}, start_time);
+    metrics.AddGauge({"walbd_certificate_expiry_timestamp_seconds", "Since the Unix epoch"}, {},
+                     tls::GetProcessCredentials()->GetExpiryTime().time_since_epoch());
     metrics.AddCounter({"process_cpu_seconds_total", "User and system time, polling included"}, {},
                        Duration(1s) / CLOCKS_PER_SEC * std::clock());
   });

@@ -33,6 +33,7 @@ Frame MakeFrame(const ClusterSample& earlier, const ClusterSample& later,
   std::map<std::string_view, const ActiveVolume*> newest_reports;
   for (const auto& [store_id, store] : later) {
     StoreRow& row = frame.stores.emplace_back(store.node_name, store.address);
+    if (frame.first_error.empty()) frame.first_error = store.error;
     if (!store.activity) continue;
     const auto previous = earlier.find(store_id);
     if (previous != earlier.end() && previous->second.activity) {

@@ -17,6 +17,7 @@ struct StoreSample {
   std::string node_name;
   std::string address;
   std::optional<StoreActivity> activity;  // Absent if the store did not answer.
+  std::string error;                      // Why it did not.
 };
 
 using ClusterSample = std::map<uint64_t, StoreSample>;  // By store id.
@@ -36,6 +37,7 @@ struct StoreRow {
 struct Frame {
   std::vector<StoreRow> stores;       // Those without an interval first, then the busiest.
   std::vector<ActiveVolume> volumes;  // In the requested order.
+  std::string first_error;            // Of a store that did not answer.
 };
 
 // `request` produced `later`.

@@ -118,13 +118,14 @@ std::string FormatFrame(const Frame& frame, size_t max_row_count) {
     stores.push_back(FormatStore(frame.stores[index]));
   }
   return fmt::format(
-      "{}\n{}\n{}", FormatTotals(frame),
+      "{}{}\n{}\n{}", FormatTotals(frame), frame.first_error,
       frame.volumes.empty() ? "No volume has requests.\n" : FormatTable(volumes, kNameColumnCount),
       FormatTable(stores, kNameColumnCount));
 }
 
 Json ToJson(const Frame& frame) {
-  Json json = {{"volumes", Json::array()}, {"stores", Json::array()}};
+  Json json = {
+      {"first_error", frame.first_error}, {"volumes", Json::array()}, {"stores", Json::array()}};
   for (const ActiveVolume& volume : frame.volumes) {
     const VolumeActivity& activity = volume.activity;
     json["volumes"].push_back({{"name", volume.name},

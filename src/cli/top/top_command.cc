@@ -34,7 +34,11 @@ struct TopArguments {
 Task<> SampleStore(StoreClient& client, StoreAddress address, GetActivityRequest request,
                    top::StoreSample& sample) {
   Result<StoreActivity> activity = co_await client.Call(std::move(address), request, kStoreTimeout);
-  if (activity) sample.activity = std::move(*activity);
+  if (activity) {
+    sample.activity = std::move(*activity);
+  } else {
+    sample.error = std::move(activity.error().message);
+  }
 }
 
 top::ClusterSample SampleStores(ClusterClient& client, const Topology& topology,
