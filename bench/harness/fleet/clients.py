@@ -68,14 +68,11 @@ def start_clients(context: Context, cluster: Cluster, requests_per_second: float
                 rate=requests_per_second / len(gateway_names))
     common_options = [*options, "--span", SPAN_BYTES, "--poll-us", 0, "--warmup", 0,
                       "--duration", 3600, "--timeout", REQUEST_TIMEOUT_SECONDS]
+    target_lists = [build_targets(cluster, name, cluster.volume_names[index::len(gateway_names)])
+                    for index, name in enumerate(gateway_names)]
     with ExitStack() as stack:
-        generators = []
-        for index, gateway_name in enumerate(gateway_names):
-            targets = build_targets(cluster, gateway_name,
-                                    cluster.volume_names[index::len(gateway_names)])
-            generators.append(
-                stack.enter_context(start_load(context, load, [*common_options, *targets])))
-        yield Clients(generators)
+        yield Clients([stack.enter_context(start_load(context, load, [*common_options, *targets]))
+                       for targets in target_lists])
 
 
 def build_targets(cluster: Cluster, gateway_name: str, volume_names: Sequence[str]) -> list[str]:

@@ -34,7 +34,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--nodes-per-rack", type=int, default=20, help="default: 20")
     add("--volumes", type=int, help="of 100 GiB (default: 200 replicas a node)")
     add("--gateways", type=int, help="default: one per 5,000 volumes, and at least 2")
-    add("--rate", type=float, help="requests/s in total (default: half the number of volumes)")
+    add("--rate", type=float, help="requests/s in total (default: a quarter of the volumes)")
     add("--duration", type=float, default=10, help="seconds per measurement (default: 10)")
     add("--journal-size", default="8M", help="default: 8M")
     add("--walbd", type=Path, default=BUILD_DIRECTORY / "walbd", help="default: build/walbd")
@@ -58,7 +58,7 @@ def parse_size(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -
     if volume_count < gateway_count:
         parser.error(f"--volumes {volume_count} is less than --gateways {gateway_count}")
     return FleetSize(arguments.nodes, arguments.nodes_per_rack, volume_count, gateway_count,
-                     arguments.rate or volume_count / 2)
+                     arguments.rate or volume_count / 4)
 
 
 def measure_fleet(arguments: argparse.Namespace, size: FleetSize, directory: Path) -> Measurement:

@@ -8,18 +8,21 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 
 from ..cluster import Cluster
 from ..model import Context, Json, Measurement
 from ..processes import wait_until
 from .clients import ClientReports, start_clients
-from .usage import measure_memory, measure_rates, read_cpu_seconds, sum_by_kind
+from .usage import (measure_memory, measure_rates, read_cpu_seconds, read_etcd_counters,
+                    sum_by_kind)
 
 VOLUME_SIZE = "100G"
 STATUS_REPEAT_COUNT = 3
 IDLE_REQUESTS_PER_SECOND = 1e-6  # The load generator takes 0 to mean no limit.
+# The pace of an idle controller. The idle measurement includes one of its surveys.
+SURVEYED_VOLUMES_PER_SECOND = 1000
 LOW_RATE_DIVISOR = 4
 SETTLE_FRACTION = 0.5  # Of the duration of a measurement, before it.
 RECOVERY_TIMEOUT_SECONDS = 600
@@ -82,6 +85,13 @@ class FleetScenario:
         self.metrics[f"{name}_seconds"] = self.intervals[name][1] - self.intervals[name][0]
 
     @contextmanager
+    def count_etcd_requests(self, name: str) -> Iterator[None]:
+        first_count = read_etcd_counters(self.cluster)["requests"]
+        yield
+        last_count = read_etcd_counters(self.cluster)["requests"]
+        self.metrics[f"{name}_etcd_requests"] = last_count - first_count
+
+    @contextmanager
     def count_cpu_time(self, name: str) -> Iterator[None]:
         first_seconds = read_cpu_seconds(self.cluster)
         yield
@@ -125,10 +135,11 @@ class FleetScenario:
         wait_until(self.is_healthy_and_attached, RECOVERY_TIMEOUT_SECONDS,
                    "every volume is attached and has three current replicas")
 
-    def measure_usage(self, name: str) -> None:
+    def measure_usage(self, name: str, min_duration_seconds: float = 0) -> None:
         time.sleep(SETTLE_FRACTION * self.context.duration_seconds)
         with self.record_step(name):
-            self.metrics |= measure_rates(self.cluster, name, self.context.duration_seconds)
+            self.metrics |= measure_rates(
+                self.cluster, name, max(self.context.duration_seconds, min_duration_seconds))
         self.metrics |= measure_memory(self.cluster, name)
 
     def measure_status(self, prefix: str) -> None:
@@ -141,7 +152,8 @@ class FleetScenario:
             self.metrics[f"{prefix}_{name}_seconds"] = statistics.median(durations)
 
     def create_volumes(self) -> None:
-        with self.count_cpu_time("create"), self.time_step("create"):
+        with (self.count_etcd_requests("create"), self.count_cpu_time("create"),
+              self.time_step("create")):
             self.cluster.run_admin_command("volume", "create", "vm", "--size", VOLUME_SIZE,
                                            "--count", self.size.volume_count)
         self.cluster.volume_names = [f"vm-{index}" for index in range(self.size.volume_count)]
@@ -158,10 +170,13 @@ class FleetScenario:
             len({racks[name] for name in names}) == 3 for names in placements)
 
     def measure_idle_clients(self) -> None:
-        with start_clients(self.context, self.cluster, IDLE_REQUESTS_PER_SECOND) as clients:
-            with self.count_cpu_time("attach"), self.time_step("attach"):
+        with ExitStack() as stack:
+            with (self.count_etcd_requests("attach"), self.count_cpu_time("attach"),
+                  self.time_step("attach")):
+                clients = stack.enter_context(
+                    start_clients(self.context, self.cluster, IDLE_REQUESTS_PER_SECOND))
                 clients.wait_for_stage("measure")
-            self.measure_usage("idle")
+            self.measure_usage("idle", self.size.volume_count / SURVEYED_VOLUMES_PER_SECOND)
             self.measure_status("idle")
             self.conditions["healthy_when_attached"] = self.is_healthy_and_attached()
             clients.finish()
