@@ -31,7 +31,7 @@ Generation 1 counts as committed. Otherwise every new volume would get a mainten
 | Delete a replica that no record lists | etcd loses its data, and the controller erases the cluster |
 | The same, but only if etcd has the cluster's id | etcd is restored from last night's backup, and today's volumes are erased |
 | A list of replicas to delete, emptied as they go | a delayed creation, or a disk restored from an old copy, leaks a replica for good |
-| A permanent tombstone per deleted volume id | chosen; it costs one small key per deleted volume, and nothing trims them |
+| A tombstone per deleted volume id | chosen; it costs one small key per deleted volume until it is [trimmed](catalog-rebuild.md) |
 
 A removed member is deleted only when the layout without it is committed and has three current
 replicas. The request carries the record's generation, so a store refuses a controller with a stale
@@ -61,11 +61,24 @@ writes they never do. It re-reads a differing block at the highest seq seen. A w
 has shown must appear on the others in the next round, so a block that has not matched after 32
 rounds is different, unless it changed on all three, which only the live log can cause.
 
+Two samples at one commit seq used to be conclusive. A random run showed a replica that was behind
+repairing a damaged block with a peer's newer version, so such a mismatch must now repeat in the next
+round, with no replica reporting a higher seq.
+
 ## A suspect replica on a full store
 
 In a three-node cluster the replacement of a suspect replica goes to the same store, which may have
 no room for a second reservation. Deleting the suspect replica first, while both other voters were
 current, was built (commit 8739bd4) and taken out again: it is the only copy left if those two fail
 during the rebuild, and nothing may be deleted before its replacement is complete. A suspect replica
-now reserves only the extents that it has. That is not enough if its data leaves no room for the
-volume. The full answer, not built, is for the replacement to take over the suspect replica's blocks.
+reserves only the extents that it has, which is enough unless its data leaves no room for the volume.
+
+Then the learner is built in the suspect replica's blocks, as a last resort and only while both other
+voters are current and undamaged. The store gives the log a new replica id, keeps its committed prefix,
+and marks it for a resync from seq 0, so it votes for nothing that the old id promised. Every block is
+compared by hash, and one is overwritten only by a newer committed version, as in any resync. Until that
+ends the copy mixes two points in time, so `force-recover` cannot use it. Keeping the old copy whole
+would take copy-on-write extents and spare space for every difference, which is what this store lacks.
+
+The store, not the request, selects the replica to reuse. The first design named the suspect member, and
+a seeded learner that was then dropped, or rolled back to its old id, would have held the space for good.

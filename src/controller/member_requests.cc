@@ -20,10 +20,11 @@ Task<MemberResults> CallMembers(StoreClient& client, std::vector<Member> members
 }  // namespace
 
 Task<MemberResults> CreateReplicas(StoreClient& client, std::vector<Member> members,
-                                   VolumeLayout layout, bool needs_resync) {
-  return CallMembers(
-      client, std::move(members),
-      CreateReplicaRequest{.layout = std::move(layout), .needs_resync = needs_resync});
+                                   VolumeLayout layout, bool needs_resync, bool may_reuse_blocks) {
+  return CallMembers(client, std::move(members),
+                     CreateReplicaRequest{.layout = std::move(layout),
+                                          .needs_resync = needs_resync,
+                                          .may_reuse_blocks = may_reuse_blocks});
 }
 
 Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,

@@ -19,7 +19,8 @@ using MemberResults = std::vector<Result<DoneReply>>;
 // A replica id is sent in one CreateReplicaRequest, ever. A second one could bring back, empty, a
 // replica that has voted and was then lost with an old copy of its disk.
 Task<MemberResults> CreateReplicas(StoreClient& client, std::vector<Member> members,
-                                   VolumeLayout layout, bool needs_resync);
+                                   VolumeLayout layout, bool needs_resync,
+                                   bool may_reuse_blocks = false);
 Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
                                VolumeLayout layout);
 // `request` supplies everything but the replica id.

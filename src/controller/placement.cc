@@ -112,7 +112,8 @@ Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
   std::tuple<bool, size_t, bool, bool, uint32_t, double> best_cost;
   for (Store& store : stores_) {
-    if (!store.IsEligible(request.purpose) || request.size_bytes > store.GetFreeBytes() ||
+    if (!store.IsEligible(request.purpose) ||
+        request.size_bytes > (request.reuses_space ? store.max_size_bytes : store.GetFreeBytes()) ||
         request.required_store_id.value_or(store.address.store_id) != store.address.store_id) {
       continue;
     }

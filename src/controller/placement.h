@@ -32,6 +32,8 @@ struct PlacementRequest {
   // suitable.
   std::optional<uint64_t> replaced_store_id;
   std::optional<uint64_t> required_store_id;
+  // The replaced replica's space is taken over, so only a refusal rules its store out.
+  bool reuses_space = false;
   size_t max_shared_rack_count = SIZE_MAX;  // The most peers that may be in the chosen rack.
   // Optional. Among nodes whose failure domains are as suitable, a lower value goes before space.
   std::function<uint32_t(const std::string& node_name)> get_node_activity;

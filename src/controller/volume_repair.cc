@@ -28,6 +28,18 @@ std::vector<uint64_t> GetProgressIndicators(const VolumeStatus& volume) {
   return indicators;
 }
 
+// Overwriting an old copy is safe only while it cannot be the best one. A missing member may have
+// left its blocks to a learner that was dropped.
+bool MayReuseBlocks(const VolumeStatus& volume, const MemberStatus& replaced) {
+  const auto is_intact = [&](const MemberStatus& member) {
+    return &member == &replaced || (member.condition == MemberCondition::kCurrent &&
+                                    member.replica->damaged_block_count == 0);
+  };
+  return (replaced.condition == MemberCondition::kSuspect ||
+          replaced.condition == MemberCondition::kMissing) &&
+         std::ranges::all_of(volume.members, is_intact);
+}
+
 // Returns the event that counts a change of members. It also names the change in the log.
 std::string_view GetEventName(RepairAction action) {
   if (action == RepairAction::kUpdateAddresses) return "controller.addresses_updated";
@@ -162,7 +174,7 @@ Task<Status> VolumeRepair::ResendLayout(std::vector<Member> members) {
   co_return GetFirstError(results);
 }
 
-Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id) {
+Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id, bool may_reuse_blocks) {
   if (replacement_.learner && replacement_.replica_id == replaced_replica_id) {
     return *replacement_.learner;
   }
@@ -171,7 +183,13 @@ Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id) {
   request.get_node_activity = [this](const std::string& name) -> uint32_t {
     return claim_.CanAddNode(name) ? 0 : 1;
   };
-  const Result<std::vector<Member>> learners = context_.placer.PlaceReplicas(loop_, request);
+  Result<std::vector<Member>> learners = context_.placer.PlaceReplicas(loop_, request);
+  if (!learners && may_reuse_blocks) {
+    request.required_store_id = request.replaced_store_id;
+    request.reuses_space = true;
+    if (auto in_place = context_.placer.PlaceReplicas(loop_, request))
+      learners = std::move(in_place);
+  }
   if (!learners) return std::unexpected(learners.error());
   const StoreLocation* location =
       context_.cache.GetTopology().FindStore(learners->front().store.store_id);
@@ -186,7 +204,8 @@ Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id) {
 Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volume) {
   const MemberStatus& status = *std::ranges::find(volume.members, replaced, &MemberStatus::member);
   const std::string reason = DescribeMember(status);
-  Result<Member> placed = PlaceLearner(replaced.replica_id);
+  const bool may_reuse_blocks = MayReuseBlocks(volume, status);
+  Result<Member> placed = PlaceLearner(replaced.replica_id, may_reuse_blocks);
   if (!placed) {
     co_return MakeError(placed.error().code, "{}, and no store can replace it: {}", reason,
                         placed.error().message);
@@ -214,8 +233,9 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volum
                learner.store.address);
   std::vector<Member> learners(1, learner);
   // If this fails, the next plan finds the learner missing and drops it.
-  const MemberResults results = co_await CreateReplicas(
-      context_.cluster.stores, std::move(learners), record_.layout, /*needs_resync=*/true);
+  const MemberResults results =
+      co_await CreateReplicas(context_.cluster.stores, std::move(learners), record_.layout,
+                              /*needs_resync=*/true, may_reuse_blocks);
   if (!results.front() && results.front().error().code == ErrorCode::kNoSpace) {
     context_.placer.RecordRefusal(learner.store.store_id, record_.layout.size_bytes,
                                   loop_.GetTime());

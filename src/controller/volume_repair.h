@@ -50,7 +50,7 @@ class VolumeRepair {
   void UpdateWriter(bool needs_writer);
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
   Task<Status> ResendLayout(std::vector<Member> members);
-  Result<Member> PlaceLearner(uint64_t replaced_replica_id);
+  Result<Member> PlaceLearner(uint64_t replaced_replica_id, bool may_reuse_blocks);
   Task<Status> AddLearner(Member replaced, const VolumeStatus& volume);
   Task<Status> AdoptLayout(Member source);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);

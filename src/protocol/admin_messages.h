@@ -33,9 +33,12 @@ struct CreateReplicaRequest {
   uint64_t replica_id = 0;
   VolumeLayout layout;
   bool needs_resync = true;
+  // If the store has no room, a replica that needs a resync may take over the blocks of one of the
+  // same volume that is suspect or no longer a member, which then ceases to exist.
+  bool may_reuse_blocks = false;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.replica_id, self.layout, self.needs_resync);
+    visit(self.replica_id, self.layout, self.needs_resync, self.may_reuse_blocks);
   }
 };
 

@@ -66,8 +66,10 @@ Task<Status> BlockCopy::ListBlocks() {
     block = reply->blocks.end_block;
   }
   core_.loop.CountEvent(is_incremental ? "replica.resync_incremental" : "replica.resync_full");
+  // A new replica may hold the blocks of the one that seeded it, which no record of changes covers.
+  const bool lists_own_blocks = !is_incremental || record_.base.seq == 0;
   for (uint64_t block = record_.cursor_block;
-       !is_incremental && block < core_.log.GetBlockCount();) {
+       lists_own_blocks && block < core_.log.GetBlockCount();) {
     const BlockList list = co_await core_.ListAllocatedBlocks(block);
     AddRanges(own_blocks_, list);
     block = list.end_block;

@@ -28,7 +28,7 @@ Buffer ConcatenatePayloads(const std::vector<LogEntry>& entries) {
 
 Status PeerService::CheckCanServeData() const {
   if (core_.CanServeData()) return {};
-  return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", core_.log.GetReplicaId(),
+  return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", core_.GetReplicaId(),
                    core_.log.IsSuspect() ? "suspect" : "resyncing");
 }
 
@@ -39,7 +39,7 @@ Task<Status> PeerService::WaitForCommit(uint64_t seq) {
   const bool is_in_time = co_await core_.WaitUntil(is_decided, kCommitTimeout);
   if (is_in_time) co_return CheckCanServeData();
   co_return MakeError(ErrorCode::kUnavailable, "replica {:016x} has committed seq {}, not {}",
-                      core_.log.GetReplicaId(), core_.log.GetCommitSeq(), seq);
+                      core_.GetReplicaId(), core_.log.GetCommitSeq(), seq);
 }
 
 Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
@@ -105,7 +105,7 @@ Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request)
   }
   if (!is_matched()) {
     co_return MakeError(ErrorCode::kUnavailable, "replica {:016x} does not follow epoch {}",
-                        core_.log.GetReplicaId(), request.writer_epoch);
+                        core_.GetReplicaId(), request.writer_epoch);
   }
   FetchEntriesReply reply{.commit_seq = core_.log.GetCommitSeq()};
   if (entries) {

@@ -21,7 +21,7 @@ constexpr Duration kMaxRetryDelay = 2s;
 void Repairer::AddBlock(uint64_t block) {
   if (damaged_blocks_.empty()) {
     spdlog::warn("volume {}: block {} of replica {:016x} fails its checksum",
-                 core_.metadata.layout.name, block, core_.log.GetReplicaId());
+                 core_.metadata.layout.name, block, core_.GetReplicaId());
   }
   if (damaged_blocks_.size() < kMaxDamagedBlocks) damaged_blocks_.insert(block);
   Resume();

@@ -38,7 +38,7 @@ Replica::~Replica() {
 ReplicaStatus Replica::GetStatus() const {
   const ReplicaLog& log = core_.log;
   ReplicaStatus status{
-      .replica_id = log.GetReplicaId(),
+      .replica_id = core_.GetReplicaId(),
       .volume_id = core_.metadata.layout.volume_id,
       .generation = core_.metadata.layout.generation,
       .committed_generation = FindEpoch(log.GetEpochs(), log.GetCommitSeq()).generation,
@@ -212,7 +212,7 @@ void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
       core_.loop.CountEvent("replica.diverged");
       spdlog::error(
           "volume {}: the log of epoch {} conflicts with committed seq {} of replica {:016x}",
-          core_.metadata.layout.name, epoch, log.GetCommitSeq(), log.GetReplicaId());
+          core_.metadata.layout.name, epoch, log.GetCommitSeq(), core_.GetReplicaId());
       RejectWriter(RejectionReason::kDiverged);
       return;
     }

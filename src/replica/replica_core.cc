@@ -22,8 +22,7 @@ void ReplicaCore::SaveMetadata() { log.SetMetadata(Encode(metadata)); }
 
 std::vector<Member> ReplicaCore::GetPeers() const {
   std::vector<Member> peers = metadata.layout.members;
-  std::erase_if(peers,
-                [this](const Member& peer) { return peer.replica_id == log.GetReplicaId(); });
+  std::erase_if(peers, [this](const Member& peer) { return peer.replica_id == GetReplicaId(); });
   std::ranges::stable_partition(peers,
                                 [](const Member& peer) { return peer.role == MemberRole::kVoter; });
   return peers;

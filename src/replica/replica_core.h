@@ -18,6 +18,8 @@ struct ReplicaCore {
 
   void SaveMetadata();
 
+  // Its id in the layout.
+  uint64_t GetReplicaId() const { return metadata.seeded_replica_id.value_or(log.GetReplicaId()); }
   bool IsResyncing() const { return resync_base.has_value(); }
   // Whether its blocks are complete up to its commit seq.
   bool CanServeData() const { return !IsResyncing() && !log.IsSuspect(); }

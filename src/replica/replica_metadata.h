@@ -28,10 +28,12 @@ struct ReplicaMetadata {
   uint64_t promised_session_id = 0;
   uint64_t matched_epoch = 0;  // The log is a prefix of the log of this epoch's writer.
   std::optional<ResyncRecord> resync;
+  // Its id, if it was built in the log of an earlier replica, whose id the store keeps using.
+  std::optional<uint64_t> seeded_replica_id;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
-          self.resync);
+          self.resync, self.seeded_replica_id);
   }
 };
 

@@ -39,7 +39,9 @@ Status ReplicaSet::Load() {
       return MakeError(ErrorCode::kCorruption, "replica {:016x} has malformed metadata",
                        log->GetReplicaId());
     }
-    replicas_[log->GetReplicaId()] = std::make_unique<Replica>(context_, *log, std::move(metadata));
+    auto replica = std::make_unique<Replica>(context_, *log, std::move(metadata));
+    const uint64_t replica_id = replica->GetCore().GetReplicaId();
+    replicas_[replica_id] = std::move(replica);
   }
   return {};
 }
@@ -122,10 +124,14 @@ void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& clien
   if (Replica* existing = FindReplica(request.replica_id)) {
     return ReplyWhenDurable(existing->GetCore().log, client);
   }
-  ReplicaMetadata metadata{.layout = std::move(request.layout)};
+  ReplicaMetadata metadata{.layout = request.layout};
   if (request.needs_resync) metadata.resync.emplace();
   const Result<ReplicaLog*> log = context_.GetStore().CreateReplica(
       request.replica_id, metadata.layout.GetBlockCount(), Encode(metadata));
+  if (!log && log.error().code == ErrorCode::kNoSpace && request.needs_resync &&
+      request.may_reuse_blocks && seeder_.TrySeed(request, client)) {
+    return;
+  }
   if (!log) return client.SendError(log.error());
   replicas_[request.replica_id] = std::make_unique<Replica>(context_, **log, std::move(metadata));
   ReplyWhenDurable(**log, client);
@@ -137,8 +143,9 @@ void ReplicaSet::Handle(DeleteReplicaRequest& request, const ReplyAddress& clien
   if (Status allowed = replica->PrepareDeletion(request); !allowed) {
     return client.SendError(allowed.error());
   }
+  const uint64_t log_id = replica->GetCore().log.GetReplicaId();
   replicas_.erase(request.replica_id);
-  context_.GetStore().DeleteReplica(request.replica_id, [client] { client.Send(DoneReply()); });
+  context_.GetStore().DeleteReplica(log_id, [client] { client.Send(DoneReply()); });
   scrubber_.OnReplicaDeleted(request.replica_id);
 }
 

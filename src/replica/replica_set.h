@@ -7,6 +7,7 @@
 #include "replica/load_meter.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
+#include "replica/replica_seeder.h"
 #include "replica/reply_address.h"
 #include "replica/scrubber.h"
 #include "replica/store_context.h"
@@ -43,6 +44,7 @@ class ReplicaSet {
   StoreContext context_;
   ReplicaMap replicas_;
   Scrubber scrubber_;
+  ReplicaSeeder seeder_{context_, replicas_, scrubber_};
   ActivityMonitor monitor_;
   LoadMeter load_meter_{context_.GetLoop().GetTime()};
 };

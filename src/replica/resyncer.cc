@@ -36,7 +36,7 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
   core_.loop.CountEvent(core_.IsResyncing() ? "replica.resync_restarted"
                                             : "replica.resync_started");
   spdlog::info("volume {}: replica {:016x} cannot replay from seq {} and resyncs from seq {}",
-               core_.metadata.layout.name, core_.log.GetReplicaId(), last_position.seq, start_seq);
+               core_.metadata.layout.name, core_.GetReplicaId(), last_position.seq, start_seq);
   tasks_.CancelAll();
   repairer_.Suspend();
   core_.log.Commit(last_position.seq);
@@ -128,7 +128,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   core_.resync_base.reset();
   core_.loop.CountEvent("replica.resync_ended");
   spdlog::info("volume {}: replica {:016x} finished its resync of {} blocks",
-               core_.metadata.layout.name, core_.log.GetReplicaId(), progress_.total_blocks);
+               core_.metadata.layout.name, core_.GetReplicaId(), progress_.total_blocks);
   progress_ = {};
   repairer_.Resume();
   on_transition_();

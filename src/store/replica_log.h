@@ -91,6 +91,9 @@ class ReplicaLog {
   // `metadata` has at most 16 KiB.
   virtual void SetMetadata(ByteSpan metadata) = 0;
   virtual void SetSuspect(bool is_suspect) = 0;
+  // A suspect replica reserves only what it has allocated. Fails with kNoSpace if the store could
+  // not reserve its full size again.
+  virtual Status CheckFullReservation() const = 0;
   // Fails with kNoSpace if the new size cannot be reserved.
   virtual Status Grow(uint64_t block_count) = 0;
   // Runs `done` when every earlier mutation is durable. Callbacks run in call order.

@@ -86,6 +86,12 @@ void StoredReplica::Commit(uint64_t seq) {
   if (record_.is_blocked) core_.journal.AddPendingCommits();
 }
 
+Status StoredReplica::CheckFullReservation() const {
+  if (!IsSuspect()) return {};
+  return core_.CheckReservation(CountReservedExtents(GetBlockCount()) - kSpillExtentCount -
+                                record_.extents.GetCount());
+}
+
 Status StoredReplica::Grow(uint64_t block_count) {
   if (block_count <= GetBlockCount()) return {};
   if (Status valid = ValidateBlockCount(block_count); !valid) return valid;

@@ -51,6 +51,7 @@ class StoredReplica final : public ReplicaLog {
   void SetSuspect(bool is_suspect) override {
     Mutate({.kind = RecordKind::kSuspect, .value = is_suspect ? 1U : 0U});
   }
+  Status CheckFullReservation() const override;
   Status Grow(uint64_t block_count) override;
   void WhenDurable(Callback<> done) override;
   void Flush(Callback<> done) override;
