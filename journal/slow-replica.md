@@ -34,3 +34,23 @@ while lagging. And a store with 32 MiB queued answers each volume about every 50
 40 ms took for silence. Adding twice the member's own latency failed the flapping-link scenario: each outage counted as
 latency, and a dead link then held writes for over 100 ms. The timeout now includes twice the
 quorum's commit latency, which one member cannot inflate.
+
+## What a real network showed
+
+All of the above was tuned on loopback, where the stores are the bottleneck. On separate machines
+(about 0.5 Gbit/s a connection), eight volumes with 1 MiB writes at depth 4 and no fault lost a
+member from the window 26 times in 11 s. With one node capped at 350 Mbit/s, three replicas went on
+to a resync. 4 KiB writes were unaffected at any depth. The first guess was that the member was
+wrongly ignored, because the stores were 11 to 27% busy. It was, but with ignoring switched off it
+left the window just as often (33 times). There were three causes:
+
+| Cause | Change |
+|---|---|
+| The floor of one entry in 20 ms is 12.8 MB/s a volume for 256 KiB entries. Eight such floors exceed the path. | The floor is 3 ms per block, and at least 20 ms. A bulk writer can now wait 192 ms per entry for a member that is alive and slow. |
+| One connection carries all volumes in order, so a member with a long queue acknowledges a given volume rarely, and counted as silent. | An acknowledgement for any volume on the connection counts, for up to 2 s. A dead store is silent after 40 ms as before. |
+| Utilization covered the store's thread and flusher, and not the network. | A store also reports the share of time in which it held only a part of a frame from the writer. |
+
+The share of time with a partial frame was chosen over the share with entries in flight, which is
+100% on an idle path as soon as the writes are closer together than one round trip. It is doubled
+before the comparison with 40%: undoubled, a member at 0.6 times its peers' bandwidth was still
+ignored, because the hold had halved the rate and left the peers' paths 35% busy.

@@ -44,6 +44,15 @@ void Channel::Fail(Error error) {
 
 StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
   silent_interval_count_ = 0;
+  const TimePoint now = loop_.GetTime();
+  partial_frame_time_ += now - partial_frame_start_.value_or(now);
+  const Consumption consumption = DeliverFrames(data);
+  partial_frame_start_ =
+      consumption.consumed_bytes < data.size() ? std::optional(now) : std::nullopt;
+  return consumption;
+}
+
+StreamHandler::Consumption Channel::DeliverFrames(const Buffer& data) {
   size_t offset = 0;
   Message message;
   while (!error_) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <type_traits>
 
+#include "base/utilization_meter.h"
 #include "io/event_loop.h"
 #include "io/stream.h"
 #include "protocol/frame.h"
@@ -46,12 +47,18 @@ class Channel : private StreamHandler {
   void Send(uint64_t tag, const Message& message);
 
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
+  // The recent share of time during which only a part of a frame had arrived. It approaches 100 as
+  // the network path from the peer saturates, whatever its round trip time.
+  uint8_t GetReceiveUtilizationPercent() {
+    return receive_meter_.SamplePercent(loop_.GetTime(), [this] { return partial_frame_time_; });
+  }
 
   // Stops sending and delivering messages, and schedules OnFailed.
   void Fail(Error error);
 
  private:
   Consumption OnReceive(const Buffer& data) override;
+  Consumption DeliverFrames(const Buffer& data);
   void OnClosed(const Error& error) override { Fail(error); }
   void BecomeClient();
   void OnHeartbeatTimer();
@@ -64,6 +71,9 @@ class Channel : private StreamHandler {
   bool is_client_ = false;
   int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
+  std::optional<TimePoint> partial_frame_start_;
+  Duration partial_frame_time_{};
+  UtilizationMeter receive_meter_{loop_.GetTime()};
   Timer heartbeat_timer_;
   Timer failure_timer_;
 };

@@ -32,6 +32,8 @@ class StoreLink : private Channel::Handler {
   }
 
   Channel& GetChannel() { return channel_; }
+  TimePoint GetAcknowledgementTime() const { return acknowledgement_time_; }
+  void SetAcknowledgementTime(TimePoint time) { acknowledgement_time_ = time; }
 
   void AddExchange(Exchange& exchange) { exchanges_.emplace(exchange.tag_, &exchange); }
 
@@ -77,6 +79,7 @@ class StoreLink : private Channel::Handler {
   StoreAddress store_;
   Channel channel_;
   absl::flat_hash_map<uint64_t, Exchange*> exchanges_;
+  TimePoint acknowledgement_time_;
   Timer unused_timer_;
 };
 
@@ -133,6 +136,14 @@ Exchange::Exchange(StoreClient& client, const StoreAddress& store, Handler& hand
 
 Exchange::~Exchange() {
   if (link_ != nullptr) link_->RemoveExchange(*this);
+}
+
+void Exchange::RecordAcknowledgement(TimePoint now) {
+  if (link_ != nullptr) link_->SetAcknowledgementTime(now);
+}
+
+TimePoint Exchange::GetAcknowledgementTime() const {
+  return link_ != nullptr ? link_->GetAcknowledgementTime() : TimePoint();
 }
 
 }  // namespace walbd

@@ -140,11 +140,13 @@ struct Progress {
   uint64_t confirmation_round = 0;  // It had promised no higher epoch when this round arrived.
   uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
   uint8_t utilization_percent = 0;  // Of its store.
+  uint8_t path_utilization_percent = 0;  // Of the network path from the writer.
   bool is_resyncing = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
-          self.window_blocks, self.utilization_percent, self.is_resyncing);
+          self.window_blocks, self.utilization_percent, self.path_utilization_percent,
+          self.is_resyncing);
   }
 };
 

@@ -59,6 +59,7 @@ void Follower::SendProgress() {
                .confirmation_round = confirmation_round_,
                .window_blocks = core_.log.GetWindowBlocks(),
                .utilization_percent = core_.context.GetUtilizationPercent(),
+               .path_utilization_percent = writer_.GetReceiveUtilizationPercent(),
                .is_resyncing = core_.IsResyncing()});
 }
 

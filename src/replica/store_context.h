@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/utilization_meter.h"
 #include "io/event_loop.h"
 #include "protocol/activity_messages.h"
 #include "protocol/store_client.h"
@@ -31,10 +32,8 @@ class StoreContext {
   StoreClient peers_;
   BandwidthLimiter resync_limiter_;
   RequestTotals client_reads_;
-  TimePoint sample_time_;
-  Duration sampled_loop_time_{};
-  Duration sampled_flusher_time_{};
-  uint8_t utilization_percent_ = 0;
+  UtilizationMeter loop_meter_;
+  UtilizationMeter flusher_meter_;
 };
 
 }  // namespace walbd

@@ -19,10 +19,14 @@ class LagLimiter {
   // cost waits. The lag becomes the stall if another member fails.
   static constexpr Duration kMaxLagTime = 15ms;
   static constexpr uint64_t kMaxLagBlocks = 2048;
-  // The floor of the write rate: one entry is numbered after this long, whatever the lag.
-  static constexpr Duration kMaxHoldTime = 20ms;
+
+  // The floor of the write rate: an entry of `cost_blocks` is numbered after this long, whatever
+  // the lag. The floors of all volumes that share a network path must fit in its bandwidth.
+  static Duration GetMaxHoldTime(uint64_t cost_blocks);
 
   void OnAcknowledged(uint64_t entry_count, TimePoint now);
+  // The member's store acknowledged an entry of any volume at `time`, so it was not silent then.
+  void OnStoreProgress(TimePoint time);
   // Requires that the member lags.
   void OnEntryNumbered();
   // Credit is earned only while lagging. A stock of it would let large entries overrun the window.
@@ -42,6 +46,7 @@ class LagLimiter {
 
   uint64_t credit_ = 0;  // In acknowledged entries.
   TimePoint acknowledgement_time_;
+  TimePoint progress_time_;  // Of the member or of its store.
   TimePoint sample_start_;
   Duration sample_hold_time_{};
   TimePoint ignored_until_;

@@ -128,6 +128,13 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
   return false;
 }
 
+bool MemberSession::ShouldHoldEntry(Duration commit_latency, TimePoint now) {
+  // Its entries wait behind those of the other volumes that share the connection.
+  if (state_ == State::kStreaming)
+    lag_limiter_.OnStoreProgress(exchange_->GetAcknowledgementTime());
+  return lag_limiter_.ShouldHold(commit_latency, now);
+}
+
 void MemberSession::SendCatchUp(const CatchUpRequest& request) {
   is_catch_up_current_ = true;
   RecordSentMarks(request.marks);
@@ -169,8 +176,9 @@ void MemberSession::OnProgress(const Progress& progress) {
     retry_delay_.Reset();
     is_catch_up_current_ = false;
   } else if (progress.durable_seq > progress_.durable_seq) {
-    lag_limiter_.OnAcknowledged(progress.durable_seq - progress_.durable_seq,
-                                client_.GetLoop().GetTime());
+    const TimePoint now = client_.GetLoop().GetTime();
+    lag_limiter_.OnAcknowledged(progress.durable_seq - progress_.durable_seq, now);
+    exchange_->RecordAcknowledgement(now);
     is_catch_up_current_ = false;
   }
   progress_ = progress;

@@ -78,6 +78,8 @@ class MemberSession : private Exchange::Handler {
   // Sends the entries that the member's window allows. Returns true if the member needs a
   // SendCatchUp instead.
   bool SendEntries(LogWindow& window, const LogMarks& marks);
+  // Returns whether the next entry must wait, given that the member lags.
+  bool ShouldHoldEntry(Duration commit_latency, TimePoint now);
   void SendCatchUp(const CatchUpRequest& request);
   bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
   // Returns when the member was last sent marks.

@@ -16,6 +16,8 @@ using Phase = Attacher::Phase;
 constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
 // Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
 constexpr uint64_t kMaxRetainedBlocks = 4096;
+// A member that holds an entry may fall silent, which ends the hold.
+constexpr Duration kHoldCheckInterval = 20ms;
 // New marks wait this long for an entry to ride on. A member may need them to admit more entries,
 // so the delay is short while writes are outstanding (journal/commit-marks.md).
 constexpr Duration kBusyMarksDelay = 10ms;
@@ -203,15 +205,16 @@ void Replicator::NumberEntries() {
   while (window_.CountUnnumbered() > 0 &&
          window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
     const auto holder = std::ranges::find_if(lagging_members, [&](MemberSession* member) {
-      return member->GetLagLimiter().ShouldHold(window_.GetCommitLatency(), now);
+      return member->ShouldHoldEntry(window_.GetCommitLatency(), now);
     });
     if (holder != lagging_members.end()) {
       if (!was_held) hold_start_time_ = now;
-      const Duration remaining = hold_start_time_ + LagLimiter::kMaxHoldTime - now;
+      const uint64_t cost = window_.GetCost(window_.GetLastSeq(), window_.GetLastSeq() + 1);
+      const Duration remaining = hold_start_time_ + LagLimiter::GetMaxHoldTime(cost) - now;
       if (remaining > Duration::zero()) {
         holding_member_ = *holder;
         hold_recorded_time_ = now;
-        send_timer_.StartOrKeepEarlier(remaining);
+        send_timer_.StartOrKeepEarlier(std::min(remaining, kHoldCheckInterval));
         return;
       }
     }
@@ -225,8 +228,12 @@ void Replicator::RecordHold(TimePoint now) {
   uint8_t peer_utilization_percent = 0;
   for (const auto& member : members_) {
     if (member.get() == holding_member_ || !member->IsFollowing()) continue;
+    // A hold halves the write rate, and a path's utilization is proportional to that rate.
+    const Progress& progress = member->GetProgress();
+    const auto path_percent =
+        static_cast<uint8_t>(std::min(2 * progress.path_utilization_percent, 100));
     peer_utilization_percent =
-        std::max(peer_utilization_percent, member->GetProgress().utilization_percent);
+        std::max({peer_utilization_percent, progress.utilization_percent, path_percent});
   }
   if (holding_member_->GetLagLimiter().RecordHold(now - hold_recorded_time_,
                                                   peer_utilization_percent, now)) {

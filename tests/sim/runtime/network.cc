@@ -129,6 +129,13 @@ void Network::NotifyHealWaiters() {
   }
 }
 
+uint64_t Network::GetBandwidth(const std::string& first_host,
+                               const std::string& second_host) const {
+  auto entry = bandwidths_.find(first_host);
+  if (entry == bandwidths_.end()) entry = bandwidths_.find(second_host);
+  return entry != bandwidths_.end() ? entry->second : options_.bytes_per_second;
+}
+
 Duration Network::GenerateLatency() {
   Random& random = simulation_.GetRandom();
   const bool is_long = random.GenerateBool(options_.long_delay_probability);

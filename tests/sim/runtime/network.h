@@ -26,6 +26,7 @@ struct NetworkOptions {
   uint64_t bytes_per_second = 2 * kGiB;  // Of each direction of each connection.
   // The bytes that are in flight or have arrived unread. Beyond it, the send queue grows.
   uint64_t socket_buffer_bytes = 256 * kKiB;
+  uint64_t max_segment_bytes = 256 * kKiB;  // A segment arrives at once.
   // The probability that a segment ends at a random byte.
   double split_probability = 0.2;
 };
@@ -37,6 +38,11 @@ class Network {
   explicit Network(Simulation& simulation) : simulation_(simulation) {}
 
   NetworkOptions& GetOptions() { return options_; }
+
+  // Replaces `bytes_per_second` for the connections to and from `host`.
+  void SetBandwidth(const std::string& host, uint64_t bytes_per_second) {
+    bandwidths_[host] = bytes_per_second;
+  }
 
   void Partition(const std::string& first_host, const std::string& second_host);
   // `destination_host` stops receiving from `source_host`.
@@ -74,6 +80,7 @@ class Network {
   void WaitForHeal(Callback<> retry) { heal_waiters_.push_back(std::move(retry)); }
   void NotifyHealWaiters();
   Duration GenerateLatency();
+  uint64_t GetBandwidth(const std::string& first_host, const std::string& second_host) const;
 
   Simulation& simulation_;
   NetworkOptions options_;
@@ -81,6 +88,7 @@ class Network {
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;
+  std::map<std::string, uint64_t> bandwidths_;
   std::vector<Callback<>> heal_waiters_;
 };
 

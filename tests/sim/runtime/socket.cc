@@ -145,6 +145,7 @@ void Socket::Transmit() {
   if (send_queue_.size == 0) return;
   while (send_queue_.size > 0 && unread_sent_bytes_ < options.socket_buffer_bytes) {
     size_t size = std::min(send_queue_.size, options.socket_buffer_bytes - unread_sent_bytes_);
+    size = std::min(size, options.max_segment_bytes);
     if (random.GenerateBool(options.split_probability)) size = random.GenerateBetween(1, size);
     ByteQueue bytes;
     send_queue_.MoveTo(bytes, size);
@@ -160,7 +161,8 @@ void Socket::AddSegment(ByteQueue bytes) {
     if (segments_.size() == 1) ScheduleDelivery();
     return;
   }
-  const Duration transmit_time(bytes.size * 1'000'000'000 / network_.GetOptions().bytes_per_second);
+  const Duration transmit_time(bytes.size * 1'000'000'000 /
+                               network_.GetBandwidth(GetHost(), peer_host_));
   link_busy_until_ = std::max(link_busy_until_, simulation_.GetTime()) + transmit_time;
   segments_.push_back({link_busy_until_ + network_.GenerateLatency(), std::move(bytes)});
   if (segments_.size() == 1) ScheduleDelivery();

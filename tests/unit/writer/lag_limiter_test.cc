@@ -37,6 +37,16 @@ TEST(LagLimiterTest, MemberWithADeepQueueIsNotTakenForSilent) {
   EXPECT_FALSE(limiter.ShouldHold(60ms, kStart + 230ms));
 }
 
+TEST(LagLimiterTest, ProgressOnOtherVolumesDelaysSilenceForTwoSeconds) {
+  LagLimiter limiter;
+  limiter.OnAcknowledged(1, kStart);
+  limiter.OnStoreProgress(kStart + 1s);
+  EXPECT_TRUE(limiter.ShouldHold({}, kStart + 1s));
+  EXPECT_FALSE(limiter.ShouldHold({}, kStart + 1050ms));
+  limiter.OnStoreProgress(kStart + 3s);
+  EXPECT_FALSE(limiter.ShouldHold({}, kStart + 3s));
+}
+
 TEST(LagLimiterTest, CreditFromBeforeTheLagIsNotKept) {
   LagLimiter limiter;
   limiter.OnAcknowledged(100, kStart);
