@@ -63,9 +63,11 @@ class VhostUserClient final : public BlockClient {
     if (!socket.IsValid() || ::connect(socket.Get(), server_.GetAddress(), server_.size) != 0) {
       return Disconnect(MakeSystemError(errno, "cannot connect").error());
     }
-    const Result<uint64_t> size_bytes = front_end_->Connect(std::move(socket));
-    if (!size_bytes) return Disconnect(size_bytes.error());
-    Status status = front_end_->StartQueues();
+    Status status = front_end_->Connect(std::move(socket));
+    if (!status) return Disconnect(status.error());
+    const Result<virtio_blk_config> config = front_end_->GetConfig();
+    if (!config) return Disconnect(config.error());
+    status = front_end_->StartQueues();
     if (status) {
       status = socket_registration_.SetEvents(front_end_->GetSocket().GetDescriptor(), EPOLLIN);
     }
@@ -75,7 +77,7 @@ class VhostUserClient final : public BlockClient {
                                                     EPOLLIN | EPOLLET);
     }
     if (!status) return Disconnect(status.error());
-    observer_.OnConnected(*size_bytes);
+    observer_.OnConnected(config->capacity * vhost_user::kSectorSize);
   }
 
   void QueueRead(uint32_t slot, ByteRange range) override {

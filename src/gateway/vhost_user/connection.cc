@@ -238,7 +238,7 @@ void Connection::PublishCompletions() {
       SignalEvent(queue.call);
     }
   }
-  if (GetDevice().IsWaitingForDrain()) {
+  if (GetDevice().HasWaitingMessage()) {
     message_timer_.Defer();
   } else {
     ReturnDeviceIfUnused();

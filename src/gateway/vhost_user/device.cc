@@ -104,8 +104,10 @@ Result<uint64_t> ValidateInflightDescription(const InflightDescription& descript
 
 }  // namespace
 
-Device::Device(FileDescriptor socket, std::string export_name, ExportInfo info)
-    : socket_(std::move(socket)), export_name_(std::move(export_name)), info_(info) {}
+Device::Device(FileDescriptor socket, std::string export_name)
+    : socket_(std::move(socket)),
+      export_name_(std::move(export_name)),
+      info_{.is_read_only = export_name_.ends_with(kReadOnlySuffix)} {}
 
 Status Device::HandleMessages() {
   Status status = HandleQueuedMessages();
@@ -114,8 +116,8 @@ Status Device::HandleMessages() {
     if (!message) return std::unexpected(std::move(message.error()));
     if (!*message) break;
     if (messages_.size() == kMaxMessageCount) {
-      return MakeError(ErrorCode::kInvalidArgument, "{} messages wait behind a GET_VRING_BASE",
-                       kMaxMessageCount);
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "{} messages wait behind one that has no reply yet", kMaxMessageCount);
     }
     messages_.push_back(std::move(**message));
     status = HandleQueuedMessages();
@@ -138,7 +140,7 @@ void Device::UpdateSize(uint64_t size_bytes) {
 }
 
 Status Device::HandleQueuedMessages() {
-  for (; !messages_.empty() && !MustWaitForDrain(messages_.front()); messages_.pop_front()) {
+  for (; !messages_.empty() && !MustWait(messages_.front()); messages_.pop_front()) {
     if (const Status status = HandleMessage(messages_.front()); !status) {
       return MakeError(status.error().code, "message type {}: {}",
                        std::to_underlying(messages_.front().header.type), status.error().message);
@@ -147,7 +149,8 @@ Status Device::HandleQueuedMessages() {
   return {};
 }
 
-bool Device::MustWaitForDrain(const Message& message) {
+bool Device::MustWait(const Message& message) {
+  if (message.header.type == RequestType::kGetConfig) return info_.size_bytes == 0;
   const size_t index = message.GetPayload<vhost_vring_state>().index;
   return message.header.type == RequestType::kGetQueueBase && index < queues_.size() &&
          queues_[index].ring && !queues_[index].ring->IsDrained();
@@ -352,7 +355,7 @@ Status Device::StartQueue(size_t index) {
 
 void Device::UpdateQueues() {
   // A queue cannot drain while it fetches, and a write that is not logged would be lost.
-  const bool can_fetch = !IsWaitingForDrain() && !memory_.IsLogMissing();
+  const bool can_fetch = !HasWaitingMessage() && !memory_.IsLogMissing();
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
     queue.ring->SetAcceptsRequests(can_fetch && (queue.is_enabled || are_queues_always_enabled_));

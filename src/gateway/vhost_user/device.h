@@ -32,13 +32,16 @@ class Device {
     std::unique_ptr<Virtqueue> ring;  // Null while the queue is stopped.
   };
 
-  Device(FileDescriptor socket, std::string export_name, ExportInfo info);
+  Device(FileDescriptor socket, std::string export_name);
+
+  // Until the first call, only the export's name says whether it is read-only.
+  void SetInfo(ExportInfo info) { info_ = info; }
 
   // Handles messages that have arrived. It may replace any queue's ring and descriptors, but not
   // the ring of an unpublished request. After an error the device can only be destroyed.
   Status HandleMessages();
-  // True if HandleMessages must be called again when a queue has drained.
-  bool IsWaitingForDrain() const { return !messages_.empty(); }
+  // True if HandleMessages must be called again after SetInfo, or when a queue has drained.
+  bool HasWaitingMessage() const { return !messages_.empty(); }
   // True if a queue may fetch requests or has unfinished ones.
   bool NeedsVolume() const;
 
@@ -53,9 +56,9 @@ class Device {
   std::span<Queue> GetQueues() { return queues_; }
 
  private:
-  // Handles messages in order, up to one that has to wait for a queue to drain.
+  // Handles messages in order, up to one that must wait.
   Status HandleQueuedMessages();
-  bool MustWaitForDrain(const Message& message);
+  bool MustWait(const Message& message);
   Status HandleMessage(Message& message);
   Status HandleDeviceMessage(Message& message);
   Status HandleQueueMessage(Message& message);
@@ -75,7 +78,7 @@ class Device {
   bool has_replied_ = false;  // To the message that is being handled.
 
   const std::string export_name_;
-  ExportInfo info_;
+  ExportInfo info_;  // The size is 0 until SetInfo.
   std::optional<uint64_t> reported_size_bytes_;
   uint64_t features_ = 0;
   uint64_t protocol_features_ = 0;

@@ -72,7 +72,7 @@ Result<std::unique_ptr<FrontEnd>> FrontEnd::Create(Options options) {
   return front_end;
 }
 
-Result<uint64_t> FrontEnd::Connect(FileDescriptor socket) {
+Status FrontEnd::Connect(FileDescriptor socket) {
   socket_.emplace(std::move(socket));
   for (const auto& [type, required_features] :
        {std::pair(RequestType::kGetFeatures, options_.features),
@@ -85,10 +85,7 @@ Result<uint64_t> FrontEnd::Connect(FileDescriptor socket) {
   }
   Status status = socket_->Send({RequestType::kSetProtocolFeatures}, GetBytes(kProtocolFeatures));
   CallUnlessFailed(status, RequestType::kSetOwner, {});
-  if (!status) return std::unexpected(std::move(status.error()));
-  const Result<virtio_blk_config> config = GetConfig();
-  if (!config) return std::unexpected(config.error());
-  return config->capacity * kSectorSize;
+  return status;
 }
 
 Status FrontEnd::StartQueues() {

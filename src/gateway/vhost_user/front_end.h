@@ -58,8 +58,8 @@ class FrontEnd {
 
   static Result<std::unique_ptr<FrontEnd>> Create(Options options);
 
-  // Replaces the connection, negotiates features and returns the device's size in bytes.
-  Result<uint64_t> Connect(FileDescriptor socket);
+  // Replaces the connection and negotiates features.
+  Status Connect(FileDescriptor socket);
   void Disconnect() { socket_.reset(); }
   Status StartQueues();
 

@@ -11,58 +11,69 @@
 namespace walbd::vhost_user {
 namespace {
 
-// Paces the retries of an operation, and logs each new reason for them.
-class Retrier {
- public:
-  Retrier(EventLoop& loop, const std::string& export_name)
-      : loop_(loop), export_name_(export_name) {}
-
-  // Returns false at once if a retry cannot succeed.
-  Task<bool> WaitForRetry(Error error) {
-    if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kInvalidArgument) {
-      co_return false;
-    }
-    if (std::exchange(last_message_, error.message) != error.message) {
-      spdlog::warn("volume {}: a vhost-user device is waiting: {}", export_name_, error.message);
-    }
-    co_await Sleep(loop_, backoff_.TakeDelay());
-    co_return true;
-  }
-
- private:
-  EventLoop& loop_;
-  const std::string& export_name_;
-  Backoff backoff_{2ms, 250ms};
-  std::string last_message_;
-};
+// How long the handshake waits to learn whether the volume is read-only.
+constexpr Duration kLookupTimeout = 1s;
+constexpr Backoff kRetryBackoff(2ms, 250ms);
 
 }  // namespace
 
 // One front end, from its connection until its device is destroyed on either thread.
+//
+// The handshake proceeds even if the catalog is unreachable or lacks the volume. QEMU stops its
+// guest while it waits for a reply, and version 7.2 never uses the device again if the connection
+// closes during the handshake (journal/vhost-user.md).
 class Server::Session {
  public:
   Session(Server& server, uint64_t id, std::string export_name, FileDescriptor socket)
       : server_(server),
         export_name_(std::move(export_name)),
+        device_(std::make_unique<Device>(std::move(socket), export_name_)),
+        handshake_timer_(server.loop_, [this] { WatchSocket(); }),
         removal_timer_(server.loop_, [&server, id] { server.sessions_.erase(id); }) {
-    lookup_task_.Spawn(CreateDevice(std::move(socket)));
+    handshake_timer_.Start(kLookupTimeout);
+    lookup_task_.Spawn(LookUpVolume());
   }
 
  private:
-  Task<> CreateDevice(FileDescriptor socket) {
-    Retrier retrier(server_.loop_, export_name_);
-    while (true) {
+  Task<> LookUpVolume() {
+    for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
       const Result<ExportInfo> info = co_await server_.provider_.GetInfo(export_name_);
-      if (info) {
-        AdoptDevice(std::make_unique<Device>(std::move(socket), export_name_, *info));
-        co_return;
-      }
-      if (!co_await retrier.WaitForRetry(info.error())) co_return Fail(info.error());
+      if (!device_) co_return;
+      // The timer also handles a message that has waited for the size.
+      handshake_timer_.Start(Duration::zero());
+      if (info) co_return device_->SetInfo(*info);
+      if (!PrepareRetry(info.error())) co_return;
     }
   }
 
-  void AdoptDevice(std::unique_ptr<Device> device) {
-    device_ = std::move(device);
+  Task<> Attach() {
+    for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
+      Result<std::unique_ptr<ExportHandle>> handle;
+      if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(export_name_);
+      if (!device_) co_return;
+      if (IsUsedByOtherDevice()) {
+        handle =
+            MakeError(ErrorCode::kConflict, "another vhost-user device of this gateway uses it");
+      }
+      if (handle) co_return LendDevice(**handle);
+      if (!PrepareRetry(handle.error())) co_return;
+    }
+  }
+
+  // Returns false, and closes the connection, if the front end waits for a missing volume.
+  bool PrepareRetry(const Error& error) {
+    if (error.code == ErrorCode::kNotFound && device_->HasWaitingMessage()) {
+      Fail(error);
+      return false;
+    }
+    if (std::exchange(last_error_message_, error.message) != error.message) {
+      spdlog::warn("volume {}: a vhost-user device is waiting: {}", export_name_, error.message);
+    }
+    return true;
+  }
+
+  void WatchSocket() {
+    watch_.reset();
     auto watch = server_.loop_.WatchReadable(device_->GetSocket().GetDescriptor(),
                                              [this] { HandleMessages(); });
     if (!watch) {
@@ -71,6 +82,11 @@ class Server::Session {
     }
     watch_ = std::move(*watch);
     HandleMessages();
+  }
+
+  void StopWatchingSocket() {
+    handshake_timer_.Stop();
+    watch_.reset();
   }
 
   void HandleMessages() {
@@ -83,26 +99,15 @@ class Server::Session {
     }
   }
 
-  Task<> Attach() {
-    Retrier retrier(server_.loop_, export_name_);
-    while (true) {
-      Result<std::unique_ptr<ExportHandle>> handle;
-      if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(export_name_);
-      if (IsUsedByOtherDevice()) {
-        handle =
-            MakeError(ErrorCode::kConflict, "another vhost-user device of this gateway uses it");
-      }
-      if (handle) co_return LendDevice(**handle);
-      if (!co_await retrier.WaitForRetry(handle.error())) co_return Fail(handle.error());
-    }
-  }
-
   bool IsUsedByOtherDevice() const {
-    return !device_->IsReadOnly() && server_.attached_names_.contains(export_name_);
+    return device_ && !device_->IsReadOnly() && server_.attached_names_.contains(export_name_);
   }
 
   void LendDevice(ExportHandle& handle) {
-    watch_.reset();
+    StopWatchingSocket();
+    lookup_task_.CancelAll();
+    last_error_message_.clear();
+    device_->SetInfo(handle.GetInfo());
     server_.attached_names_.insert(export_name_);
     auto lease = std::make_unique<DeviceLease>();
     lease->device = std::move(device_);
@@ -120,20 +125,23 @@ class Server::Session {
 
   void OnDeviceReturned(std::unique_ptr<Device> device) {
     server_.attached_names_.erase(server_.attached_names_.find(export_name_));
-    device ? AdoptDevice(std::move(device)) : removal_timer_.Defer();
+    device_ = std::move(device);
+    device_ ? WatchSocket() : removal_timer_.Defer();
   }
 
   void Fail(const Error& error) {
     LogDisconnection(export_name_, error);
-    watch_.reset();
+    StopWatchingSocket();
     device_.reset();
     removal_timer_.Defer();
   }
 
   Server& server_;
   const std::string export_name_;
-  std::unique_ptr<Device> device_;  // Null before the lookup and while it is lent.
+  std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
   std::unique_ptr<Watch> watch_;
+  std::string last_error_message_;
+  Timer handshake_timer_;
   Timer removal_timer_;
   Lifetime lifetime_;
   TaskGroup lookup_task_;

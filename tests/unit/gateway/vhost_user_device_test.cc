@@ -62,7 +62,8 @@ class VhostUserDeviceTest : public VhostUserFixture {
 };
 
 TEST_F(VhostUserDeviceTest, VolumeIsAttachedOnlyWhileQueuesRun) {
-  EXPECT_EQ(front_end.Connect(OpenSocket()).value(), kVolumeSize);
+  ASSERT_TRUE(front_end.Connect(OpenSocket()));
+  EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
   RunIterations();
   EXPECT_EQ(disk.created_writer_count, 0);
   for (const uint32_t expected_base : {2, 4}) {
@@ -74,8 +75,22 @@ TEST_F(VhostUserDeviceTest, VolumeIsAttachedOnlyWhileQueuesRun) {
   }
 }
 
-TEST_F(VhostUserDeviceTest, UnknownVolumeClosesTheConnection) {
-  EXPECT_EQ(front_end.Connect(OpenSocket("missing")).error().code, ErrorCode::kUnavailable);
+TEST_F(VhostUserDeviceTest, UnknownVolumeClosesTheConnectionOnlyAfterTheHandshake) {
+  ASSERT_TRUE(front_end.Connect(OpenSocket("missing")));
+  EXPECT_EQ(front_end.GetConfig().error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(VhostUserDeviceTest, ReconnectNeedsNoCatalog) {
+  Attach(*guest);
+  ExpectWorkingDisk(*guest);
+  key_value_store.SetFaults({.is_partitioned = true});
+  RestartGateway();
+  ASSERT_TRUE(front_end.Connect(OpenSocket()));
+  ASSERT_TRUE(front_end.StartQueues());
+  guest->Submit(guest->Build(VIRTIO_BLK_T_OUT, 0, MakeSector('a')));
+  key_value_store.SetFaults({});
+  RunUntil([&] { return ReadVolume(0, kSectorSize) == MakeSector('a'); });
+  EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
 }
 
 TEST_F(VhostUserDeviceTest, StopWaitsForFetchedRequestsAndFetchesNoMore) {
@@ -192,6 +207,7 @@ TEST_F(VhostUserDeviceTest, LostSessionClosesTheConnectionAndLosesNoRequest) {
 
 TEST_F(VhostUserDeviceTest, GrowthIsAnnouncedWhileQueuesRunOrWhenTheyStart) {
   Attach(*guest);
+  ASSERT_TRUE(front_end.GetConfig());
   MessageSocket channel = OpenBackendChannel();
   ExpectWorkingDisk(*guest);
   EXPECT_FALSE(HasMessage(channel));

@@ -112,6 +112,7 @@ class VhostUserFixture::Gateway final : public ExportWorker {
 };
 
 VhostUserFixture::VhostUserFixture() {
+  key_value_store.SetFaults({.max_delay = 1us});
   VolumeLayout layout{.volume_id = 1, .generation = 1, .name = "disk", .size_bytes = kVolumeSize};
   for (uint64_t id = 1; id <= kReplicaCount; ++id) {
     layout.members.push_back({.replica_id = id, .store = {id, fmt::format("node{}:1", id)}});
