@@ -28,6 +28,9 @@ SslContextPointer CreateContext() {
   SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // The peer has the CA's certificate, and would spend a fifth of the handshake decoding a copy.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  // A system's default may put P-384 first, which makes a handshake several times as expensive and
+  // is stronger than the P-256 certificates. NBD clients may still choose it.
+  WALBD_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256:P-384") == 1);
   return context;
 }
 
