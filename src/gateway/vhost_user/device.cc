@@ -169,8 +169,9 @@ Status Device::HandleMessage(Message& message) {
   has_replied_ = false;
   const Status status =
       format->is_for_queue ? HandleQueueMessage(message) : HandleDeviceMessage(message);
-  const bool needs_acknowledgement = (message.header.flags & kFlagNeedsReply) != 0 &&
-                                     (protocol_features_ & kProtocolReplyAck) != 0;
+  // The flag counts even if REPLY_ACK was not negotiated on this connection. QEMU 7.2 reconnects a
+  // device whose guest is stopped, such as a migration's destination, without negotiating again.
+  const bool needs_acknowledgement = (message.header.flags & kFlagNeedsReply) != 0;
   if (!status || has_replied_ || !needs_acknowledgement) return status;
   return SendReply(message, GetBytes(uint64_t{0}));
 }
@@ -184,8 +185,7 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kGetProtocolFeatures:
       return SendReply(message, GetBytes(kProtocolFeatures));
     case RequestType::kSetProtocolFeatures:
-      protocol_features_ = message.GetPayload<uint64_t>();
-      return CheckFeatures(protocol_features_, kProtocolFeatures);
+      return CheckFeatures(message.GetPayload<uint64_t>(), kProtocolFeatures);
     case RequestType::kGetQueueCount:
       return SendReply(message, GetBytes(uint64_t{kMaxQueueCount}));
     case RequestType::kSetMemoryTable:

@@ -81,7 +81,6 @@ class Device {
   ExportInfo info_;  // The size is 0 until SetInfo.
   std::optional<uint64_t> reported_size_bytes_;
   uint64_t features_ = 0;
-  uint64_t protocol_features_ = 0;
   bool are_queues_always_enabled_ = false;
 
   GuestMemory memory_;
