@@ -94,6 +94,7 @@ class LoadClient {
     last_reply_ns_ = GetTimeNs();
     while (connections_.size() < options_.connection_count) {
       nbd_handle* connection = connections_.emplace_back(nbd_create(), &nbd_close).get();
+      nbd_set_uri_allow_local_file(connection, true);  // For tls-certificates=DIRECTORY.
       if (!CheckCall(nbd_aio_connect_uri(connection, uri.c_str()))) return false;
       while (nbd_aio_is_ready(connection) == 0) {
         if (!PollConnections() || !ShouldKeepWaiting()) return false;
