@@ -32,6 +32,12 @@ void AddProcessName(CLI::App& command, DevArguments& arguments) {
       ->required();
 }
 
+// CLI11 takes an optional for a counter, and would set it to false without the flag.
+void AddOptionalFlag(CLI::App& command, const std::string& names, std::optional<bool>& value,
+                     const std::string& description) {
+  command.add_flag_function(names, [&value](int64_t count) { value = count > 0; }, description);
+}
+
 void AddUpOptions(CLI::App& command, DevArguments& arguments) {
   const DevLayout defaults;
   DevUpOptions& options = arguments.up;
@@ -58,10 +64,10 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
       ->default_str(FormatSize(defaults.store_size));
   command.add_option("--base-port", options.base_port, "First port (default: a free range)")
       ->check(CLI::Range(1, UINT16_MAX));
-  command.add_flag("--volatile-cache,!--no-volatile-cache", options.volatile_cache,
-                   "Keep unsynced writes in process memory, so that SIGKILL is a power cut");
-  command.add_flag("--encrypt-local", options.encrypt_local,
-                   "Encrypt the connections to stores, as between separate machines");
+  AddOptionalFlag(command, "--volatile-cache,!--no-volatile-cache", options.volatile_cache,
+                  "Keep unsynced writes in process memory, so that SIGKILL is a power cut");
+  AddOptionalFlag(command, "--encrypt-local", options.encrypt_local,
+                  "Encrypt the connections to stores, as between separate machines");
   command.add_flag("--no-start", arguments.skips_start, "Only write the configuration files");
 }
 
