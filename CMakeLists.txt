@@ -35,6 +35,7 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 find_library(ROARING_LIBRARY roaring REQUIRED)
 
 # Dependencies point upward in this list.
@@ -42,7 +43,7 @@ walbd_add_component(base fmt::fmt spdlog::spdlog absl::btree absl::flat_hash_map
                     absl::flat_hash_set absl::inlined_vector absl::strings PkgConfig::isal
                     PkgConfig::xxhash ${ROARING_LIBRARY})
 
-walbd_add_component(io walbd_base OpenSSL::SSL PkgConfig::uring Threads::Threads)
+walbd_add_component(io walbd_base OpenSSL::SSL ${IPSEC_MB_LIBRARY} PkgConfig::uring Threads::Threads)
 
 walbd_add_component(protocol walbd_io)
 

@@ -15,6 +15,7 @@ build_packages=(
   libcli11-dev
   libcurl4-openssl-dev
   libfmt-dev
+  libipsec-mb-dev
   libisal-dev
   libjemalloc-dev
   libnbd-dev

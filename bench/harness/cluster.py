@@ -127,7 +127,8 @@ def start_cluster(context: Context, topology: Topology) -> Iterator[Cluster]:
     port_options = ["--base-port", context.base_port] if context.base_port else []
     cluster.run_dev_command("up", "--no-start", "--stores-per-node", topology.stores_per_node,
                             "--gateways", topology.gateway_count,
-                            "--journal-size", topology.journal_mib * MIB, *port_options)
+                            "--journal-size", topology.journal_mib * MIB, *port_options,
+                            *(["--encrypt-local"] if topology.is_encrypted else []))
     for section, key, value in (("gateway", "threads", topology.gateway_threads),
                                 ("node", "flusher_count", topology.flusher_count)):
         if value is not None:

@@ -45,6 +45,7 @@ class Topology:
     journal_mib: int = DEFAULT_JOURNAL_MIB
     stores_per_node: int = 1
     gateway_count: int = 1
+    is_encrypted: bool = False  # Between the gateways and the stores, as on separate machines.
     # None for the server's default.
     gateway_threads: int | None = None
     flusher_count: int | None = None

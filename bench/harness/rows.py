@@ -6,6 +6,7 @@ from . import ceph, faults, scenarios
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
+ENCRYPTED = Topology(is_encrypted=True)
 ONE_VOLUME = Load(volume_count=1, volume_mib=2048, depth=1)
 MANY_VOLUMES = Load(volume_count=200, volume_mib=32, depth=1)
 DATABASES = Load(200, 32, depth=1, read_percent=30, rate_limit=1_000_000, volume_zipf=1, threads=8)
@@ -28,6 +29,9 @@ ROWS = (
          Target("write_p99_ms"), Target("device_bytes_per_replica_byte", maximum=2.1),
          Target("memory_over_budget", maximum=1)),
         ceph_scenario=ceph.measure_steady_load, size_divisor=1),
+    Row("write-tls", "Random writes, encrypted", scenarios.measure_steady_load,
+        (Target("writes_per_second", minimum=150_000), *RATE_AND_LATENCY[1:]),
+        topology=ENCRYPTED, size_divisor=1),
     Row("write-1-gateway-thread", "Random writes through one gateway thread",
         scenarios.measure_steady_load,
         (Target("writes_per_second", minimum=150_000), Target("writes_per_core", minimum=50_000),
@@ -62,6 +66,9 @@ ROWS = (
         (Target("mean_over_nbd", maximum=1), Target("write_mean_ms"), Target("nbd_write_mean_ms"),
          Target("write_p99_ms"), Target("server_cores")),
         Load(1, 2048, depth=1, uses_vhost_user=True)),
+    Row("depth-1-tls", "Depth-1 writes, encrypted", scenarios.measure_steady_load,
+        (Target("write_mean_ms", maximum=0.1), Target("write_p99_ms"), Target("server_cores")),
+        ONE_VOLUME, ENCRYPTED),
     Row("zipf", "Zipf 1.1 writes", scenarios.measure_against_uniform,
         (Target("rate_over_uniform", minimum=1), *RATE_AND_LATENCY),
         Load(pattern="zipf"), ceph_scenario=ceph.measure_steady_load),

@@ -40,16 +40,17 @@ size_t ReceiveArena::FindUnusedChunk() {
   return index;
 }
 
-std::span<uint8_t> ReceiveBuffer::PrepareSpace(size_t required_size) {
+std::span<uint8_t> ReceiveBuffer::PrepareSpace(size_t required_size, size_t min_space_size) {
   required_size = std::max(required_size, size_ + 1);
-  if (storage_.size() < required_size) {
+  if (storage_.size() < std::max(required_size, size_ + min_space_size)) {
     Buffer space;
     if (required_size <= kMaxSmallMessageSize) {
       space = arena_.GetFreeSpace(required_size + kMinReadAheadSize);
       is_arena_space_prepared_ = true;
     } else {
       // Doubling keeps the copying linear for a handler that asks for a little more each time.
-      const size_t capacity = std::max(required_size + kLargeMessageSlack, 2 * size_);
+      const size_t capacity =
+          std::max(required_size + std::max(kLargeMessageSlack, min_space_size), 2 * size_);
       // A message ends with its payload. Aligning the end aligns a payload of whole blocks.
       const size_t padding = RoundUp(required_size, kBlockSize) - required_size;
       space = Buffer::Allocate(padding + capacity).Slice(padding, capacity);

@@ -37,8 +37,9 @@ class ReceiveBuffer {
   explicit ReceiveBuffer(ReceiveArena& arena) : arena_(arena) {}
 
   // Returns where to receive next, when the handler waits for `required_size` unconsumed bytes.
-  // Commit follows before any other stream uses the arena.
-  std::span<uint8_t> PrepareSpace(size_t required_size);
+  // Commit follows before any other stream uses the arena. The space has at least
+  // `min_space_size` bytes, which is at most 32 KiB.
+  std::span<uint8_t> PrepareSpace(size_t required_size, size_t min_space_size = 1);
   void Commit(size_t received_size);
 
   size_t GetSize() const { return size_; }

@@ -79,7 +79,7 @@ class HandshakeRunner {
         Finish(std::unexpected(is_complete.error()));
       } else if (*is_complete) {
         Finish(AuthenticatedSocket{.peer_role = handshake_.GetPeerRole(),
-                                   .session = handshake_.TakeSession()});
+                                   .session = handshake_.CreateSession()});
       }
     }
 

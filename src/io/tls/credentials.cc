@@ -19,6 +19,7 @@ std::atomic<std::shared_ptr<Credentials>>& GetProcessSlot() {
   return credentials;
 }
 
+// Session implements this one cipher suite, and needs a server that has sent no ticket.
 SslContextPointer CreateContext() {
   SslContextPointer context(SSL_CTX_new(TLS_method()));
   WALBD_CHECK(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1 &&
@@ -26,7 +27,7 @@ SslContextPointer CreateContext() {
               SSL_CTX_set_num_tickets(context.get(), 0) == 1);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  // The peer has the CA's certificate, and would spend a fifth of the handshake decoding a copy.
+  // The peer has the CA's certificate, and decoding a copy is the slowest step of a handshake.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   // A system's default may put P-384 first, which makes a handshake several times as expensive and
   // is stronger than the P-256 certificates. NBD clients may still choose it.

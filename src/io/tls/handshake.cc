@@ -41,20 +41,6 @@ void AppendProtocol(std::string& protocols, std::string_view name) {
   protocols.append(1, static_cast<char>(name.size())).append(name);
 }
 
-// An alert that says why the peer did not accept this side's certificate.
-bool IsCertificateAlert(int reason) {
-  switch (reason - SSL_AD_REASON_OFFSET) {
-    case SSL_AD_BAD_CERTIFICATE:
-    case SSL_AD_UNSUPPORTED_CERTIFICATE:
-    case SSL_AD_CERTIFICATE_EXPIRED:
-    case SSL_AD_UNKNOWN_CA:
-    case SSL_AD_DECRYPT_ERROR:
-      return true;
-    default:
-      return false;
-  }
-}
-
 }  // namespace
 
 Handshake::Handshake(Credentials& credentials, const AuthenticationOptions& options,
@@ -70,6 +56,7 @@ Handshake::Handshake(Credentials& credentials, const AuthenticationOptions& opti
   SSL_set_app_data(connection, this);
   SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, VerifyPeer);
   WALBD_CHECK(SSL_set_fd(connection, socket.Get()) == 1);
+  SSL_CTX_set_keylog_callback(SSL_get_SSL_CTX(connection), RecordSecret);
   if (options.is_server) {
     SSL_CTX_set_alpn_select_cb(SSL_get_SSL_CTX(connection), SelectProtocol, nullptr);
     SSL_set_accept_state(connection);
@@ -95,9 +82,29 @@ Result<bool> Handshake::Advance() {
   return SSL_get_error(connection, result) == SSL_ERROR_ZERO_RETURN ? true : HandleFailure(result);
 }
 
-std::unique_ptr<Session> Handshake::TakeSession() {
+std::unique_ptr<Session> Handshake::CreateSession() const {
   if (ContinuesInPlaintext()) return nullptr;
-  return std::make_unique<Session>(std::move(connection_));
+  WALBD_CHECK(client_secret_ && server_secret_);
+  return options_.is_server ? std::make_unique<Session>(*server_secret_, *client_secret_)
+                            : std::make_unique<Session>(*client_secret_, *server_secret_);
+}
+
+// OpenSSL exports traffic secrets only as the lines of a key log: "LABEL CLIENT_RANDOM SECRET".
+void Handshake::RecordSecret(const SSL* connection, const char* line) {
+  auto& self = *static_cast<Handshake*>(SSL_get_app_data(connection));
+  const std::string_view text(line);
+  const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_clients && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  TrafficSecret& secret = (is_clients ? self.client_secret_ : self.server_secret_).emplace();
+  size_t size = 0;
+  WALBD_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + text.rfind(' ') + 1,
+                                    '\0') == 1 &&
+              size == secret.size());
+}
+
+Role Handshake::GetPeerRole() const {
+  WALBD_CHECK(peer_role_.has_value());
+  return *peer_role_;
 }
 
 int Handshake::VerifyPeer(int is_verified, X509_STORE_CTX* verification) {
@@ -148,10 +155,8 @@ Result<bool> Handshake::HandleFailure(int result) const {
     return MakeError(ErrorCode::kUnavailable, "the TLS handshake failed: {}",
                      std::generic_category().message(error_number != 0 ? error_number : EPROTO));
   }
-  if (IsCertificateAlert(ERR_GET_REASON(ERR_peek_error()))) {
-    return MakeError(ErrorCode::kPermissionDenied, "the peer refused this side's certificate: {}",
-                     TakeOpenSslError());
-  }
+  const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
+  if (alert >= 0 && alert <= UINT8_MAX) return std::unexpected(DescribeAlert(alert));
   return MakeError(ErrorCode::kUnavailable, "the TLS handshake failed: {}", TakeOpenSslError());
 }
 

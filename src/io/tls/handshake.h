@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "io/file_descriptor.h"
@@ -34,10 +33,11 @@ class Handshake {
   Result<bool> Advance();
 
   // These follow completion. The session is null if the connection continues in plaintext.
-  Role GetPeerRole() const { return peer_role_.value(); }
-  std::unique_ptr<Session> TakeSession();
+  Role GetPeerRole() const;
+  std::unique_ptr<Session> CreateSession() const;
 
  private:
+  static void RecordSecret(const SSL* connection, const char* line);
   static int VerifyPeer(int is_verified, X509_STORE_CTX* verification);
   static int SelectProtocol(SSL* connection, const uint8_t** selected, uint8_t* selected_size,
                             const uint8_t* offered, unsigned offered_size, void* unused);
@@ -50,6 +50,8 @@ class Handshake {
   SslPointer connection_;
   std::string protocols_;  // In ALPN's wire format, in order of preference.
   std::optional<Role> peer_role_;
+  std::optional<TrafficSecret> client_secret_;
+  std::optional<TrafficSecret> server_secret_;
 };
 
 }  // namespace walbd::tls

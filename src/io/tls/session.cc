@@ -1,126 +1,183 @@
 #include "io/tls/session.h"
 
+#include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <cstring>
+#include <memory>
+#include <system_error>
 #include <utility>
-
-#include "io/system_error.h"
 
 namespace walbd::tls {
 namespace {
 
-constexpr size_t kMaxRecordPlaintextSize = 16 * kKiB;
-constexpr size_t kMaxBatchPlaintextSize = 256 * kKiB;
-constexpr size_t kMaxReceiveSize = 72 * kKiB;
+// Bounds what a blocked connection keeps, and the time that one stream takes from an iteration.
+constexpr size_t kMaxBatchRecordCount = 32;
+// One more record is a key update.
+constexpr size_t kScratchSize = (kMaxBatchRecordCount + 1) * kMaxRecordSize;
+constexpr size_t kHandshakeHeaderSize = 4;
+constexpr size_t kMaxHandshakeMessageSize = 64 * kKiB;
 
-// It is empty between calls.
-std::vector<uint8_t>& GetOutput() {
-  thread_local std::vector<uint8_t> output;
-  return output;
+// Holds ciphertext during one call of Send or Receive.
+uint8_t* GetScratch() {
+  thread_local const auto kScratch =
+      std::make_unique_for_overwrite<std::array<uint8_t, kScratchSize>>();
+  return kScratch->data();
 }
 
-int ReadInput(BIO* bio, char* data, size_t size, size_t* read_size) {
-  auto& input = *static_cast<ByteSpan*>(BIO_get_data(bio));
-  *read_size = std::min(size, input.size());
-  std::copy_n(input.data(), *read_size, data);
-  input = input.subspan(*read_size);
-  BIO_set_retry_read(bio);
-  return *read_size != 0 ? 1 : 0;
+size_t ReadBigEndian(ByteSpan bytes) {
+  size_t value = 0;
+  for (const uint8_t byte : bytes) value = value << 8 | byte;
+  return value;
 }
 
-int WriteOutput(BIO* /*bio*/, const char* data, size_t size, size_t* written_size) {
-  const auto* bytes = reinterpret_cast<const uint8_t*>(data);
-  GetOutput().insert(GetOutput().end(), bytes, bytes + size);
-  *written_size = size;
-  return 1;
+std::unexpected<Error> MakeClosedError() {
+  return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
 }
 
-const BIO_METHOD* GetMemoryMethod() {
-  static BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "batch");
-    BIO_meth_set_read_ex(method, ReadInput);
-    BIO_meth_set_write_ex(method, WriteOutput);
-    BIO_meth_set_ctrl(method, [](BIO* /*bio*/, int command, long /*value*/, void* /*data*/) {
-      return command == BIO_CTRL_FLUSH ? 1L : 0L;
-    });
-    return method;
-  }();
-  return kMethod;
+std::unexpected<Error> MakeProtocolError(std::string_view cause) {
+  return MakeError(ErrorCode::kUnavailable, "TLS failed: {}", cause);
+}
+
+std::unexpected<Error> ConvertAlert(ByteSpan alert) {
+  if (alert.size() != 2) return MakeProtocolError("an alert is malformed");
+  if (alert[1] == SSL_AD_CLOSE_NOTIFY) return MakeClosedError();
+  return std::unexpected(DescribeAlert(alert[1]));
 }
 
 }  // namespace
 
-Session::Session(SslPointer connection) : connection_(std::move(connection)) {
-  BIO* bio = BIO_new(GetMemoryMethod());
-  BIO_set_data(bio, &input_);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(connection_.get(), bio, bio);
+Error DescribeAlert(int alert) {
+  const char* text = SSL_alert_desc_string_long(alert);
+  switch (alert) {
+    case SSL_AD_BAD_CERTIFICATE:
+    case SSL_AD_UNSUPPORTED_CERTIFICATE:
+    case SSL_AD_CERTIFICATE_EXPIRED:
+    case SSL_AD_UNKNOWN_CA:
+    case SSL_AD_DECRYPT_ERROR:
+      return {ErrorCode::kPermissionDenied,
+              fmt::format("the peer refused this side's certificate: {}", text)};
+    default:
+      return {ErrorCode::kUnavailable, fmt::format("the peer sent a TLS alert: {}", text)};
+  }
 }
 
 ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plaintext) {
-  std::vector<uint8_t>& output = GetOutput();
-  output.assign(unsent_records_.begin(), unsent_records_.end());
-  if (unsent_plaintext_size_ == 0) {
-    std::array<uint8_t, kMaxRecordPlaintextSize> record;
-    size_t record_size = 0;
-    const auto write_record = [&] {
-      SSL_write(connection_.get(), record.data(), static_cast<int>(record_size));
-      unsent_plaintext_size_ += std::exchange(record_size, 0);
-    };
-    for (const iovec& vector : plaintext) {
-      ByteSpan bytes(static_cast<const uint8_t*>(vector.iov_base), vector.iov_len);
-      while (!bytes.empty() && unsent_plaintext_size_ < kMaxBatchPlaintextSize) {
-        const size_t size = std::min(bytes.size(), record.size() - record_size);
-        std::copy_n(bytes.data(), size, record.data() + record_size);
-        bytes = bytes.subspan(size);
-        record_size += size;
-        if (record_size == record.size()) write_record();
-      }
-    }
-    if (record_size != 0) write_record();
+  const bool is_new_batch = batch_plaintext_size_ == 0;
+  const ByteSpan records =
+      is_new_batch ? SealBatch(plaintext) : ByteSpan(unsent_records_).subspan(unsent_offset_);
+  const ssize_t result =
+      ::send(socket.Get(), records.data(), records.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (result == std::ssize(records)) {
+    unsent_records_ = std::vector<uint8_t>();
+    unsent_offset_ = 0;
+    return static_cast<ssize_t>(std::exchange(batch_plaintext_size_, 0));
   }
-  const ssize_t sent_size =
-      ::send(socket.Get(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   const int error_number = errno;
-  unsent_records_ = std::vector(output.begin() + std::max<ssize_t>(sent_size, 0), output.end());
-  output.clear();
+  const ssize_t sent_size = std::max<ssize_t>(result, 0);
+  if (is_new_batch) {
+    unsent_records_.assign(records.data() + sent_size, records.data() + records.size());
+  } else {
+    unsent_offset_ += sent_size;
+  }
   errno = error_number;
-  if (!unsent_records_.empty()) return std::min<ssize_t>(sent_size, 0);
-  return static_cast<ssize_t>(std::exchange(unsent_plaintext_size_, 0));
+  return std::min<ssize_t>(result, 0);
+}
+
+ByteSpan Session::SealBatch(std::span<const iovec> plaintext) {
+  uint8_t* const begin = GetScratch();
+  uint8_t* end = begin;
+  if (is_key_update_requested_ || sender_.GetRecordCount() >= records_per_key_) {
+    std::array<uint8_t, 5> message = {SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
+    const iovec vector{message.data(), message.size()};
+    GatherReader reader({&vector, 1});
+    end = sender_.Seal(ContentType::kHandshake, reader, message.size(), end);
+    sender_.UpdateKey();
+    is_key_update_requested_ = false;
+  }
+  for (const iovec& vector : plaintext) batch_plaintext_size_ += vector.iov_len;
+  batch_plaintext_size_ = std::min(batch_plaintext_size_, kMaxBatchRecordCount * kMaxContentSize);
+  GatherReader reader(plaintext);
+  for (size_t offset = 0; offset < batch_plaintext_size_; offset += kMaxContentSize) {
+    const size_t size = std::min(batch_plaintext_size_ - offset, kMaxContentSize);
+    end = sender_.Seal(ContentType::kApplicationData, reader, size, end);
+  }
+  return {begin, end};
 }
 
 Status Session::Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext,
                         size_t required_size) {
-  thread_local std::vector<uint8_t> records(kMaxReceiveSize);
-  const ssize_t received_size = ::recv(socket.Get(), records.data(), records.size(), MSG_DONTWAIT);
-  if (received_size == 0)
-    return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
-  if (received_size < 0) {
-    if (errno == EAGAIN || errno == EINTR) return {};
-    return MakeError(ErrorCode::kUnavailable, "{}",
-                     MakeSystemError(errno, "the connection failed").error().message);
+  // No more ciphertext is read than there is room for plaintext.
+  const std::span<uint8_t> space = plaintext.PrepareSpace(required_size, kMaxRecordSize);
+  uint8_t* const begin = GetScratch();
+  uint8_t* const end = std::copy_n(partial_record_.data(), partial_record_.size(), begin);
+  const ssize_t received_size =
+      ::recv(socket.Get(), end, std::min(space.size(), kScratchSize) - partial_record_.size(),
+             MSG_DONTWAIT);
+
+  Status status;
+  uint8_t* output = space.data();
+  if (received_size > 0) {
+    ByteSpan records(begin, end + received_size);
+    status = OpenRecords(records, output);
+    partial_record_ = std::vector(records.data(), records.data() + records.size());
+  } else if (received_size == 0) {
+    status = MakeClosedError();
+  } else if (errno != EAGAIN && errno != EINTR) {
+    status = MakeError(ErrorCode::kUnavailable, "the connection failed: {}",
+                       std::generic_category().message(errno));
   }
-  input_ = ByteSpan(records).first(received_size);
-  const std::span<uint8_t> space = plaintext.PrepareSpace(
-      std::max(required_size, plaintext.GetSize() + input_.size() + kMaxRecordPlaintextSize));
-  size_t size = 0;
-  for (size_t read_size = 0;
-       SSL_read_ex(connection_.get(), space.data() + size, space.size() - size, &read_size) == 1;) {
-    size += read_size;
+  plaintext.Commit(output - space.data());
+  return status;
+}
+
+Status Session::OpenRecords(ByteSpan& records, uint8_t*& output) {
+  while (records.size() >= kRecordHeaderSize) {
+    const size_t size = kRecordHeaderSize + ReadBigEndian(records.subspan(3, 2));
+    if (records[0] != std::to_underlying(ContentType::kApplicationData) || size < kRecordOverhead ||
+        size > kMaxRecordSize) {
+      return MakeProtocolError("a record's header is malformed");
+    }
+    if (records.size() < size) break;
+    const std::optional<RecordCipher::Content> content =
+        receiver_.Open(records.first(size), output);
+    if (!content) return MakeProtocolError("a record is not authentic");
+    records = records.subspan(size);
+    if (content->type == ContentType::kAlert) return ConvertAlert({output, content->size});
+    if (content->type == ContentType::kHandshake) {
+      if (Status handled = HandleHandshakeBytes({output, content->size}); !handled) return handled;
+    } else if (content->type == ContentType::kApplicationData &&
+               partial_handshake_message_.empty()) {
+      output += content->size;
+    } else {
+      return MakeProtocolError("a record has an unexpected content type");
+    }
   }
-  plaintext.Commit(size);
-  unsent_records_.insert(unsent_records_.end(), GetOutput().begin(), GetOutput().end());
-  GetOutput().clear();
-  const int error = SSL_get_error(connection_.get(), 0);
-  if (error == SSL_ERROR_WANT_READ) return {};
-  if (error == SSL_ERROR_ZERO_RETURN) {
-    return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
+  return {};
+}
+
+Status Session::HandleHandshakeBytes(ByteSpan bytes) {
+  std::vector<uint8_t> buffer = std::exchange(partial_handshake_message_, {});
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+  ByteSpan unread(buffer);
+  while (unread.size() >= kHandshakeHeaderSize) {
+    const size_t size = kHandshakeHeaderSize + ReadBigEndian(unread.subspan(1, 3));
+    if (size > kMaxHandshakeMessageSize) return MakeProtocolError("a message is too large");
+    if (unread.size() < size) break;
+    // A key update has one byte, and ends its record.
+    if (unread[0] == SSL3_MT_KEY_UPDATE && size == kHandshakeHeaderSize + 1 &&
+        size == unread.size() && unread.back() <= SSL_KEY_UPDATE_REQUESTED) {
+      receiver_.UpdateKey();
+      is_key_update_requested_ |= unread.back() == SSL_KEY_UPDATE_REQUESTED;
+    } else if (unread[0] != SSL3_MT_NEWSESSION_TICKET) {
+      return MakeProtocolError("an unexpected message follows the handshake");
+    }
+    unread = unread.subspan(size);
   }
-  return MakeError(ErrorCode::kUnavailable, "TLS failed: {}", TakeOpenSslError());
+  partial_handshake_message_.assign(unread.begin(), unread.end());
+  return {};
 }
 
 }  // namespace walbd::tls

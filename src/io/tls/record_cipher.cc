@@ -1,0 +1,136 @@
+#include "io/tls/record_cipher.h"
+
+// Its old names, such as SHA1, collide with those of OpenSSL.
+#define NO_COMPAT_IMB_API_053
+#include <intel-ipsec-mb.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/check.h"
+#include "io/tls/openssl.h"
+
+namespace walbd::tls {
+namespace {
+
+constexpr size_t kKeySize = 16;
+constexpr uint8_t kLegacyVersionByte = 3;
+
+// The table of functions for this CPU. They keep no state in it, so all threads share it.
+IMB_MGR* GetFunctions() {
+  static const Owned<IMB_MGR, free_mb_mgr> kManager = [] {
+    Owned<IMB_MGR, free_mb_mgr> manager(alloc_mb_mgr(0));
+    WALBD_CHECK(manager != nullptr);
+    init_mb_mgr_auto(manager.get(), nullptr);
+    WALBD_CHECK(imb_get_errno(manager.get()) == 0);
+    return manager;
+  }();
+  return kManager.get();
+}
+
+// HKDF-Expand-Label with an empty context. The output fits one HMAC.
+template <size_t kSize>
+std::array<uint8_t, kSize> ExpandLabel(const TrafficSecret& secret, std::string_view label) {
+  static_assert(kSize <= sizeof(TrafficSecret));
+  const std::string full_label = "tls13 " + std::string(label);
+  const std::string input =
+      std::string{0, kSize, static_cast<char>(full_label.size())} + full_label + std::string{0, 1};
+  TrafficSecret digest{};
+  WALBD_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
+                   reinterpret_cast<const uint8_t*>(input.data()), input.size(), digest.data(),
+                   nullptr) != nullptr);
+  std::array<uint8_t, kSize> output{};
+  std::copy_n(digest.begin(), kSize, output.begin());
+  return output;
+}
+
+}  // namespace
+
+struct RecordCipher::ExpandedKey {
+  alignas(64) gcm_key_data data;
+};
+
+ByteSpan GatherReader::Read(size_t max_size) {
+  const iovec& vector = vectors_.front();
+  const ByteSpan bytes(static_cast<const uint8_t*>(vector.iov_base) + offset_,
+                       std::min(vector.iov_len - offset_, max_size));
+  offset_ += bytes.size();
+  if (offset_ == vector.iov_len) {
+    vectors_ = vectors_.subspan(1);
+    offset_ = 0;
+  }
+  return bytes;
+}
+
+RecordCipher::RecordCipher(const TrafficSecret& secret)
+    : secret_(secret), key_(std::make_unique<ExpandedKey>()) {
+  DeriveKey();
+}
+
+RecordCipher::~RecordCipher() {
+  OPENSSL_cleanse(secret_.data(), secret_.size());
+  OPENSSL_cleanse(key_.get(), sizeof(ExpandedKey));
+}
+
+void RecordCipher::UpdateKey() {
+  secret_ = ExpandLabel<sizeof(TrafficSecret)>(secret_, "traffic upd");
+  DeriveKey();
+}
+
+uint8_t* RecordCipher::Seal(ContentType type, GatherReader& content, size_t size, uint8_t* output) {
+  WALBD_CHECK(size <= kMaxContentSize);
+  const size_t body_size = size + kRecordOverhead - kRecordHeaderSize;
+  const std::array<uint8_t, kRecordHeaderSize> header = {
+      std::to_underlying(ContentType::kApplicationData), kLegacyVersionByte, kLegacyVersionByte,
+      static_cast<uint8_t>(body_size >> 8), static_cast<uint8_t>(body_size)};
+  output = std::copy_n(header.data(), header.size(), output);
+
+  const IMB_MGR* functions = GetFunctions();
+  gcm_context_data context;
+  const auto encrypt = [&](ByteSpan bytes) {
+    functions->gcm128_enc_update(&key_->data, &context, output, bytes.data(), bytes.size());
+    output += bytes.size();
+    return bytes.size();
+  };
+  functions->gcm128_init(&key_->data, &context, TakeNonce().data(), header.data(), header.size());
+  while (size != 0) size -= encrypt(content.Read(size));
+  const uint8_t type_byte = std::to_underlying(type);
+  encrypt({&type_byte, 1});
+  functions->gcm128_enc_finalize(&key_->data, &context, output, kTagSize);
+  return output + kTagSize;
+}
+
+std::optional<RecordCipher::Content> RecordCipher::Open(ByteSpan record, uint8_t* output) {
+  WALBD_CHECK(record.size() >= kRecordOverhead);
+  size_t size = record.size() - kRecordHeaderSize - kTagSize;
+  gcm_context_data context;
+  std::array<uint8_t, kTagSize> tag{};
+  GetFunctions()->gcm128_dec(&key_->data, &context, output, &record[kRecordHeaderSize], size,
+                             TakeNonce().data(), record.data(), kRecordHeaderSize, tag.data(),
+                             tag.size());
+  if (CRYPTO_memcmp(tag.data(), record.last(kTagSize).data(), kTagSize) != 0) return std::nullopt;
+  while (size != 0 && output[size - 1] == 0) --size;  // Padding.
+  if (size == 0) return std::nullopt;
+  return Content{static_cast<ContentType>(output[size - 1]), size - 1};
+}
+
+void RecordCipher::DeriveKey() {
+  GetFunctions()->gcm128_pre(ExpandLabel<kKeySize>(secret_, "key").data(), &key_->data);
+  initialization_vector_ = ExpandLabel<sizeof(Nonce)>(secret_, "iv");
+  record_count_ = 0;
+}
+
+RecordCipher::Nonce RecordCipher::TakeNonce() {
+  Nonce nonce = initialization_vector_;
+  for (size_t index = 0; index < sizeof(record_count_); ++index) {
+    nonce[nonce.size() - 1 - index] ^= static_cast<uint8_t>(record_count_ >> (8 * index));
+  }
+  ++record_count_;
+  return nonce;
+}
+
+}  // namespace walbd::tls
