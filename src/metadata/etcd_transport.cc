@@ -12,6 +12,8 @@ namespace {
 
 // A handshake waits for the others that the two processes have begun.
 constexpr Duration kMaxConnectTimeout = 3s;
+// Until each endpoint has had one turn, so that a command loses little time on a silent member.
+constexpr Duration kFirstConnectTimeout = 500ms;
 constexpr Duration kStreamCheckInterval = 1s;
 
 std::string GetMethodPath(const char* method) { return fmt::format("/etcdserverpb.{}", method); }
@@ -56,6 +58,7 @@ Result<std::unique_ptr<EtcdTransport>> EtcdTransport::Create(EventLoop& loop,
 
 Task<Result<std::string>> EtcdTransport::Call(const char* method, std::string request,
                                               Resend resend) {
+  const size_t max_attempt_count = addresses_.size() + CountUntriedEndpoints();
   for (size_t attempt = 1;; ++attempt) {
     const uint64_t failover_count = failover_count_;
     bool was_sent = false;
@@ -64,7 +67,7 @@ Task<Result<std::string>> EtcdTransport::Call(const char* method, std::string re
     const Error error = RefineError(std::move(reply.error()));
     const bool is_endpoint_faulty = IsTransient(error) || !was_sent;
     if (is_endpoint_faulty) FailOver(failover_count);
-    if (!is_endpoint_faulty || attempt == addresses_.size() ||
+    if (!is_endpoint_faulty || attempt == max_attempt_count ||
         (resend == Resend::kIfUnsent && was_sent)) {
       co_return std::unexpected(AddEndpoint(failover_count, error));
     }
@@ -75,8 +78,7 @@ Task<Result<std::string>> EtcdTransport::CallOnce(const char* method, const std:
                                                   bool& was_sent) {
   const TimePoint deadline = loop_.GetTime() + request_timeout_;
   const std::shared_ptr<GrpcConnection> connection = GetConnection();
-  const Status ready =
-      co_await connection->WaitUntilReady(std::min(request_timeout_, kMaxConnectTimeout));
+  const Status ready = co_await connection->WaitUntilReady(GetConnectTimeout());
   if (!ready) co_return std::unexpected(ready.error());
   GrpcCall call(*connection, GetMethodPath(method), request);
   was_sent = !call.GetStatus();
@@ -96,7 +98,7 @@ Task<Error> EtcdTransport::CallStreaming(const char* method, std::string request
                                          MessageHandler on_message) {
   const uint64_t failover_count = failover_count_;
   const std::shared_ptr<GrpcConnection> connection = GetConnection();
-  const Status ready = co_await connection->WaitUntilReady(kMaxConnectTimeout);
+  const Status ready = co_await connection->WaitUntilReady(GetConnectTimeout());
   if (!ready) {
     FailOver(failover_count);
     co_return AddEndpoint(failover_count, ready.error());
@@ -123,6 +125,16 @@ std::shared_ptr<GrpcConnection> EtcdTransport::GetConnection() {
   connection_ =
       std::make_shared<GrpcConnection>(loop_, std::move(stream), address, std::move(metadata));
   return connection_;
+}
+
+size_t EtcdTransport::CountUntriedEndpoints() const {
+  return addresses_.size() == 1 ? 0
+                                : addresses_.size() - std::min(addresses_.size(), failover_count_);
+}
+
+Duration EtcdTransport::GetConnectTimeout() const {
+  return std::min(request_timeout_,
+                  CountUntriedEndpoints() != 0 ? kFirstConnectTimeout : kMaxConnectTimeout);
 }
 
 void EtcdTransport::FailOver(uint64_t failover_count) {

@@ -38,7 +38,8 @@ class EtcdTransport {
 
   EventLoop& GetLoop() const { return loop_; }
 
-  // `method` is "SERVICE/METHOD" of the package etcdserverpb. It tries each endpoint at most once.
+  // `method` is "SERVICE/METHOD" of the package etcdserverpb. It tries each endpoint once with the
+  // full timeout, at most.
   Task<Result<std::string>> Call(const char* method, std::string request, Resend resend);
   // Delivers messages until the call fails or the transport moves to another endpoint.
   Task<Error> CallStreaming(const char* method, std::string request, MessageHandler on_message);
@@ -51,6 +52,9 @@ class EtcdTransport {
   std::shared_ptr<GrpcConnection> GetConnection();
   Task<Result<std::string>> CallOnce(const char* method, const std::string& request,
                                      bool& was_sent);
+  // Counts the endpoints that the transport has never left, if it has a choice.
+  size_t CountUntriedEndpoints() const;
+  Duration GetConnectTimeout() const;
   // Moves on, unless another call has done so since `failover_count`.
   void FailOver(uint64_t failover_count);
   const std::string& GetAddress(uint64_t failover_count) const {

@@ -194,8 +194,11 @@ Status StopLocalCluster(const fs::path& directory) {
   const DevProcesses processes = ListDevProcesses(*layout);
   std::ranges::for_each(processes.etcd, ResumeProcess);  // The others publish their final state.
   Status status;
-  for (const auto* stage : {&processes.clients, &processes.nodes, &processes.etcd}) {
-    if (const Status stopped = StopProcesses(*stage); !stopped) status = stopped;
+  std::vector<std::span<const ProcessSpec>> stages = {processes.clients, processes.nodes};
+  // etcd's leader waits 7 s for a successor that is stopping too.
+  for (const ProcessSpec& member : processes.etcd) stages.emplace_back(&member, 1);
+  for (const std::span<const ProcessSpec> stage : stages) {
+    if (const Status stopped = StopProcesses(stage); !stopped) status = stopped;
   }
   return status;
 }

@@ -62,6 +62,9 @@ class Network:
     def list_hosts(self) -> list[str]:
         return list(self._hosts)
 
+    def get_address(self, name: str) -> str:
+        return self._hosts[name].address
+
     def drop_packets(self, sources: Iterable[str], destinations: Iterable[str]) -> None:
         """Silently drops the packets of one direction."""
         addresses = ", ".join(self._hosts[source].address for source in sources)
