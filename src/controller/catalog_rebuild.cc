@@ -4,10 +4,10 @@
 #include <array>
 #include <map>
 #include <set>
-#include <tuple>
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "metadata/batching_store.h"
 #include "metadata/concurrency.h"
 #include "metadata/keys.h"
 
@@ -198,7 +198,8 @@ std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
 
 Task<Result<std::vector<UnrecordedVolume>>> RebuildCatalog(ClusterAccess cluster,
                                                            RebuildOptions options) {
-  CatalogRebuilder rebuilder(cluster, std::move(options));
+  BatchingStore batching_store(cluster.metadata);
+  CatalogRebuilder rebuilder({batching_store, cluster.stores}, std::move(options));
   co_return co_await rebuilder.Run();
 }
 

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.cluster import MIB
+from harness.disks import copy_store
 
 VOLUME_SIZE = 32 * MIB
 
@@ -125,6 +126,25 @@ def test_catalog_is_rebuilt_after_etcd_has_lost_its_data(cluster, create_volume)
     assert "Restored 0 of 0" in cluster.run("catalog", "rebuild").stdout
     check_uninterrupted(volumes, loads)
     volumes[0].assert_undamaged()
+
+
+@pytest.mark.cluster_options(store_size="384M")
+def test_old_disk_without_room_for_a_second_copy_heals(cluster, create_volume, directory):
+    volume = create_volume(size=200 * MIB)
+    load = volume.start_writes()
+    cluster.wait_until(lambda: cluster.get_statistic("node0", "allocated_bytes") >= volume.size,
+                       "the whole volume is allocated")
+    cluster.stop("node0")
+    copy_store(cluster.get_store_path("node0"), directory / "old.img")
+    cluster.start("node0")
+    load.wait_for_writes(4 * MIB)
+    cluster.kill("node0")
+    copy_store(directory / "old.img", cluster.get_store_path("node0"))
+    cluster.start("node0")
+    volume.wait_until_healthy()
+    assert "is built in the blocks of suspect replica" in cluster.read_log("node0")
+    check_uninterrupted([volume], [load])
+    volume.check_without_node("node1")
 
 
 def test_second_node_of_one_name_is_refused(new_cluster):
