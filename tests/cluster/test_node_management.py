@@ -151,7 +151,7 @@ def test_second_node_of_one_name_is_refused(new_cluster):
     new_cluster.configure(nodes=4)
     with new_cluster.edit_config("node3") as config:
         config["node"]["name"] = "node0"
-    new_cluster.start("etcd0", "node0")
+    new_cluster.start("etcd0", "controller0", "node0")
     store = new_cluster.get_store_status("node0")["id"]
     assert new_cluster.run_dev("start", "node3", check=False).returncode == 1
     assert "node name node0 is used by the running node" in new_cluster.read_log("node3")
