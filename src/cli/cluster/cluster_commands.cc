@@ -50,6 +50,10 @@ void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
   AddSizeOption(command, "--journal-size", issue.journal_size, "Journal size of each store");
   command.add_option("--rack", issue.rack, "Rack of the nodes");
   command.add_option("--socket", issue.socket_path, "Unix socket of a gateway")->type_name("PATH");
+  command
+      .add_option("--vhost-user-directory", issue.vhost_user_directory,
+                  "Directory of a gateway's vhost-user sockets")
+      ->type_name("PATH");
 }
 
 }  // namespace

@@ -67,8 +67,9 @@ Status CheckRoleOptions(const IssueOptions& issue) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "--store, --store-size, --journal-size and --rack apply only to nodes");
   }
-  if (issue.role != Role::kGateway && issue.socket_path) {
-    return MakeError(ErrorCode::kInvalidArgument, "--socket applies only to gateways");
+  if (issue.role != Role::kGateway && (issue.socket_path || issue.vhost_user_directory)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--socket and --vhost-user-directory apply only to gateways");
   }
   if (issue.role == Role::kNode && issue.store_paths.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "a node needs at least one --store");
@@ -97,7 +98,11 @@ std::string FormatGatewaySection(const IssueOptions& issue, const std::string& n
   std::string addresses =
       QuoteForToml(issue.socket_path ? "unix:" + *issue.socket_path : kDefaultNbdAddress);
   if (address) addresses += ", " + QuoteForToml(FormatHostPort(address->host, address->port));
-  return fmt::format("\n[gateway]\nname = \"{}\"\nlisten = [{}]\n", name, addresses);
+  std::string text = fmt::format("\n[gateway]\nname = \"{}\"\nlisten = [{}]\n", name, addresses);
+  if (issue.vhost_user_directory) {
+    text += fmt::format("vhost_user_directory = {}\n", QuoteForToml(*issue.vhost_user_directory));
+  }
+  return text;
 }
 
 // Returns the address of a holder that is a server. A node's host defaults to its name.

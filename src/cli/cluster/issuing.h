@@ -30,6 +30,7 @@ struct IssueOptions {
   std::optional<std::string> rack;
   // For gateways.
   std::optional<std::string> socket_path;
+  std::optional<std::string> vhost_user_directory;
 };
 
 // `etcd_members` are "HOST" or "HOST:PORT".
