@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cstdlib>
+#include <memory>
 #include <utility>
 
 #include "cli/files.h"
@@ -14,7 +15,25 @@ constexpr int kUsageExitCode = 2;
 
 }  // namespace
 
+std::string HelpFormatter::make_option_opts(const CLI::Option* option) const {
+  if (option->get_items_expected_max() == 0) return "";
+  // CLI11 appends each validator's description to the type name, after a colon.
+  std::string type = option->get_type_name();
+  if (const size_t choices_index = type.find(":{"); choices_index != std::string::npos) {
+    type.erase(0, choices_index + 1);
+  } else if (type.starts_with("UINT") || type.starts_with("INT") || type.starts_with("FLOAT")) {
+    type = "N";
+  } else if (option->get_positional()) {
+    type.clear();
+  }
+  std::string text = type.empty() ? "" : " " + type;
+  if (!option->get_default_str().empty()) text += "=" + option->get_default_str();
+  if (option->get_required() && !option->get_positional()) text += " (required)";
+  return text;
+}
+
 CommandLine::CommandLine() : root_("Replicated block storage for virtual machines", "walbd") {
+  root_.formatter(std::make_shared<HelpFormatter>());
   root_.set_version_flag("--version", "walbd " WALBD_VERSION);
   root_.require_subcommand(0, 1);
   root_.failure_message([](const CLI::App*, const CLI::Error& error) {

@@ -12,6 +12,12 @@
 
 namespace walbd {
 
+// Shows an option's value as "N", "{first,second}" or its own type name, followed by its default.
+class HelpFormatter final : public CLI::Formatter {
+ public:
+  std::string make_option_opts(const CLI::Option* option) const override;
+};
+
 // The subcommand tree of the executable. Each command registers itself in a function such as
 //
 //   void AddExampleCommand(CommandLine& command_line) {

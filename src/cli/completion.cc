@@ -12,7 +12,7 @@ namespace {
 
 // An option or a positional argument is recognized by its name or its type name, ignoring case. A
 // positional argument NAME has the kind of its top-level command.
-constexpr std::array<std::pair<std::string_view, ValueKind>, 8> kKindsByName{{
+constexpr auto kKindsByName = std::to_array<std::pair<std::string_view, ValueKind>>({
     {"volume", ValueKind::kVolume},
     {"node", ValueKind::kNode},
     {"gateway", ValueKind::kGateway},
@@ -20,8 +20,9 @@ constexpr std::array<std::pair<std::string_view, ValueKind>, 8> kKindsByName{{
     {"file", ValueKind::kPath},
     {"path", ValueKind::kPath},
     {"dir", ValueKind::kPath},
+    {"image", ValueKind::kPath},
     {"volumes", ValueKind::kVolume},
-}};
+});
 
 ValueKind GetValueKind(const CLI::App& command, const CLI::Option& option) {
   std::string name = option.get_single_name();

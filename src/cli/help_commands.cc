@@ -84,7 +84,7 @@ std::string EscapeRoff(const std::string& text) {
 
 void PrintManualEntry(const CLI::App& command, const std::string& path) {
   fmt::print(".SS \"{}\"\n{}.\n", EscapeRoff(path), EscapeRoff(command.get_description()));
-  const CLI::Formatter formatter;
+  const HelpFormatter formatter;
   for (const CLI::Option* option : command.get_options()) {
     const bool is_common = option->check_lname("help") || option->check_lname("config");
     if (is_common && command.get_parent() != nullptr) continue;
