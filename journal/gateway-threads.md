@@ -30,8 +30,43 @@ fails or takes over 250 ms does it use the layout of the attached volume. An att
 closed as deleted only on the evidence of a tombstone: a missing record may mean that etcd has lost
 its data.
 
-The default of one thread per 8 cores is a judgment, not a measurement: the cores belong to the VMs,
-and each thread has its own store connections, so more threads mean smaller batches.
+## How many threads
+
+No fixed count suits every load. Deep writes to 8 volumes fit on one thread, and four threads spent
+another core on polling for them. Reads and shallow connections saturate four.
+
+| Option | Result |
+|---|---|
+| Move a volume between loops | Not built. Its buffers, timers and client sockets belong to the loop, and its exchanges to that loop's connections, so a move is a drain and a new attach. |
+| Let any thread take any ready loop, from one shared epoll | Not built. It adds a nested wake-up and a system call to every iteration. |
+| Keep the loops, and move them between threads | Chosen: `LoopPool`. A loop has no thread affinity, so a move is two vector operations. |
+
+The first idea for the signal was utilization. It is useless: with batching, a thread is nearly
+always busy, whatever the load. The pool instead computes how long an event waits for the thread (the
+sum of the squared round times, over twice the elapsed time) and compares that with the latency of
+the requests. A thread splits when the wait exceeds an eighth of it for 15 ms. On one thread the
+ratio was 0.05 to 0.15 for deep writes, 0.12 for reads and 0.25 for 200 shallow volumes. The first
+version split after a single 10 ms period, and hardly ever merged again.
+
+A thread whose requests take over 600 µs anyway does not poll. It sleeps for a twelfth of that
+latency without waiting on its sockets, so no sender pays for waking it.
+
+Runs of 2 s on a quiet 32-core VM with tmpfs. Rates vary by 12%; the cores are steadier.
+
+| Gateway | 8 volumes at depth 32: writes/s (gateway cores) | 200 volumes at depth 1 |
+|---|--:|--:|
+| 4 fixed threads | 170,000, 177,000 (2.2) | 126,000 (4.0) |
+| 8 loops in a pool | 186,000, 202,000, 190,000 (1.8) | 102,000, 111,000, 109,000 (3.9) |
+| The same, sleeping for 1/12 of the latency (chosen) | 183,000, 173,000, 160,000 (1.55) | 103,000, 109,000, 99,000 (3.2) |
+| The same, 1/6 | 188,000, 189,000, 199,000 (1.6) | 100,000, 115,000, 99,000 (3.0) |
+| The same, splitting only at half of the latency | 181,000, 193,000, 181,000, 172,000 (1.2) | |
+| 1 loop | 189,000, 161,000, 190,000 (1.0) | |
+
+A threshold of one half gives the most writes per core, but would leave the 200 volumes on one
+saturated thread. Eight loops cost more than one even on one thread, because each has its own store
+connections and so smaller batches; the stores pay for that too, about 10% at depth 1. Polling
+several loops adds about 5 µs to a depth-1 write. The pool is kept because one default now serves
+every row: reads went from 842,000/s with the old default to 1,337,000.
 
 ## Cost per request
 

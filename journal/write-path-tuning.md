@@ -63,8 +63,7 @@ not much larger than the journal.
 One thread can feed three saturated stores. Four each run out of work between the stores' replies,
 and pay for that by polling or by wake-ups of about 30 µs: with polling off they still used 1.8
 cores. But reads and shallow connections saturate four threads (842,000 reads/s, and 1,379,000 with
-eight), so no fixed count suits both. The next thing to try is to run several event loops on one
-thread, and to move a loop to a thread of its own only when that one is saturated.
+eight), so no fixed count suits both. [gateway-threads.md](gateway-threads.md) has the outcome.
 
 In a store, the kernel now takes two thirds of the time, mostly for its two copies into tmpfs and
 the page lookups for them. No function of walbd is above 1.1%.
@@ -74,3 +73,17 @@ the page lookups for them. No function of walbd is above 1.1%.
 By reading, not by measurement: a snapshot encodes every extent mapping and the whole change record in
 one step, and a 64 MiB round is sorted in one step. Both grow past a millisecond with large volumes
 or a long absence of a peer.
+
+## What is left
+
+On one gateway thread, 84% of the time is in `sendmsg` and `recv`. In a store, about 70% is in the
+kernel, and no function of walbd is above 2%. A write is copied 13 times by the kernel, and its CPU
+time is about 21 µs, so 50,000 writes/s per core needs a copy to go. Three ways were considered and not built:
+
+| Way | Estimated gain | Why not |
+|---|--:|---|
+| Map the tmpfs file | 1.8 µs per store | It helps only a medium that is not durable ([device-io.md](device-io.md)). |
+| `vmsplice` the payload to the three sockets | 1.5 µs in the gateway | Between hosts, each copy is encrypted separately. |
+| Flush on a second thread | A third more writes per store, and fewer per core | A second store on the node does the same. |
+
+Huge pages for the heap were tried again, on three rows, with no effect outside the noise.
