@@ -59,6 +59,15 @@ Task<> DropDeletedVolumes(Catalog& catalog, std::vector<VolumeStatus>& volumes) 
   std::erase_if(volumes, [](const VolumeStatus& volume) { return !IsListed(volume.record); });
 }
 
+// The handshakes then run on their own thread while this one lists the volumes.
+Task<> OpenStoreConnections(ClusterAccess cluster) {
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return;
+  for (const auto& [store_id, location] : topology->GetStores()) {
+    if (location.record.failure.empty()) cluster.stores.OpenConnection(location.record.store);
+  }
+}
+
 }  // namespace
 
 Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name) {
@@ -73,6 +82,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   if (!controller_name) co_return std::unexpected(controller_name.error());
   auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
+  co_await OpenStoreConnections(cluster);
   // Volumes, then nodes, then stores: each refers only to what the next already has.
   const auto records = co_await catalog.ListVolumes();
   if (!records) co_return std::unexpected(records.error());

@@ -4,15 +4,17 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-
-#include "metadata/concurrency.h"
+#include <optional>
 
 namespace walbd {
 namespace {
 
+// A survey waits this long for the store of a node that holds a lease.
 constexpr Duration kStatusTimeout = 2s;
-// Below the default limit of 1,024 file descriptors.
-constexpr size_t kMaxConcurrentRequests = 768;
+// It also waits this long after each reply. Hundreds of handshakes queue in this process, and the
+// last of them must not count as a store that is down.
+constexpr Duration kTimeoutAfterReply = 400ms;
+constexpr Duration kMaxRequestDuration = 30s;
 constexpr int kMaxConfirmationRounds = 6;
 constexpr int kMaxTransitionRounds = 2;
 constexpr Duration kConfirmationBackoff = 40ms;
@@ -60,15 +62,55 @@ absl::flat_hash_set<uint64_t> FindVolumesInTransition(Survey& survey) {
   return volume_ids;
 }
 
-// A connection from before the store's restart fails on first use, so a failure is retried once.
-Task<Result<GetStatusReply>> FetchStatus(StoreClient& client, StoreAddress store,
-                                         GetStatusRequest request) {
-  const TimePoint deadline = client.GetLoop().GetTime() + kStatusTimeout;
-  Result<GetStatusReply> reply = co_await client.Call(store, request, kStatusTimeout);
-  const Duration remaining_time = deadline - client.GetLoop().GetTime();
-  if (reply || remaining_time <= Duration::zero()) co_return reply;
-  co_return co_await client.Call(std::move(store), std::move(request), remaining_time);
-}
+// The requests of one survey. Destroying it cancels those that have not ended.
+class StoreQueries {
+ public:
+  StoreQueries(StoreClient& client, Survey& survey)
+      : client_(client), loop_(client.GetLoop()), survey_(survey), request_ended_(loop_) {}
+
+  void Start(const StoreLocation& location, GetStatusRequest request) {
+    const StoreAddress& store = location.record.store;
+    survey_.replies.insert_or_assign(
+        store.store_id, MakeError(ErrorCode::kTimeout, "store at {}: no reply", store.address));
+    live_request_count_ += location.is_node_live ? 1 : 0;
+    requests_.Spawn(FetchStatus(store, std::move(request), location.is_node_live));
+  }
+
+  Task<> WaitForReplies() {
+    while (requests_.GetTaskCount() > 0 && loop_.GetTime() < GetDeadline()) {
+      co_await request_ended_.Wait(GetDeadline() - loop_.GetTime());
+    }
+  }
+
+ private:
+  TimePoint GetDeadline() const {
+    if (!last_reply_time_) return start_time_ + kStatusTimeout;
+    const TimePoint deadline = *last_reply_time_ + kTimeoutAfterReply;
+    return live_request_count_ > 0 ? std::max(deadline, start_time_ + kStatusTimeout) : deadline;
+  }
+
+  // A connection from before the store's restart fails on first use, so a failure is retried once.
+  Task<> FetchStatus(StoreAddress store, GetStatusRequest request, bool is_node_live) {
+    Result<GetStatusReply> reply = co_await client_.Call(store, request, kMaxRequestDuration);
+    if (!reply) reply = co_await client_.Call(store, std::move(request), kMaxRequestDuration);
+    if (reply) {
+      last_reply_time_ = loop_.GetTime();
+      std::ranges::sort(reply->replicas, {}, &ReplicaStatus::replica_id);
+    }
+    survey_.replies.at(store.store_id) = std::move(reply);
+    live_request_count_ -= is_node_live ? 1 : 0;
+    request_ended_.NotifyAll();
+  }
+
+  StoreClient& client_;
+  EventLoop& loop_;
+  Survey& survey_;
+  const TimePoint start_time_ = loop_.GetTime();
+  std::optional<TimePoint> last_reply_time_;
+  size_t live_request_count_ = 0;  // In flight, to nodes that hold a lease.
+  Condition request_ended_;
+  TaskGroup requests_;
+};
 
 }  // namespace
 
@@ -108,22 +150,13 @@ SurveyRequests RequestMembers(const VolumeLayout& layout) {
 
 Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests) {
   Survey survey;
-  std::vector<StoreAddress> stores;
-  for (const auto& [store_id, request] : requests) {
+  StoreQueries queries(client, survey);
+  for (auto& [store_id, request] : requests) {
     const StoreLocation* location = topology.FindStore(store_id);
     if (location == nullptr || !location->record.failure.empty()) continue;
-    stores.push_back(location->record.store);
-    survey.replies.try_emplace(store_id);
+    queries.Start(*location, std::move(request));
   }
-  const IndexedTask ask_store = [&](size_t index) {
-    const uint64_t store_id = stores[index].store_id;
-    return AssignResult(FetchStatus(client, stores[index], requests.at(store_id)),
-                        survey.replies.at(store_id));
-  };
-  co_await RunConcurrently(client.GetLoop(), stores.size(), kMaxConcurrentRequests, ask_store);
-  for (auto& [store_id, reply] : survey.replies) {
-    if (reply) std::ranges::sort(reply->replicas, {}, &ReplicaStatus::replica_id);
-  }
+  co_await queries.WaitForReplies();
   co_return survey;
 }
 

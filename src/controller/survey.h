@@ -32,7 +32,8 @@ SurveyRequests RequestStatistics(const Topology& topology);
 SurveyRequests RequestMembers(const VolumeLayout& layout);
 
 // Asks the stores concurrently, at their registered addresses, and skips those that are unlisted or
-// have failed. `topology` is read only until the task first suspends.
+// have failed. It gives up on a silent store after 2 s, sooner if its node has no lease, and later
+// while other replies keep arriving. `topology` is read only until the task first suspends.
 Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests);
 
 // A replica that was paused reports kFollowing until it notices that its writer left it behind.

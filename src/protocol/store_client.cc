@@ -107,6 +107,11 @@ StoreClient::StoreClient(EventLoop& loop, uint64_t cluster_id)
 
 StoreClient::~StoreClient() = default;
 
+void StoreClient::OpenConnection(const StoreAddress& store) {
+  ReplyWaiter waiter;
+  const Exchange exchange(*this, store, waiter);  // Its end starts the link's unused timer.
+}
+
 StoreLink& StoreClient::GetLink(const StoreAddress& store) {
   std::unique_ptr<StoreLink>& link = links_[store];
   if (!link) link = std::make_unique<StoreLink>(*this, store);

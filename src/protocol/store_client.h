@@ -25,6 +25,9 @@ class StoreClient {
 
   EventLoop& GetLoop() const { return loop_; }
 
+  // Starts to connect to `store`, so that a call in the next seconds need not wait for that.
+  void OpenConnection(const StoreAddress& store);
+
   // Sends `request` once and returns its reply. A failed connection is kUnavailable. After any
   // error, the store may still execute the request.
   template <typename Request>

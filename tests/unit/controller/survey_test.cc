@@ -1,0 +1,58 @@
+#include "controller/survey.h"
+
+#include "tests/unit/controller/stub_cluster.h"
+
+namespace walbd {
+namespace {
+
+// Each store has a process of its own, so that it can be paused.
+class SurveyTest : public StubClusterTest {
+ protected:
+  static constexpr size_t kStoreCount = 12;
+
+  void SetUp() override {
+    for (size_t index = 0; index < kStoreCount; ++index) {
+      NodeRecord record{.name = fmt::format("node{}", index)};
+      record.stores.push_back({{index + 1, record.name + ":1"}, kTiB});
+      processes_.push_back(&simulation_.CreateProcess(record.name));
+      stores_.emplace_back(*processes_.back(), store_metadata_, record);
+    }
+    simulation_.RunFor(100ms);
+  }
+
+  // Returns the number of stores that answered, and sets `duration_`.
+  size_t CountReplies() {
+    const Topology topology = Await(ReadTopology(metadata_)).value();
+    const TimePoint start_time = loop_.GetTime();
+    const Survey survey = Await(SurveyStores(client_, topology, RequestStatistics(topology)));
+    duration_ = loop_.GetTime() - start_time;
+    EXPECT_EQ(survey.replies.size(), kStoreCount);
+    return std::ranges::count_if(survey.replies,
+                                 [](const auto& reply) { return reply.second.has_value(); });
+  }
+
+  std::vector<sim::Process*> processes_;
+  Duration duration_{};
+};
+
+TEST_F(SurveyTest, WaitsForAsLongAsRepliesKeepArriving) {
+  Duration delay{};
+  for (sim::Process* process : processes_) {
+    process->Pause();
+    simulation_.Schedule(delay += 300ms, [process] { process->Resume(); });
+  }
+  EXPECT_EQ(CountReplies(), kStoreCount);
+  EXPECT_GT(duration_, 3s);
+}
+
+TEST_F(SurveyTest, WaitsLongerForASilentNodeWhileItHoldsALease) {
+  processes_.front()->Pause();
+  EXPECT_EQ(CountReplies(), kStoreCount - 1);
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(duration_), 2s);
+  simulation_.RunFor(kLeaseTimeToLive);
+  EXPECT_EQ(CountReplies(), kStoreCount - 1);
+  EXPECT_LT(duration_, 500ms);
+}
+
+}  // namespace
+}  // namespace walbd
