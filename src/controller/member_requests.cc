@@ -10,7 +10,10 @@ Task<MemberResults> CallMembers(StoreClient& client, std::vector<Member> members
   MemberResults results(members.size());
   const IndexedTask call_member = [&](size_t index) {
     request.replica_id = members[index].replica_id;
-    return AssignResult(client.Call(members[index].store, request, kMutationTimeout),
+    const StoreAddress& store = members[index].store;
+    return AssignResult(std::is_same_v<Request, SetLayoutRequest>
+                            ? CallIdempotent(client, store, request, kMutationTimeout)
+                            : client.Call(store, request, kMutationTimeout),
                         results[index]);
   };
   co_await RunConcurrently(client.GetLoop(), members.size(), members.size(), call_member);

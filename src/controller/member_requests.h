@@ -16,6 +16,16 @@ inline constexpr Duration kMutationTimeout = 10s;
 
 using MemberResults = std::vector<Result<DoneReply>>;
 
+// Like StoreClient::Call, for a request that may be executed twice. A connection from before the
+// store's restart fails on first use, so the request is then sent once more.
+template <typename Request>
+Task<Result<typename Request::Reply>> CallIdempotent(StoreClient& client, StoreAddress store,
+                                                     Request request, Duration timeout) {
+  Result<typename Request::Reply> reply = co_await client.Call(store, request, timeout);
+  if (reply || reply.error().code != ErrorCode::kUnavailable) co_return reply;
+  co_return co_await client.Call(std::move(store), std::move(request), timeout);
+}
+
 // A replica id is sent in one CreateReplicaRequest, ever. A second one could bring back, empty, a
 // replica that has voted and was then lost with an old copy of its disk.
 Task<MemberResults> CreateReplicas(StoreClient& client, std::vector<Member> members,

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "controller/member_requests.h"
+
 namespace walbd {
 namespace {
 
@@ -89,10 +91,9 @@ class StoreQueries {
     return live_request_count_ > 0 ? std::max(deadline, start_time_ + kStatusTimeout) : deadline;
   }
 
-  // A connection from before the store's restart fails on first use, so a failure is retried once.
   Task<> FetchStatus(StoreAddress store, GetStatusRequest request, bool is_node_live) {
-    Result<GetStatusReply> reply = co_await client_.Call(store, request, kMaxRequestDuration);
-    if (!reply) reply = co_await client_.Call(store, std::move(request), kMaxRequestDuration);
+    Result<GetStatusReply> reply =
+        co_await CallIdempotent(client_, store, std::move(request), kMaxRequestDuration);
     if (reply) {
       last_reply_time_ = loop_.GetTime();
       std::ranges::sort(reply->replicas, {}, &ReplicaStatus::replica_id);
