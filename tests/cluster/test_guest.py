@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import random
+import time
 
 import pytest
 
@@ -98,6 +99,9 @@ def test_database_survives_power_cuts_and_gateway_restarts(request, cluster, vol
     guest = boot_guest(initramfs, volume, front_end)
     guest.run("/usr/sbin/mke2fs -q -t ext4 -b 4096 /dev/vda; mount -o discard /dev/vda /mnt")
     database.start_load(guest)
+    # The database's own reads come from the page cache.
+    guest.run("while sleep 0.2; do dd if=/dev/vda of=/dev/null bs=64k count=8 iflag=direct; done "
+              ">/dev/null 2>&1 &")
 
     def wait_for_commits():
         target_count = database.count_commits(guest) + COMMITS_PER_STEP
@@ -118,9 +122,12 @@ def test_database_survives_power_cuts_and_gateway_restarts(request, cluster, vol
         volume.wait_until_healthy()
     guest.assert_no_io_errors()
 
-    # Nothing that is only in the guest's cache, or in any other, may be needed.
     commit_count = database.count_commits(guest)
-    cluster.kill(*NODES, "gateway0")
+    cluster.kill(*NODES)
+    if database.counts_commits_without_io:
+        time.sleep(1)  # Any write that completes now is lost.
+        commit_count = database.count_commits(guest)
+    cluster.kill("gateway0")
     guest.close()
     cluster.start_all()
     guest = boot_guest(initramfs, volume, front_end)

@@ -8,6 +8,7 @@ _POSTGRESQL = "/usr/lib/postgresql/15"
 class SQLite:
     programs = ["sqlite3"]
     data_paths: list[str] = []
+    counts_commits_without_io = True
 
     def start_load(self, guest: Guest) -> None:
         guest.run("""
@@ -37,6 +38,7 @@ class PostgreSQL:
                 for name in ("initdb", "pg_ctl", "pgbench", "postgres", "psql")]
     data_paths = ["/usr/share/postgresql/15", "/usr/share/zoneinfo/UTC",
                   f"{_POSTGRESQL}/lib/dict_snowball.so", f"{_POSTGRESQL}/lib/plpgsql.so"]
+    counts_commits_without_io = False
 
     def start_load(self, guest: Guest) -> None:
         guest.run("mkdir /mnt/data; chown 1000 /mnt/data")
