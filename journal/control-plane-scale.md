@@ -13,9 +13,9 @@ read a summary that a controller wrote earlier.
 lifecycle. `status` and the controller ask the stores, one request per store. A node sends one lease
 renewal every 3.3 s, and one transaction a second while a journal moves.
 
-**The JSON gateway through libcurl**, not gRPC++, whose generated code takes 72 CPU-seconds to
-compile and which runs its own threads. libcurl's sockets sit in an epoll instance that the event
-loop watches. The price is JSON and base64 on both sides, which is what limits a listing.
+**The JSON gateway through libcurl** came first, not gRPC++, whose generated code takes 72 CPU-seconds
+to compile and which runs its own threads. JSON and base64 on both sides limited a listing. Access
+control then required gRPC ([tls-authentication.md](tls-authentication.md)).
 
 **Progress has one key per node, and each store has a pointer to it.** A disk can move to another
 node, so its progress must be found by store id. Scanning all progress keys at start would read

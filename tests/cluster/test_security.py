@@ -278,3 +278,40 @@ def test_nbd_off_loopback_requires_tls(new_cluster, network, create_volume, dire
     assert copied.returncode == 0, copied.stderr
     with open(directory / "copy", "rb") as image:
         assert image.read(8 * MIB + 1) == bytes([90]) * (8 * MIB) + bytes(1)
+
+
+def test_authority_is_replaced_under_load(cluster, volume, directory):
+    """Follows the procedure of docs/security.md."""
+    def restart(*names):
+        for name in names:
+            cluster.stop(name)
+            cluster.start(name)
+            volume.wait_until_healthy()
+
+    new = create_other_cluster(cluster, directory)
+    shutil.copy(cluster.get_config_path(), new)
+    for arguments in (["controller", "controller0"], ["gateway", "gateway0"],
+                      ["node", *NODES, "--store", "unused"]):
+        cluster.run("cluster", "issue", *arguments, "--dir", new)
+    holders = ["", *cluster.list_processes()]
+    old_context = create_client_context(cluster.directory / "cert.pem",
+                                        cluster.directory / "key.pem")
+    load = volume.start_load()
+
+    for holder in holders:
+        with open(cluster.directory / holder / "ca-cert.pem", "a") as trusted:
+            trusted.write((new / "ca-cert.pem").read_text())
+    restart("etcd0")
+    for names in (["cert.pem", "key.pem"], ["ca-cert.pem"]):
+        for holder in holders:
+            for name in names:
+                shutil.copy(new / holder / name, cluster.directory / holder)
+    shutil.copy(new / "ca-key.pem", cluster.directory)  # `dev start` loads the CA.
+    restart("etcd0", "controller0", *NODES)
+
+    load.wait_for_writes(MIB)
+    assert load.get_counter("session_count") == 1
+    volume.check_promises()
+    for address in (get_store_address(cluster, "node0"), ("127.0.0.1", cluster.base_port)):
+        with pytest.raises(ssl.SSLError, match="UNKNOWN_CA|BAD_CERTIFICATE"):
+            call_server(address, old_context)
