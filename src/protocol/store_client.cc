@@ -59,7 +59,8 @@ class StoreLink : private Channel::Handler {
 
   void OnFailed(const Error& error) override {
     const std::unique_ptr<StoreLink> self = RemoveFromClient();
-    const Error described{ErrorCode::kUnavailable,
+    const bool is_refusal = error.code == ErrorCode::kPermissionDenied;
+    const Error described{is_refusal ? error.code : ErrorCode::kUnavailable,
                           fmt::format("store at {}: {}", store_.address, error.message)};
     std::vector<uint64_t> tags;
     tags.reserve(exchanges_.size());

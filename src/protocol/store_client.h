@@ -28,8 +28,9 @@ class StoreClient {
   // Starts to connect to `store`, so that a call in the next seconds need not wait for that.
   void OpenConnection(const StoreAddress& store);
 
-  // Sends `request` once and returns its reply. A failed connection is kUnavailable. After any
-  // error, the store may still execute the request.
+  // Sends `request` once and returns its reply. A failed connection is kUnavailable, or
+  // kPermissionDenied if a certificate or role was refused. After any error, the store may still
+  // execute the request.
   template <typename Request>
   Task<Result<typename Request::Reply>> Call(StoreAddress store, Request request,
                                              Duration timeout) {
