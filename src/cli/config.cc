@@ -31,8 +31,9 @@ void ReadMetricsAddress(TomlReader& table, std::string& output) {
     const Result<Address> address = ParseAddress(text);
     if (!address) return std::unexpected(address.error());
     output = text;
-    if (!address->IsUnix()) return {};
-    return MakeError(ErrorCode::kInvalidArgument, "'{}' must be HOST:PORT", text);
+    // Debian builds prometheus-cpp's HTTP server without IPv6.
+    if (!address->IsUnix() && !address->host.contains(':')) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "'{}' must be HOST:PORT with an IPv4 host", text);
   });
 }
 

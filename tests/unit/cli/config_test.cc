@@ -84,6 +84,7 @@ TEST_F(ConfigTest, ErrorNamesFileLineAndKey) {
       {"threads = 2", "threads = \"2\"", ":16: gateway.threads: expected an integer"},
       {"threads = 2", "threads = 0", ":16: gateway.threads: must be from 1 to 256"},
       {"threads = 2", "threads = ", ":16: "},
+      {"threads = 2", "metrics_listen = \"[::1]:9741\"", ":16: gateway.metrics_listen: '[::1]"},
       {"ratio = 2", "ratio = nan", ":6: node.overcommit_ratio: must be from 1"},
       {"ff00000000000001", "ff000000000000001", ":2: cluster.id: "},
       {"ff00000000000001", "0", ":2: cluster.id: "},
