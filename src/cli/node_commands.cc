@@ -69,9 +69,9 @@ std::string JoinNames(const NodeNames& node_names) {
 
 std::string DescribeDrain(const DrainProgress& progress) {
   if (progress.remaining_replica_count == 0) return "no replica is left";
-  std::string text = fmt::format("{} replicas left, {} being copied ({} to go)",
-                                 progress.remaining_replica_count, progress.moving_replica_count,
-                                 FormatSize(progress.remaining_copy_bytes));
+  std::string text =
+      fmt::format("{} replicas left, {} being copied ({} to go)", progress.remaining_replica_count,
+                  progress.moving_replica_count, FormatSize(progress.remaining_copy_bytes));
   if (!progress.blocker.empty()) text += "; blocked: " + progress.blocker;
   return text;
 }
@@ -158,8 +158,9 @@ Status RunSafeToStop(ClusterClient& client, const NodeArguments& arguments,
     }
   }
   if (blockers->empty()) return {};
-  return MakeError(ErrorCode::kUnavailable, "not safe to stop {}: {} volumes would lose their quorum",
-                   JoinNames(names), blockers->size());
+  return MakeError(ErrorCode::kUnavailable,
+                   "not safe to stop {}: {} volumes would lose their quorum", JoinNames(names),
+                   blockers->size());
 }
 
 using NodeAction = Status (*)(ClusterClient&, const NodeArguments&, const NodeNames&);
@@ -217,8 +218,8 @@ void AddNodeCommands(CommandLine& command_line) {
   AddNodeCommand<RunRemove>(command_line, node, arguments, "remove",
                             "Forget stopped nodes that hold no replica");
 
-  CLI::App& maintenance =
-      *node.add_subcommand("maintenance", "Keep the replicas of nodes in place while they are down");
+  CLI::App& maintenance = *node.add_subcommand(
+      "maintenance", "Keep the replicas of nodes in place while they are down");
   maintenance.require_subcommand(1);
   CLI::App& start = AddNodeCommand<RunMaintenanceStart>(command_line, maintenance, arguments,
                                                         "start", "Start or extend a maintenance");
@@ -228,9 +229,9 @@ void AddNodeCommands(CommandLine& command_line) {
   AddNodeCommand<RunMaintenanceEnd>(command_line, maintenance, arguments, "end",
                                     "End a maintenance");
 
-  CLI::App& safe_to_stop =
-      AddNodeCommand<RunSafeToStop>(command_line, node, arguments, "safe-to-stop",
-                                    "Exit with 0 if every volume keeps its quorum without the nodes");
+  CLI::App& safe_to_stop = AddNodeCommand<RunSafeToStop>(
+      command_line, node, arguments, "safe-to-stop",
+      "Exit with 0 if every volume keeps its quorum without the nodes");
   AddWaitOptions(safe_to_stop, *arguments, "Wait until it is safe");
 }
 

@@ -126,7 +126,8 @@ Status CheckRemovable(const NodeStatus& node, const std::vector<VolumeStatus>& v
   const auto has_answered = [](const StoreStatus& store) { return store.statistics.has_value(); };
   if (!node.is_live && std::ranges::none_of(node.stores, has_answered)) return {};
   return MakeError(ErrorCode::kConflict,
-                   "node {} is running, or its lease has not expired yet; stop it first", node.name);
+                   "node {} is running, or its lease has not expired yet; stop it first",
+                   node.name);
 }
 
 NodeNames ListNodesInMaintenance(const ClusterStatus& status) {

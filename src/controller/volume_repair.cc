@@ -112,8 +112,11 @@ Task<Status> VolumeRepair::Run() {
     }
     if (loop_.GetTime() - progress_time > kProgressTimeout) {
       loop_.CountEvent("controller.repair_stalled");
+      // The learner of a move is no problem of the volume's health.
+      const std::string problem =
+          volume.problem.empty() ? DescribeMember(volume.members.back()) : volume.problem;
       co_return MakeError(ErrorCode::kTimeout, "no progress for {} s: {}", kProgressTimeout / 1s,
-                          step ? volume.problem : step.error().message);
+                          step ? problem : step.error().message);
     }
     co_await Sleep(loop_, poll_interval);
     poll_interval = std::min(poll_interval * 3 / 2, kMaxPollInterval);

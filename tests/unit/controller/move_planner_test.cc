@@ -113,7 +113,7 @@ TEST_F(MovePlannerTest, NewRackOfAFleetIsFilledWithFewMovesAndThenNothingMoves) 
   const double mean_count = 3 * 8000.0 / 140;
   EXPECT_LE(RunUntilConverged(), 20 * mean_count * (1 + kTolerance));
   for (const uint64_t size_bytes : GetReservedBytes()) {
-    EXPECT_NEAR(size_bytes / kVolumeSize, mean_count, mean_count * kTolerance);
+    EXPECT_NEAR(static_cast<double>(size_bytes) / kVolumeSize, mean_count, mean_count * kTolerance);
   }
   EXPECT_EQ(GetMinRackCount(), 3);
 }
@@ -136,7 +136,7 @@ TEST_F(MovePlannerTest, BalanceNeverPutsTwoReplicasInOneRack) {
   }
   EXPECT_GT(RunUntilConverged(), 0);
   EXPECT_EQ(GetMinRackCount(), 3);
-  EXPECT_NEAR(GetReservedBytes().back() / kVolumeSize, 50, 1);
+  EXPECT_NEAR(static_cast<double>(GetReservedBytes().back()) / kVolumeSize, 50, 1);
 }
 
 TEST_F(MovePlannerTest, ReplicasAreSeparatedAsRacksAreAdded) {
