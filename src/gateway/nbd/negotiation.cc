@@ -106,7 +106,7 @@ void Negotiation::StartTls(size_t unread_size) {
 }
 
 Task<> Negotiation::HandleOption(Buffer data) {
-  if (awaits_tls_ && option_ != Option::kAbort) {
+  if (awaits_tls_ && option_ != Option::kAbort && option_ != Option::kStartTls) {
     RefuseWithoutTls();
   } else {
     co_await DispatchOption(std::move(data));

@@ -27,6 +27,8 @@ class Negotiation : private StreamHandler {
   Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, ExportProvider& provider,
               bool requires_tls, Callback<> on_finished);
 
+  bool AwaitsTls() const { return awaits_tls_; }
+
  private:
   enum class State : uint8_t { kReceiving, kHandlingOption, kSendingReplies, kFinished };
 

@@ -21,6 +21,11 @@ void Server::Accept(bool requires_tls, std::unique_ptr<Stream> stream) {
   negotiations_.emplace(
       id, std::make_unique<Negotiation>(loop_, std::move(stream), provider_, requires_tls,
                                         [this, id] { negotiations_.erase(id); }));
+  if (requires_tls) recent_remote_ids_.push_back(id);
+  if (recent_remote_ids_.size() <= kMaxAwaitingTlsCount) return;
+  const auto oldest = negotiations_.find(recent_remote_ids_.front());
+  recent_remote_ids_.pop_front();
+  if (oldest != negotiations_.end() && oldest->second->AwaitsTls()) negotiations_.erase(oldest);
 }
 
 Status ValidateListenAddress(const std::string& address) {

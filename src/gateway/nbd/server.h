@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -17,6 +18,9 @@ namespace walbd::nbd {
 // to that export, and is unaffected by the destruction of the server.
 class Server {
  public:
+  // A client that must start TLS is closed if this many more have connected before it does.
+  static constexpr size_t kMaxAwaitingTlsCount = 1024;
+
   // `provider` outlives the server.
   Server(EventLoop& loop, ExportProvider& provider) : loop_(loop), provider_(provider) {}
   Server(const Server&) = delete;
@@ -32,6 +36,7 @@ class Server {
   ExportProvider& provider_;
   uint64_t next_negotiation_id_ = 0;
   absl::btree_map<uint64_t, std::unique_ptr<Negotiation>> negotiations_;
+  std::deque<uint64_t> recent_remote_ids_;  // Of the last negotiations that required TLS.
   std::vector<std::unique_ptr<Listener>> listeners_;
 };
 

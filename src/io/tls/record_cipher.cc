@@ -12,7 +12,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "io/tls/openssl.h"
 
 namespace walbd::tls {
 namespace {
@@ -20,16 +19,17 @@ namespace {
 constexpr size_t kKeySize = 16;
 constexpr uint8_t kLegacyVersionByte = 3;
 
-// The table of functions for this CPU. They keep no state in it, so all threads share it.
-IMB_MGR* GetFunctions() {
-  static const Owned<IMB_MGR, free_mb_mgr> kManager = [] {
-    Owned<IMB_MGR, free_mb_mgr> manager(alloc_mb_mgr(0));
+// The table of functions for this CPU. They keep no state in it, so all threads share it. It is
+// never freed, because the handshake thread may still be running when the process exits.
+const IMB_MGR* GetFunctions() {
+  static const IMB_MGR* const kManager = [] {
+    IMB_MGR* manager = alloc_mb_mgr(0);
     WALBD_CHECK(manager != nullptr);
-    init_mb_mgr_auto(manager.get(), nullptr);
-    WALBD_CHECK(imb_get_errno(manager.get()) == 0);
+    init_mb_mgr_auto(manager, nullptr);
+    WALBD_CHECK(imb_get_errno(manager) == 0);
     return manager;
   }();
-  return kManager.get();
+  return kManager;
 }
 
 // HKDF-Expand-Label with an empty context. The output fits one HMAC.
