@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/log_entry.h"
-#include "store/checksum_table.h"
+#include "store/checksum_format.h"
 
 namespace walbd {
 

@@ -10,6 +10,10 @@ namespace {
 // Compaction may add this fraction to the bytes that checkpoints write.
 constexpr uint64_t kLogBytesPerCompactionByte = 2;
 constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
+// Recovery reads the whole log, so it is limited to the larger of these. A snapshot has 8 bytes per
+// extent, so a compaction then finds about 70 updates for each delta page.
+constexpr uint64_t kMaxSmallLogSize = 16 * kMiB;
+constexpr uint64_t kLogBytesPerSnapshotByte = 4;
 
 uint64_t GetTotalSize(const BufferList& buffers) {
   uint64_t size = 0;
@@ -130,11 +134,13 @@ void CheckpointLog::ResumeCompaction() {
 }
 
 bool CheckpointLog::NeedsSnapshot() const {
-  const uint64_t compaction_size = snapshot_size_ + table_.CountDirtyPages() * kBlockSize;
+  const uint64_t max_size =
+      std::min(std::max(kLogBytesPerSnapshotByte * snapshot_size_, kMaxSmallLogSize),
+               superblock_.checkpoint_log_size / 8);
   return snapshot_position_ == root_position_ &&
          prepared_position_ - snapshot_position_ - snapshot_size_ >
-             std::clamp(kLogBytesPerCompactionByte * compaction_size, kMinCompactedLogSize,
-                        superblock_.checkpoint_log_size / 8);
+             std::clamp(kLogBytesPerCompactionByte * (snapshot_size_ + table_.GetCompactionSize()),
+                        kMinCompactedLogSize, max_size);
 }
 
 RecordBuilder& CheckpointLog::StartRecord(const Checkpoint& checkpoint) {
@@ -190,8 +196,7 @@ Task<> CheckpointLog::Write(BufferList record) {
 }
 
 Task<> CheckpointLog::Compact(uint64_t snapshot_position) {
-  const uint64_t page_bytes = co_await table_.WriteDirtyPages();
-  written_bytes_ += page_bytes;
+  co_await table_.Compact(written_bytes_);
   co_await device_.Sync();
   co_await WriteRoot(snapshot_position);
   loop_.CountEvent("store.compaction");

@@ -1,106 +1,230 @@
 #include "store/checksum_table.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
-
-#include "base/checksum.h"
 
 namespace walbd {
 namespace {
 
-constexpr size_t kSectorSize = 512;
-constexpr size_t kSectorCount = kBlockSize / kSectorSize;
-constexpr size_t kSectorChecksums = kExtentBlocks / kSectorCount;
-constexpr size_t kSectorBodySize = kSectorChecksums * sizeof(uint32_t);
-// Stands in for the checksums of a damaged sector. Zeros and almost all other data fail it.
-constexpr uint32_t kUnknownChecksum = 1;
-constexpr size_t kMaxPageWrites = 8;
+// More than a delta page holds.
+constexpr size_t kMaxGroupUpdates = 1024;
+// A compaction takes a small share of the device from the flusher.
+constexpr size_t kMaxConcurrentGroups = 8;
+constexpr size_t kGroupsPerSync = 256;
+constexpr uint64_t kWorkPerPage = 64;
 
-void Fill(ChecksumTable::Checksums& checksums, const ChecksumUpdate& update) {
+void Fill(ExtentChecksums& checksums, const ChecksumUpdate& update) {
   std::fill_n(checksums.begin() + update.index, update.count, update.checksum);
+}
+
+Task<> RunAndNotify(Task<> task, Callback<> done) {
+  co_await std::move(task);
+  done();
 }
 
 }  // namespace
 
-ChecksumTable::Page& ChecksumTable::GetPage(uint32_t extent) {
-  const auto [position, is_new] = pages_.try_emplace(extent);
-  if (is_new) position->second.id = ++next_page_id_;
-  return position->second;
+ChecksumTable::ChecksumTable(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                             const StoreStatistics& statistics)
+    : loop_(loop),
+      device_(device),
+      superblock_(superblock),
+      groups_(superblock.GetGroupCount()),
+      pacer_(loop, statistics),
+      delta_page_written_(loop) {}
+
+ChecksumTable::Group& ChecksumTable::GetGroup(uint32_t extent) {
+  std::unique_ptr<Group>& group = groups_[extent / kGroupExtents];
+  if (!group) group = std::make_unique<Group>();
+  return *group;
 }
 
-uint32_t ChecksumTable::ComputeSectorChecksum(uint32_t extent, size_t sector,
-                                              const uint8_t* bytes) const {
-  const auto seed = static_cast<uint32_t>(superblock_.salt + extent * kSectorCount + sector);
-  return ComputeCrc32c({bytes, kSectorBodySize}, seed);
+void ChecksumTable::FillPage(Group& group, const ChecksumUpdate& update) {
+  const size_t slot = update.extent % kGroupExtents;
+  Page& page = *group.pages[slot];
+  Fill(page.checksums, update);
+  if (group.is_loaded[slot]) return;
+  if (update.count == kExtentBlocks) {
+    group.is_loaded[slot] = true;
+    page.known_indexes.reset();
+    return;
+  }
+  for (size_t index = 0; index < update.count; ++index)
+    page.known_indexes->set(update.index + index);
+}
+
+void ChecksumTable::AbsorbUpdates(Group& group) {
+  for (const ChecksumUpdate& update : std::exchange(group.updates, {})) {
+    const size_t slot = update.extent % kGroupExtents;
+    if (!group.pages[slot]) {
+      group.pages[slot] = std::make_unique<Page>();
+      group.pages[slot]->known_indexes = std::make_unique<std::bitset<kExtentBlocks>>();
+    }
+    group.needs_home_write[slot] = true;
+    FillPage(group, update);
+  }
+}
+
+void ChecksumTable::Apply(const ChecksumUpdate& update) {
+  Group& group = GetGroup(update.extent);
+  if (!std::exchange(group.is_dirty, true)) {
+    dirty_groups_.add(update.extent / kGroupExtents);
+    ++dirty_group_count_;
+  }
+  const size_t slot = update.extent % kGroupExtents;
+  if (group.pages[slot]) FillPage(group, update);
+  if (group.needs_home_write[slot]) return;
+  group.updates.push_back(update);
+  if (group.updates.size() == kMaxGroupUpdates) AbsorbUpdates(group);
+}
+
+void ChecksumTable::RemoveExtents(Group& group, ExtentSet extents) {
+  group.is_loaded &= ~extents;
+  group.needs_home_write &= ~extents;
+  for (size_t slot = 0; slot < kGroupExtents; ++slot) {
+    if (extents[slot]) group.pages[slot].reset();
+  }
+  std::erase_if(group.updates, [extents](const ChecksumUpdate& update) {
+    return extents[update.extent % kGroupExtents];
+  });
+}
+
+void ChecksumTable::Remove(uint32_t extent) {
+  RemoveExtents(GetGroup(extent), ExtentSet().set(extent % kGroupExtents));
+}
+
+void ChecksumTable::RemoveAllExcept(const std::vector<bool>& extents) {
+  for (const uint32_t group_index : dirty_groups_) {
+    ExtentSet removed;
+    for (size_t slot = 0; slot < kGroupExtents; ++slot) {
+      const size_t extent = group_index * kGroupExtents + slot;
+      removed[slot] = extent < extents.size() && !extents[extent];
+    }
+    if (removed.any()) RemoveExtents(*groups_[group_index], removed);
+  }
+}
+
+bool ChecksumTable::IsOverwritten(const Group& group, uint32_t extent) {
+  const auto covers_extent = [extent](const ChecksumUpdate& update) {
+    return update.extent == extent && update.count == kExtentBlocks;
+  };
+  return group.is_loaded[extent % kGroupExtents] ||
+         std::ranges::any_of(group.updates, covers_extent) ||
+         std::ranges::any_of(group.compacting_updates, covers_extent);
+}
+
+// A home page is written only while it is loaded, but the delta page may be written at any time.
+Task<> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
+  const Group& group = GetGroup(extent);
+  const uint64_t home_offset = superblock_.GetChecksumPageOffset(extent);
+  const uint64_t delta_offset = superblock_.GetDeltaPageOffset(extent / kGroupExtents);
+  while (!IsOverwritten(group, extent)) {
+    if (group.is_writing) {
+      co_await delta_page_written_.Wait();
+      continue;
+    }
+    const uint32_t write_count = group.write_count;
+    const Buffer home_page = Buffer::Allocate(kBlockSize);
+    const Buffer delta_page = Buffer::Allocate(kBlockSize);
+    OperationCounter reads;
+    device_.Read(home_offset, home_page, reads.Start());
+    device_.Read(delta_offset, delta_page, reads.Start());
+    co_await reads.WaitUntilAtMost(0);
+    if (group.write_count != write_count) continue;
+    loop_.CountEvent("store.checksum_page_loaded");
+    if (!DecodeChecksums(superblock_, extent, home_page, delta_page, checksums))
+      loop_.CountEvent("store.checksum_sector_damaged");
+    break;
+  }
 }
 
 Task<> ChecksumTable::Load(uint32_t extent) {
   if (Find(extent) != nullptr) co_return;
-  const uint64_t page_id = GetPage(extent).id;
-  const Buffer block =
-      co_await device_.ReadOrZero(superblock_.GetChecksumPageOffset(extent), kBlockSize);
-  const auto position = pages_.find(extent);
-  if (position == pages_.end() || position->second.id != page_id || position->second.checksums)
-    co_return;
-  loop_.CountEvent("store.checksum_page_loaded");
-  auto checksums = std::make_unique<Checksums>();
-  for (size_t sector = 0; sector < kSectorCount; ++sector) {
-    const uint8_t* bytes = block.data() + sector * kSectorSize;
-    uint32_t* output = checksums->data() + sector * kSectorChecksums;
-    uint32_t stored_checksum = 0;
-    std::memcpy(&stored_checksum, bytes + kSectorBodySize, sizeof(stored_checksum));
-    if (stored_checksum == ComputeSectorChecksum(extent, sector, bytes)) {
-      std::memcpy(output, bytes, kSectorBodySize);
-    } else {
-      loop_.CountEvent("store.checksum_sector_damaged");
-      std::fill_n(output, kSectorChecksums, kUnknownChecksum);
+  auto page = std::make_unique<Page>();
+  co_await ReadChecksums(extent, page->checksums);
+  if (Find(extent) != nullptr) co_return;
+  Group& group = GetGroup(extent);
+  const size_t slot = extent % kGroupExtents;
+  const auto apply_updates = [&](const std::vector<ChecksumUpdate>& updates) {
+    for (const ChecksumUpdate& update : updates) {
+      if (update.extent == extent) Fill(page->checksums, update);
     }
+  };
+  apply_updates(group.compacting_updates);
+  const Page* partial_page = group.pages[slot].get();
+  for (size_t index = 0; partial_page != nullptr && index < kExtentBlocks; ++index) {
+    if (partial_page->known_indexes->test(index))
+      page->checksums[index] = partial_page->checksums[index];
   }
-  for (const ChecksumUpdate& update : std::exchange(position->second.updates, {}))
-    Fill(*checksums, update);
-  position->second.checksums = std::move(checksums);
+  apply_updates(group.updates);
+  group.pages[slot] = std::move(page);
+  group.is_loaded[slot] = true;
 }
 
-void ChecksumTable::Apply(const ChecksumUpdate& update) {
-  Page& page = GetPage(update.extent);
-  if (!std::exchange(page.is_dirty, true)) dirty_extents_.add(update.extent);
-  if (!page.checksums && update.count == kExtentBlocks) {
-    page.checksums = std::make_unique<Checksums>();
-    page.updates = {};
+Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
+  const uint32_t first_extent = write.group_index * kGroupExtents;
+  Group& group = GetGroup(first_extent);
+  const Buffer old_page =
+      co_await device_.ReadOrZero(superblock_.GetDeltaPageOffset(write.group_index), kBlockSize);
+  group.is_dirty = false;
+  dirty_groups_.remove(write.group_index);
+  --dirty_group_count_;
+  group.compacting_updates = std::exchange(group.updates, {});
+  DeltaPage delta(superblock_, write.group_index, old_page);
+  // Memory repairs what a damaged sector has lost.
+  const ExtentSet extents =
+      delta.Merge(group.compacting_updates, std::exchange(group.needs_home_write, {}) |
+                                                (delta.GetLostExtents() & group.is_loaded));
+  write.delta_page = delta.Encode();
+  for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
+    if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
+    if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+    co_await Load(extent);
+    Future<> written;
+    device_.Write(superblock_.GetChecksumPageOffset(extent),
+                  {EncodeHomePage(superblock_, extent, *Find(extent))},
+                  Device::Durability::kAfterSync, written.MakeCallback());
+    co_await written;
+    ++write.home_page_count;
   }
-  page.checksums ? Fill(*page.checksums, update) : page.updates.push_back(update);
 }
 
-void ChecksumTable::Remove(uint32_t extent) {
-  pages_.erase(extent);
-  dirty_extents_.remove(extent);
+Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
+  Group& group = *groups_[write.group_index];
+  group.is_writing = true;
+  ++group.write_count;
+  Future<> written;
+  device_.Write(superblock_.GetDeltaPageOffset(write.group_index), {write.delta_page},
+                Device::Durability::kAfterSync, written.MakeCallback());
+  co_await written;
+  group.is_writing = false;
+  group.compacting_updates = std::vector<ChecksumUpdate>();
+  delta_page_written_.NotifyAll();
 }
 
-Task<uint64_t> ChecksumTable::WriteDirtyPages() {
-  const Roaring extents = dirty_extents_;
-  OperationCounter writes;
-  uint64_t written_size = 0;
-  for (const uint32_t extent : extents) {
-    co_await writes.WaitUntilAtMost(kMaxPageWrites - 1);
-    if (dirty_extents_.contains(extent)) co_await Load(extent);
-    const Checksums* checksums = Find(extent);
-    if (checksums == nullptr) continue;
-    const Buffer block = Buffer::Allocate(kBlockSize);
-    for (size_t sector = 0; sector < kSectorCount; ++sector) {
-      uint8_t* bytes = block.data() + sector * kSectorSize;
-      std::memcpy(bytes, checksums->data() + sector * kSectorChecksums, kSectorBodySize);
-      const uint32_t checksum = ComputeSectorChecksum(extent, sector, bytes);
-      std::memcpy(bytes + kSectorBodySize, &checksum, sizeof(checksum));
-    }
-    GetPage(extent).is_dirty = false;
-    dirty_extents_.remove(extent);
-    device_.Write(superblock_.GetChecksumPageOffset(extent), {block},
-                  Device::Durability::kAfterSync, writes.Start());
-    written_size += kBlockSize;
+Task<> ChecksumTable::RunForEach(std::vector<GroupWrite>& writes,
+                                 Task<> (ChecksumTable::*step)(GroupWrite&)) {
+  OperationCounter running;
+  for (GroupWrite& write : writes) {
+    co_await running.WaitUntilAtMost(kMaxConcurrentGroups - 1);
+    if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+    tasks_.Spawn(RunAndNotify((this->*step)(write), running.Start()));
   }
-  co_await writes.WaitUntilAtMost(0);
-  co_return written_size;
+  co_await running.WaitUntilAtMost(0);
+}
+
+Task<> ChecksumTable::Compact(uint64_t& written_bytes) {
+  const Roaring group_indexes = dirty_groups_;
+  for (auto next = group_indexes.begin(); next != group_indexes.end();) {
+    std::vector<GroupWrite> writes;
+    for (; next != group_indexes.end() && writes.size() < kGroupsPerSync; ++next)
+      writes.push_back({.group_index = *next});
+    co_await RunForEach(writes, &ChecksumTable::WriteHomePages);
+    co_await device_.Sync();
+    co_await RunForEach(writes, &ChecksumTable::WriteDeltaPage);
+    for (const GroupWrite& write : writes)
+      written_bytes += (write.home_page_count + 1) * kBlockSize;
+  }
 }
 
 }  // namespace walbd

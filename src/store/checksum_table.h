@@ -1,74 +1,108 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <roaring/roaring.hh>
 #include <vector>
 
+#include "store/checksum_format.h"
 #include "store/device_io.h"
-#include "store/superblock.h"
+#include "store/work_pacer.h"
 
 namespace walbd {
 
-// Sets `count` checksums of an extent, starting at `index`.
-struct ChecksumUpdate {
-  uint32_t extent = 0;
-  uint16_t index = 0;
-  uint16_t count = 0;
-  uint32_t checksum = 0;
-
-  static void VisitFields(auto& self, auto& visit) {
-    visit(self.extent, self.index, self.count, self.checksum);
-  }
-};
-
-// The checksum of every block of the allocated extents, in one page per extent. A page is read from
-// its home location on first use. Checkpoints persist the updates, and WriteDirtyPages lets the
-// checkpoint log drop them. Each sector of a page has its own CRC, so a torn page is a mix of valid
-// versions that the updates repair, and a damaged sector makes its blocks fail their checksums.
+// The checksum of every block of the allocated extents, in one page per extent, loaded on first use
+// (journal/checksums.md). A checksum is durable in the first of these that has it:
+//
+//   1. the checkpoint log, until Compact has moved its updates on;
+//   2. the delta page of its group of extents, until that overflows;
+//   3. the extent's home page.
+//
+// Each sector is written atomically and has its own CRC. A sector of a delta page loses an entry
+// only after the home page with that entry has been synced, so every mix of old and new sectors is
+// valid.
 class ChecksumTable {
  public:
-  using Checksums = std::array<uint32_t, kExtentBlocks>;
+  using Checksums = ExtentChecksums;
 
-  ChecksumTable(EventLoop& loop, StoreDevice& device, const Superblock& superblock)
-      : loop_(loop), device_(device), superblock_(superblock) {}
+  ChecksumTable(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                const StoreStatistics& statistics);
 
   // Null if the page is not loaded. The pointer is valid until the extent is removed.
   const Checksums* Find(uint32_t extent) const {
-    const auto page = pages_.find(extent);
-    return page == pages_.end() ? nullptr : page->second.checksums.get();
+    const Group* group = groups_[extent / kGroupExtents].get();
+    if (group == nullptr || !group->is_loaded[extent % kGroupExtents]) return nullptr;
+    return &group->pages[extent % kGroupExtents]->checksums;
   }
-  // Loads the page, unless its extent is removed meanwhile.
+  // Find succeeds when it returns.
   Task<> Load(uint32_t extent);
 
-  // Needs no loaded page.
+  // Needs no loaded page. The first update of a newly allocated extent covers all of it.
   void Apply(const ChecksumUpdate& update);
+  // Frees the memory of an extent that is no longer allocated.
   void Remove(uint32_t extent);
+  // Likewise for each extent with an update that is not yet compacted, if it is not in `extents`.
+  void RemoveAllExcept(const std::vector<bool>& extents);
 
-  uint64_t CountDirtyPages() const { return dirty_extents_.cardinality(); }
-  // Writes the pages that are dirty now, without a sync. Returns the number of bytes.
-  Task<uint64_t> WriteDirtyPages();
+  // An upper bound of what Compact would write.
+  uint64_t GetCompactionSize() const {
+    return dirty_group_count_ * (kGroupExtents + 1) * kBlockSize;
+  }
+  // Writes out the updates so far, without a final sync, and adds the size to `written_bytes`.
+  Task<> Compact(uint64_t& written_bytes);
 
  private:
+  using ExtentSet = std::bitset<kGroupExtents>;
+
   struct Page {
-    std::unique_ptr<Checksums> checksums;
-    std::vector<ChecksumUpdate> updates;  // Applied when the page is loaded.
-    uint64_t id = 0;
-    bool is_dirty = false;
+    Checksums checksums{};
+    // Until the page is loaded, only these checksums are set.
+    std::unique_ptr<std::bitset<kExtentBlocks>> known_indexes;
   };
 
-  Page& GetPage(uint32_t extent);
-  uint32_t ComputeSectorChecksum(uint32_t extent, size_t sector, const uint8_t* bytes) const;
+  // The order of precedence is `updates`, `pages`, `compacting_updates`, and then the disk.
+  struct Group {
+    ExtentSet is_loaded;
+    ExtentSet needs_home_write;  // Such an extent has a page, and nothing in `updates`.
+    bool is_dirty = false;
+    bool is_writing = false;  // The delta page is being written.
+    uint32_t write_count = 0;
+    std::vector<ChecksumUpdate> updates;
+    std::vector<ChecksumUpdate> compacting_updates;
+    std::array<std::unique_ptr<Page>, kGroupExtents> pages;
+  };
+
+  struct GroupWrite {
+    uint32_t group_index = 0;
+    Buffer delta_page;
+    uint32_t home_page_count = 0;
+  };
+
+  Group& GetGroup(uint32_t extent);
+  static void FillPage(Group& group, const ChecksumUpdate& update);
+  // Moves the group's updates into pages, which bounds their number.
+  static void AbsorbUpdates(Group& group);
+  static void RemoveExtents(Group& group, ExtentSet extents);
+  static bool IsOverwritten(const Group& group, uint32_t extent);
+  // Reads the durable checksums of `extent`, unless memory has them all.
+  Task<> ReadChecksums(uint32_t extent, Checksums& checksums);
+
+  // Sets the new delta page, and writes the home pages of the extents whose entries it drops.
+  Task<> WriteHomePages(GroupWrite& write);
+  Task<> WriteDeltaPage(GroupWrite& write);
+  Task<> RunForEach(std::vector<GroupWrite>& writes, Task<> (ChecksumTable::*step)(GroupWrite&));
 
   EventLoop& loop_;
   StoreDevice& device_;
   const Superblock& superblock_;
-  absl::flat_hash_map<uint32_t, Page> pages_;
-  Roaring dirty_extents_;
-  uint64_t next_page_id_ = 0;
+  std::vector<std::unique_ptr<Group>> groups_;
+  Roaring dirty_groups_;
+  uint64_t dirty_group_count_ = 0;
+  WorkPacer pacer_;
+  Condition delta_page_written_;
+  TaskGroup tasks_;
 };
 
 }  // namespace walbd

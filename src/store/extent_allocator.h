@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <roaring/roaring.hh>
+#include <vector>
 
 #include "base/check.h"
 
@@ -11,8 +12,13 @@ namespace walbd {
 // compact.
 class ExtentAllocator {
  public:
-  explicit ExtentAllocator(uint32_t extent_count) : free_count_(extent_count) {
-    free_extents_.addRange(0, extent_count);
+  ExtentAllocator() = default;
+  explicit ExtentAllocator(const std::vector<bool>& is_used) {
+    for (size_t first = 0, end = 0; first < is_used.size(); first = ++end) {
+      while (end < is_used.size() && !is_used[end]) ++end;
+      if (end > first) free_extents_.addRange(first, end);
+      free_count_ += end - first;
+    }
   }
 
   uint32_t GetFreeCount() const { return free_count_; }
@@ -20,14 +26,9 @@ class ExtentAllocator {
   uint32_t Allocate() {
     WALBD_CHECK(free_count_ > 0);
     const uint32_t extent = free_extents_.minimum();
-    Claim(extent);
-    return extent;
-  }
-  // Returns false if `extent` is not free.
-  bool Claim(uint32_t extent) {
-    if (!free_extents_.removeChecked(extent)) return false;
+    free_extents_.remove(extent);
     --free_count_;
-    return true;
+    return extent;
   }
   void Free(uint32_t extent) {
     WALBD_CHECK(free_extents_.addChecked(extent));
@@ -36,7 +37,7 @@ class ExtentAllocator {
 
  private:
   Roaring free_extents_;
-  uint32_t free_count_;
+  uint32_t free_count_ = 0;
 };
 
 }  // namespace walbd

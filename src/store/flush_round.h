@@ -30,6 +30,7 @@ class FlushRound {
   // Serves the replica's copy and flush requests too.
   void AddReplica(ReplicaRecord& replica);
   void AddCallback(Callback<> done) { result_.callbacks.push_back(std::move(done)); }
+  size_t GetReplicaCount() const { return work_.size(); }
 
   // Ends by handing the round to the checkpointer.
   Task<> Run();

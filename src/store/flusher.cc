@@ -14,6 +14,8 @@ constexpr Duration kMaxFlushDelay = 100ms;
 // Where a checkpoint takes next to no time, a small round is cheaper: its data is still in the
 // cache.
 constexpr uint64_t kMinRoundSize = 512 * kKiB;
+// Each replica in a round adds to the checkpoint, and costs about as much as two of its blocks.
+constexpr uint64_t kMinRoundSizePerReplica = 16 * kKiB;
 constexpr int kFlushDelayPerCheckpointTime = 50;
 // Rounds are small next to the journal, so that the throttle's input moves in small steps.
 constexpr uint64_t kMinRoundsPerJournal = 32;
@@ -96,9 +98,10 @@ void Flusher::StartRoundIfDue() {
     may_spill |= is_unstable && (age >= kSpillDelay ||
                                  core_.journal.GetHead() - batch->position > journal_size / 2);
     const uint64_t size = core_.journal.GetDurablePosition() - batch->position;
-    const bool is_large = size >= std::min(kLargeRoundSize, journal_size / kMinRoundsPerJournal) ||
-                          (size >= kMinRoundSize &&
-                           age >= kFlushDelayPerCheckpointTime * checkpointer_.GetLastDuration());
+    const bool is_large =
+        size >= std::min(kLargeRoundSize, journal_size / kMinRoundsPerJournal) ||
+        (size >= std::max(kMinRoundSize, last_replica_count_ * kMinRoundSizePerReplica) &&
+         age >= kFlushDelayPerCheckpointTime * checkpointer_.GetLastDuration());
     is_due |= may_spill || (!is_unstable && (is_large || age >= kMaxFlushDelay));
     if (!is_due)
       check_timer_.StartOrKeepEarlier((age < kMaxFlushDelay ? kMaxFlushDelay : kSpillDelay) - age);
@@ -127,6 +130,7 @@ Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
     if (!(*replica)->copy_requests.empty() || !(*replica)->flush_requests.empty())
       round.AddReplica(**replica);
   }
+  last_replica_count_ = round.GetReplicaCount();
   co_await round.Run();
   busy_time_ = GetBusyTime();
   round_start_time_.reset();

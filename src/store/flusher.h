@@ -42,6 +42,7 @@ class Flusher {
   std::optional<TimePoint>
       stall_start_time_;  // Since when a round has waited for the checkpointer.
   Duration busy_time_{};
+  size_t last_replica_count_ = 0;  // Of the last round.
   Checkpointer checkpointer_;
   Timer check_timer_;
   TaskGroup tasks_;

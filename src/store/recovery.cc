@@ -34,7 +34,6 @@ class Recovery {
 
   StoreCore& core_;
   absl::btree_map<uint64_t, ReplicaRecord*> replicas_;  // Those that are not deleted.
-  Roaring updated_extents_;
 };
 
 Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas) {
@@ -63,7 +62,6 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
       return MakeError(ErrorCode::kCorruption, "a checkpoint has an out-of-range checksum update");
     }
     core_.checksums.Apply(update);
-    updated_extents_.add(update.extent);
   }
   return {};
 }
@@ -100,19 +98,24 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
 }
 
 Status Recovery::ClaimExtents() {
+  std::vector<bool> is_used(core_.superblock.extent_count);
+  const auto claim = [&is_used](uint32_t extent) {
+    if (extent >= is_used.size() || is_used[extent]) return false;
+    is_used[extent] = true;
+    return true;
+  };
   for (const auto& replica : core_.replicas) {
-    bool is_valid = replica->base.spill.extents.size() <= kSpillExtentCount / 2;
+    const std::vector<uint32_t>& spill_extents = replica->base.spill.extents;
+    bool is_valid =
+        spill_extents.size() <= kSpillExtentCount / 2 && std::ranges::all_of(spill_extents, claim);
     const ExtentMap& extents = replica->extents;
-    for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1)) {
-      is_valid &= core_.allocator.Claim(extents.Find(*index)->extent);
-      updated_extents_.remove(extents.Find(*index)->extent);
-    }
-    for (const uint32_t extent : replica->base.spill.extents)
-      is_valid &= core_.allocator.Claim(extent);
+    for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1))
+      is_valid &= claim(extents.Find(*index)->extent);
     if (!is_valid) return MakeInconsistencyError("the extent map", replica->id);
-    core_.spill_extent_count += replica->base.spill.extents.size();
+    core_.spill_extent_count += spill_extents.size();
   }
-  for (const uint32_t extent : updated_extents_) core_.checksums.Remove(extent);
+  core_.allocator = ExtentAllocator(is_used);
+  core_.checksums.RemoveAllExcept(is_used);
   return {};
 }
 

@@ -13,11 +13,10 @@ StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
       superblock(stored_superblock),
       dirty_table(superblock.journal_size),
       device(loop, std::move(raw_device)),
-      checksums(loop, device, superblock),
+      checksums(loop, device, superblock, statistics),
       checkpoints(loop, device, superblock, checksums),
       journal(loop, device, superblock, std::move(on_durable)),
-      throttle(loop, journal, superblock.journal_size),
-      allocator(superblock.extent_count) {}
+      throttle(loop, journal, superblock.journal_size) {}
 
 ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {
   return *replicas.emplace_back(std::make_shared<ReplicaRecord>(replica_id, dirty_table));

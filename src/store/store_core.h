@@ -47,6 +47,7 @@ struct StoreCore {
 
   EventLoop& loop;
   const Superblock superblock;
+  StoreStatistics statistics;
   DirtyMap::Table dirty_table;
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.
   std::list<std::shared_ptr<ReplicaRecord>> replicas;
@@ -55,7 +56,7 @@ struct StoreCore {
   CheckpointLog checkpoints;
   Journal journal;
   Throttle throttle;
-  ExtentAllocator allocator;
+  ExtentAllocator allocator;  // Recovery sets it.
   double overcommit_ratio = 1;
   uint64_t spill_extent_count = 0;
   // Replicas that left `replicas` after the last durable checkpoint. Recovery needs their reserve.
@@ -64,7 +65,6 @@ struct StoreCore {
   OperationCounter
       block_reads;  // Of the block region. Each flush round waits for the earlier ones.
   std::vector<std::shared_ptr<ReplicaRecord>> blocked_replicas;
-  StoreStatistics statistics;
   WorkPacer flush_pacer{loop, statistics};
 };
 

@@ -47,15 +47,17 @@ Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
                         .checkpoint_log_size =
                             std::clamp(RoundUp(std::max(device_size / 128, journal_size / 8), kMiB),
                                        kMinCheckpointLogSize, kMaxCheckpointLogSize)};
-  const uint64_t fixed_size = superblock.GetChecksumPageOffset(0);
-  const uint64_t min_size = fixed_size + kMinExtentCount * (kExtentSize + kBlockSize);
+  // The last group may be partial, and still has a whole delta page.
+  const uint64_t fixed_size = superblock.GetChecksumPageOffset(0) + kBlockSize;
+  constexpr uint64_t kSizePerExtent = kExtentSize + kBlockSize + kBlockSize / kGroupExtents;
+  const uint64_t min_size = fixed_size + kMinExtentCount * kSizePerExtent;
   if (device_size < min_size) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "the device has {} bytes; a journal of {} bytes needs at least {}",
                      device_size, journal_size, min_size);
   }
   superblock.extent_count =
-      std::min<uint64_t>((device_size - fixed_size) / (kExtentSize + kBlockSize), kMaxExtentCount);
+      std::min<uint64_t>((device_size - fixed_size) / kSizePerExtent, kMaxExtentCount);
   return superblock;
 }
 

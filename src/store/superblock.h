@@ -19,6 +19,8 @@ inline constexpr std::array<uint64_t, 2> kRootOffsets = {256 * kKiB, 768 * kKiB}
 // An extent has as many blocks as one checksum page describes: 127 in each of its 8 sectors.
 inline constexpr uint32_t kExtentBlocks = 1016;
 inline constexpr uint64_t kExtentSize = kExtentBlocks * kBlockSize;
+// The extents that share a delta page.
+inline constexpr uint32_t kGroupExtents = 32;
 
 // A region that is addressed by a position that only grows.
 struct RingRegion {
@@ -43,8 +45,12 @@ struct Superblock {
   uint64_t GetChecksumPageOffset(uint64_t extent) const {
     return GetCheckpointLog(2).offset + extent * kBlockSize;
   }
+  uint64_t GetGroupCount() const { return DivideRoundingUp(extent_count, kGroupExtents); }
+  uint64_t GetDeltaPageOffset(uint64_t group_index) const {
+    return GetChecksumPageOffset(extent_count + group_index);
+  }
   uint64_t GetExtentOffset(uint64_t extent) const {
-    return GetChecksumPageOffset(extent_count) + extent * kExtentSize;
+    return GetDeltaPageOffset(GetGroupCount()) + extent * kExtentSize;
   }
 
   static void VisitFields(auto& self, auto& visit) {

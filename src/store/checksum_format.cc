@@ -1,0 +1,160 @@
+#include "store/checksum_format.h"
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kSectorSize = 512;
+constexpr size_t kSectorCount = kBlockSize / kSectorSize;
+constexpr size_t kSectorBodySize = kSectorSize - sizeof(uint32_t);
+constexpr size_t kSectorChecksums = kExtentBlocks / kSectorCount;
+constexpr size_t kSectorExtents = kGroupExtents / kSectorCount;
+constexpr size_t kMaxSectorEntries = 83;
+// Stands in for the checksums of a damaged sector. Zeros and almost all other data fail it.
+constexpr uint32_t kUnknownChecksum = 1;
+
+std::span<uint8_t> GetSectorBody(const Buffer& page, size_t sector) {
+  return page.span().subspan(sector * kSectorSize, kSectorBodySize);
+}
+
+// `offset` is that of the page on the device.
+uint32_t ComputeSectorChecksum(const Superblock& superblock, uint64_t offset, const Buffer& page,
+                               size_t sector) {
+  const uint64_t index = (offset - superblock.GetChecksumPageOffset(0)) / kSectorSize + sector;
+  return ComputeCrc32c(GetSectorBody(page, sector), static_cast<uint32_t>(superblock.salt + index));
+}
+
+bool IsSectorIntact(const Superblock& superblock, uint64_t offset, const Buffer& page,
+                    size_t sector) {
+  uint32_t checksum = 0;
+  Decoder(page.span().subspan(sector * kSectorSize + kSectorBodySize))(checksum);
+  return checksum == ComputeSectorChecksum(superblock, offset, page, sector);
+}
+
+void SealSectors(const Superblock& superblock, uint64_t offset, const Buffer& page) {
+  for (size_t sector = 0; sector < kSectorCount; ++sector) {
+    EncodeTo(page.data() + sector * kSectorSize + kSectorBodySize,
+             ComputeSectorChecksum(superblock, offset, page, sector));
+  }
+}
+
+}  // namespace
+
+DeltaPage::DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes)
+    : superblock_(superblock), offset_(superblock.GetDeltaPageOffset(group_index)) {
+  for (size_t index = 0; index < kSectorCount; ++index) {
+    Sector& sector = sectors_[index];
+    if (IsSectorIntact(superblock_, offset_, bytes, index)) {
+      Decoder decoder(GetSectorBody(bytes, index));
+      decoder(sector);
+      const auto is_in_range = [](const Entry& entry) {
+        return entry.block < kSectorExtents * kExtentBlocks;
+      };
+      if (decoder.IsValid() && std::ranges::all_of(sector.entries, is_in_range)) continue;
+    }
+    sector = {.lost_mask = (1 << kSectorExtents) - 1};
+  }
+}
+
+DeltaPage::ExtentSet DeltaPage::GetLostExtents() const {
+  ExtentSet extents;
+  for (size_t slot = 0; slot < kGroupExtents; ++slot)
+    extents[slot] = (sectors_[slot / kSectorExtents].lost_mask >> slot % kSectorExtents & 1) != 0;
+  return extents;
+}
+
+void DeltaPage::ApplyTo(uint32_t extent, ExtentChecksums& checksums) const {
+  const size_t slot = extent % kGroupExtents;
+  if (GetLostExtents()[slot]) checksums.fill(kUnknownChecksum);
+  for (const Entry& entry : sectors_[slot / kSectorExtents].entries) {
+    if (entry.block / kExtentBlocks == slot % kSectorExtents)
+      checksums[entry.block % kExtentBlocks] = entry.checksum;
+  }
+}
+
+DeltaPage::ExtentSet DeltaPage::Merge(std::span<const ChecksumUpdate> updates,
+                                      ExtentSet home_extents) {
+  for (const ChecksumUpdate& update : updates) {
+    const size_t slot = update.extent % kGroupExtents;
+    std::vector<Entry>& entries = sectors_[slot / kSectorExtents].entries;
+    // The second limit bounds the work of many short discards.
+    if (update.count > kMaxSectorEntries || entries.size() > 4 * kMaxSectorEntries)
+      home_extents[slot] = true;
+    const size_t first_block = slot % kSectorExtents * kExtentBlocks + update.index;
+    for (size_t index = 0; !home_extents[slot] && index < update.count; ++index)
+      entries.push_back({static_cast<uint16_t>(first_block + index), update.checksum});
+  }
+  for (size_t index = 0; index < kSectorCount; ++index) FitSector(index, home_extents);
+  return home_extents;
+}
+
+// Keeps each block's last entry, and then drops the extents with the most entries first.
+void DeltaPage::FitSector(size_t sector_index, ExtentSet& home_extents) {
+  Sector& sector = sectors_[sector_index];
+  const size_t first_slot = sector_index * kSectorExtents;
+  std::bitset<kSectorExtents * kExtentBlocks> is_listed;
+  std::array<size_t, kSectorExtents> counts{};
+  std::vector<Entry> entries;
+  entries.reserve(sector.entries.size());
+  for (const Entry& entry : sector.entries | std::views::reverse) {
+    if (is_listed[entry.block] || home_extents[first_slot + entry.block / kExtentBlocks]) continue;
+    is_listed[entry.block] = true;
+    ++counts[entry.block / kExtentBlocks];
+    entries.push_back(entry);
+  }
+  while (entries.size() > kMaxSectorEntries) {
+    const size_t largest = std::ranges::max_element(counts) - counts.begin();
+    counts[largest] = 0;
+    home_extents[first_slot + largest] = true;
+    std::erase_if(entries,
+                  [=](const Entry& entry) { return entry.block / kExtentBlocks == largest; });
+  }
+  sector.entries = std::move(entries);
+  sector.lost_mask &= ~(home_extents >> first_slot).to_ulong();
+}
+
+Buffer DeltaPage::Encode() const {
+  Buffer page = Buffer::AllocateZeroed(kBlockSize);
+  for (size_t index = 0; index < kSectorCount; ++index) {
+    WALBD_CHECK(GetEncodedSize(sectors_[index]) <= kSectorBodySize);
+    EncodeTo(GetSectorBody(page, index).data(), sectors_[index]);
+  }
+  SealSectors(superblock_, offset_, page);
+  return page;
+}
+
+Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
+                      const ExtentChecksums& checksums) {
+  Buffer page = Buffer::Allocate(kBlockSize);
+  for (size_t sector = 0; sector < kSectorCount; ++sector) {
+    std::memcpy(GetSectorBody(page, sector).data(), &checksums[sector * kSectorChecksums],
+                kSectorBodySize);
+  }
+  SealSectors(superblock, superblock.GetChecksumPageOffset(extent), page);
+  return page;
+}
+
+bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
+                     const Buffer& delta_page, ExtentChecksums& checksums) {
+  const DeltaPage delta(superblock, extent / kGroupExtents, delta_page);
+  bool is_intact = !delta.GetLostExtents()[extent % kGroupExtents];
+  for (size_t sector = 0; sector < kSectorCount; ++sector) {
+    uint32_t* output = &checksums[sector * kSectorChecksums];
+    if (IsSectorIntact(superblock, superblock.GetChecksumPageOffset(extent), home_page, sector)) {
+      std::memcpy(output, GetSectorBody(home_page, sector).data(), kSectorBodySize);
+    } else {
+      is_intact = false;
+      std::fill_n(output, kSectorChecksums, kUnknownChecksum);
+    }
+  }
+  delta.ApplyTo(extent, checksums);
+  return is_intact;
+}
+
+}  // namespace walbd

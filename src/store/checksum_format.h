@@ -1,0 +1,74 @@
+#pragma once
+
+// The home pages and delta pages of block checksums (docs/disk-format.md).
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "store/superblock.h"
+
+namespace walbd {
+
+using ExtentChecksums = std::array<uint32_t, kExtentBlocks>;
+
+// Sets `count` checksums of an extent, starting at `index`.
+struct ChecksumUpdate {
+  uint32_t extent = 0;
+  uint16_t index = 0;
+  uint16_t count = 0;
+  uint32_t checksum = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.extent, self.index, self.count, self.checksum);
+  }
+};
+
+// The checksums of a group of extents that are newer than their home pages. Each sector serves four
+// of the extents, so a sector's atomic write is all that an extent depends on.
+class DeltaPage {
+ public:
+  using ExtentSet = std::bitset<kGroupExtents>;
+
+  DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes);
+
+  // The extents whose sector was damaged or never written, since their last home page.
+  ExtentSet GetLostExtents() const;
+  void ApplyTo(uint32_t extent, ExtentChecksums& checksums) const;
+  // Adds `updates`, and drops the entries of `home_extents` and of enough other extents to fit.
+  // Returns all dropped extents. Their home pages must be durable before this page is written.
+  ExtentSet Merge(std::span<const ChecksumUpdate> updates, ExtentSet home_extents);
+  Buffer Encode() const;
+
+ private:
+  struct Entry {
+    uint16_t block = 0;  // Counted from the first extent of the sector.
+    uint32_t checksum = 0;
+
+    static void VisitFields(auto& self, auto& visit) { visit(self.block, self.checksum); }
+  };
+
+  struct Sector {
+    uint8_t lost_mask = 0;
+    std::vector<Entry> entries;
+
+    static void VisitFields(auto& self, auto& visit) { visit(self.lost_mask, self.entries); }
+  };
+
+  void FitSector(size_t sector_index, ExtentSet& home_extents);
+
+  const Superblock& superblock_;
+  const uint64_t offset_;
+  std::array<Sector, 8> sectors_;
+};
+
+Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
+                      const ExtentChecksums& checksums);
+
+// Returns false if a sector is damaged. Its blocks then get a checksum that they fail.
+bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
+                     const Buffer& delta_page, ExtentChecksums& checksums);
+
+}  // namespace walbd
