@@ -60,25 +60,22 @@ Task<std::optional<uint64_t>> CheckpointLog::ReadRoot() {
 
 Task<> CheckpointLog::WriteRoot(uint64_t position) {
   const Buffer root = SealRecord(kRootMagic, superblock_.salt, position);
-  for (const uint64_t offset : kRootOffsets) {
-    Future<> written;
-    device_.Write(offset, {root}, Device::Durability::kOnCompletion, written.MakeCallback());
-    co_await written;
-  }
+  co_await device_.UpdateCopies(kRootOffsets, root);
   root_position_ = position;
 }
 
-Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(size_t mirror, Buffer& record) {
-  const RingRegion region = superblock_.GetCheckpointLog(mirror);
-  record = co_await device_.ReadRing(region, written_position_, kBlockSize);
+Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, Buffer& record) {
+  reader.Drop(written_position_);
+  co_await reader.WaitUntilReady(written_position_ + kBlockSize);
+  record = reader.GetBytes(written_position_, kBlockSize);
   const std::optional<Envelope> envelope =
-      PeekEnvelope(record.span(), kCheckpointMagic, region.size / 2);
-  if (!envelope) co_return std::nullopt;
-  const uint64_t size = envelope->GetPaddedSize();
-  if (size > kBlockSize) record = co_await device_.ReadRing(region, written_position_, size);
+      PeekEnvelope(record.span(), kCheckpointMagic, superblock_.checkpoint_log_size / 2);
+  if (!envelope || !StartsCheckpoint(record)) co_return std::nullopt;
+  co_await reader.WaitUntilReady(written_position_ + envelope->GetPaddedSize());
+  record = reader.GetBytes(written_position_, envelope->GetPaddedSize());
   const std::optional<ByteSpan> body = UnsealRecord(record.span(), kCheckpointMagic);
   constexpr size_t kPrefixSize = 2 * sizeof(uint64_t);
-  if (!body || body->size() < kPrefixSize || !StartsCheckpoint(record)) co_return std::nullopt;
+  if (!body || body->size() < kPrefixSize) co_return std::nullopt;
   co_return body->subspan(kPrefixSize);
 }
 
@@ -95,10 +92,12 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     co_return MakeError(ErrorCode::kCorruption, "both checkpoint roots are damaged");
   co_await WriteRoot(*root_position);
   written_position_ = root_position_;
+  RingReader first_reader(loop_, device_, superblock_.GetCheckpointLog(0), root_position_);
+  RingReader second_reader(loop_, device_, superblock_.GetCheckpointLog(1), root_position_);
   while (true) {
     std::array<Buffer, 2> records;
-    const std::optional<ByteSpan> first = co_await ReadCheckpoint(0, records[0]);
-    const std::optional<ByteSpan> second = co_await ReadCheckpoint(1, records[1]);
+    const std::optional<ByteSpan> first = co_await ReadCheckpoint(first_reader, records[0]);
+    const std::optional<ByteSpan> second = co_await ReadCheckpoint(second_reader, records[1]);
     const bool is_at_root = written_position_ == root_position_;
     if (!first && !second && !is_at_root && !StartsCheckpoint(records[1])) break;
     Decoder decoder(first.value_or(second.value_or(ByteSpan())));

@@ -7,6 +7,7 @@
 #include "store/checkpoint_format.h"
 #include "store/checksum_table.h"
 #include "store/device_io.h"
+#include "store/ring_reader.h"
 #include "store/sealed_record.h"
 
 namespace walbd {
@@ -41,7 +42,7 @@ class CheckpointLog {
  private:
   Task<std::optional<uint64_t>> ReadRoot();
   // Returns the body, after the salt and position, if `record` is a valid checkpoint.
-  Task<std::optional<ByteSpan>> ReadCheckpoint(size_t mirror, Buffer& record);
+  Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, Buffer& record);
   // Whether `record`, which may be damaged, was written at the position that recovery has reached.
   bool StartsCheckpoint(const Buffer& record) const;
   Task<> WriteMirror(size_t mirror, const BufferList& record);

@@ -109,6 +109,16 @@ Task<Buffer> StoreDevice::ReadOrZero(uint64_t offset, uint64_t size) {
   co_return buffer;
 }
 
+Task<> StoreDevice::UpdateCopies(std::array<uint64_t, 2> offsets, Buffer record) {
+  for (const uint64_t offset : offsets) {
+    const Buffer copy = co_await ReadOrZero(offset, record.size());
+    if (std::ranges::equal(copy.span(), record.span())) continue;
+    Future<> written;
+    Write(offset, {record}, Device::Durability::kOnCompletion, written.MakeCallback());
+    co_await written;
+  }
+}
+
 void StoreDevice::ReadRing(RingRegion region, uint64_t position, const Buffer& destination,
                            OperationCounter& reads) {
   const uint64_t start = position % region.size;
@@ -117,14 +127,6 @@ void StoreDevice::ReadRing(RingRegion region, uint64_t position, const Buffer& d
   if (first_size == destination.size()) return;
   Read(region.offset, destination.Slice(first_size, destination.size() - first_size),
        reads.Start());
-}
-
-Task<Buffer> StoreDevice::ReadRing(RingRegion region, uint64_t position, uint64_t size) {
-  Buffer buffer = Buffer::Allocate(size);
-  OperationCounter reads;
-  ReadRing(region, position, buffer, reads);
-  co_await reads.WaitUntilAtMost(0);
-  co_return buffer;
 }
 
 void StoreDevice::WriteRing(RingRegion region, uint64_t position, BufferList data,

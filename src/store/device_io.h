@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -46,8 +47,6 @@ class StoreDevice {
  public:
   StoreDevice(EventLoop& loop, std::unique_ptr<Device> device);
 
-  Device& GetRawDevice() { return *device_; }
-
   // Blocks that cannot be read are returned as zeros, which fail their checksums.
   void Read(uint64_t offset, const Buffer& destination, Callback<> done);
   void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
@@ -55,9 +54,10 @@ class StoreDevice {
   Task<> Sync();
 
   Task<Buffer> ReadOrZero(uint64_t offset, uint64_t size);
+  // Writes `record` durably, in turn, at each of `offsets` that holds anything else.
+  Task<> UpdateCopies(std::array<uint64_t, 2> offsets, Buffer record);
   void ReadRing(RingRegion region, uint64_t position, const Buffer& destination,
                 OperationCounter& reads);
-  Task<Buffer> ReadRing(RingRegion region, uint64_t position, uint64_t size);
   // The write is durable when it completes.
   void WriteRing(RingRegion region, uint64_t position, BufferList data, Callback<> done);
 

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <vector>
 
-#include "store/device_io.h"
 #include "store/journal_format.h"
 #include "store/replica_record.h"
+#include "store/ring_reader.h"
+#include "store/sealed_record.h"
 
 namespace walbd {
 
@@ -24,10 +24,12 @@ struct ScannedBatch {
   bool has_damaged_payload = false;
 };
 
-// Reads the journal forward from a position, with large reads in flight ahead of it.
+// Decodes and verifies the journal's batches, forward from a position.
 class JournalScanner {
  public:
-  JournalScanner(StoreDevice& device, const Superblock& superblock, uint64_t start_position);
+  JournalScanner(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
+                 uint64_t start_position)
+      : superblock_(superblock), reader_(loop, device, superblock.GetJournal(), start_position) {}
 
   // Returns the batch at `position`, if a valid header for that position is there. Positions do not
   // decrease between calls.
@@ -39,19 +41,19 @@ class JournalScanner {
   uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
 
  private:
-  struct Window {
-    Buffer data;
-    OperationCounter read;
+  struct SealedHeader {
+    Envelope envelope;
+    BatchHeader header;
+    Buffer records;
   };
 
-  Task<Buffer> ReadBytes(uint64_t position, uint64_t size);
-  // Returns the header's bytes and sets `header` if a sealed header of this store is at `position`.
-  Task<Buffer> ReadHeader(uint64_t position, BatchHeader& header);
+  // Succeeds if a sealed header of this store, of any lap, is at `position`. The reader has the
+  // bytes of the largest possible header.
+  std::optional<SealedHeader> DecodeHeader(uint64_t position);
+  std::optional<ScannedBatch> DecodeBatch(const SealedHeader& sealed) const;
 
-  StoreDevice& device_;
   const Superblock& superblock_;
-  std::deque<Window> windows_;
-  uint64_t first_window_position_;
+  RingReader reader_;
   uint64_t checkpoint_position_ = 0;
 };
 

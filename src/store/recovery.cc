@@ -227,7 +227,7 @@ Task<Result<RecoveryResult>> Recovery::Run() {
   JournalState& state = result.state;
   core_.journal.StartRecovery(state);
   core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
-  JournalScanner scanner(core_.device, core_.superblock, state.position);
+  JournalScanner scanner(core_.loop, core_.device, core_.superblock, state.position);
   const uint64_t max_position = state.position + core_.superblock.journal_size;
   while (status) {
     std::optional<ScannedBatch> batch = co_await scanner.ReadBatch(state.position);

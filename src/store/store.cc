@@ -106,8 +106,8 @@ Task<Status> DiskStore::Boot(std::optional<StoreProgress> published) {
   co_await core_.device.Sync();
   const Result<RecoveryResult> recovered = co_await RecoverStore(core_);
   if (!recovered) co_return std::unexpected(recovered.error());
-  Status repaired = co_await WriteSuperblock(core_.device.GetRawDevice(), core_.superblock);
-  if (!repaired) co_return repaired;
+  const Buffer superblock = SealRecord(kSuperblockMagic, core_.superblock);
+  co_await core_.device.UpdateCopies(kSuperblockOffsets, superblock);
 
   const JournalState& state = recovered->state;
   const StoreProgress expected = published.value_or(StoreProgress());

@@ -61,6 +61,15 @@ Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
   return superblock;
 }
 
+Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
+  const Buffer record = SealRecord(kSuperblockMagic, superblock);
+  for (const uint64_t offset : kSuperblockOffsets) {
+    Status status = co_await WriteDevice(device, offset, record, Device::Durability::kOnCompletion);
+    if (!status) co_return status;
+  }
+  co_return Status();
+}
+
 // Writing every block once means that no later journal write has to allocate space.
 Task<Status> ZeroJournal(Device& device, RingRegion journal) {
   const Buffer zeros = Buffer::AllocateZeroed(kMinJournalSize);
@@ -118,15 +127,6 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
     }
   }
   co_return MakeError(ErrorCode::kNotFound, "the device is blank");
-}
-
-Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
-  const Buffer record = SealRecord(kSuperblockMagic, superblock);
-  for (const uint64_t offset : kSuperblockOffsets) {
-    Status status = co_await WriteDevice(device, offset, record, Device::Durability::kOnCompletion);
-    if (!status) co_return status;
-  }
-  co_return Status();
 }
 
 Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device) {

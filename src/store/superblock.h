@@ -61,6 +61,5 @@ struct Superblock {
 
 // Fails as ReadStoreIdentity does.
 Task<Result<Superblock>> ReadSuperblock(Device& device);
-Task<Status> WriteSuperblock(Device& device, Superblock superblock);
 
 }  // namespace walbd
