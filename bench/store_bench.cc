@@ -72,6 +72,9 @@ class FilteredDevice final : public Device {
   void Discard(uint64_t offset, uint64_t size, Callback<Status> done) override {
     device_->Discard(offset, size, std::move(done));
   }
+  void Preallocate(uint64_t offset, uint64_t size) override {
+    if (mode_ == Mode::kWrite) device_->Preallocate(offset, size);
+  }
 
  private:
   std::unique_ptr<Device> device_;

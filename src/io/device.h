@@ -29,6 +29,9 @@ class Device {
   virtual void Sync(Callback<Status> done) = 0;
   // Returns the range's space to the file system or drive. Its content becomes unspecified.
   virtual void Discard(uint64_t offset, uint64_t size, Callback<Status> done) = 0;
+  // A hint that the range will be written, so that a file system can allocate it in one piece. It
+  // changes no content.
+  virtual void Preallocate(uint64_t /*offset*/, uint64_t /*size*/) {}
 };
 
 }  // namespace walbd

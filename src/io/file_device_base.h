@@ -23,7 +23,7 @@ struct DeviceFile {
 };
 
 struct FileOperation {
-  enum class Type : uint8_t { kRead, kWrite, kDurableWrite, kSync, kDiscard };
+  enum class Type : uint8_t { kRead, kWrite, kDurableWrite, kSync, kDiscard, kPreallocate };
   using Vectors = absl::InlinedVector<iovec, 4>;
 
   // Describes the next system call's part of the untransferred bytes.

@@ -11,6 +11,14 @@ RingDevice::~RingDevice() {
   while (free_requests_.size() < requests_.size()) ring_.WaitForCompletion();
 }
 
+// It fails on a block device or a full file system, and the writes then find that out themselves.
+void RingDevice::Preallocate(uint64_t offset, uint64_t size) {
+  Execute({.type = FileOperation::Type::kPreallocate,
+           .offset = offset,
+           .size = size,
+           .done = [](const Status&) {}});
+}
+
 void RingDevice::Execute(FileOperation operation) {
   if (free_requests_.empty()) {
     if (requests_.size() == kMaxRequestCount) {
@@ -46,9 +54,11 @@ void RingDevice::Submit(Request& request) {
       io_uring_prep_fsync(&submission, GetDescriptor(), IORING_FSYNC_DATASYNC);
       break;
     case Type::kDiscard:
-      io_uring_prep_fallocate(&submission, GetDescriptor(),
-                              FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                              static_cast<off_t>(offset), static_cast<off_t>(operation.size));
+    case Type::kPreallocate:
+      io_uring_prep_fallocate(
+          &submission, GetDescriptor(),
+          FALLOC_FL_KEEP_SIZE | (operation.type == Type::kDiscard ? FALLOC_FL_PUNCH_HOLE : 0),
+          static_cast<off_t>(offset), static_cast<off_t>(operation.size));
       break;
   }
   ring_.Enqueue(submission, request);

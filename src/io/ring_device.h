@@ -17,6 +17,8 @@ class RingDevice final : public FileDeviceBase {
   // Blocks until the kernel has released the buffers of the submitted operations.
   ~RingDevice() override;
 
+  void Preallocate(uint64_t offset, uint64_t size) override;
+
  private:
   // Operations beyond this wait in submission order.
   static constexpr size_t kMaxRequestCount = 512;

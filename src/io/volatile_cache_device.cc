@@ -62,6 +62,8 @@ class VolatileCacheDevice final : public Device {
     Start(RunLocked(range, DiscardRange(range)), std::move(done));
   }
 
+  void Preallocate(uint64_t offset, uint64_t size) override { backing_->Preallocate(offset, size); }
+
  private:
   static Buffer Concatenate(const BufferList& data) {
     size_t size = 0;

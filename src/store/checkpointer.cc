@@ -8,7 +8,6 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxDiscardExtents = 4;  // Discarding on tmpfs occupies the thread.
 // A snapshot lists a replica in pieces of this many mappings or ranges.
 constexpr size_t kMaxPieceSize = 2048;
 constexpr uint64_t kMappingsPerWorkUnit = 4;
@@ -24,6 +23,11 @@ void AppendChanges(ReplicaRecord& replica, RecordBuilder& builder) {
 }
 
 }  // namespace
+
+Checkpointer::Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished)
+    : core_(core), on_finished_(std::move(on_finished)), finished_(core.loop), reclaimer_(core) {
+  core_.device.SetNoSpaceHandler([this] { reclaimer_.DiscardDeletedReplicas(); });
+}
 
 Task<> Checkpointer::Add(RoundResult round) {
   WorkPacer& pacer = core_.flush_pacer;
@@ -90,32 +94,29 @@ Task<> Checkpointer::FinishRounds() {
     core_.journal.AdvanceTail(round.checkpoint.journal.position);
     core_.throttle.OnSpaceFreed();
     // The freed spill extents return to the reserve before admission can see them as free.
-    core_.spill_extent_count -= round.freed_spill_extent_count;
-    co_await FreeExtents(std::move(round.freed_extents));
-    core_.removed_replica_count -= round.removed_replica_count;
-    std::vector<Callback<>> callbacks = std::move(round.callbacks);
+    if (!round.freed_spill_extents.isEmpty()) {
+      core_.spill_extent_count -= round.freed_spill_extents.cardinality();
+      co_await reclaimer_.Free(round.freed_spill_extents);
+    }
+    RoundResult finished = std::move(round);
     pending_.pop_front();
-    core_.WakeBlockedReplicas();
-    for (Callback<>& callback : callbacks) callback();
+    if (finished.freed_extents.isEmpty()) {
+      RunCallbacks(finished);
+    } else {
+      Roaring extents = std::move(finished.freed_extents);
+      reclaimer_.Add(std::move(extents),
+                     [this, finished = std::move(finished)]() mutable { RunCallbacks(finished); });
+    }
     finished_.NotifyAll();
     on_finished_();
   }
 }
 
-Task<> Checkpointer::FreeExtents(std::vector<uint32_t> extents) {
-  std::ranges::sort(extents);
-  for (size_t first = 0, end = 0; first < extents.size(); first = end) {
-    while (end < extents.size() && end - first < kMaxDiscardExtents &&
-           extents[end] - extents[first] == end - first) {
-      core_.checksums.Remove(extents[end++]);
-    }
-    Future<> discarded;
-    core_.device.Discard(core_.superblock.GetExtentOffset(extents[first]),
-                         (end - first) * kExtentSize, discarded.MakeCallback());
-    co_await discarded;
-    for (size_t index = first; index < end; ++index) core_.allocator.Free(extents[index]);
-    core_.loop.CountEvent("store.extent_freed");
-  }
+void Checkpointer::RunCallbacks(RoundResult& round) {
+  core_.removed_replica_count -= round.removed_replica_count;
+  core_.WakeBlockedReplicas();
+  for (Callback<>& callback : round.callbacks) callback();
+  on_finished_();  // A copy may have waited for a free extent.
 }
 
 Task<> Checkpointer::WaitUntilIdle() {

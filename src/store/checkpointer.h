@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "store/extent_reclaimer.h"
 #include "store/store_core.h"
 
 namespace walbd {
@@ -14,8 +15,8 @@ struct RoundResult {
   Checkpoint checkpoint;
   std::vector<ReplicaRecord*> changed_replicas;
   bool needs_sync = false;
-  std::vector<uint32_t> freed_extents;
-  uint64_t freed_spill_extent_count = 0;
+  Roaring freed_extents;
+  Roaring freed_spill_extents;
   uint64_t removed_replica_count = 0;
   std::vector<Callback<>> callbacks;
 };
@@ -24,8 +25,7 @@ struct RoundResult {
 // checkpoint, and only then frees journal space and extents.
 class Checkpointer {
  public:
-  Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished)
-      : core_(core), on_finished_(std::move(on_finished)), finished_(core.loop) {}
+  Checkpointer(StoreCore& core, std::move_only_function<void()> on_finished);
 
   // Encodes the checkpoint from the replicas' base state. No other round may run meanwhile.
   Task<> Add(RoundResult round);
@@ -43,13 +43,14 @@ class Checkpointer {
   // `range_budget` limits the ranges of all change records together.
   Task<> AppendSnapshot(ReplicaRecord& replica, RecordBuilder& builder, size_t& range_budget);
   Task<> FinishRounds();
-  Task<> FreeExtents(std::vector<uint32_t> extents);
+  void RunCallbacks(RoundResult& round);
 
   StoreCore& core_;
   std::move_only_function<void()> on_finished_;
   std::deque<Pending> pending_;
   Duration last_duration_{};
   Condition finished_;
+  ExtentReclaimer reclaimer_;
   TaskGroup tasks_;
 };
 

@@ -72,6 +72,7 @@ void ChecksumTable::Apply(const ChecksumUpdate& update) {
     ++dirty_group_count_;
   }
   const size_t slot = update.extent % kGroupExtents;
+  group.is_removed[slot] = false;
   if (group.pages[slot]) FillPage(group, update);
   if (group.needs_home_write[slot]) return;
   group.updates.push_back(update);
@@ -79,6 +80,7 @@ void ChecksumTable::Apply(const ChecksumUpdate& update) {
 }
 
 void ChecksumTable::RemoveExtents(Group& group, ExtentSet extents) {
+  group.is_removed |= extents;
   group.is_loaded &= ~extents;
   group.needs_home_write &= ~extents;
   for (size_t slot = 0; slot < kGroupExtents; ++slot) {
@@ -108,7 +110,7 @@ bool ChecksumTable::IsOverwritten(const Group& group, uint32_t extent) {
   const auto covers_extent = [extent](const ChecksumUpdate& update) {
     return update.extent == extent && update.count == kExtentBlocks;
   };
-  return group.is_loaded[extent % kGroupExtents] ||
+  return (group.is_loaded | group.is_removed)[extent % kGroupExtents] ||
          std::ranges::any_of(group.updates, covers_extent) ||
          std::ranges::any_of(group.compacting_updates, covers_extent);
 }
@@ -179,6 +181,7 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+    if (group.is_removed[extent - first_extent]) continue;
     co_await Load(extent);
     Future<> written;
     device_.Write(superblock_.GetChecksumPageOffset(extent),

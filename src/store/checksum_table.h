@@ -66,6 +66,7 @@ class ChecksumTable {
   struct Group {
     ExtentSet is_loaded;
     ExtentSet needs_home_write;  // Such an extent has a page, and nothing in `updates`.
+    ExtentSet is_removed;        // Until its next update. Its durable checksums do not matter.
     bool is_dirty = false;
     bool is_writing = false;  // The delta page is being written.
     uint32_t write_count = 0;

@@ -38,6 +38,7 @@ StoreDevice::StoreDevice(EventLoop& loop, std::unique_ptr<Device> device)
     : loop_(loop),
       retry_timer_(loop,
                    [this] {
+                     if (on_no_space_) on_no_space_();
                      for (auto& write : std::exchange(delayed_writes_, {}))
                        Submit(std::move(write));
                    }),

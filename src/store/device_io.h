@@ -51,6 +51,7 @@ class StoreDevice {
   void Read(uint64_t offset, const Buffer& destination, Callback<> done);
   void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
   void Discard(uint64_t offset, uint64_t size, Callback<> done);
+  void Preallocate(uint64_t offset, uint64_t size) { device_->Preallocate(offset, size); }
   Task<> Sync();
 
   Task<Buffer> ReadOrZero(uint64_t offset, uint64_t size);
@@ -65,6 +66,8 @@ class StoreDevice {
   bool HasFailed() const { return error_.has_value(); }
   // Replaces the handler. It runs from the event loop.
   void SetFailureHandler(Callback<Error> on_failure);
+  // The handler runs before each retry of the writes that found the file system full.
+  void SetNoSpaceHandler(Callback<> on_no_space) { on_no_space_ = std::move(on_no_space); }
 
  private:
   struct PendingWrite {
@@ -79,6 +82,7 @@ class StoreDevice {
   EventLoop& loop_;
   std::optional<Error> error_;
   Callback<Error> on_failure_;
+  Callback<> on_no_space_;
   std::deque<std::unique_ptr<PendingWrite>> delayed_writes_;
   Timer retry_timer_;
   Timer failure_timer_;

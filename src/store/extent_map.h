@@ -10,10 +10,15 @@
 
 namespace walbd {
 
+// After this many block writes, an extent's space in a sparse file is allocated in one piece
+// (journal/sparse-files.md).
+inline constexpr uint32_t kPreallocationWriteCount = 8;
+
 struct MappedExtent {
   uint32_t extent = kNoExtent;
   uint32_t pending_write_count : 26 = 0;  // Unflushed entries that write to it.
   uint32_t is_checkpointed : 1 = false;   // A checkpoint has, or is about to get, the mapping.
+  uint32_t write_count : 5 = 0;           // Up to kPreallocationWriteCount.
 };
 
 // Maps a replica's logical indexes to extents. It is a two-level array, so it never rehashes, takes

@@ -48,7 +48,7 @@ void FlushRound::AddReplica(ReplicaRecord& replica) {
 Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
   const ExtentMap& extents = replica.extents;
   for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1)) {
-    result_.freed_extents.push_back(extents.Find(*index)->extent);
+    result_.freed_extents.add(extents.Find(*index)->extent);
     if (pacer_.CountWork(1)) co_await pacer_.Yield();
   }
   while (replica.TryFreeEntry(UINT64_MAX) || replica.flushed_seq < replica.commit_seq) {
@@ -56,8 +56,7 @@ Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
       replica.dirty_map.Remove(replica.GetEntry(++replica.flushed_seq).entry);
     if (pacer_.CountWork(1)) co_await pacer_.Yield();
   }
-  for (const uint32_t extent : replica.base.spill.extents) result_.freed_extents.push_back(extent);
-  result_.freed_spill_extent_count += replica.base.spill.extents.size();
+  for (const uint32_t extent : replica.base.spill.extents) result_.freed_spill_extents.add(extent);
   replica.base.exists = false;
   ++core_.removed_replica_count;
   ++result_.removed_replica_count;
@@ -175,6 +174,10 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
     replica.base.changes.mappings.push_back({logical_index, mapped.extent});
     updates.push_back({mapped.extent, 0, kExtentBlocks, kHoleChecksum});
   }
+  if (mapped.write_count < kPreallocationWriteCount &&
+      ++mapped.write_count == kPreallocationWriteCount) {
+    core_.device.Preallocate(core_.superblock.GetExtentOffset(mapped.extent), kExtentSize);
+  }
   updates.push_back({mapped.extent, index, 1, checksum});
   if (!discarded_extents_.isEmpty()) discarded_extents_.remove(mapped.extent);
   AddBlockWrite(mapped.extent, index, source, source_offset);
@@ -208,8 +211,7 @@ Task<> FlushRound::PlanSpill(ReplicaWork& work) {
     core_.loop.CountEvent("store.spill");
     co_await checkpointer_.WaitUntilIdle();  // It frees the spill before the last.
   }
-  for (const uint32_t extent : base.spill.extents) result_.freed_extents.push_back(extent);
-  result_.freed_spill_extent_count += base.spill.extents.size();
+  for (const uint32_t extent : base.spill.extents) result_.freed_spill_extents.add(extent);
   base.spill = {.entries = work.unstable_entries};
   uint64_t slot = 0;
   for (const LogEntry& entry : work.unstable_entries) {
@@ -351,7 +353,7 @@ Task<> FlushRound::FreeEmptyExtents(ReplicaRecord& replica) {
       continue;
     if (mapped->is_checkpointed)
       replica.base.changes.mappings.push_back({logical_index, kNoExtent});
-    result_.freed_extents.push_back(mapped->extent);
+    result_.freed_extents.add(mapped->extent);
     replica.extents.Erase(logical_index);
   }
 }

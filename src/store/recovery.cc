@@ -92,7 +92,10 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
     if (uint64_t{logical_index} * kExtentBlocks >= block_count)
       return MakeInconsistencyError("the extent map", changes.replica_id);
     slot->extents.Erase(logical_index);
-    if (extent != kNoExtent) slot->extents.Insert(logical_index, extent).is_checkpointed = true;
+    if (extent == kNoExtent) continue;
+    MappedExtent& mapped = slot->extents.Insert(logical_index, extent);
+    mapped.is_checkpointed = true;
+    mapped.write_count = kPreallocationWriteCount;  // Or each restart would repeat them all.
   }
   return {};
 }

@@ -108,7 +108,9 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   const uint64_t id;
   ReplicaLog::Observer* observer = nullptr;
   bool is_deleted = false;
-  Callback<> on_deleted;  // Runs when its extents are free.
+  bool is_discarded = false;       // Its blocks were discarded ahead of the flusher.
+  uint64_t deletion_position = 0;  // The deletion is durable when the journal is, up to here.
+  Callback<> on_deleted;           // Runs when the space of its extents has been returned.
   bool is_in_round = false;
 
   // For the journal.

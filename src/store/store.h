@@ -72,7 +72,8 @@ class Store {
   // durable at its next WhenDurable.
   virtual Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,
                                             ByteSpan metadata) = 0;
-  // Invalidates the replica at once. `done` runs when the deletion is durable.
+  // Invalidates the replica at once. `done` runs when the deletion is durable and the space of
+  // its blocks has been returned, on a full file system too.
   virtual void DeleteReplica(uint64_t replica_id, Callback<> done) = 0;
 
   // Makes every mutation durable and records a clean stop. No mutation may follow the call.

@@ -50,6 +50,7 @@ void StoredReplica::SetObserver(Observer* observer) {
 void StoredReplica::Delete(Callback<> done) {
   Mutate({.kind = RecordKind::kDelete});
   record_.is_deleted = true;
+  record_.deletion_position = core_.journal.GetHead();
   record_.on_deleted = std::move(done);
   record_.observer = nullptr;
   record_.copy_requests.clear();

@@ -94,6 +94,33 @@ TEST_F(DeviceFaultTest, S7FullFileSystemDelaysWritesAndKeepsReads) {
   load.StopAndVerify();
 }
 
+TEST_F(DeviceFaultTest, S7DeletionReturnsSpaceOnAFullFileSystem) {
+  harness.Flush(GetLog());
+  const uint64_t block_index = harness.FindBlock(harness.GetBlockRegion(), 11) / kBlockSize;
+  std::optional<WriteLoad> load(std::in_place, harness, harness.CreateReplica(2, 4096));
+  harness.disk.SetFileSystemFull(true);
+  harness.simulation.RunFor(5s);
+  ASSERT_TRUE(harness.disk.GetImage().IsAllocated(block_index));
+  harness.DeleteReplica(1);
+  EXPECT_FALSE(harness.disk.GetImage().IsAllocated(block_index));
+  load.reset();
+  harness.disk.SetFileSystemFull(false);
+  harness.Restart();
+  EXPECT_EQ(harness.FindReplica(1), nullptr);
+}
+
+TEST_F(DeviceFaultTest, SlowDiscardsOfADeletedReplicaDoNotDelayTheFlusher) {
+  WriteLoad load(harness, harness.CreateReplica(2, 4096));
+  harness.SetDelay(DiskOperation::kDiscard, {harness.superblock.GetExtentOffset(0), kExtentSize},
+                   20s);
+  bool is_deleted = false;
+  harness.store->DeleteReplica(1, [&is_deleted] { is_deleted = true; });
+  load.RunUntilWritten(4 * kMinJournalSize);
+  EXPECT_FALSE(is_deleted);
+  load.StopAndVerify();
+  harness.WaitUntil([&is_deleted] { return is_deleted; });
+}
+
 TEST_F(DeviceFaultTest, S7StoreOpensAndReadsOnAFullFileSystem) {
   harness.disk.SetFileSystemFull(true);
   harness.Restart();
