@@ -89,7 +89,8 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
   if (changes.is_change_record_cleared) base.changed_blocks = Roaring();
   for (const BlockRange& range : changes.changed_blocks) AddRange(base.changed_blocks, range);
   for (const auto& [logical_index, extent] : changes.mappings) {
-    if (uint64_t{logical_index} * kExtentBlocks >= block_count)
+    // A copy may be checkpointed before the record that grew the replica.
+    if (logical_index * kExtentSize >= kMaxVolumeSize)
       return MakeInconsistencyError("the extent map", changes.replica_id);
     slot->extents.Erase(logical_index);
     if (extent == kNoExtent) continue;

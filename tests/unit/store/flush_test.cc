@@ -289,5 +289,17 @@ TEST(FlushTest, CopyIsDroppedOnlyUnderEntriesThatBecameStableLater) {
   EXPECT_THAT(harness.Read(log, {0, 3}), ElementsAre(30, 20, 32));
 }
 
+TEST(FlushTest, CopyThatIsCheckpointedBeforeItsGrowthIsRecovered) {
+  StoreHarness harness;
+  ReplicaLog& log = harness.CreateReplica(1, 16);
+  harness.Flush(log);
+  harness.SetDelay(DiskOperation::kWrite, harness.superblock.GetJournal(), 50ms);
+  ASSERT_TRUE(log.Grow(4096));
+  harness.Copy(*log.CreateCopier(), {4000, 1}, 30);
+  harness.WaitUntilDurable(log);
+  harness.Restart();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {4000, 1}), ElementsAre(30));
+}
+
 }  // namespace
 }  // namespace walbd
