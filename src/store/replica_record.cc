@@ -55,9 +55,11 @@ void ReplicaRecord::Commit(uint64_t seq) {
   while (commit_seq < seq) dirty_map.Add(GetEntry(++commit_seq).entry, mark_superseded);
 }
 
-void ReplicaRecord::MarkStable(uint64_t seq) {
+void ReplicaRecord::MarkStable(uint64_t seq, uint64_t journal_position) {
   while (stable_seq < seq) {
-    const LogEntry& entry = GetEntry(++stable_seq).entry;
+    StoredEntry& stored = GetEntry(++stable_seq);
+    LogEntry& entry = stored.entry;
+    if (stored.is_in_journal && stored.batch_position >= journal_position) entry.payload = Buffer();
     unstable_cost -= entry.GetCost();
     for (const auto& copier : copiers) AddRange(copier->overwritten_blocks, entry.blocks);
   }
