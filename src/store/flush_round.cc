@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "protocol/validation.h"
 
 namespace walbd {
 namespace {
@@ -71,7 +70,6 @@ Task<> FlushRound::Run() {
   for (ReplicaWork& work : work_) work.replica->is_in_round = false;
   std::erase_if(work_, [](const ReplicaWork& work) { return !work.replica->base.exists; });
   for (ReplicaWork& work : work_) SelectEntries(work);
-  co_await ReadPayloads();
   co_await PlanEntries();
   for (ReplicaWork& work : work_) {
     if (!std::ranges::equal(work.unstable_entries, work.replica->base.spill.entries, {},
@@ -134,31 +132,6 @@ void FlushRound::SelectEntries(ReplicaWork& work) const {
   }
   // After a ResetLog, the log continues beyond the flusher's position.
   if (work.flush_through_seq <= replica.flushed_seq) work.flush_through_seq = 0;
-}
-
-// Reads the round's part of the journal, and gives each entry its payload again.
-Task<> FlushRound::ReadPayloads() {
-  const Buffer bytes = Buffer::Allocate(core_.flushed_state.position - start_position_);
-  for (uint64_t offset = 0; offset < bytes.size();) {
-    OperationCounter reads;
-    for (int count = 0; count < 4 && offset < bytes.size(); ++count, offset += kMaxWriteSize) {
-      core_.device.ReadRing(core_.superblock.GetJournal(), start_position_ + offset,
-                            bytes.Slice(offset, std::min(kMaxWriteSize, bytes.size() - offset)),
-                            reads);
-    }
-    co_await reads.WaitUntilAtMost(0);
-  }
-  for (const ReplicaWork& work : work_) {
-    for (uint64_t seq = work.replica->flushed_seq + 1; seq <= work.flush_through_seq; ++seq) {
-      StoredEntry& stored = work.replica->GetEntry(seq);
-      LogEntry& entry = stored.entry;
-      if (entry.kind != EntryKind::kWrite || !entry.payload.empty()) continue;
-      entry.payload = bytes.Slice(stored.batch_position + stored.payload_offset - start_position_,
-                                  entry.blocks.count * kBlockSize);
-      stored.has_damage = !HasIntactPayload(entry);
-      if (pacer_.CountWork(2 * entry.GetCost())) co_await pacer_.Yield();
-    }
-  }
 }
 
 Task<> FlushRound::PlanEntries() {

@@ -52,7 +52,6 @@ class FlushRound {
 
   Task<> RemoveReplica(ReplicaRecord& replica);
   void SelectEntries(ReplicaWork& work) const;
-  Task<> ReadPayloads();
   Task<> PlanEntries();
   Task<> PlanZeroEntry(ReplicaRecord& replica, BlockRange blocks);
   Task<> PlanSpill(ReplicaWork& work);

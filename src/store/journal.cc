@@ -197,7 +197,7 @@ void Journal::OnBatchWritten(Batch& written_batch) {
     durable_position_ = batch.end_position;
     for (const auto& [replica, last_seq, commit_seq] : batch.touches) {
       replica->durable_seq = std::max(replica->durable_seq, last_seq);
-      replica->MarkStable(commit_seq, batches_.front().position);
+      replica->MarkStable(commit_seq);
       if (!std::exchange(replica->has_pending_notification, true))
         advanced_replicas_.push_back(replica);
     }
@@ -207,7 +207,6 @@ void Journal::OnBatchWritten(Batch& written_batch) {
     if (replica->observer != nullptr) replica->observer->OnDurable();
   }
   advanced_replicas_.clear();
-  payload_pool_.Collect();
   if (submitted_count_ < batches_.size()) submit_timer_.Defer();
   if (!durable_callbacks_.empty()) callback_timer_.Defer();
   on_durable_();

@@ -207,7 +207,7 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
   if (record.kind == RecordKind::kCommit) {
     replica.Commit(record.value);
     replica.journaled_commit_seq = replica.commit_seq;
-    replica.MarkStable(replica.commit_seq, 0);
+    replica.MarkStable(replica.commit_seq);
   } else {
     replica.Apply(record);
     batch.controls.push_back({&replica, record});

@@ -27,17 +27,10 @@ std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> 
     for (uint64_t block = range.first; block < range.GetEnd(); ++block) {
       Location& location = locations.emplace_back();
       if (const uint64_t seq = replica_.dirty_map.Find(block); seq != 0) {
-        const StoredEntry& stored = replica_.GetEntry(seq);
-        const LogEntry& entry = stored.entry;
+        const LogEntry& entry = replica_.GetEntry(seq).entry;
         const uint64_t index = block - entry.blocks.first;
-        if (entry.kind != EntryKind::kWrite) continue;
-        const RingRegion journal = core_.superblock.GetJournal();
-        const uint64_t position =
-            stored.batch_position + stored.payload_offset + index * kBlockSize;
-        location = entry.payload.empty()
-                       ? Location{entry.checksums[index], nullptr,
-                                  journal.offset + position % journal.size}
-                       : Location{entry.checksums[index], &entry.payload, index * kBlockSize};
+        if (entry.kind == EntryKind::kWrite)
+          location = {entry.checksums[index], &entry.payload, index * kBlockSize};
         continue;
       }
       const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks);

@@ -55,11 +55,9 @@ void ReplicaRecord::Commit(uint64_t seq) {
   while (commit_seq < seq) dirty_map.Add(GetEntry(++commit_seq).entry, mark_superseded);
 }
 
-void ReplicaRecord::MarkStable(uint64_t seq, uint64_t journal_position) {
+void ReplicaRecord::MarkStable(uint64_t seq) {
   while (stable_seq < seq) {
-    StoredEntry& stored = GetEntry(++stable_seq);
-    LogEntry& entry = stored.entry;
-    if (stored.is_in_journal && stored.batch_position >= journal_position) entry.payload = Buffer();
+    const LogEntry& entry = GetEntry(++stable_seq).entry;
     unstable_cost -= entry.GetCost();
     for (const auto& copier : copiers) AddRange(copier->overwritten_blocks, entry.blocks);
   }

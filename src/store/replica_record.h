@@ -85,8 +85,7 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   // Applies a record at the head. The caller has validated it.
   void Apply(const ControlRecord& record);
   void Commit(uint64_t seq);
-  // Drops the payloads of the newly stable entries that start at `journal_position` or later.
-  void MarkStable(uint64_t seq, uint64_t journal_position);
+  void MarkStable(uint64_t seq);
   // Applies a record at the flusher's position.
   void ApplyToBase(const ControlRecord& record);
   void Release(uint64_t seq);
