@@ -46,3 +46,8 @@ A timestamp per entry would enlarge every queued entry. Instead a timer, which r
 arrive, notes each replica's last received seq once a second. If that seq is not durable at the next
 tick, the entry has waited for at least a second, and its position says for what: outside the log it
 waits for admission, and inside it for the device. A wait of one to two seconds can go unnoticed.
+
+That assumed that a hung disk leaves the store's thread running. With a stopped FUSE file system beneath
+the store, 7 of 8 runs logged nothing: the thread was blocked in `io_uring_enter`, in
+`fuse_file_write_iter` or `fuse_get_req`. The node's main thread therefore posts a function to each store
+every 2 s, and logs the thread's `wchan` if the function has not run by the next time.

@@ -21,6 +21,8 @@ Task<Status> Node::Start() {
     Result<std::unique_ptr<LoopThread>> thread = LoopThread::Start(fmt::format("store{}", index));
     if (!thread) co_return std::unexpected(thread.error());
     stores_[index].thread = std::move(*thread);
+    stores_[index].watchdog = std::make_unique<ThreadWatchdog>(
+        loop_, *stores_[index].thread, "store " + options_.stores[index].path);
     const Status status =
         stores_[index].thread->Call([this, index] { return StartStoreHost(index); });
     if (!status) co_return status;

@@ -11,6 +11,7 @@
 #include "metadata/etcd_client.h"
 #include "node/node_coordinator.h"
 #include "node/node_options.h"
+#include "node/thread_watchdog.h"
 
 namespace walbd {
 
@@ -21,6 +22,7 @@ class Node {
   struct StoreThread {
     std::unique_ptr<LoopThread> thread;
     StoreHost* host = nullptr;  // Owned by `thread`, and used only there.
+    std::unique_ptr<ThreadWatchdog> watchdog;
   };
 
   // `metadata` belongs to `loop` and outlives the node. Each thread has its own etcd client.

@@ -96,7 +96,9 @@ def test_slow_write_is_logged_by_the_gateway_and_the_stores(new_cluster, disks, 
     with disks["node0"].pause(), disks["node1"].pause():
         for name, pattern in (
                 ("gateway0", r"volume0: write of .* has waited .* entries await a quorum"),
-                ("node0", r"volume0: seq \d+ waits for the device to complete a journal write")):
+                # The kernel blocks the thread if it submits more I/O to the hung file system.
+                ("node0", r"volume0: seq \d+ waits for the device to complete a journal write|"
+                          r"store.img: its thread .* waits in the kernel function \w+")):
             new_cluster.wait_until(lambda: re.search(pattern, new_cluster.read_log(name)),
                                    f"{name} logs the slow write")
     load.wait_for_writes(MIB)
