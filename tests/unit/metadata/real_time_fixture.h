@@ -30,8 +30,8 @@ class RealTimeFixture : public testing::Test {
     return true;
   }
 
-  void ConnectToEtcd(EtcdOptions options) {
-    store_ = CreateEtcdClient(*loop_, std::move(options)).value();
+  void ConnectToEtcd(const EtcdOptions& options) {
+    store_ = CreateEtcdClient(*loop_, options).value();
     WaitUntilServing();
   }
 
