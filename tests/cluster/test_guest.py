@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import random
 import time
+from pathlib import Path
 
 import pytest
 
@@ -85,6 +86,31 @@ def test_vhost_user_disk_grows_online_and_after_a_pause(cluster, volume, directo
     cluster.run("volume", "resize", volume.name, "--size", 3 * volume.size)
     guest.execute("cont")
     wait_for_size(3 * volume.size)
+    guest.assert_no_io_errors()
+
+
+def test_vhost_user_disk_continues_when_the_guest_resumes(cluster, volume, directory, boot_guest):
+    """After the first restart, QEMU 7.2 notices further ones only when it resumes the guest."""
+    guest = boot_guest(build_initramfs(directory), volume, "vhost-user")
+    guest.run("""(while dd if=/dev/zero of=/dev/vda bs=4k count=100 oflag=direct; do
+                    echo >>/tmp/progress; done) >/dev/null 2>&1 & touch /tmp/progress""")
+
+    def wait_for_progress():
+        guest.run("echo -n >/tmp/progress; until [ $(wc -l </tmp/progress) -gt 1 ]; do :; done")
+
+    def count_sockets():
+        return Path("/proc/net/unix").read_text().count(f"{cluster.directory}/gateway0/vhost/")
+
+    for is_paused_during_restart in (True, False, False):
+        wait_for_progress()
+        if is_paused_during_restart:
+            guest.execute("stop")
+        cluster.kill("gateway0")
+        cluster.start("gateway0")
+        cluster.wait_until(lambda: count_sockets() == 2, "QEMU reconnects")
+        guest.execute("stop")
+        guest.execute("cont")
+    wait_for_progress()
     guest.assert_no_io_errors()
 
 

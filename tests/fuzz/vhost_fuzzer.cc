@@ -5,6 +5,7 @@
 
 #include <array>
 #include <memory>
+#include <tuple>
 
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/unit/gateway/vhost_user_fixture.h"
@@ -78,7 +79,7 @@ class VhostFuzzer final : public vhost_user::VhostUserFixture {
         break;
       case Step::kReconnect:
         // Both fail if the guest's memory or rings are no longer valid.
-        if (front_end.Connect(OpenSocket())) (void)front_end.StartQueues();
+        if (front_end.Connect(OpenSocket())) std::ignore = front_end.StartQueues();
         break;
       case Step::kRestartGateway:
         RestartGateway();
@@ -148,8 +149,8 @@ class VhostFuzzer final : public vhost_user::VhostUserFixture {
                                              : front_end.GetQueue(queue_index).kick.Get();
     const std::vector descriptors(input_.Take() % 3, descriptor);
     // It fails once the gateway has closed the connection.
-    (void)front_end.GetSocket().Send({type, vhost_user::kVersion | (input_.Take() & 0xcU)}, payload,
-                                     descriptors);
+    std::ignore = front_end.GetSocket().Send({type, vhost_user::kVersion | (input_.Take() & 0xcU)},
+                                             payload, descriptors);
   }
 
   FuzzInput& input_;

@@ -25,7 +25,7 @@ Buffer MakeId(std::string export_name, size_t size) {
 
 Connection::Connection(const Context& context, std::unique_ptr<DeviceLease> lease)
     : ExportConnection(context),
-      PolledSource(GetUringLoop().GetPolledSources()),
+      PolledSource(dynamic_cast<UringLoop&>(context.loop).GetPolledSources()),
       lease_(std::move(lease)),
       message_timer_(context.loop, [this] { HandleMessages(); }),
       publish_timer_(context.loop, [this] { PublishCompletions(); }) {
@@ -116,7 +116,8 @@ void Connection::HandleMessages() {
 
 Status Connection::WatchDescriptors() {
   const auto add_watch = [this](int descriptor, auto on_readable) -> Status {
-    Result<std::unique_ptr<Watch>> watch = GetUringLoop().WatchReadable(descriptor, on_readable);
+    Result<std::unique_ptr<Watch>> watch =
+        dynamic_cast<UringLoop&>(GetLoop()).WatchReadable(descriptor, on_readable);
     if (!watch) return std::unexpected(std::move(watch.error()));
     watches_.push_back(std::move(*watch));
     return {};

@@ -56,7 +56,6 @@ class Connection final : public ExportConnection, private PolledSource {
   void DoWork() override;
   void SetNotificationsEnabled(bool is_enabled) override;
 
-  UringLoop& GetUringLoop() const { return dynamic_cast<UringLoop&>(GetLoop()); }
   Device& GetDevice() const { return *lease_->device; }
   bool IsAtLimit() const;
   void Fail(const Error& error);

@@ -1,5 +1,6 @@
 """A minimal vhost-user front end that shares no code with walbd. It has one request in flight."""
 
+import ctypes
 import mmap
 import os
 import socket
@@ -26,7 +27,7 @@ class FrontEnd:
         self.memory_file = os.memfd_create("guest")
         os.ftruncate(self.memory_file, size)
         self.memory = mmap.mmap(self.memory_file, size)
-        self._kick = os.eventfd(0)
+        self._kick = ctypes.CDLL(None).eventfd(0, os.O_CLOEXEC)
         self._request_count = 0
         self._socket = socket.socket(socket.AF_UNIX)
         self._socket.connect(socket_path)
@@ -51,7 +52,7 @@ class FrontEnd:
         self._request_count += 1
         with memoryview(self.memory).cast("H") as words:  # It stores both bytes at once.
             words[_AVAILABLE // 2 + 1] = self._request_count
-        os.eventfd_write(self._kick, 1)
+        os.write(self._kick, struct.pack("Q", 1))
 
     def write(self, offset: int, size: int) -> None:
         self.submit_write(offset, size)

@@ -57,13 +57,15 @@ class TestGuest {
 // The production vhost-user server and export layer on one real loop, with an in-memory catalog and
 // one in-memory volume, "disk".
 class VhostUserFixture : public testing::Test {
+ public:
+  ~VhostUserFixture() override;
+
  protected:
   static constexpr uint64_t kVolumeSize = 1 * kMiB;
   // Enough for any exchange between the router, the worker and the in-memory volume.
   static constexpr int kSettleIterationCount = 20;
 
   VhostUserFixture();
-  ~VhostUserFixture() override;
 
   // Drops the requests that have not taken effect, like a crash.
   void RestartGateway();
