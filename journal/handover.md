@@ -33,7 +33,7 @@ These options were compared on paper. Only the last was built.
 | Read from the replicas without an epoch | Chosen. |
 
 The destination asks a quorum for its last seq, and reads from a replica once that has committed the
-highest. It takes two round trips, and up to 10 ms more for the commit mark of a source that has just
+highest. It takes two round trips, and up to 50 ms more for the commit mark of a source that has just
 gone idle. Only replicas that follow a writer count: the writer has checked them for a rollback, and
 it will send the commit mark. Without a writer the destination starts a maintenance writer, which
 does both and yields to a returning source.
