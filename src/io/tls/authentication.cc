@@ -4,6 +4,8 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
+#include <array>
+#include <atomic>
 #include <cerrno>
 #include <future>
 #include <list>
@@ -18,15 +20,25 @@
 namespace walbd::tls {
 namespace {
 
+constexpr size_t kMaxThreadCount = 4;
+constexpr size_t kJobsPerThread = 32;
+
 // Shared by the two threads. The requester takes `socket` once `outcome` has its value.
 struct Job {
+  static inline std::atomic<size_t> count = 0;  // Of the jobs that exist.
+
+  Job() { ++count; }
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job() { --count; }
+
   FileDescriptor socket;
   AuthenticationRequest request;
   std::promise<Result<AuthenticatedSocket>> outcome;
   FileDescriptor completion_event;
 };
 
-// The handshakes in progress. It belongs to the handshake thread, which blocks SIGPIPE.
+// The handshakes in progress. It belongs to one handshake thread, which blocks SIGPIPE.
 class HandshakeRunner {
  public:
   explicit HandshakeRunner(UringLoop& loop) : loop_(loop) {}
@@ -96,20 +108,27 @@ class HandshakeRunner {
   std::list<RunningJob> clients_;  // The process opens one connection per store and thread.
 };
 
-// Starts the handshake thread on first use.
+// Starts a handshake thread on its first use. Only a burst of clients uses more than the first.
 Status SubmitJob(std::shared_ptr<Job> job) {
+  struct Worker {
+    std::unique_ptr<LoopThread> thread;
+    HandshakeRunner* runner = nullptr;
+  };
   static std::mutex mutex;
-  static std::unique_ptr<LoopThread> thread;
-  static HandshakeRunner* runner = nullptr;
+  static std::array<Worker, kMaxThreadCount> workers;
   const std::scoped_lock lock(mutex);
-  if (!thread) {
+  const size_t burst_index = job->request.options.is_server ? 0 : Job::count / kJobsPerThread;
+  Worker& worker = workers.at(burst_index % kMaxThreadCount);
+  if (!worker.thread) {
     Result<std::unique_ptr<LoopThread>> started = LoopThread::Start("tls-handshake");
     if (!started) return std::unexpected(started.error());
-    thread = std::move(*started);
-    runner = thread->Call(
-        [&self = *thread] { return &self.Own(std::make_unique<HandshakeRunner>(self.GetLoop())); });
+    worker.thread = std::move(*started);
+    worker.runner = worker.thread->Call([&self = *worker.thread] {
+      return &self.Own(std::make_unique<HandshakeRunner>(self.GetLoop()));
+    });
   }
-  thread->GetLoop().Post([job = std::move(job)]() mutable { runner->Start(std::move(job)); });
+  worker.thread->GetLoop().Post(
+      [runner = worker.runner, job = std::move(job)]() mutable { runner->Start(std::move(job)); });
   return {};
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Runs handshakes on one thread of their own, so that a burst of connections costs the I/O threads
+// Runs handshakes on threads of their own, so that a burst of connections costs the I/O threads
 // no public-key operation.
 
 #include <cstddef>
