@@ -95,6 +95,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(std::string name)
   const bool is_read_only = RemoveReadOnlySuffix(name);
   Result<VolumeLayout> layout = co_await LookUpLayout(name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
+  std::optional<AttachLimiter::Permit> permit;
+  if (!routes_.contains(name)) co_await permit.emplace(attach_limiter_).WaitUntilAdmitted();
   Route& route = AddRoute(*layout);
   ExportWorker& worker = *workers_[route.worker_index];
   const uint64_t volume_id = layout->volume_id;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/attach_limiter.h"
 #include "gateway/export_provider.h"
 #include "gateway/export_table.h"
 #include "metadata/batching_store.h"
@@ -69,6 +70,7 @@ class ExportRouter final : public ExportProvider {
   EventLoop& loop_;
   BatchingStore store_;  // All volumes of a host attach at once after its restart.
   Catalog catalog_;
+  AttachLimiter attach_limiter_{loop_};
   std::vector<ExportWorker*> workers_;
   std::vector<size_t> route_counts_;  // By worker index.
   absl::btree_map<std::string, Route> routes_;

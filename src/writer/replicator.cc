@@ -16,6 +16,7 @@ using Phase = Attacher::Phase;
 constexpr uint64_t kMaxUncommittedBlocks = kMaxUnstableBlocks / 2;
 // Committed entries kept for the slowest member. Beyond this, it fetches them from its peers.
 constexpr uint64_t kMaxRetainedBlocks = 4096;
+constexpr uint64_t kLateMemberEntryCount = 16;
 // A member that holds an entry may fall silent, which ends the hold.
 constexpr Duration kHoldCheckInterval = 20ms;
 // New marks wait this long for an entry to ride on. A member may need them to admit more entries,
@@ -171,9 +172,16 @@ void Replicator::SendEntries() {
 }
 
 void Replicator::TrimWindow() {
+  // A member whose promise is late gets the first entries from here. It would otherwise have to
+  // connect to a peer and replay them.
+  const bool is_epoch_new =
+      window_.GetCompletedSeq() < attacher_.GetEpoch().first_seq + kLateMemberEntryCount;
   uint64_t acknowledged_seq = window_.GetCompletedSeq();
   for (const auto& member : members_) {
-    if (member->GetState() < MemberSession::State::kMatching) continue;
+    const MemberSession::State state = member->GetState();
+    const bool is_joining =
+        state == MemberSession::State::kRequested || state == MemberSession::State::kPromised;
+    if (state < MemberSession::State::kMatching && !(is_joining && is_epoch_new)) continue;
     const uint64_t durable_seq = member->IsFollowing() ? member->GetProgress().durable_seq : 0;
     acknowledged_seq = std::min(acknowledged_seq, durable_seq);
   }
