@@ -1,0 +1,84 @@
+# The vhost-user back end
+
+## Problem
+
+QEMU's NBD client keeps 16 requests in flight and copies each through a socket. vhost-user removes
+both limits, but a connection no longer names its volume, it outlives the guest's use of the disk,
+and the gateway works directly on memory that another process controls. The only packaged library,
+DPDK's, brings 226 packages and its own threads, so the back end follows the specifications instead.
+
+## How a socket comes to exist
+
+| Option | Why not |
+|---|---|
+| A socket for every volume on every gateway | 40,000 listeners per host, and every gateway watches the whole catalog. |
+| QEMU listens and the gateway connects | The gateway still needs a list of paths. |
+| A record in etcd per gateway and volume | A second kind of state to delete with the volume, and credentials for whoever starts a VM. |
+| **The socket file is the record** | Chosen. |
+
+The gateway watches one directory with inotify and replaces an empty `NAME.sock` by a socket. It never
+unlinks one, so its successor finds the same set. File permissions are the access control. The cost
+is that `attach-args` must run on the VM's host, and that a deleted volume leaves its socket.
+
+## Which thread owns a connection
+
+The destination of a migration connects while the source owns the volume, so a connection cannot
+attach on arrival as NBD's does. Messages also arrive while requests run: a new memory table, the
+dirty log, an interrupt descriptor. Keeping messages on the accepting thread would need a lock or an
+acknowledged snapshot for each. Instead the whole `Device`, socket included, moves to the volume's
+thread when a queue starts and back when all have stopped. Nothing is shared, and a reply to
+`SET_LOG_BASE` implies that every later write is logged.
+
+## Truncated memory
+
+Requiring `F_SEAL_SHRINK` would be simplest, but only a memfd can be sealed, which excludes
+`memory-backend-file`. Copying with `process_vm_readv` costs a system call per access. A SIGBUS
+handler that replaces the mapping and sets a flag costs one load per request. The flag is checked
+before a write is submitted and before a completion is published, because the interrupted copy
+continues with zeros.
+
+## Polling
+
+The loop polls busy queues in the same spin as its sockets, with kicks suppressed. The table compares
+that with a build that always asks for kicks. The machine had a load average of 36 to 40 on 32 cores,
+so each cell lists all three alternating runs of 2 s. "Null" completes a write after copying it.
+
+| | Kicks | Polling |
+|---|---|---|
+| Null, depth 1, median µs | 6.3, 6.3, 6.1 | 5.2, 3.8, 6.2 |
+| Null, depth 256, thousand writes/s | 945, 480, 502 | 2,056, 671, 297 |
+| Three replicas, depth 1, median µs | 48, 114, 181 | 48, 156, 127 |
+| Three replicas, depth 256, thousand writes/s | 79, 76, 70 | 93, 61, 61 |
+
+With replicas, the noise exceeds any difference. Polling stays because this client's kick is a cheap
+system call, whereas a guest's is a VM exit, which was not measured. The null rows show that the front
+end is not what limits a volume. In a profile at depth 256, the one copy is 15% of the gateway's time
+and no other function of the front end exceeds 1.5%.
+
+`bench/run --repeats 3 --duration 5`, on tmpfs with a load average of 52 at the start:
+
+| | NBD | vhost-user |
+|---|---|---|
+| One volume at depth 256, writes/s | 121,000 (93,000 to 122,000) | 135,000 (134,000 to 171,000) |
+| Depth 1, mean µs | 137 (63 to 212) | 57 (50 to 64) |
+
+## What QEMU 7.2 did
+
+- A proxy cut QEMU's reconnect after a chosen message, with the guest writing. After a cut at message
+  0 or 5, QEMU connected again and never sent anything. All 30 cuts from message 10 on were harmless.
+  The first version delayed the handshake until etcd answered, and closed it for an unknown volume.
+  Either could have hung a disk for good, so the handshake now proceeds after at most 1 s.
+- After a restart while the device is stopped, QEMU starts it without negotiating again, and ignores
+  later disconnects. No reply can change that. Pausing and resuming the VM recovers, although the new
+  gateway answers `GET_VRING_BASE` with 0: it derives the position from the used ring and the
+  in-flight table, not from `SET_VRING_BASE`.
+- libvirt 9.0 silently drops an NBD disk's `<reconnect>`, as `virsh domxml-to-native` shows.
+
+## What the tests missed at first
+
+Two deliberate bugs checked the black-box tests: no in-flight table, and completing a write before it
+is durable. The checked load caught both. SQLite in a guest caught neither. It completes requests
+almost in order, so it hardly needs the table, and its commits were counted while the nodes were
+still up. Dropping the guest's page cache made things worse: the database then blocked on a read as
+soon as the quorum was gone. Counting commits a second after the power cut catches the second bug,
+with 1,689 commits seen and 1,521 recovered.
