@@ -6,7 +6,7 @@ Between hosts, a gateway encrypts each 4 KiB write three times and each store de
 encryption a write costs the gateway about 10 µs, so the cipher and the copies around it decide how many
 cores a real fleet needs.
 
-All figures are from the 32-core EPYC VM while other work ran on it (load average 34 to 97), so rates
+All figures are from the 32-core EPYC VM while other work ran on it (load average 24 to 97), so rates
 are low and noisy. CPU time per write is the steadier measure.
 
 ## The cipher
@@ -44,6 +44,11 @@ without `--encrypt-local`, alternately, three runs each. The median, then the ra
 Encryption added 10.2 µs in the gateway and 5.8 µs in each node, and now adds 2.8 and 1.4 µs. By the
 first table, the cipher accounts for about 3.5 µs of the gateway's gain; the rest is the copies and
 OpenSSL's work per record. The two were not measured apart.
+
+A profile of the gateway and one node with encryption shows the cipher at 13% of the samples for 4 KiB
+writes and 20% for 1 MiB writes, and libc, which has the remaining copies, at 3%. That explains only part
+of the drop for 1 MiB writes; the rest was not found. One run of `bench/run depth-1 depth-1-tls` gave
+means of 51 and 64 µs (load average 24), a larger gap than the cipher's time.
 
 ## The price
 
