@@ -32,7 +32,7 @@ the same triples, and a lost node would be rebuilt from two peers.
 nothing happens (every 40 s in the full fleet), and 20,000 for 15 s after a node registers or loses
 its lease. Most faults announce themselves that way.
 
-## Measurements
+## Measurements with stub stores
 
 A real single-member etcd 3.4 on ext4, and stub stores on Unix sockets that keep no data, so these
 are the costs of the control plane alone. The 32-core machine was busy with other work (load average
@@ -53,6 +53,18 @@ The first version kept all volumes under one prefix. Half of its listing time wa
 page on one core while the client waited. Names are arbitrary, so a range cannot be split evenly
 without reading it; the key now starts with one hexadecimal digit of the name's CRC32C.
 
-`status` is now bound by the client's CPU, about two thirds of it in the listing's JSON parsing, and
-sits at the 1 s target rather than below it. A faster parser is the next step. Batching several
-creations in one transaction was not needed.
+## On real processes
+
+The stub stores hid the cost of competing for the CPU. With 600 node processes on a busy machine, the
+creation took 63 s, and etcd used about 1 ms of CPU time for each of its 120,000 requests.
+
+| Change | Effect, on a busy machine |
+|---|---|
+| Concurrent reads and transactions are merged, up to 128 a request. A merged transaction that is refused is sent again in parts. | Creation in 17 s. |
+| Records are parsed with simdjson. nlohmann::json took two thirds of the client's time in a listing. | Decoding is now under a tenth of the main thread's time in `status`. It was not timed by itself. |
+| `status` opens its store connections before it lists the volumes, so that the handshakes overlap the listing. | Not timed by itself. |
+| Its handshakes run on four threads. | `status` in 0.64 to 0.83 s instead of 1.11 to 1.36 s, three alternating runs each. |
+| A survey gives a node without a lease 0.4 s after the last reply, instead of 2 s. | A paused node delays `status` by 2 s only until its lease ends. |
+
+A binary record format would decode faster still, but could not be read with `etcdctl` or gain fields.
+[scale.md](../docs/scale.md) has the current figures.
