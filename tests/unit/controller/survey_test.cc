@@ -22,7 +22,8 @@ class SurveyTest : public StubClusterTest {
 
   // Returns the number of stores that answered, and sets `duration_`.
   size_t CountReplies() {
-    const Topology topology = Await(ReadTopology(metadata_)).value();
+    const Result<Topology> nodes = Await(ReadTopology(metadata_));
+    const Topology& topology = nodes.value();
     const TimePoint start_time = loop_.GetTime();
     const Survey survey = Await(SurveyStores(client_, topology, RequestStatistics(topology)));
     duration_ = loop_.GetTime() - start_time;
