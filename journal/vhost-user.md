@@ -62,6 +62,10 @@ and no other function of the front end exceeds 1.5%.
 | One volume at depth 256, writes/s | 121,000 (93,000 to 122,000) | 135,000 (134,000 to 171,000) |
 | Depth 1, mean µs | 137 (63 to 212) | 57 (50 to 64) |
 
+Three alternating runs of 2 s with `walbd bench`, at a load average of 33, confirmed only the latency:
+51 to 63 µs against NBD's 60 to 98 µs. The rates overlapped, at 68,000 to 127,000 writes/s against
+87,000 to 125,000.
+
 ## What QEMU 7.2 did
 
 - A proxy cut QEMU's reconnect after a chosen message, with the guest writing. After a cut at message
