@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
+from itertools import cycle
 from urllib.parse import quote
 
 from .cluster import Cluster
@@ -74,8 +75,10 @@ def run_load(context: Context, load: Load, options: Command) -> Json:
 
 
 def build_volume_options(cluster: Cluster, volume_names: Sequence[str]) -> list[object]:
-    gateway_options = [f"--gateway={name}" for name in cluster.list_gateway_names()]
-    return ["--config", cluster.config_path, *gateway_options, *volume_names]
+    """Names the volumes by URI, so that the client need not be of the cluster's build."""
+    return [
+        "--uri=" + cluster.run_admin_command("volume", "uri", name, "--gateway", gateway).strip()
+        for name, gateway in zip(volume_names, cycle(cluster.list_gateway_names()))]
 
 
 def run_on_null_server(context: Context, load: Load) -> Json:

@@ -28,8 +28,9 @@ def count_journal_wraps(status: StatusSample) -> float:
 
 def build_checked_options(cluster: Cluster, load: Load, volumes: Sequence[str]) -> list[object]:
     """Returns the options with which every block is prefilled, and read back at the end."""
-    return [*build_volume_options(cluster, volumes), "--read-back",
-            "--prefill-passes", compute_prefill_passes(cluster, load)]
+    targets = (["--config", cluster.config_path, *volumes] if load.uses_vhost_user
+               else build_volume_options(cluster, volumes))
+    return [*targets, "--read-back", "--prefill-passes", compute_prefill_passes(cluster, load)]
 
 
 def prefill_volumes(context: Context, cluster: Cluster, volumes: Sequence[str],
