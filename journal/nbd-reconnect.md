@@ -46,4 +46,31 @@ more than a receive buffer of requests followed it. The client is on the same ho
 `HasPeerClosed` now asks the kernel for the state of the client's socket, which is `FIN_WAIT1` from
 the moment of the close. Options 2 and 3 remain for a client that the kernel cannot look up.
 
+## Clients on another host
+
+All of the above assumes that a close or a reset arrives at once. The promise checker found the gap
+in its first run with NBD over TLS between machines: stale reads on at least three of eight volumes,
+after partitions of 4 to 15 s between client and gateway. The client timed out, closed, and
+reconnected when the network returned. Its kernel then retransmitted the old connection's first lost
+segment, a whole write, one round trip ahead of the close.
+
+| Option | Why not |
+|---|---|
+| Close the older connections of the same certificate | That ends every multi-connection client. |
+| A TCP keepalive | A closed socket that still has data to send acknowledges it. |
+| A TLS key update that requests an answer | The client need answer only before its next request, and it may be waiting for a reply. |
+
+What a closed socket does refuse is new data, and TLS can send data that NBD does not see: an empty
+record. The old connection's next write waits until `SIOCOUTQ` shows that record acknowledged, or a reset
+arrives. The new connection waits only for the old one's outstanding requests, never for the network.
+
+The first version sent the record as soon as a connection was added, and three of eight clients hung.
+libnbd takes a readable socket for the start of a reply, and sends no request until it has one. The
+record is now sent only when a whole write has arrived, so a reply always follows it.
+
+The first regression test passed without the fix. With a single lost write, the close travels in the
+same segment, and option 2 sees it. The test now queues 4 MiB behind the write.
+
+## Limit
+
 A client that never closes the old connection is two concurrent writers.

@@ -176,8 +176,9 @@ void Export::Update() {
 }
 
 void Export::StartConnections() {
-  const bool has_closed_connection = std::ranges::any_of(
-      connections_, [](const Connection& entry) { return entry.connection->IsClosed(); });
+  const bool has_closed_connection = std::ranges::any_of(connections_, [](const Connection& entry) {
+    return entry.connection->IsClosed() || entry.connection->IsDraining();
+  });
   for (Connection& entry : connections_) {
     if (entry.is_started) continue;
     if (has_closed_connection) {

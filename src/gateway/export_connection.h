@@ -22,7 +22,8 @@ class ExportConnection {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // The connection has closed, or the last request of a closed connection has completed.
+    // The connection has closed, or the last request of a closed or draining connection has
+    // completed.
     virtual void OnConnectionStateChanged() = 0;
     virtual void OnSlowRequest(const std::string& description) = 0;
   };
@@ -45,6 +46,9 @@ class ExportConnection {
   virtual void CloseIfPeerClosed() = 0;
   // Another connection to the volume has arrived, and may be this client's replacement.
   virtual void OnConnectionAdded() = 0;
+  // Whether its client may have closed it, so that later connections must wait for its outstanding
+  // requests. It submits no more meanwhile.
+  virtual bool IsDraining() const { return false; }
   // The volume's GetSize has increased. It is called on an open connection, started or not.
   virtual void OnSizeChanged() {}
 
@@ -67,6 +71,7 @@ class ExportConnection {
 
   Volume& GetVolume() const { return context_.volume; }
   EventLoop& GetLoop() const { return context_.loop; }
+  Owner& GetOwner() const { return context_.owner; }
   uint64_t GetOutstandingMemoryBytes() const { return outstanding_memory_bytes_; }
 
   // Returns the index to pass to RemoveRequest when the request completes.

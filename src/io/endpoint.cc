@@ -21,6 +21,8 @@ constexpr int kUnixSendBufferBytes = 1 * kMiB;
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
+// Keepalives cover only an idle connection. With unacknowledged data, the default is 15 minutes.
+constexpr int kUnacknowledgedTimeoutMs = 60'000;
 
 // Loopback has no congestion, and the pacing timers of a system default such as BBR halve the
 // throughput of large messages (journal/socket-io.md). Every user may select Reno.
@@ -53,6 +55,8 @@ void Endpoint::ConfigureConnection(const FileDescriptor& socket) const {
   if (is_loopback) {
     ::setsockopt(socket.Get(), IPPROTO_TCP, TCP_CONGESTION, kLoopbackCongestionControl.data(),
                  kLoopbackCongestionControl.size());
+  } else {
+    SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
   }
 }
 

@@ -1,6 +1,8 @@
 #include "io/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -135,6 +137,24 @@ bool SocketStream::HasPeerClosed() const {
     ready_count = ::poll(&request, 1, 0);
   } while (ready_count < 0 && errno == EINTR);
   return ready_count > 0 || HasLocalTcpPeerClosed(socket_);
+}
+
+// A connection without TLS never leaves the host.
+bool SocketStream::StartProbe() {
+  is_probe_sent_ = false;
+  return tls_session_ != nullptr;
+}
+
+// The probe is an empty TLS record, which the peer's application does not see. An open socket
+// acknowledges it, and a closed one answers with a reset.
+bool SocketStream::PollProbe() {
+  if (HasPeerClosed()) return true;
+  int unacknowledged_size = 0;
+  ::ioctl(socket_.Get(), SIOCOUTQ, &unacknowledged_size);
+  if (unacknowledged_size > 0 || send_queue_.GetSize() > 0) return false;
+  if (std::exchange(is_probe_sent_, true)) return true;
+  if (tls_session_->Send(socket_, {}) < 0) Close(MakeConnectionError(errno));
+  return false;
 }
 
 void SocketStream::OnEvents(uint32_t events) {

@@ -56,6 +56,8 @@ class SocketStream final : public Stream {
   size_t GetQueuedBytes() const override { return CanSend() ? send_queue_.GetSize() : 0; }
   void SetReceivePaused(bool paused) override;
   bool HasPeerClosed() const override;
+  bool StartProbe() override;
+  bool PollProbe() override;
   void Authenticate(const AuthenticationOptions& options) override;
   Role GetPeerRole() const override { return peer_role_; }
 
@@ -92,6 +94,7 @@ class SocketStream final : public Stream {
   SendQueue send_queue_;
   std::optional<size_t> flush_index_;
   bool is_waiting_for_space_ = false;
+  bool is_probe_sent_ = false;
 
   ReceiveBuffer receive_buffer_;
   size_t required_size_ = 1;

@@ -58,6 +58,12 @@ class Stream {
   // True if the peer has closed its end, even if bytes that it sent earlier are still unread.
   virtual bool HasPeerClosed() const = 0;
 
+  // The network can delay a remote peer's close for any time. A probe makes HasPeerClosed exact as
+  // of the call of StartProbe, which returns false if this stream needs none. Call PollProbe until
+  // it returns true. It finishes only once everything that is sent meanwhile has been delivered.
+  virtual bool StartProbe() { return false; }
+  virtual bool PollProbe() { return true; }
+
   // Starts mutual TLS with the process's certificate. Bytes queued so far leave in plaintext, and
   // later ones after the handshake. A failure is reported through OnClosed. It is called at most
   // once, when the handler has consumed every received byte or is about to.

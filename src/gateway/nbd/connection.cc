@@ -60,11 +60,16 @@ void Connection::CloseIfPeerClosed() {
 
 // The client may have closed this connection although HasPeerClosed is false: TCP delivers a close
 // only after the bytes before it. But a closed socket answers any reply with a reset. So wait for
-// the next reply to leave, and from then on check the peer before each batch of writes.
+// the next reply to leave, and from then on check the peer before each batch of writes. A
+// remote client's reset may be delayed too, so its next write waits for a probe. The probe is not
+// sent earlier, because libnbd stops sending once it has received anything until a reply follows.
 void Connection::OnConnectionAdded() {
   possibly_stale_bytes_ = kMaxBacklogBytes;
-  if (IsClosed() || state_ == State::kDisconnecting || GetOutstandingCount() == 0) return;
-  PauseReceive(State::kProbingPeer);
+  if (IsClosed() || state_ == State::kDisconnecting) return;
+  is_probe_needed_ = stream_->StartProbe();
+  probe_poll_delay_.Reset();
+  if (GetOutstandingCount() == 0) return;
+  PauseReceive(is_probe_needed_ ? State::kDraining : State::kProbingPeer);
 }
 
 StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
@@ -82,6 +87,10 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
     const size_t payload_size = header->command == Command::kWrite ? header->size : 0;
     if (data.size() - position < kRequestHeaderSize + payload_size) {
       required_bytes += payload_size;
+      break;
+    }
+    if (is_probe_needed_ && IsWriteCommand(header->command)) {
+      PauseReceive(State::kProbingRemotePeer);
       break;
     }
     if (must_check_peer && IsWriteCommand(header->command)) {
@@ -294,13 +303,31 @@ void Connection::PauseReceive(State state) {
   pause_timer_.Start(Duration::zero());
 }
 
+void Connection::PollProbe() {
+  if (!stream_->PollProbe()) {
+    pause_timer_.Start(probe_poll_delay_.TakeDelay());
+    return;
+  }
+  is_probe_needed_ = false;
+  PauseReceive(State::kThrottled);
+  CloseIfPeerClosed();
+}
+
 void Connection::OnPauseTimer() {
+  if (state_ == State::kDraining && GetOutstandingCount() == 0) {
+    state_ = State::kThrottled;
+    GetOwner().OnConnectionStateChanged();
+  }
   if (state_ == State::kThrottled && !IsAtLimit()) {
     state_ = State::kReceiving;
     stream_->SetReceivePaused(false);
     return;
   }
   if (GetOutstandingCount() > 0) return;  // A completion starts the timer again.
+  if (state_ == State::kProbingRemotePeer) {
+    PollProbe();
+    return;
+  }
   // A paused stream need not report a close, so poll for a client that no longer reads replies.
   const size_t queued_bytes = stream_->GetQueuedBytes();
   const bool is_send_stalled = std::exchange(last_queued_bytes_, queued_bytes) == queued_bytes;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/backoff.h"
 #include "gateway/export_connection.h"
 #include "gateway/nbd/protocol.h"
 
@@ -27,6 +28,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   void Start() override;
   void CloseIfPeerClosed() override;
   void OnConnectionAdded() override;
+  bool IsDraining() const override { return state_ == State::kDraining; }
 
  private:
   struct Header {
@@ -44,9 +46,11 @@ class Connection final : public ExportConnection, private StreamHandler {
 
   enum class State : uint8_t {
     kReceiving,
-    kThrottled,      // Paused until IsAtLimit is false.
-    kProbingPeer,    // Paused until a reply has been sent. See OnConnectionAdded.
-    kDisconnecting,  // Paused for good. It closes when every reply has been sent.
+    kThrottled,          // Paused until IsAtLimit is false.
+    kProbingPeer,        // Paused until a reply has been sent. See OnConnectionAdded.
+    kDraining,           // Paused until no request is outstanding. See OnConnectionAdded.
+    kProbingRemotePeer,  // Paused until the stream's probe has finished.
+    kDisconnecting,      // Paused for good. It closes when every reply has been sent.
   };
 
   Consumption OnReceive(const Buffer& data) override;
@@ -74,14 +78,17 @@ class Connection final : public ExportConnection, private StreamHandler {
   bool IsAtLimit() const;
   void PauseReceive(State state);
   void OnPauseTimer();
+  void PollProbe();
 
   std::unique_ptr<Stream> stream_;  // Null once closed.
   const Features features_;
   State state_ = State::kReceiving;
+  bool is_probe_needed_ = false;  // Before the next write.
   // While this is positive, received writes may be the backlog of a connection that its client has
   // closed and replaced.
   int64_t possibly_stale_bytes_ = 0;
   size_t last_queued_bytes_ = 0;
+  Backoff probe_poll_delay_{1ms, 256ms};
   Timer pause_timer_;
 };
 

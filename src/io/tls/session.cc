@@ -100,7 +100,8 @@ ByteSpan Session::SealBatch(std::span<const iovec> plaintext) {
   for (const iovec& vector : plaintext) batch_plaintext_size_ += vector.iov_len;
   batch_plaintext_size_ = std::min(batch_plaintext_size_, kMaxBatchRecordCount * kMaxContentSize);
   GatherReader reader(plaintext);
-  for (size_t offset = 0; offset < batch_plaintext_size_; offset += kMaxContentSize) {
+  for (size_t offset = 0; offset == 0 || offset < batch_plaintext_size_;
+       offset += kMaxContentSize) {
     const size_t size = std::min(batch_plaintext_size_ - offset, kMaxContentSize);
     end = sender_.Seal(ContentType::kApplicationData, reader, size, end);
   }

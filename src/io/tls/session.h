@@ -31,7 +31,8 @@ class Session {
       : sender_(send_secret), receiver_(receive_secret), records_per_key_(records_per_key) {}
 
   // Like a non-blocking sendmsg, with one system call. Plaintext counts as sent only when the whole
-  // batch that it was encrypted in has been, so the next call must pass the same bytes again.
+  // batch that it was encrypted in has been, so the next call must pass the same bytes again. Empty
+  // `plaintext` sends one empty record, and requires that the socket's send buffer is empty.
   ssize_t Send(const FileDescriptor& socket, std::span<const iovec> plaintext);
 
   // Makes one recv, and appends the data of every complete record to `plaintext`, whose consumer

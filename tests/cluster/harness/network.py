@@ -72,6 +72,10 @@ class Network:
             self._hosts[destination].run_nft(
                 f"add rule ip faults input ip saddr {{ {addresses} }} drop")
 
+    def drop_connection(self, source_port: int, destination: str) -> None:
+        """Silently drops the TCP packets that reach `destination` from `source_port`."""
+        self._hosts[destination].run_nft(f"add rule ip faults input tcp sport {source_port} drop")
+
     def partition(self, left: list[str], right: list[str] | None = None) -> None:
         """Separates `left` from `right`, which defaults to every other host."""
         right = right or [name for name in self._hosts if name not in left]

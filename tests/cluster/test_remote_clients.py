@@ -1,0 +1,84 @@
+"""NBD clients on another host than their gateway, where the network can delay a close."""
+
+import ctypes
+import os
+import shutil
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from harness.cluster import MIB
+from harness.processes import run_command, wait_until
+
+pytestmark = pytest.mark.root
+
+BLOCK_SIZE = 4096
+
+
+@pytest.fixture
+def cluster(new_cluster, network):
+    """gateway1 accepts clients of other hosts."""
+    new_cluster.stop("gateway1")
+    shutil.rmtree(new_cluster.directory / "gateway1")
+    for arguments in (["gateway", f"gateway1={network.get_address('gateway1')}", "--socket=s"],
+                      ["nbd-client", "vm"]):
+        new_cluster.run("cluster", "issue", *arguments, "--dir", new_cluster.directory)
+    new_cluster.start("gateway1")
+    return new_cluster
+
+
+@pytest.fixture
+def connect(cluster, network, volume):
+    """Returns a function that opens a connection from the control host to gateway1."""
+    def connect_in_namespace():
+        with open(cluster.command_prefix[1].removeprefix("--net=")) as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        handle = nbd.NBD()
+        handle.set_tls_certificates(str(cluster.directory / "vm"))
+        handle.connect_uri(f"nbds://{network.get_address('gateway1')}/{volume.name}")
+        return handle
+
+    def connect_in_thread():
+        with ThreadPoolExecutor(1) as executor:
+            return executor.submit(connect_in_namespace).result()
+
+    return connect_in_thread
+
+
+def get_local_port(handle):
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as duplicate:
+        return duplicate.getsockname()[1]
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("write_size", [BLOCK_SIZE, 512])
+def test_r11_retransmitted_write_of_a_closed_connection(cluster, network, connect, write_size):
+    old = connect()
+    old_port = get_local_port(old)
+    old.pwrite(b"a" * BLOCK_SIZE, 0)
+    network.drop_connection(old_port, "gateway1")
+    old.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"b" * write_size)), 0)
+    # The close waits behind this write, which exceeds the gateway's receive window.
+    old.aio_pwrite(nbd.Buffer(4 * MIB), MIB)
+    del old
+
+    new = connect()
+    new.pwrite(b"c" * BLOCK_SIZE, 0)
+    network.heal()
+    wait_until(lambda: not run_command(
+        *cluster.process_prefixes["gateway1"], "ss", "-Htn", f"dport = :{old_port}").stdout,
+        "the gateway has closed the old connection")
+    assert new.pread(BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE
+
+
+@pytest.mark.sanitize
+def test_open_connections_outlive_the_probes_for_later_ones(connect):
+    handles = []
+    for value in range(16):
+        handles.append(connect())
+        for handle in handles[::3]:
+            handle.poll(10)  # libnbd would hang after a probe that no reply follows.
+            handle.pwrite(bytes([value]) * BLOCK_SIZE, 0)
+    assert all(handle.pread(BLOCK_SIZE, 0) == bytes([15]) * BLOCK_SIZE for handle in handles)
