@@ -13,14 +13,18 @@ namespace walbd::sim {
 // violation. It recognizes the blocks of a write by their tag wherever they lie on a disk.
 class DurabilityChecker {
  public:
-  // `node_index` is below 32.
   void RecordDurableBlock(size_t node_index, const uint8_t* bytes);
 
   // Fails unless each whole block of the write has become durable on two nodes.
   Status CheckAcknowledgedWrite(uint64_t write_id, CellRange cells) const;
 
  private:
-  absl::flat_hash_map<uint64_t, uint32_t> node_masks_by_tag_;
+  struct DurableCopies {
+    size_t first_node_index = 0;
+    bool has_second_node = false;
+  };
+
+  absl::flat_hash_map<uint64_t, DurableCopies> copies_by_tag_;
 };
 
 }  // namespace walbd::sim
