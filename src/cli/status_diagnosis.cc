@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "cli/text_table.h"
 #include "controller/assessment.h"
 
 namespace walbd {
@@ -56,8 +57,7 @@ constexpr std::array<ProblemText, 14> kProblemTexts{{
     {"Replicas on rolled-back or damaged disks", kReplacement},
     {"Replicas missing from their stores", kReplacement},
     {"Unreachable replicas past the timeout", "The controller is replacing them."},
-    {"Unreachable replicas",
-     "They catch up when the node returns, or are replaced after node_down_timeout_seconds."},
+    {"Unreachable replicas", "They catch up when the node returns."},
     {"Replicas stopped for maintenance",
      "They catch up when the node returns, and are not replaced."},
     {"Replicas with damaged blocks", "The blocks are being fetched from other replicas."},
@@ -77,7 +77,7 @@ bool HasReplacement(const VolumeStatus& volume) { return volume.members.size() >
 
 class Diagnoser {
  public:
-  explicit Diagnoser(const ClusterStatus& cluster) {
+  explicit Diagnoser(const ClusterStatus& cluster) : cluster_(cluster) {
     for (const NodeStatus& node : cluster.nodes) {
       if (node.mode.is_draining) draining_nodes_.insert(node.name);
       if (node.mode.is_in_maintenance) maintenance_nodes_.insert(node.name);
@@ -103,7 +103,7 @@ class Diagnoser {
   }
 
  private:
-  // Only the controller times outages. One replacement shows that a node's timeout has passed.
+  // The published delays lag by a second. One replacement shows that a node's timeout has passed.
   void FindReplacedNode(const VolumeStatus& volume) {
     if (!HasReplacement(volume) || volume.record.move ||
         std::ranges::any_of(volume.members, IsLost)) {
@@ -194,8 +194,25 @@ class Diagnoser {
       description += fmt::format(" and {} more", names.size() - listed_count);
     }
     diagnosis_.problems.push_back({description + ")", std::string(action)});
+    if (kind_index == std::to_underlying(ProblemKind::kUnreachable)) {
+      diagnosis_.problems.back().action += " " + DescribeReplacementDelay(names);
+    }
   }
 
+  std::string DescribeReplacementDelay(const NameSet& node_names) const {
+    if (cluster_.nodes.size() <= kReplicaCount) return "No other node can take them.";
+    std::optional<Duration> shortest_delay;
+    for (const auto& [node_name, delay] : cluster_.replacement_delays) {
+      if (!node_names.contains(node_name)) continue;
+      shortest_delay = std::min<Duration>(delay, shortest_delay.value_or(delay));
+    }
+    if (!shortest_delay) return "Otherwise they are replaced after node_down_timeout_seconds.";
+    if (*shortest_delay == 0s)
+      return "The timeout has passed, and replacements wait for space or a quorum.";
+    return fmt::format("Otherwise replacement starts within {}.", FormatDuration(*shortest_delay));
+  }
+
+  const ClusterStatus& cluster_;
   NameSet draining_nodes_;
   NameSet maintenance_nodes_;
   NameSet replaced_nodes_;

@@ -4,11 +4,15 @@
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {
 
 constexpr size_t kMaxRereadRecords = 64;
+constexpr size_t kMaxReassessedVolumes = 256;
+constexpr int kMaxReassessmentRounds = 5;
+constexpr Duration kReassessmentBackoff = 25ms;
 
 StoreStatus GetStoreStatus(const StoreRecord& record, const Survey& survey) {
   StoreStatus store{.record = record, .error = record.failure};
@@ -59,6 +63,52 @@ Task<> DropDeletedVolumes(Catalog& catalog, std::vector<VolumeStatus>& volumes) 
   std::erase_if(volumes, [](const VolumeStatus& volume) { return !IsListed(volume.record); });
 }
 
+// Whether the volume may look unhealthy only because its record and replicas were sampled during a
+// layout change, at different times. Asking an unreachable member again would cost a timeout.
+bool MayBeChangingLayout(const VolumeStatus& volume) {
+  const VolumeRecord& record = volume.record;
+  if (volume.health == Health::kOk || record.state != VolumeState::kActive ||
+      std::ranges::count(volume.members, MemberCondition::kUnreachable, &MemberStatus::condition) >
+          0) {
+    return false;
+  }
+  if (volume.members.size() > kReplicaCount) return record.move.has_value();
+  const uint64_t generation = record.layout.generation;
+  return std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
+    if (!CanServe(member)) return member.condition == MemberCondition::kMissing;
+    return member.replica->generation != generation ||
+           (generation > 1 && member.replica->committed_generation < generation);
+  });
+}
+
+// Samples the volume again while it may be changing its layout. A fault that lasts stays visible.
+Task<> ReassessVolume(ClusterAccess cluster, const Topology& topology, VolumeStatus& volume) {
+  Catalog catalog(cluster.metadata);
+  for (int round = 0; round < kMaxReassessmentRounds && MayBeChangingLayout(volume); ++round) {
+    co_await Sleep(cluster.stores.GetLoop(), round * kReassessmentBackoff);
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(volume.record.layout.name);
+    if (!record) co_return;
+    SurveyRequests requests = RequestMembers(record->layout);
+    Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
+    co_await ConfirmFollowers(cluster.stores, topology, survey);
+    volume = AssessVolume(*record, topology, survey);
+  }
+}
+
+Task<> ReassessVolumes(ClusterAccess cluster, const Topology& topology,
+                       std::vector<VolumeStatus>& volumes) {
+  std::vector<VolumeStatus*> changing_volumes;
+  for (VolumeStatus& volume : volumes) {
+    if (changing_volumes.size() == kMaxReassessedVolumes) break;
+    if (MayBeChangingLayout(volume)) changing_volumes.push_back(&volume);
+  }
+  const IndexedTask reassess_volume = [&](size_t index) {
+    return ReassessVolume(cluster, topology, *changing_volumes[index]);
+  };
+  co_await RunConcurrently(cluster.stores.GetLoop(), changing_volumes.size(), kMaxReassessedVolumes,
+                           reassess_volume);
+}
+
 // The handshakes then run on their own thread while this one lists the volumes.
 Task<> OpenStoreConnections(ClusterAccess cluster) {
   const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
@@ -73,6 +123,7 @@ Task<> OpenStoreConnections(ClusterAccess cluster) {
 Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name) {
   Result<VolumeInspection> inspection = co_await InspectVolume(cluster, std::move(name));
   if (!inspection) co_return std::unexpected(inspection.error());
+  co_await ReassessVolume(cluster, inspection->topology, inspection->status);
   co_return std::move(inspection->status);
 }
 
@@ -80,6 +131,8 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   Catalog catalog(cluster.metadata);
   auto controller_name = co_await catalog.GetLeaderName();
   if (!controller_name) co_return std::unexpected(controller_name.error());
+  auto replacement_delays = co_await ReadReplacementDelays(cluster.metadata);
+  if (!replacement_delays) co_return std::unexpected(replacement_delays.error());
   auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
   co_await OpenStoreConnections(cluster);
@@ -94,7 +147,8 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   co_await ConfirmFollowers(cluster.stores, topology, survey);
 
   ClusterStatus status{.controller_name = std::move(*controller_name),
-                       .gateways = std::move(*gateways)};
+                       .gateways = std::move(*gateways),
+                       .replacement_delays = std::move(*replacement_delays)};
   if (!status.controller_name) {
     status.warnings.emplace_back("no controller is running, so no replica will be replaced");
   }
@@ -103,6 +157,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   for (const VolumeRecord& record : *records) {
     if (IsListed(record)) status.volumes.push_back(AssessVolume(record, topology, survey));
   }
+  co_await ReassessVolumes(cluster, topology, status.volumes);
   co_await DropDeletedVolumes(catalog, status.volumes);
   for (const VolumeStatus& volume : status.volumes) {
     status.health = std::max(status.health, volume.health);

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "controller/replacement_delays.h"
 #include "metadata/catalog.h"
 #include "metadata/records.h"
 #include "protocol/status.h"
@@ -79,6 +80,7 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   std::vector<Registered<GatewayRecord>> gateways;
   std::vector<VolumeStatus> volumes;  // By name. It omits those being created or deleted.
+  ReplacementDelays replacement_delays;
 };
 
 }  // namespace walbd

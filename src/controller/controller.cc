@@ -44,6 +44,7 @@ class ElectedController final : public Controller {
       if (!is_elected && !is_failing) spdlog::warn("election: {}", is_elected.error().message);
       is_failing = !is_elected;
       if (is_elected) *is_elected ? StartLeading() : StopLeading();
+      if (is_elected.value_or(false)) co_await PublishChangedDelays();
       co_await Sleep(loop_, kCampaignInterval);
     }
   }
@@ -75,7 +76,17 @@ class ElectedController final : public Controller {
     const Result<Revision> revision = co_await store.Commit(std::move(transaction));
     if (!revision && IsTransient(revision.error())) co_return std::unexpected(revision.error());
     elected_revision_ = revision.value_or(0);
+    published_delays_.emplace();  // Those of an earlier lease end with it.
     co_return revision.has_value();
+  }
+
+  Task<> PublishChangedDelays() {
+    ReplacementDelays delays = scheduler_->GetReplacementDelays();
+    if (delays == published_delays_) co_return;
+    published_delays_.reset();
+    const Status published =
+        co_await PublishReplacementDelays(cluster_.metadata, delays, elected_revision_, lease_id_);
+    if (published) published_delays_ = std::move(delays);
   }
 
   void StartLeading() {
@@ -98,6 +109,7 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   LeaseId lease_id_ = 0;
   Revision elected_revision_ = 0;
+  std::optional<ReplacementDelays> published_delays_;  // Absent while the outcome is unknown.
   std::unique_ptr<RepairScheduler> scheduler_;
   Timer confirmation_timer_;
   TaskGroup tasks_;

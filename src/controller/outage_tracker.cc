@@ -21,20 +21,23 @@ void OutageTracker::RestartTimeouts(const std::set<uint64_t>& store_ids) {
   }
 }
 
+Duration OutageTracker::GetRemainingTimeout(uint64_t store_id) const {
+  return GetRemainingTime(outages_.at(store_id).timeout_start_time, timeout_);
+}
+
 bool OutageTracker::HasTimedOut(uint64_t store_id) const {
-  return HasElapsed(store_id, &Outage::timeout_start_time, timeout_);
+  return IsDown(store_id) && GetRemainingTimeout(store_id) == 0s;
 }
 
 bool OutageTracker::HasLearnerTimedOut(uint64_t store_id) const {
-  return HasElapsed(store_id, &Outage::start_time, std::min(timeout_, kMaxLearnerTimeout));
+  const Duration timeout = std::min(timeout_, kMaxLearnerTimeout);
+  return IsDown(store_id) && GetRemainingTime(outages_.at(store_id).start_time, timeout) == 0s;
 }
 
-bool OutageTracker::HasElapsed(uint64_t store_id, TimePoint Outage::* start,
-                               Duration duration) const {
-  const auto outage = outages_.find(store_id);
-  return outage != outages_.end() &&
-         update_time_ - outage->second.*start >=
-             duration * (is_mass_outage_ ? kMassOutageTimeoutFactor : 1);
+Duration OutageTracker::GetRemainingTime(TimePoint start_time, Duration timeout) const {
+  const TimePoint deadline =
+      start_time + timeout * (is_mass_outage_ ? kMassOutageTimeoutFactor : 1);
+  return std::max<Duration>(deadline - update_time_, 0s);
 }
 
 }  // namespace walbd

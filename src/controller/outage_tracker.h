@@ -30,6 +30,8 @@ class OutageTracker {
 
   // All are as of the last Update.
   bool IsDown(uint64_t store_id) const { return outages_.contains(store_id); }
+  // The time that is left of the timeout of a store that is down, or zero.
+  Duration GetRemainingTimeout(uint64_t store_id) const;
   bool HasTimedOut(uint64_t store_id) const;
   bool HasLearnerTimedOut(uint64_t store_id) const;
   bool IsMassOutage() const { return is_mass_outage_; }
@@ -40,7 +42,7 @@ class OutageTracker {
     TimePoint timeout_start_time;
   };
 
-  bool HasElapsed(uint64_t store_id, TimePoint Outage::* start, Duration duration) const;
+  Duration GetRemainingTime(TimePoint start_time, Duration timeout) const;
 
   const Duration timeout_;
   TimePoint update_time_;

@@ -116,6 +116,7 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   const bool was_mass_outage = outages_.IsMassOutage();
   outages_.Update(loop_.GetTime(), down_store_ids, down_node_names.size(), cache_.GetNodeCount());
   outages_.RestartTimeouts(maintained_store_ids);
+  UpdateReplacementDelays(down_store_ids);
   if (outages_.IsMassOutage() && !was_mass_outage) {
     loop_.CountEvent("controller.mass_outage");
     spdlog::warn("{} of {} nodes are unreachable; delaying the replacement of their replicas",
@@ -125,6 +126,18 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   const auto has_timed_out = [this](uint64_t store_id) { return outages_.HasTimedOut(store_id); };
   if (!maintained_store_ids.empty() || !std::ranges::all_of(down_store_ids, has_timed_out)) {
     DelayRebalancing();
+  }
+}
+
+void RepairScheduler::UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids) {
+  replacement_delays_.clear();
+  for (const uint64_t store_id : down_store_ids) {
+    const StoreLocation& location = *cache_.GetTopology().FindStore(store_id);
+    if (location.node_mode.is_in_maintenance) continue;
+    const auto delay = std::chrono::ceil<std::chrono::minutes>(
+        location.node_mode.is_draining ? 0s : outages_.GetRemainingTimeout(store_id));
+    auto& node_delay = replacement_delays_.try_emplace(location.node_name, delay).first->second;
+    node_delay = std::min(node_delay, delay);
   }
 }
 

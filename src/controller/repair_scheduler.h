@@ -10,6 +10,7 @@
 #include "controller/controller.h"
 #include "controller/garbage_collector.h"
 #include "controller/move_planner.h"
+#include "controller/replacement_delays.h"
 #include "controller/volume_repair.h"
 
 namespace walbd {
@@ -27,6 +28,7 @@ class RepairScheduler {
 
   // Returns nothing until the first survey has ended.
   std::optional<LeaderSummary> GetSummary() const;
+  const ReplacementDelays& GetReplacementDelays() const { return replacement_delays_; }
 
  private:
   struct QueuedRepair {
@@ -53,6 +55,7 @@ class RepairScheduler {
   Task<> RunSurveys();
   Duration GetSurveyInterval() const;
   void TrackOutages(const Survey& survey);
+  void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
   void QueueWork(const Survey& survey);
   void QueueRepair(const VolumeStatus& volume, const RepairPlan& plan);
   void QueueMoves(MovePlanner& planner);
@@ -75,6 +78,7 @@ class RepairScheduler {
   Condition interval_changed_;
   CatalogCache cache_;
   OutageTracker outages_;
+  ReplacementDelays replacement_delays_;
   Placer placer_;
   RepairSlots repair_slots_;
   RepairSlots move_slots_;

@@ -19,6 +19,8 @@ inline constexpr const char* kAccessPolicyPrefix = "/walbd/access-policies/";
 inline constexpr const char* kCluster = "/walbd/cluster";
 // The elected controller's name, under its lease.
 inline constexpr const char* kLeader = "/walbd/leader";
+// Lines of "NODE MINUTES", under the same lease. See controller/replacement_delays.h.
+inline constexpr const char* kReplacementDelays = "/walbd/replacement-delays";
 
 // The controller watches this prefix. Nothing under it changes with the I/O rate.
 inline constexpr const char* kCatalogPrefix = "/walbd/catalog/";

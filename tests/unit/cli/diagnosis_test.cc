@@ -58,6 +58,20 @@ TEST(DiagnosisTest, UnreachableNodeHasNoRepairUntilAReplacementStarts) {
   EXPECT_EQ(diagnosis.repair.remaining_time, 55s);  // 275 MiB at 5 MiB/s.
 }
 
+TEST(DiagnosisTest, UnreachableNodeSaysWhenItsReplacementStarts) {
+  ClusterStatus cluster;
+  AddVolume(cluster, "down", MemberCondition::kUnreachable);
+  const auto get_action = [&] { return DiagnoseCluster(cluster).problems.at(0).action; };
+  cluster.nodes.resize(3);
+  EXPECT_THAT(get_action(), HasSubstr("No other node"));
+  cluster.nodes.resize(5);
+  EXPECT_THAT(get_action(), HasSubstr("after node_down_timeout_seconds"));
+  cluster.replacement_delays = {{"down", 7min}, {"returned", 1min}};
+  EXPECT_THAT(get_action(), HasSubstr("starts within 7 min"));
+  cluster.replacement_delays = {{"down", 0min}};
+  EXPECT_THAT(get_action(), HasSubstr("timeout has passed"));
+}
+
 TEST(DiagnosisTest, DrainIsProgressAndNoProblem) {
   ClusterStatus cluster = {.nodes = {{.name = "old", .mode = {.is_draining = true}}}};
   AddVolume(cluster, "old", MemberCondition::kCurrent);

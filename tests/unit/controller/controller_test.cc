@@ -77,6 +77,24 @@ TEST_F(ControllerTest, NodeIsReplacedOnlyAfterTheTimeoutAndWithinTheLimits) {
   }
 }
 
+TEST_F(ControllerTest, StatusCountsDownToTheReplacementOfADownNode) {
+  const auto fetch_delays = [this] {
+    return Await(GetClusterStatus(cluster_)).value().replacement_delays;
+  };
+  AddNodes(3);
+  CreateMany(2);
+  StartController({.node_down_timeout = 10min});
+  stores_[0].Stop();
+  simulation_.RunFor(10s);
+  EXPECT_EQ(fetch_delays(), (ReplacementDelays{{"node0", 10min}}));
+  simulation_.RunFor(7min);
+  EXPECT_EQ(fetch_delays(), (ReplacementDelays{{"node0", 3min}}));
+  simulation_.RunFor(3min);
+  EXPECT_EQ(fetch_delays(), (ReplacementDelays{{"node0", 0min}}));
+  EXPECT_TRUE(Await(controller_->Stop()));
+  EXPECT_TRUE(fetch_delays().empty());
+}
+
 TEST_F(ControllerTest, MostEndangeredVolumeIsRepairedFirst) {
   AddNodes(3);
   const std::vector<VolumeLayout> layouts = CreateMany(20);

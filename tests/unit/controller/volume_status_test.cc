@@ -73,6 +73,17 @@ TEST_F(VolumeStatusTest, AttachInProgressIsNotAFault) {
   EXPECT_EQ(FetchStatus().health, Health::kOk);
 }
 
+TEST_F(VolumeStatusTest, LayoutChangeInProgressIsNotAFault) {
+  VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+  record.layout.generation = 2;
+  ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
+  EXPECT_THAT(FetchStatus().problem, HasSubstr("has not accepted layout generation 2"));
+  simulation_.Schedule(100ms, [this] {
+    for (size_t index = 0; index < kReplicaCount; ++index) GetReplicaStatus(index).generation = 2;
+  });
+  EXPECT_EQ(FetchStatus().health, Health::kOk);
+}
+
 TEST_F(VolumeStatusTest, FollowerOfAFencedWriterIsBehind) {
   for (size_t index = 0; index < kReplicaCount; ++index) FollowWriter(index, 10);
   GetReplicaStatus(0).promised_epoch = GetReplicaStatus(1).promised_epoch = 2;
