@@ -15,6 +15,8 @@ namespace walbd {
 namespace {
 
 constexpr Duration kSocketTimeout = 10s;
+// A smaller --memory was meant in MiB, which is the default unit of QEMU's -m.
+constexpr uint64_t kMinMemoryBytes = 2 * kMiB;
 
 struct AttachArguments {
   std::string name;
@@ -29,8 +31,10 @@ struct AttachArguments {
 Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
                                            const std::string& export_name) {
   if (gateway.vhost_user_directory.empty()) {
-    return MakeError(ErrorCode::kUnsupported, "gateway '{}' has no vhost_user_directory configured",
-                     gateway.name);
+    return MakeError(
+        ErrorCode::kUnsupported,
+        "gateway '{}' has no vhost_user_directory configured; set it, or pass --front-end nbd",
+        gateway.name);
   }
   const auto path = vhost_user::GetSocketPath(gateway.vhost_user_directory, export_name);
   if (!path) return std::unexpected(path.error());
@@ -103,7 +107,13 @@ void AddAttachCommand(CommandLine& command_line) {
                      "Gateway name (default: the first running)");
   command.add_flag("--read-only", arguments->is_read_only, "Attach the read-only export");
   AddSizeOption(command, "--memory", arguments->memory_bytes,
-                "For qemu: also give the guest this much shared memory");
+                "For qemu: also give the guest this much shared memory, such as 4G");
+  command.parse_complete_callback([arguments] {
+    if (arguments->memory_bytes == 0 || arguments->memory_bytes >= kMinMemoryBytes) return;
+    throw CLI::ValidationError(
+        "--memory",
+        fmt::format("{} bytes is too little; add a unit, as in 4G", arguments->memory_bytes));
+  });
   command.add_option("--target", arguments->target_device, "For libvirt: the disk's device name")
       ->capture_default_str();
 }

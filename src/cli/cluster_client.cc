@@ -18,14 +18,14 @@ namespace {
 constexpr Duration kFirstJoinRetryDelay = 20ms;
 constexpr Duration kMaxJoinRetryDelay = 500ms;
 
-Result<GatewayRecord> SelectGateway(const std::vector<Registered<GatewayRecord>>& gateways,
-                                    const std::string& name) {
+Result<Registered<GatewayRecord>> SelectGateway(
+    const std::vector<Registered<GatewayRecord>>& gateways, const std::string& name) {
   if (gateways.empty()) return MakeError(ErrorCode::kNotFound, "no gateway is registered");
   const auto selected = std::ranges::find_if(gateways, [&](const auto& gateway) {
     return name.empty() ? gateway.is_live : gateway.record.name == name;
   });
-  if (selected != gateways.end()) return selected->record;
-  if (name.empty()) return gateways.front().record;
+  if (selected != gateways.end()) return *selected;
+  if (name.empty()) return gateways.front();
   return MakeError(ErrorCode::kNotFound, "gateway '{}' is not registered", name);
 }
 
@@ -91,6 +91,17 @@ Task<Result<uint64_t>> ClusterClient::InitializeOrGetClusterId() {
   co_return co_await catalog.InitializeCluster(config_.cluster_id);
 }
 
+Status ClusterClient::AddRoleHint(Status status) const {
+  const Role role = tls::GetProcessCredentials()->GetRole();
+  if (!status && status.error().code == ErrorCode::kPermissionDenied &&
+      !kUnrestrictedRoles.Contains(role)) {
+    status.error().message +=
+        fmt::format("; the certificate of '{}' has the role '{}': use an administrator's --config",
+                    config_.path.string(), GetRoleName(role));
+  }
+  return status;
+}
+
 Status ClusterClient::CreateVolume(const std::string& name, uint64_t size_bytes) {
   const Result<VolumeLayout> layout = Run(walbd::CreateVolume, VolumeSpec{name, size_bytes});
   if (!layout) return std::unexpected(layout.error());
@@ -105,7 +116,12 @@ Result<GatewayRecord> ClusterClient::FindGateway(const std::string& name) {
   Catalog catalog(*metadata_);
   const auto gateways = loop_->RunTask(catalog.ListGateways());
   if (!gateways) return std::unexpected(gateways.error());
-  return SelectGateway(*gateways, name);
+  const Result<Registered<GatewayRecord>> gateway = SelectGateway(*gateways, name);
+  if (!gateway) return std::unexpected(gateway.error());
+  if (!gateway->is_live && !std::exchange(has_reported_stopped_gateway_, true)) {
+    fmt::print(stderr, "note: gateway '{}' is not running\n", gateway->record.name);
+  }
+  return gateway->record;
 }
 
 Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,

@@ -39,10 +39,14 @@ class ClusterClient {
   // See metadata/access_policy.h.
   Task<Status> ApplyAccessPolicy();
 
+  // Adds to a refusal that the configured certificate is not an administrator's, if so.
+  Status AddRoleHint(Status status) const;
+
   // Fails with kAlreadyExists if the name is taken.
   Status CreateVolume(const std::string& name, uint64_t size_bytes);
   Status DeleteVolume(const std::string& name);
-  // An empty `name` selects the first gateway that is running.
+  // An empty `name` selects the first gateway that is running. It notes on stderr, once, that the
+  // selected one is not running.
   Result<GatewayRecord> FindGateway(const std::string& name);
   // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
   Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
@@ -59,6 +63,7 @@ class ClusterClient {
   std::unique_ptr<UringLoop> loop_;
   std::unique_ptr<KeyValueStore> metadata_;
   StoreClient stores_;
+  bool has_reported_stopped_gateway_ = false;
 };
 
 // `address` is a valid NBD listen address, and `volume_name` a valid name.

@@ -22,7 +22,7 @@ void SetClusterAction(CommandLine& command_line, CLI::App& command,
       command, [arguments = std::move(arguments), action](const Config& config) -> Status {
         const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
         if (!client) return std::unexpected(client.error());
-        return action(**client, *arguments);
+        return (*client)->AddRoleHint(action(**client, *arguments));
       });
 }
 

@@ -1,12 +1,17 @@
 #include "cli/command_line.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <cstdlib>
 #include <memory>
+#include <string_view>
+#include <system_error>
 #include <utility>
+#include <vector>
 
 #include "cli/files.h"
+#include "cli/suggestion.h"
 
 namespace walbd {
 namespace {
@@ -14,6 +19,11 @@ namespace {
 constexpr int kUsageExitCode = 2;
 
 }  // namespace
+
+std::string HelpFormatter::make_option_name(const CLI::Option* option, bool is_positional) const {
+  // CLI11 appends the value that a negating flag stores.
+  return absl::StrReplaceAll(Formatter::make_option_name(option, is_positional), {{"{false}", ""}});
+}
 
 std::string HelpFormatter::make_option_opts(const CLI::Option* option) const {
   if (option->get_items_expected_max() == 0) return "";
@@ -36,8 +46,10 @@ CommandLine::CommandLine() : root_("Replicated block storage for virtual machine
   root_.formatter(std::make_shared<HelpFormatter>());
   root_.set_version_flag("--version", "walbd " WALBD_VERSION);
   root_.require_subcommand(0, 1);
-  root_.failure_message([](const CLI::App*, const CLI::Error& error) {
-    return fmt::format("walbd: {}\nRun with --help for usage.\n", error.what());
+  root_.failure_message([](const CLI::App* root, const CLI::Error& error) {
+    const bool is_unexpected = dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr;
+    return fmt::format("walbd: {}\nRun with --help for usage.\n",
+                       is_unexpected ? DescribeUnexpectedArgument(*root) : error.what());
   });
   AddConfigOption(root_);
 }
@@ -75,8 +87,13 @@ Result<Config> CommandLine::LoadSelectedConfig() const {
 }
 
 int CommandLine::Run(int argument_count, const char* const* arguments) {
+  std::vector<const char*> words(arguments, arguments + argument_count);
+  if (words.size() > 1 && std::string_view(words[1]) == "help") {
+    words.erase(words.begin() + 1);
+    words.push_back("--help");
+  }
   try {
-    root_.parse(argument_count, arguments);
+    root_.parse(argument_count, words.data());
   } catch (const CLI::ParseError& error) {
     return root_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
   }
@@ -89,11 +106,14 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     status = selected_action_();
   } catch (const std::filesystem::filesystem_error& error) {
     status = MakeError(ErrorCode::kIo, "'{}': {}", error.path1().string(), error.code().message());
+  } catch (const std::system_error& error) {
+    status =
+        MakeError(ErrorCode::kIo, "{}", error.what());  // fmt::print reports a failed write so.
   }
   if (status && std::fflush(stdout) != 0) status = MakeFileError("write", "stdout");
   if (status) return EXIT_SUCCESS;
   std::fflush(stdout);
-  fmt::print(stderr, "walbd: {}\n", status.error().message);
+  std::fputs(fmt::format("walbd: {}\n", status.error().message).c_str(), stderr);
   return EXIT_FAILURE;
 }
 

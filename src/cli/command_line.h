@@ -15,6 +15,7 @@ namespace walbd {
 // Shows an option's value as "N", "{first,second}" or its own type name, followed by its default.
 class HelpFormatter final : public CLI::Formatter {
  public:
+  std::string make_option_name(const CLI::Option* option, bool is_positional) const override;
   std::string make_option_opts(const CLI::Option* option) const override;
 };
 

@@ -182,8 +182,8 @@ void AddServerCommands(CommandLine& command_line) {
   command_line.SetConfiguredAction(
       format, [arguments](const Config& config) { return FormatNodeStore(config, *arguments); });
 
-  command_line.SetConfiguredAction(*root.add_subcommand("gateway", "Export the volumes over NBD"),
-                                   RunGateway);
+  command_line.SetConfiguredAction(
+      *root.add_subcommand("gateway", "Export the volumes over NBD and vhost-user"), RunGateway);
   command_line.SetConfiguredAction(
       *root.add_subcommand("controller", "Keep every volume at three current replicas"),
       RunController);

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
@@ -7,14 +9,18 @@
 #include "cli/volume/commands.h"
 #include "cli/volume/progress_bar.h"
 #include "cli/volume/settings_options.h"
+#include "controller/assessment.h"
+#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {
 
 constexpr uint32_t kMaxCreateCount = 100'000;
+constexpr size_t kMaxConcurrentDeletions = 64;
 
 struct VolumeArguments {
   std::string name;
+  std::vector<std::string> names;  // Of `delete`.
   uint64_t size_bytes = 0;
   uint32_t count = 0;
   std::string gateway_name;
@@ -42,8 +48,8 @@ Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments
     }
   }
   PrintValue(layouts, arguments.prints_json, [&](const auto& created) {
-    return fmt::format("Created {} volumes of {}\n", created.size(),
-                       FormatSize(arguments.size_bytes));
+    return fmt::format("Created {} volume{} of {}\n", created.size(),
+                       created.size() == 1 ? "" : "s", FormatSize(arguments.size_bytes));
   });
   if (!first_error) return {};
   return MakeError(first_error->code, "{} of {} volumes were not created; first error: {}",
@@ -85,16 +91,63 @@ Status RunInfo(ClusterClient& client, const VolumeArguments& arguments) {
   return {};
 }
 
-Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
+// Fails if any of the volumes does not exist.
+Result<std::vector<VolumeLayout>> FindLayouts(ClusterClient& client,
+                                              std::vector<std::string> names) {
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
   Catalog catalog(client.GetAccess().metadata);
-  const Result<VolumeRecord> record = client.GetLoop().RunTask(catalog.GetVolume(arguments.name));
-  if (!record) return std::unexpected(record.error());
-  Status status = Confirm(arguments.is_confirmed,
-                          fmt::format("delete volume '{}' ({}) and its data", arguments.name,
-                                      FormatSize(record->layout.size_bytes)));
-  if (status) status = client.Run(DeleteVolume, arguments.name, arguments.ignores_unreachable);
-  if (status) fmt::print("Deleted volume {}\n", arguments.name);
-  return status;
+  std::vector<Result<VolumeRecord>> records(names.size());
+  client.GetLoop().RunTask(RunConcurrently(
+      client.GetLoop(), names.size(), kMaxConcurrentDeletions,
+      [&](size_t index) { return AssignResult(catalog.GetVolume(names[index]), records[index]); }));
+  std::vector<VolumeLayout> layouts;
+  for (Result<VolumeRecord>& record : records) {
+    if (!record) return std::unexpected(record.error());
+    layouts.push_back(std::move(record->layout));
+  }
+  return layouts;
+}
+
+std::string DescribeDeletion(const std::vector<VolumeLayout>& layouts) {
+  uint64_t size_bytes = 0;
+  for (const VolumeLayout& layout : layouts) size_bytes += layout.size_bytes;
+  if (layouts.size() == 1) {
+    return fmt::format("delete volume '{}' ({}) and its data", layouts.front().name,
+                       FormatSize(size_bytes));
+  }
+  return fmt::format("delete these {} volumes ({}) and their data", layouts.size(),
+                     FormatSize(size_bytes));
+}
+
+Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<std::vector<VolumeLayout>> layouts = FindLayouts(client, arguments.names);
+  if (!layouts) return std::unexpected(layouts.error());
+  if (Status confirmed = Confirm(arguments.is_confirmed, DescribeDeletion(*layouts)); !confirmed) {
+    return confirmed;
+  }
+  std::vector<Status> results(layouts->size());
+  client.GetLoop().RunTask(
+      RunConcurrently(client.GetLoop(), results.size(), kMaxConcurrentDeletions, [&](size_t index) {
+        return AssignResult(
+            DeleteVolume(client.GetAccess(), (*layouts)[index].name, arguments.ignores_unreachable),
+            results[index]);
+      }));
+  std::vector<VolumeLayout> deleted_layouts;
+  Status status;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index]) deleted_layouts.push_back((*layouts)[index]);
+    if (status) status = results[index];
+  }
+  PrintValue(deleted_layouts, arguments.prints_json, [](const auto& deleted) {
+    std::string text;
+    for (const VolumeLayout& layout : deleted)
+      text += fmt::format("Deleted volume {}\n", layout.name);
+    return text;
+  });
+  if (status || results.size() == 1) return status;
+  return MakeError(status.error().code, "{} of {} volumes were not deleted; first error: {}",
+                   results.size() - deleted_layouts.size(), results.size(), status.error().message);
 }
 
 Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
@@ -121,6 +174,17 @@ std::string FormatVerifyReport(const VerifyReport& report) {
 }
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
+  // VerifyVolume would wait silently for a node that is down.
+  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  if (!volume) return std::unexpected(volume.error());
+  for (const MemberStatus& member : volume->members) {
+    const MemberRole role = member.member.role;
+    if (member.condition != MemberCondition::kUnreachable || role == MemberRole::kLearner ||
+        role == MemberRole::kLeaving)
+      continue;
+    return MakeError(ErrorCode::kUnavailable, "cannot verify volume {}: {}", arguments.name,
+                     DescribeMember(member));
+  }
   VerifyOptions options;
   options.on_progress = [progress = std::make_unique<ProgressBar>("Comparing")](
                             uint64_t next_block, uint64_t block_count) {
@@ -155,14 +219,18 @@ void AddVolumeCommands(CommandLine& command_line) {
                                auto action) -> CLI::App& {
     CLI::App& command = *volume.add_subcommand(name, description);
     SetClusterAction(command_line, command, arguments, action);
-    if (action != RunList) command.add_option("NAME", arguments->name, "Volume name")->required();
+    if (action == RunDelete) {
+      command.add_option("NAME", arguments->names, "Volume names")->required();
+    } else if (action != RunList) {
+      command.add_option("NAME", arguments->name, "Volume name")->required();
+    }
     return command;
   };
 
   CLI::App& create = add_command("create", "Create a thin volume with three replicas", RunCreate);
   CLI::App& list = add_command("list", "List the volumes", RunList);
   CLI::App& info = add_command("info", "Show a volume and its replicas", RunInfo);
-  CLI::App& remove = add_command("delete", "Delete a volume that is not attached", RunDelete);
+  CLI::App& remove = add_command("delete", "Delete volumes that are not attached", RunDelete);
   CLI::App& resize = add_command("resize", "Grow a volume", RunResize);
   CLI::App& uri = add_command("uri", "Print the NBD URI of a volume", RunUri);
   CLI::App& verify = add_command("verify", "Check that the replicas are identical", RunVerify);
@@ -177,7 +245,7 @@ void AddVolumeCommands(CommandLine& command_line) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")
         ->required();
   }
-  for (CLI::App* command : {&create, &list, &info, &resize, &verify}) {
+  for (CLI::App* command : {&create, &list, &info, &remove, &resize, &verify}) {
     AddJsonFlag(*command, arguments->prints_json);
   }
   for (CLI::App* command : {&remove, &recover}) {

@@ -79,7 +79,10 @@ Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id) {
 Task<Result<uint64_t>> Catalog::GetClusterId() {
   const Result<KeyValue> entry = co_await store_.Get(keys::kCluster);
   if (!entry) co_return std::unexpected(entry.error());
-  if (entry->revision == 0) co_return MakeError(ErrorCode::kNotFound, "etcd has no walbd cluster");
+  if (entry->revision == 0) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "etcd has no walbd cluster; the first controller to start creates it");
+  }
   const Result<ClusterRecord> record = DecodeRecord<ClusterRecord>(*entry);
   if (!record) co_return std::unexpected(record.error());
   co_return record->cluster_id;

@@ -148,15 +148,19 @@ void PrintUsageHint(const DevLayout& layout) {
       QuoteForShell(layout.GetClientConfigPath()));
 }
 
+std::string FormatNames(std::string_view prefix, uint32_t count) {
+  return count == 1 ? fmt::format("{}0", prefix) : fmt::format("{0}0 to {0}{1}", prefix, count - 1);
+}
+
 Result<ProcessSpec> FindProcess(const DevLayout& layout, const std::string& name) {
   const std::vector<ProcessSpec> specs = ListDevProcesses(layout).ListAll();
   const auto spec = std::ranges::find(specs, name, &ProcessSpec::name);
   if (spec != specs.end()) return *spec;
-  return MakeError(ErrorCode::kNotFound,
-                   "'{}' has no process '{}'; it has {} etcd members from etcd0, {} controllers "
-                   "from controller0, {} nodes from node0 and {} gateways from gateway0",
-                   layout.directory.string(), name, layout.etcd_member_count,
-                   layout.controller_count, layout.node_count, layout.gateway_count);
+  return MakeError(ErrorCode::kNotFound, "'{}' has no process '{}'; it has {}, {}, {} and {}",
+                   layout.directory.string(), name, FormatNames("etcd", layout.etcd_member_count),
+                   FormatNames("controller", layout.controller_count),
+                   FormatNames("node", layout.node_count),
+                   FormatNames("gateway", layout.gateway_count));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "cli/volume/image_transfer.h"
 #include "cli/volume/interruption.h"
 #include "cli/volume/settings_options.h"
+#include "controller/assessment.h"
 #include "controller/settings_update.h"
 #include "metadata/catalog.h"
 
@@ -19,6 +20,8 @@ struct ImageArguments {
   std::optional<uint64_t> size_bytes;
   SettingsOptions settings;
   bool may_overwrite = false;
+  bool is_raw = false;
+  bool prints_json = false;
 };
 
 std::string FormatSummary(const VolumeLayout& layout, uint64_t data_bytes,
@@ -42,7 +45,8 @@ Status DeleteIncompleteImport(ClusterClient& client, const std::string& name,
   return client.DeleteVolume(name);
 }
 
-Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, const VolumeLayout& layout) {
+// Returns the bytes of data. On success, `layout` becomes that of the complete volume.
+Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, VolumeLayout& layout) {
   Result<uint64_t> data_bytes = CopyImageToVolume(client, image, layout);
   if (!data_bytes) return data_bytes;
   const auto mark_complete = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
@@ -52,6 +56,7 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, const Vol
   };
   const Result<VolumeLayout> completed = client.Run(UpdateSettings, layout.name, mark_complete);
   if (!completed) return std::unexpected(completed.error());
+  layout = *completed;
   return data_bytes;
 }
 
@@ -59,17 +64,25 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
   const Clock::time_point start_time = Clock::now();
   Result<ImageReader> image = ImageReader::Open(arguments.path, arguments.size_bytes);
   if (!image) return std::unexpected(image.error());
+  if (const auto format = image->DetectFormat(); format && !arguments.is_raw) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'{}' starts like a {} file, not a raw image: decompress it, convert it with "
+                     "`qemu-img convert -O raw`, or pass --raw to import its bytes unchanged",
+                     arguments.path, *format);
+  }
   VolumeSpec spec{arguments.name, RoundUp(image->GetSize(), kBlockSize), {.is_importing = true}};
   Status status = arguments.settings.ApplyTo(spec.settings);
   if (status) status = DeleteIncompleteImport(client, spec.name, std::nullopt);
   if (!status) return status;
 
   CatchInterruptions();
-  const Result<VolumeLayout> layout = client.Run(CreateVolume, spec);
+  Result<VolumeLayout> layout = client.Run(CreateVolume, spec);
   if (!layout) return std::unexpected(layout.error());
   const Result<uint64_t> data_bytes = FillVolume(client, *image, *layout);
   if (data_bytes) {
-    fmt::print("Imported {}\n", FormatSummary(*layout, *data_bytes, start_time));
+    PrintValue(*layout, arguments.prints_json, [&](const VolumeLayout& imported) {
+      return fmt::format("Imported {}\n", FormatSummary(imported, *data_bytes, start_time));
+    });
     return {};
   }
   status = DeleteIncompleteImport(client, spec.name, layout->volume_id);
@@ -88,6 +101,11 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
     // Owning the volume could keep the source's restarted gateway out.
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout->name, handover->destination_name);
+  }
+  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  if (!volume) return std::unexpected(volume.error());
+  if (!HasQuorum(*volume, CanVote)) {
+    fmt::print(stderr, "note: waiting for volume {}: {}\n", arguments.name, volume->problem);
   }
   CatchInterruptions();
   const Result<std::unique_ptr<ImageWriter>> image =
@@ -117,7 +135,10 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
   }
   AddSizeOption(import_command, "--size", arguments->size_bytes,
                 "The image's exact size. Required for a pipe");
+  import_command.add_flag("--raw", arguments->is_raw,
+                          "Import a file that starts like a qcow2 or compressed one unchanged");
   arguments->settings.AddTo(import_command);
+  AddJsonFlag(import_command, arguments->prints_json);
   export_command.add_flag("--overwrite", arguments->may_overwrite,
                           "Replace an existing file, or write to a block device");
 }

@@ -20,6 +20,16 @@ namespace {
 
 constexpr uint64_t kChunkSize = 1 * kMiB;
 
+constexpr auto kSignaturesByFormat = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"qcow2", "QFI\xfb"},
+    {"VMDK", "KDMV"},
+    {"VHD", "conectix"},
+    {"VHDX", "vhdxfile"},
+    {"gzip", "\x1f\x8b\x08"},
+    {"xz", "\3757zXZ"},
+    {"zstd", "\x28\xb5\x2f\xfd"},
+});
+
 bool IsZeroBlock(const uint8_t* block) {
   static constexpr std::array<uint8_t, kBlockSize> kZeros{};
   return std::memcmp(block, kZeros.data(), kBlockSize) == 0;
@@ -84,6 +94,16 @@ Result<ImageReader> ImageReader::Open(const std::string& path,
   if (expected_size == 0) return MakeError(ErrorCode::kInvalidArgument, "'{}' is empty", path);
   reader.size_bytes_ = expected_size.value_or(0);
   return reader;
+}
+
+std::optional<std::string_view> ImageReader::DetectFormat() const {
+  std::array<char, 8> header{};
+  // ReadNext reports a failed read.
+  if (pread(descriptor_.Get(), header.data(), header.size(), 0) < 0) return std::nullopt;
+  for (const auto& [format, signature] : kSignaturesByFormat) {
+    if (std::string_view(header.data(), header.size()).starts_with(signature)) return format;
+  }
+  return std::nullopt;
 }
 
 Result<ImageExtent> ImageReader::ReadNext() {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
@@ -31,6 +32,9 @@ class ImageReader {
   static Result<ImageReader> Open(const std::string& path, std::optional<uint64_t> expected_size);
 
   uint64_t GetSize() const { return size_bytes_; }
+  // Returns the name of the container or compression format whose signature starts the image, if
+  // any. A pipe is not examined.
+  std::optional<std::string_view> DetectFormat() const;
   // Returns the next whole blocks, skipping the holes of a file and padding the last block with
   // zeros. They are empty at the end. Fails if the image turns out to have another size.
   Result<ImageExtent> ReadNext();

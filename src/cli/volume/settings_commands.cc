@@ -35,11 +35,6 @@ Status CheckGatewayExists(ClusterClient& client, const std::string& name) {
 }
 
 Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
-  if (arguments.settings == SettingsOptions()) {
-    return MakeError(
-        ErrorCode::kInvalidArgument,
-        "nothing to set: pass --iops, --bandwidth, a burst, --read-only or --writable");
-  }
   const auto edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
     if (arguments.settings.is_read_only == true && !settings.is_read_only && volume.owner_name) {
       return MakeError(ErrorCode::kConflict,
@@ -65,8 +60,9 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
 }
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  return PrintLayout(client.Run(EndHandover, arguments.name), arguments,
-                     fmt::format("Volume {} has no open handover", arguments.name));
+  return PrintLayout(
+      client.Run(EndHandover, arguments.name), arguments,
+      fmt::format("Any gateway can now attach volume {} while it is free", arguments.name));
 }
 
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
@@ -98,8 +94,13 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
     return command;
   };
 
-  arguments->settings.AddTo(
-      add_command(volume, "set", "Change a volume's rate limits or make it read-only", RunSet));
+  CLI::App& set =
+      add_command(volume, "set", "Change a volume's rate limits or make it read-only", RunSet);
+  arguments->settings.AddTo(set);
+  set.parse_complete_callback([arguments] {
+    if (arguments->settings != SettingsOptions()) return;
+    throw CLI::RequiredError("--iops, --bandwidth, a burst, --read-only or --writable");
+  });
   CLI::App& handover =
       *volume.add_subcommand("handover", "Pass a volume to another gateway for a live migration");
   command_line.AddConfigOption(handover);
