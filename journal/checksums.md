@@ -10,10 +10,32 @@ damaged metadata must never produce wrong data.
 | Store the checksum beside the block | 2 (computed) | Needs sectors larger than 4 KiB, and misses lost writes |
 | Table in RAM, changes appended to the checkpoint | 2.03 (1.02 journal, 0.006 metadata, measured in simulation on a 1 GiB volume) | Built |
 
-A checksum update is 12 bytes in each of two mirrors. When the log holds twice the bytes that a
-compaction would write, the changed pages are written to their home locations and the log is cut. That
-threshold is capped at an eighth of the log, so uniform writes over a full 20 TiB store would amortize a
-page over only about four updates. That case is computed, not measured.
+A checksum update is 12 bytes in each of two mirrors. When the log has grown enough, a compaction moves
+its updates out and the log is cut.
+
+## Compaction at 20 TiB
+
+A store of 20 TiB has 5.3 million pages. The first compaction wrote every changed page home after at most
+256 MiB of log, so uniform writes shared a page among about four updates: a computed 0.24 device bytes
+per byte, where the budget is 0.08.
+
+| Option | Why not |
+|---|---|
+| A log of 1.3 GB, for 20 updates a page | Recovery reads two mirrors of it and holds 110 million updates |
+| Replay the long log in the background | Reads wait for it after each restart |
+| A delta page per 32 extents, between the log and the home pages | Built |
+
+A compaction merges a group's updates into its delta page, and writes a home page only when a sector
+overflows, for about 34 updates. Each sector serves four fixed extents and is a set, not a log. A torn
+delta page therefore needs no generation number, and a damaged sector loses 16 MiB and not 128 MiB. Four
+is near the computed optimum: more extents overflow sooner, and fewer need more delta pages. A load
+costs two reads instead of one. [The store benchmark](../docs/store-benchmark.md) measures 0.065 for all
+metadata at 20 TiB.
+
+The simulator found one mistake: a compaction loaded the page of an extent that had been freed meanwhile
+and never written, and reported damage. Freed extents are now skipped.
+
+## Format
 
 **Pages are overwritten in place.** Each 512-byte sector has its own CRC, which is why an extent has
 8 x 127 = 1,016 blocks. A torn page is a mix of valid sectors, and the log still has the updates that

@@ -39,8 +39,7 @@ error, SIGKILL could tear a 512-byte sector, and it would improve only a medium 
 | into space reserved with `fallocate` | 40,000 to 62,000 | 16 to 22 | none |
 
 Overwrites, and so the journal, never leave the loop's thread. Limiting the workers did not help writes into holes.
-`fallocate` does, but it gives up the sparse file, and each block pays the cost only once, so the device does not call it. A
-store file that the operator has preallocated, or a raw device, avoids the workers.
+`fallocate` does, and the store calls it for an extent that is in real use ([sparse-files.md](sparse-files.md)).
 
 The ring uses `COOP_TASKRUN` and not `DEFER_TASKRUN`, because the loop sleeps in epoll and not in `io_uring_enter`.
 

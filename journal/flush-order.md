@@ -25,6 +25,24 @@ they are flushed, and they stay readable until the ring overwrites them. That gi
 retention at no cost in space. The price is that a restart forgets them, so a peer that was behind them
 resyncs from the change record.
 
+## From memory, or from the journal
+
+Commit 57d46b0 builds the other design: a stable entry drops its payload, reads of its blocks go to the
+journal, and each round reads its part of the journal back and verifies it. It is not complete: a read
+of a dirty block does not yet hold back the reuse of the journal, and one test that delays journal reads
+fails. Three alternating runs of `walbd_store_bench --replicas 8 --replica-size 128M --write-size 2G` on
+tmpfs, on a machine with a load average near 70:
+
+| | From memory (kept) | From the journal |
+|---|--:|--:|
+| CPU per block, µs | 3.9, 3.7, 4.2 | 6.6, 5.8, 4.7 |
+| Peak memory while the flusher keeps up, MiB | 41 | 109 |
+| Peak memory with 1.75 GiB unflushed, MiB | 1,842 | 109 |
+
+Reading back saves memory only while the flusher is behind, and adds half to the device's traffic just
+then. While the flusher keeps up it used more, because its rounds grew. The journal's size already
+bounds the memory, so there is no switch.
+
 ## What the model test found
 
 `tests/unit/store/crash_test.cc` runs random operations, power cuts, failed syncs and full file systems

@@ -42,8 +42,8 @@ not much larger than the journal.
 | 4 journal writes in flight, or 1 or 2 | 30,700 | 31,200; 31,900 and 30,000 | ext4 |
 | One store a node, or four | 162,000 at 33,000 a core | 595,000 at 30,000 a core | tmpfs |
 
-- The read-back variant only adds the read and its checksums. It still holds the payloads, so it shows
-  that design's cost and not its saving, which is up to the journal's size in memory.
+- The read-back variant here only adds the read and its checksums. [flush-order.md](flush-order.md)
+  measures one that also drops the payloads.
 - Sorting gains little when volumes are large and writes random. It stays because it is also how a
   round drops superseded versions and joins sequential writes.
 - 60 µs of polling is cheaper, but leaves no margin: a client that sleeps between requests adds a
@@ -67,12 +67,6 @@ eight), so no fixed count suits both. [gateway-threads.md](gateway-threads.md) h
 
 In a store, the kernel now takes two thirds of the time, mostly for its two copies into tmpfs and
 the page lookups for them. No function of walbd is above 1.1%.
-
-## Known stalls that are not yet fixed
-
-By reading, not by measurement: a snapshot encodes every extent mapping and the whole change record in
-one step, and a 64 MiB round is sorted in one step. Both grow past a millisecond with large volumes
-or a long absence of a peer.
 
 ## What is left
 

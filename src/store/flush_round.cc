@@ -174,10 +174,9 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
     replica.base.changes.mappings.push_back({logical_index, mapped.extent});
     updates.push_back({mapped.extent, 0, kExtentBlocks, kHoleChecksum});
   }
-  if (mapped.write_count < kPreallocationWriteCount &&
-      ++mapped.write_count == kPreallocationWriteCount) {
+  if (mapped.write_count == kPreallocationWriteCount - 1)
     core_.device.Preallocate(core_.superblock.GetExtentOffset(mapped.extent), kExtentSize);
-  }
+  if (mapped.write_count < kPreallocationWriteCount) ++mapped.write_count;
   updates.push_back({mapped.extent, index, 1, checksum});
   if (!discarded_extents_.isEmpty()) discarded_extents_.remove(mapped.extent);
   AddBlockWrite(mapped.extent, index, source, source_offset);

@@ -27,7 +27,10 @@ class WorkPacer {
 
   Task<> Yield() {
     const uint64_t appended_count = statistics_.appended_blocks;
+    const uint64_t step_index = step_index_;
     co_await Sleep(loop_, Duration::zero());
+    if (step_index != step_index_) co_return;  // Tasks that yield together share the next step.
+    ++step_index_;
     max_step_units_ = std::min(
         kMinStepUnits + kUnitsPerAppendedBlock * (statistics_.appended_blocks - appended_count),
         kMaxStepUnits);
@@ -41,6 +44,7 @@ class WorkPacer {
 
   EventLoop& loop_;
   const StoreStatistics& statistics_;
+  uint64_t step_index_ = 0;
   uint64_t step_units_ = 0;
   uint64_t max_step_units_ = kMinStepUnits;
 };
