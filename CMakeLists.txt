@@ -21,7 +21,6 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
 find_package(CLI11 REQUIRED)
-find_package(CURL REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
@@ -64,7 +63,7 @@ walbd_add_component(gateway walbd_metadata walbd_writer)
 
 walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus-cpp::pull)
 
-walbd_add_component(cli walbd_metrics CLI11::CLI11 CURL::libcurl tomlplusplus::tomlplusplus PkgConfig::systemd)
+walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
 

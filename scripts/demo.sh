@@ -100,8 +100,7 @@ else
 fi
 cat <<'EOF'
 build/walbd volume create vm1 --size 100G
-qemu-system-x86_64 -m 2G ... \
-  -drive "file=$(build/walbd volume uri vm1),format=raw,if=virtio,file.reconnect-delay=600"
+build/walbd volume attach-args vm1 --memory 2G | xargs qemu-system-x86_64 -accel kvm -cdrom INSTALLER.iso
 EOF
 
 printf '\nThe demo passed: no request failed, every read was right, and the replicas are identical.\n'

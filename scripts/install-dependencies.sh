@@ -13,7 +13,6 @@ build_packages=(
   g++
   libabsl-dev
   libcli11-dev
-  libcurl4-openssl-dev
   libfmt-dev
   libipsec-mb-dev
   libisal-dev

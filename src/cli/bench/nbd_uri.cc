@@ -1,10 +1,10 @@
 #include "cli/bench/nbd_uri.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
-#include <curl/curl.h>
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 
 #include "io/address.h"
@@ -22,10 +22,17 @@ std::pair<std::string, std::string> SplitOnce(std::string_view text, char separa
 }
 
 std::string DecodePercentEscapes(const std::string& text) {
-  int size = 0;
-  const std::unique_ptr<char, decltype(&curl_free)> decoded(
-      curl_easy_unescape(nullptr, text.c_str(), 0, &size), &curl_free);
-  return {decoded.get(), static_cast<size_t>(size)};
+  std::string decoded;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const std::string digits = text.substr(index + 1, 2);
+    if (text[index] == '%' && std::ranges::count_if(digits, absl::ascii_isxdigit) == 2) {
+      decoded += absl::HexStringToBytes(digits);
+      index += 2;
+    } else {
+      decoded += text[index];
+    }
+  }
+  return decoded;
 }
 
 std::string AddDefaultPort(const std::string& authority) {

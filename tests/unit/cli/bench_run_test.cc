@@ -121,6 +121,7 @@ TEST_F(BenchRunTest, OpenLoopChargesAStallToTheRequestsThatItDelayed) {
 
 TEST(BenchUriTest, NameIsDecodedAndPortIsOptional) {
   EXPECT_EQ(ResolveNbdUri("nbd://127.0.0.1/a%2Fb").value().name, "a/b");
+  EXPECT_EQ(ResolveNbdUri("nbd://127.0.0.1/%zz%2541%4").value().name, "%zz%41%4");
   EXPECT_EQ(ResolveNbdUri("nbd://[::1]:28000").value().server.storage.ss_family, AF_INET6);
 }
 
