@@ -17,7 +17,8 @@ its updates out and the log is cut.
 
 A store of 20 TiB has 5.3 million pages. The first compaction wrote every changed page home after at most
 256 MiB of log, so uniform writes shared a page among about four updates: a computed 0.24 device bytes
-per byte, where the budget is 0.08.
+per byte, where the budget is 0.08. The measured figure for all metadata was 0.89 on tmpfs, where rounds
+are small and most of the log was their records of replicas.
 
 | Option | Why not |
 |---|---|
@@ -29,8 +30,8 @@ A compaction merges a group's updates into its delta page, and writes a home pag
 overflows, for about 34 updates. Each sector serves four fixed extents and is a set, not a log. A torn
 delta page therefore needs no generation number, and a damaged sector loses 16 MiB and not 128 MiB. Four
 is near the computed optimum: more extents overflow sooner, and fewer need more delta pages. A load
-costs two reads instead of one. [The store benchmark](../docs/store-benchmark.md) measures 0.065 for all
-metadata at 20 TiB.
+costs two reads instead of one. [The store benchmark](../docs/store-benchmark.md) measures 0.065 in the same
+run, which also has larger rounds.
 
 The simulator found one mistake: a compaction loaded the page of an extent that had been freed meanwhile
 and never written, and reported damage. Freed extents are now skipped.

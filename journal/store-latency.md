@@ -22,8 +22,9 @@ tables from the cache, and the kernel's two copies take most of the time.
 
 At 20 TiB, one loop iteration took 711 ms. Snapshots, sorts, block lists, large discards, deletions and
 the freeing of retained entries now run in steps (`work_pacer.h`), and a checkpoint is built and written
-in chunks of 256 KiB. A first version of the new compaction ran eight tasks that each took a full step in
-the same iteration, 3 to 5 ms in all (quiet). They now share one.
+in chunks of 256 KiB. The new compaction raised the longest iteration at 0.8 TiB from about 1 ms to 3 to
+5 ms (quiet). By reading, its eight tasks each took a full step in the same iteration. They now share one, but the longest iteration at 20 TiB on the
+loaded machine only went from 11 to 8 ms, so that was not the whole cause.
 
 ## Restart
 
