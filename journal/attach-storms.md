@@ -18,7 +18,8 @@ Figures are from `bench/fleet --nodes 600`, on a busy machine unless noted.
 | With TLS and twice the connections, the attach took 27 s and 581 CPU-seconds on a quiet machine, and made 29,000 etcd requests. | All 4,800 handshakes of a gateway started at once on one thread, and had 5 s. Writers without a quorum asked etcd for a newer layout. A third member whose promise came late had to replay the epoch-start entry from a peer, over another new connection. | A gateway admits 128 attaches at a time. A writer keeps an epoch's first 16 entries for a late member. A burst of handshakes uses four threads. |
 
 The causes in the last row come from reading the code against the request and CPU counts. Its three
-changes were measured only together: [scale.md](../docs/scale.md) has the result.
+changes were measured only together, on a quiet machine: the attach fell to 9.6 to 11.3 s, 220 to 238
+CPU-seconds and 6,600 to 8,300 etcd requests, and the restart from 30 s to between 13 and 15 s.
 
 ## Details
 

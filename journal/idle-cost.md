@@ -17,7 +17,7 @@ on a quiet one, so part of the gain is the machine's.
 |---|--:|--:|--:|
 | Each side has its own timer, once a second | 2 | | not measured at this size |
 | Timers expire in eight slots a second, and either side answers at once | 2 | 19,200 | 3.8 |
-| Only the client starts, every 2 s; a store's timers expire together | 1 | 38,400 | 1.9 |
+| Only the client starts, every 2 s; a store's timers expire together | 1 | 38,400 | 1.7 to 1.9 |
 
 The second version was meant to settle on one initiator per connection, but a system call trace showed
 stores starting about half of the exchanges, which wakes them twice. The third names the initiator.
