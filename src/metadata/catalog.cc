@@ -81,7 +81,8 @@ Task<Result<uint64_t>> Catalog::GetClusterId() {
   if (!entry) co_return std::unexpected(entry.error());
   if (entry->revision == 0) {
     co_return MakeError(ErrorCode::kNotFound,
-                        "etcd has no walbd cluster; the first controller to start creates it");
+                        "etcd has no walbd cluster; the first controller to start creates it, and "
+                        "`walbd catalog rebuild` restores a lost one");
   }
   const Result<ClusterRecord> record = DecodeRecord<ClusterRecord>(*entry);
   if (!record) co_return std::unexpected(record.error());

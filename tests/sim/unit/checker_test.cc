@@ -182,5 +182,13 @@ TEST(DurabilityCheckerTest, RequiresTwoDistinctNodes) {
   EXPECT_FALSE(checker.CheckAcknowledgedWrite(1, CellRange::FromBlocks(0, 2)));
 }
 
+TEST(DurabilityCheckerTest, DistinguishesNodesOfALargeCluster) {
+  DurabilityChecker checker;
+  const Bytes block = MakeBlock(1);
+  checker.RecordDurableBlock(1, block.data());
+  checker.RecordDurableBlock(513, block.data());
+  EXPECT_TRUE(checker.CheckAcknowledgedWrite(1, kBlock));
+}
+
 }  // namespace
 }  // namespace walbd::sim
