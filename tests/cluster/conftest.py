@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
@@ -19,6 +20,11 @@ from harness.volume import VOLUME_SIZE, Volume  # noqa: E402
 
 PARENT_DIRECTORIES = {"tmpfs": "/dev/shm", "ext4": "/var/tmp"}
 LOG_TAIL_LINES = 40
+
+
+def pytest_configure():
+    # A shell's background job ignores SIGINT, and the commands under test would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_addoption(parser):

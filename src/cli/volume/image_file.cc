@@ -1,6 +1,7 @@
 #include "cli/volume/image_file.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,6 +19,7 @@
 namespace walbd {
 namespace {
 
+constexpr int kInterruptionCheckIntervalMs = 100;
 constexpr uint64_t kChunkSize = 1 * kMiB;
 
 constexpr auto kSignaturesByFormat = std::to_array<std::pair<std::string_view, std::string_view>>({
@@ -132,6 +134,9 @@ Result<size_t> ImageReader::ReadFully(std::span<uint8_t> output) {
   size_t total_size = 0;
   while (total_size < output.size()) {
     if (Status running = CheckInterruption(); !running) return std::unexpected(running.error());
+    // A signal that arrives between the check and a blocking read would not interrupt the read.
+    pollfd request{.fd = descriptor_.Get(), .events = POLLIN};
+    if (poll(&request, 1, kInterruptionCheckIntervalMs) <= 0) continue;
     const ssize_t size = read(descriptor_.Get(), &output[total_size], output.size() - total_size);
     if (size == 0) break;
     if (size < 0 && errno != EINTR) return MakeFileError("read", path_);
