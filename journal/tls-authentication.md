@@ -63,13 +63,10 @@ waits for the server's `close_notify`, which costs one local round trip per conn
 The state lives in `SocketStream` as one pointer that is null for plaintext. A wrapping stream would
 have added a virtual call to every send and receive, and a second queue.
 
-## What a gateway can still change
+## Layouts from a gateway
 
-A replica adopts a newer layout from an attaching gateway, so a modified gateway can forge one. Refusing
-such layouts would make every membership change and handover wait for the controller to reach each
-replica, and keep a returning replica out while the controller is down. Marking them as unconfirmed
-would stop the controller from repairing a restored etcd from those replicas. The sound fix is a
-signature by the controller or administrator on each layout. It is not built.
+Roles alone left a gateway able to forge a volume's layout, because a replica adopts a newer one from an
+attach. [Layout signatures](layout-signatures.md) prevent that.
 
 ## Expiry
 

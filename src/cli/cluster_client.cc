@@ -8,6 +8,7 @@
 #include "gateway/export_provider.h"
 #include "gateway/nbd/server.h"
 #include "io/address.h"
+#include "io/tls/certificate.h"
 #include "metadata/access_policy.h"
 #include "metadata/catalog.h"
 #include "metadata/etcd_client.h"
@@ -31,9 +32,11 @@ Result<Registered<GatewayRecord>> SelectGateway(
 
 }  // namespace
 
-ClusterClient::ClusterClient(Config config, std::unique_ptr<UringLoop> loop,
+ClusterClient::ClusterClient(Config config, const LayoutKey& layout_key,
+                             std::unique_ptr<UringLoop> loop,
                              std::unique_ptr<KeyValueStore> metadata)
     : config_(std::move(config)),
+      layout_key_(layout_key),
       loop_(std::move(loop)),
       metadata_(std::move(metadata)),
       stores_(*loop_, config_.cluster_id) {}
@@ -42,13 +45,17 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Create(const Config& confi
   Result<std::shared_ptr<tls::Credentials>> credentials =
       tls::Credentials::Load(config.credentials);
   if (!credentials) return std::unexpected(credentials.error());
+  const Result<LayoutKey> layout_key = kLayoutKeyRoles.Contains((*credentials)->GetRole())
+                                           ? tls::ReadSecret(config.layout_key_file)
+                                           : LayoutKey();
+  if (!layout_key) return std::unexpected(layout_key.error());
   tls::SetProcessCredentials(std::move(*credentials));
   Result<std::unique_ptr<UringLoop>> loop = UringLoop::Create();
   if (!loop) return std::unexpected(loop.error());
   Result<std::unique_ptr<KeyValueStore>> metadata = CreateEtcdClient(**loop, config.etcd);
   if (!metadata) return std::unexpected(metadata.error());
   return std::unique_ptr<ClusterClient>(
-      new ClusterClient(config, std::move(*loop), std::move(*metadata)));
+      new ClusterClient(config, *layout_key, std::move(*loop), std::move(*metadata)));
 }
 
 Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& config) {

@@ -25,7 +25,7 @@ class ClusterClient {
   static Result<std::unique_ptr<ClusterClient>> Connect(const Config& config);
 
   UringLoop& GetLoop() const { return *loop_; }
-  ClusterAccess GetAccess() { return {*metadata_, stores_}; }
+  ClusterAccess GetAccess() { return {*metadata_, stores_, layout_key_}; }
 
   // Runs an operation of controller/admin.h.
   template <typename Operation, typename... Arguments>
@@ -53,13 +53,14 @@ class ClusterClient {
                                    bool requires_tcp = false, bool is_read_only = false);
 
  private:
-  ClusterClient(Config config, std::unique_ptr<UringLoop> loop,
+  ClusterClient(Config config, const LayoutKey& layout_key, std::unique_ptr<UringLoop> loop,
                 std::unique_ptr<KeyValueStore> metadata);
 
   Task<Result<uint64_t>> InitializeOrGetClusterId();
   Status CheckClusterId(const Result<uint64_t>& recorded_id) const;
 
   const Config config_;
+  const LayoutKey layout_key_;  // Zero for a role that has none. Such a role cannot write a record.
   std::unique_ptr<UringLoop> loop_;
   std::unique_ptr<KeyValueStore> metadata_;
   StoreClient stores_;

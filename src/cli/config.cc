@@ -67,6 +67,8 @@ class SectionReader {
     table.ReadString("ca_file", StorePath(credentials.ca_file));
     table.ReadString("certificate_file", StorePath(credentials.certificate_file));
     table.ReadString("key_file", StorePath(credentials.key_file));
+    config_.layout_key_file = directory_ / kLayoutKeyFileName;
+    table.ReadString("layout_key_file", StorePath(config_.layout_key_file));
     table.ReadBoolean("encrypt_local", credentials.encrypts_local_connections);
   }
 

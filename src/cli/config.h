@@ -30,12 +30,15 @@ inline constexpr const char* kDefaultNbdAddress = "unix:/run/walbd/nbd.sock";
 inline constexpr const char* kCaCertificateFileName = "ca-cert.pem";
 inline constexpr const char* kCertificateFileName = "cert.pem";
 inline constexpr const char* kKeyFileName = "key.pem";
+inline constexpr const char* kLayoutKeyFileName = "layout-key.pem";
+inline constexpr RoleSet kLayoutKeyRoles = {Role::kAdmin, Role::kController, Role::kNode};
 
 struct Config {
   std::filesystem::path path;  // Of the file that was loaded.
   uint64_t cluster_id = 0;
   EtcdOptions etcd;
   tls::CredentialOptions credentials;
+  std::string layout_key_file;  // Only kLayoutKeyRoles have it.
   ControllerOptions controller;
   std::optional<NodeOptions> node;
   std::optional<GatewayOptions> gateway;

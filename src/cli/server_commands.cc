@@ -116,6 +116,7 @@ Status RunNode(const Config& config, const NodeArguments& arguments) {
   options.volatile_cache = arguments.volatile_cache;
   return RunServer(Role::kNode, options.name, config, config.metrics.node_address,
                    [&](ClusterClient& client) {
+                     options.replica.layout_key = client.GetAccess().layout_key;
                      return std::make_unique<NodeService>(client, config, options);
                    });
 }

@@ -14,15 +14,21 @@
 #include "base/task.h"
 #include "controller/cluster_status.h"
 #include "metadata/key_value_store.h"
+#include "protocol/layout_signature.h"
 #include "protocol/store_client.h"
 
 namespace walbd {
 
-// Both are on one event loop, and outlive the operations.
+// The clients are on one event loop. All three outlive the operations.
 struct ClusterAccess {
   KeyValueStore& metadata;
   StoreClient& stores;
+  const LayoutKey& layout_key;
 };
+
+// Catalog::UpdateVolume with a signed layout. Every volume record is written this way, and only the
+// returned layout may be sent to replicas.
+Task<Result<VolumeRecord>> CommitVolumeRecord(ClusterAccess cluster, VolumeRecord record);
 
 struct VolumeSpec {
   std::string name;

@@ -174,7 +174,7 @@ class CatalogRebuilder {
   Task<> Restore(UnrecordedVolume& volume) {
     if (volume.outcome != RebuildOutcome::kRestored) co_return;
     VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
-    const Result<VolumeRecord> created = co_await catalog_.UpdateVolume(std::move(record));
+    const Result<VolumeRecord> created = co_await CommitVolumeRecord(cluster_, std::move(record));
     if (!created) co_return RecordFailure(volume, created.error().message);
     cluster_.stores.GetLoop().CountEvent("controller.record_rebuilt");
   }
@@ -199,7 +199,8 @@ std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
 Task<Result<std::vector<UnrecordedVolume>>> RebuildCatalog(ClusterAccess cluster,
                                                            RebuildOptions options) {
   BatchingStore batching_store(cluster.metadata);
-  CatalogRebuilder rebuilder({batching_store, cluster.stores}, std::move(options));
+  CatalogRebuilder rebuilder({batching_store, cluster.stores, cluster.layout_key},
+                             std::move(options));
   co_return co_await rebuilder.Run();
 }
 

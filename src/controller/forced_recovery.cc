@@ -113,9 +113,9 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   ++layout.generation;
   plan.record.state = VolumeState::kRecovering;
   plan.record.move.reset();
-  Catalog catalog(cluster.metadata);
-  Result<VolumeRecord> record = co_await catalog.UpdateVolume(plan.record);
+  Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, plan.record);
   if (!record) co_return std::unexpected(record.error());
+  layout = record->layout;
   loop.CountEvent("controller.forced_recovery");
 
   const MemberResults results =
@@ -127,7 +127,7 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   if (!reply) co_return std::unexpected(reply.error());
 
   record->state = VolumeState::kActive;
-  const Result<VolumeRecord> active_record = co_await catalog.UpdateVolume(*record);
+  const Result<VolumeRecord> active_record = co_await CommitVolumeRecord(cluster, *record);
   if (!active_record) co_return std::unexpected(active_record.error());
   co_return layout;
 }

@@ -17,7 +17,6 @@ constexpr Duration kFenceTimeout = 30s;
 // Returns the recorded layout, with the stores' current addresses in `resolved`.
 Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
                                           const SettingsEditor& edit, VolumeLayout& resolved) {
-  Catalog catalog(cluster.metadata);
   for (int attempt = 1;; ++attempt) {
     const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
     if (!inspection) co_return std::unexpected(inspection.error());
@@ -31,8 +30,8 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     resolved = inspection->topology.ResolveAddresses(record.layout);
     if (record == inspection->status.record) co_return record.layout;
     ++record.layout.generation;
-    const Result<VolumeRecord> updated = co_await catalog.UpdateVolume(record);
-    if (updated) co_return record.layout;
+    const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);
+    if (updated) co_return updated->layout;
     if (updated.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {
       co_return std::unexpected(updated.error());
     }

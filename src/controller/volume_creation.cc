@@ -96,8 +96,7 @@ Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
 // Returns the active record's layout. Sets `may_retry` if the attempt has left nothing behind.
 Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, Placer& placer,
                                            VolumeRecord proposal, bool& may_retry) {
-  Catalog catalog(cluster.metadata);
-  Result<VolumeRecord> record = co_await catalog.UpdateVolume(std::move(proposal));
+  Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, std::move(proposal));
   may_retry = !record && record.error().code == ErrorCode::kConflict;
   if (!record) co_return std::unexpected(record.error());
   const std::vector<Member>& members = record->layout.members;
@@ -113,7 +112,7 @@ Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, Placer& placer
     co_return std::unexpected(created.error());
   }
   record->state = VolumeState::kActive;
-  Result<VolumeRecord> active_record = co_await catalog.UpdateVolume(*record);
+  Result<VolumeRecord> active_record = co_await CommitVolumeRecord(cluster, *record);
   if (!active_record) co_return std::unexpected(active_record.error());
   co_return std::move(active_record->layout);
 }
@@ -161,7 +160,7 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   }
   Placer placer = co_await CreatePlacer(cluster.stores, *topology, specs);
   BatchingStore batching_store(cluster.metadata);
-  const ClusterAccess batching_cluster{batching_store, cluster.stores};
+  const ClusterAccess batching_cluster{batching_store, cluster.stores, cluster.layout_key};
   const IndexedTask create_volume = [&](size_t index) {
     return AssignResult(CreatePlacedVolume(batching_cluster, placer, specs[index]), results[index]);
   };

@@ -14,12 +14,11 @@ namespace {
 
 Task<Status> CancelDeletion(ClusterAccess cluster, VolumeRecord record) {
   cluster.stores.GetLoop().CountEvent("controller.deletion_canceled");
-  Catalog catalog(cluster.metadata);
   record.state = VolumeState::kActive;
   ++record.layout.generation;  // Replicas then refuse the deletion requests still in flight.
-  const Result<VolumeRecord> restored = co_await catalog.UpdateVolume(record);
+  const Result<VolumeRecord> restored = co_await CommitVolumeRecord(cluster, record);
   if (!restored) co_return std::unexpected(restored.error());
-  co_await SendLayout(cluster.stores, record.layout.members, record.layout);
+  co_await SendLayout(cluster.stores, record.layout.members, restored->layout);
   co_return MakeError(ErrorCode::kConflict, "volume {} was attached during its deletion",
                       record.layout.name);
 }
@@ -91,7 +90,7 @@ Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, bool ignore_u
         co_return detached;
       }
       record->state = VolumeState::kDeleting;
-      record = co_await catalog.UpdateVolume(*record);
+      record = co_await CommitVolumeRecord(cluster, *record);
     }
     if (record) {
       co_return co_await FinishDeletion(cluster, inspection->topology, *record, ignore_unreachable);

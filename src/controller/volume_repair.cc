@@ -282,8 +282,7 @@ Task<Status> VolumeRepair::CommitLayout(VolumeLayout layout, std::optional<Repli
   VolumeRecord proposal = record_;
   proposal.layout = std::move(layout);
   proposal.move = move;
-  Catalog catalog(context_.cluster.metadata);
-  Result<VolumeRecord> updated = co_await catalog.UpdateVolume(std::move(proposal));
+  Result<VolumeRecord> updated = co_await CommitVolumeRecord(context_.cluster, std::move(proposal));
   if (!updated) co_return std::unexpected(updated.error());
   record_ = std::move(*updated);
   co_return Status{};

@@ -60,9 +60,9 @@ Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
     const Status has_space = CheckSpace(*inspection, size_bytes - old_size_bytes);
     if (!has_space) co_return std::unexpected(has_space.error());
     ++layout.generation;
-    Catalog catalog(cluster.metadata);
-    const Result<VolumeRecord> updated = co_await catalog.UpdateVolume(record);
+    const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);
     if (!updated) co_return std::unexpected(updated.error());
+    layout = updated->layout;
   }
   // The record is the commit point. The controller sends the layout to members that miss it here.
   const VolumeLayout resolved = inspection->topology.ResolveAddresses(layout);

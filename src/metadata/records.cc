@@ -177,6 +177,10 @@ Json FormatFields(const VolumeRecord& record) {
                {"size_bytes", layout.size_bytes},
                {"members", std::move(members)}};
   if (layout.settings != VolumeSettings()) json["settings"] = FormatSettings(layout.settings);
+  if (layout.signature != LayoutSignature()) {
+    json["signature"] = Json::array(
+        {FormatId(layout.signature.first_half), FormatId(layout.signature.second_half)});
+  }
   if (record.move) {
     json["move"] =
         Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
@@ -203,6 +207,9 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   }
   if (const auto settings = FindField(json, "settings")) {
     layout.settings = ParseSettings(*settings);
+  }
+  if (const auto signature = FindField(json, "signature")) {
+    layout.signature = {ParseId(signature->at(0)), ParseId(signature->at(1))};
   }
   RequireValid(ValidateName("volume", layout.name));
   RequireValid(layout.Validate());

@@ -44,6 +44,15 @@ inline constexpr size_t kReplicaCount = 3;
 inline constexpr size_t kQuorumSize = 2;
 inline constexpr size_t kMaxMemberCount = 6;
 
+// See protocol/layout_signature.h.
+struct LayoutSignature {
+  uint64_t first_half = 0;
+  uint64_t second_half = 0;
+
+  bool operator==(const LayoutSignature&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.first_half, self.second_half); }
+};
+
 // A volume's identity, size, membership and settings. Every change increments `generation`.
 struct VolumeLayout {
   uint64_t volume_id = 0;
@@ -52,6 +61,7 @@ struct VolumeLayout {
   uint64_t size_bytes = 0;  // A multiple of kBlockSize. It never decreases.
   std::vector<Member> members;
   VolumeSettings settings;
+  LayoutSignature signature;  // Of all other fields.
 
   uint64_t GetBlockCount() const { return size_bytes / kBlockSize; }
   const Member* FindMember(uint64_t replica_id) const;
@@ -88,7 +98,8 @@ struct VolumeLayout {
 
   bool operator==(const VolumeLayout&) const = default;
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members, self.settings);
+    visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members, self.settings,
+          self.signature);
   }
 };
 

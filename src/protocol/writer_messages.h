@@ -66,9 +66,10 @@ enum class RejectionReason : uint8_t {
   kOwned,
   kUnknownReplica,
   kSuspect,
-  kNoSpace,   // The store cannot reserve the size in the writer's layout.
-  kDiverged,  // The writer's log conflicts with an entry that the replica has committed.
-  kLast = kDiverged,
+  kNoSpace,           // The store cannot reserve the size in the writer's layout.
+  kDiverged,          // The writer's log conflicts with an entry that the replica has committed.
+  kInvalidSignature,  // The writer's layout is newer, and not signed with the node's LayoutKey.
+  kLast = kInvalidSignature,
 };
 
 struct Rejection {

@@ -84,6 +84,10 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
     return RejectionReason::kUnknownReplica;
   }
   if (request.layout.generation < metadata.layout.generation) return RejectionReason::kStaleLayout;
+  if (request.layout.generation > metadata.layout.generation &&
+      !HasValidSignature(request.layout, core_.context.GetLayoutKey())) {
+    return RejectionReason::kInvalidSignature;
+  }
   if (core_.log.IsSuspect()) return RejectionReason::kSuspect;
   if (claim_ && claim_->session_id != request.session_id && request.mode != AttachMode::kForced &&
       (claim_->is_client || request.mode == AttachMode::kMaintenance)) {
@@ -131,9 +135,19 @@ Status Replica::AdoptLayout(const VolumeLayout& layout) {
   return {};
 }
 
+void Replica::ReportInvalidSignature(const VolumeLayout& layout) {
+  core_.loop.CountEvent("replica.invalid_layout_signature");
+  if (std::exchange(has_logged_invalid_signature_, true)) return;
+  spdlog::error(
+      "volume {}: refused layout generation {} from a writer, because its signature is invalid: "
+      "it is forged, or this node and its author have different layout keys",
+      core_.metadata.layout.name, layout.generation);
+}
+
 void Replica::OnAttach(const AttachRequest& request, const ReplyAddress& writer) {
   std::optional<RejectionReason> reason = FindRejectionReason(request);
   if (!reason && !AdoptLayout(request.layout)) reason = RejectionReason::kNoSpace;
+  if (reason == RejectionReason::kInvalidSignature) ReportInvalidSignature(request.layout);
   if (reason) {
     writer.Send(MakeRejection(request.request_id, *reason));
     return;

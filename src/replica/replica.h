@@ -88,6 +88,7 @@ class Replica : private ReplicaLog::Observer {
   // Stops obeying the claim's writer and tells it why. The claim stays.
   void RejectWriter(RejectionReason reason);
   Status AdoptLayout(const VolumeLayout& layout);
+  void ReportInvalidSignature(const VolumeLayout& layout);
   void SendPromise(const ReplyAddress& writer, uint64_t request_id);
   void OnFollow(Claim& claim, const FollowRequest& request);
   void OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request);
@@ -104,6 +105,7 @@ class Replica : private ReplicaLog::Observer {
   ReplicaActivity activity_;
   // Callbacks of the log hold it weakly: the store outlives a server that is stopping.
   std::shared_ptr<Replica*> self_ = std::make_shared<Replica*>(this);
+  bool has_logged_invalid_signature_ = false;
 };
 
 }  // namespace walbd

@@ -3,11 +3,13 @@
 #include <cstdint>
 
 #include "base/units.h"
+#include "protocol/layout_signature.h"
 
 namespace walbd {
 
-// Rate limits of one store's background work.
 struct ReplicaOptions {
+  LayoutKey layout_key{};
+  // Rate limits of one store's background work.
   uint64_t resync_bytes_per_second = 400 * kMiB;
   uint64_t scrub_bytes_per_second = 16 * kMiB;  // 0 disables the scrub.
   // The least time between the starts of two scrub passes over the store.

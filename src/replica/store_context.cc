@@ -12,6 +12,7 @@ constexpr uint64_t kMaxResyncInFlightBytes = 32 * kMiB;
 StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& options)
     : loop_(loop),
       store_(store),
+      layout_key_(options.layout_key),
       peers_(loop, store.GetIdentity().cluster_id),
       resync_limiter_(loop, options.resync_bytes_per_second, kMaxResyncInFlightBytes),
       loop_meter_(loop.GetTime()),

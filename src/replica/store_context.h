@@ -22,6 +22,7 @@ class StoreContext {
   StoreClient& GetPeers() { return peers_; }
   BandwidthLimiter& GetResyncLimiter() { return resync_limiter_; }
   RequestTotals& GetClientReads() { return client_reads_; }
+  const LayoutKey& GetLayoutKey() const { return layout_key_; }
 
   // The recent busy share of the store's thread or of its flusher, whichever is higher.
   uint8_t GetUtilizationPercent();
@@ -29,6 +30,7 @@ class StoreContext {
  private:
   EventLoop& loop_;
   Store& store_;
+  const LayoutKey layout_key_;
   StoreClient peers_;
   BandwidthLimiter resync_limiter_;
   RequestTotals client_reads_;

@@ -40,7 +40,8 @@ std::string MemberSession::Describe() const {
                                              "rejected",    "promised",    "matching its log",
                                              "catching up", "streaming"};
   static constexpr std::array kReasonNames = {
-      "stale epoch", "stale layout", "owned", "unknown replica", "suspect", "no space", "diverged"};
+      "stale epoch", "stale layout", "owned",    "unknown replica",
+      "suspect",     "no space",     "diverged", "invalid layout signature"};
   std::string text =
       fmt::format("{} {}", member_.store.address, kStateNames.at(std::to_underlying(state_)));
   if (state_ == State::kUnreachable) text += fmt::format(" ({})", connection_error_);

@@ -11,6 +11,7 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB, NODES
 from harness.processes import TIMEOUT_SECONDS, run_command, start_child
+from harness.volume import connect
 
 
 def issue(cluster, role, name):
@@ -77,7 +78,12 @@ def test_issued_files_are_private_and_never_replaced(executable, directory):
     run_cluster("init", "--etcd", "a,b,[::1]:4000", check=True)
     run_cluster("issue", "node", *(f"n{index}" for index in range(600)), "--store", 'a"b',
                 check=True)
-    run_cluster("issue", "nbd-client", "vm", check=True)
+    for role, name in [("nbd-client", "vm"), ("gateway", "g"), ("controller", "c"), ("admin", "a")]:
+        run_cluster("issue", role, name, check=True)
+    layout_keys = list(directory.rglob("layout-key.pem"))
+    assert {path.parent.name for path in layout_keys} == {
+        "c", "a", *(f"n{index}" for index in range(600))}
+    assert len(layout_keys) == 603 and len({path.read_bytes() for path in layout_keys}) == 1
     for path in [directory / "c", *(directory / "c").rglob("*")]:
         assert stat.S_IMODE(path.stat().st_mode) == (0o700 if path.is_dir() else 0o600), path
 
@@ -103,6 +109,43 @@ def test_key_that_others_can_read_is_refused(new_cluster):
                                  check=False), "key.pem' has mode 0640")
     assert_fails(new_cluster.run("cluster", "issue", "admin", "alice", "--dir",
                                  new_cluster.directory, check=False), "chmod 600")
+
+
+def test_node_needs_a_valid_and_private_layout_key(new_cluster):
+    def assert_node_fails(expected_text):
+        assert_fails(new_cluster.run("node", "--config", new_cluster.get_config_path("node0"),
+                                     check=False), expected_text)
+
+    new_cluster.configure()
+    path = new_cluster.directory / "node0/layout-key.pem"
+    shutil.copy(new_cluster.directory / "node0/key.pem", path)
+    assert_node_fails("layout-key.pem' holds no PEM block")
+    path.chmod(0o640)
+    assert_node_fails("layout-key.pem' has mode 0640")
+    path.unlink()
+    assert_node_fails("layout-key.pem': No such file")
+
+
+def test_layout_from_a_gateway_needs_the_nodes_key(cluster, volume, directory):
+    def has_logged_refusal(node):
+        return "its signature is invalid" in cluster.read_log(node)
+
+    cluster.stop("controller0")
+    with connect(volume.get_uri()) as handle:
+        cluster.stop("node2")
+        cluster.run("volume", "set", volume.name, "--iops", 100000)
+        cluster.start("node2")
+        cluster.stop("node1")
+        handle.pwrite(b"data", 0)  # Its quorum includes node2.
+        assert not has_logged_refusal("node2")
+
+        cluster.run("volume", "set", volume.name, "--iops", 200000)
+        shutil.copy(create_other_cluster(cluster, directory) / "layout-key.pem",
+                    cluster.directory / "node1")
+        cluster.start("node1")
+        cluster.wait_until(lambda: has_logged_refusal("node1"), "node1 refuses the layout")
+        cluster.start("controller0")  # Its role, not a signature, authorizes what it sends.
+        volume.wait_until_healthy()
 
 
 @pytest.mark.parametrize("command", ["node", "controller"])
@@ -306,6 +349,8 @@ def test_authority_is_replaced_under_load(cluster, volume, directory):
         for holder in holders:
             for name in names:
                 shutil.copy(new / holder / name, cluster.directory / holder)
+    for holder in ("", "controller0", *NODES):
+        shutil.copy(new / holder / "layout-key.pem", cluster.directory / holder)
     shutil.copy(new / "ca-key.pem", cluster.directory)  # `dev start` loads the CA.
     restart("etcd0", "controller0", *NODES)
 

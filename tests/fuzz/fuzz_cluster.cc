@@ -166,6 +166,7 @@ void FuzzCluster::SendAdminRequest(size_t index, uint8_t choice) {
   const uint64_t replica_id = layout_.members[index].replica_id;
   VolumeLayout next_layout = layout_;
   ++next_layout.generation;
+  next_layout.signature = ComputeSignature(next_layout, ReplicaOptions().layout_key);
   const ReadBlocksRequest read{.replica_id = replica_id, .ranges = {{0, 2}, {100, 30}}};
   const std::array<Message, 10> requests{
       CreateReplicaRequest{.replica_id = replica_id, .layout = layout_},

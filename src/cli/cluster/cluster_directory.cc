@@ -117,23 +117,38 @@ Result<Issuer> Issuer::Create(const fs::path& directory, uint64_t cluster_id) {
   const std::string name = "walbd cluster " + FormatId(cluster_id);
   AuthorityResult cluster = CreateAuthority(directory, name);
   if (!cluster) return std::unexpected(cluster.error());
-  return Combine(std::move(cluster),
+  const fs::path layout_key_path = directory / kLayoutKeyFileName;
+  Status status = CreatePrivateFile(layout_key_path, tls::GenerateSecretPem());
+  if (status) status = SyncFile(layout_key_path);
+  if (status) status = SyncFile(directory);
+  if (!status) return std::unexpected(status.error());
+  return Combine(directory, std::move(cluster),
                  CreateAuthority(directory / kEtcdPeerDirectoryName, name + " etcd peers"));
 }
 
 Result<Issuer> Issuer::Load(const fs::path& directory) {
-  return Combine(LoadAuthority(directory), LoadAuthority(directory / kEtcdPeerDirectoryName));
+  return Combine(directory, LoadAuthority(directory),
+                 LoadAuthority(directory / kEtcdPeerDirectoryName));
 }
 
-Result<Issuer> Issuer::Combine(AuthorityResult cluster, AuthorityResult etcd_peers) {
+Result<Issuer> Issuer::Combine(const fs::path& directory, AuthorityResult cluster,
+                               AuthorityResult etcd_peers) {
   if (!cluster) return std::unexpected(cluster.error());
   if (!etcd_peers) return std::unexpected(etcd_peers.error());
-  return Issuer(std::move(*cluster), std::move(*etcd_peers));
+  return Issuer(directory, std::move(*cluster), std::move(*etcd_peers));
+}
+
+Status Issuer::CopyLayoutKey(const fs::path& directory) const {
+  const Result<std::string> text = ReadTextFile(directory_ / kLayoutKeyFileName);
+  if (!text) return std::unexpected(text.error());
+  const fs::path path = directory / kLayoutKeyFileName;
+  return fs::exists(path) ? Status() : CreatePrivateFile(path, *text);
 }
 
 Status Issuer::Issue(const tls::Subject& subject, std::chrono::days validity,
                      const fs::path& directory) const {
   Status status = WriteCredentials(cluster_, subject, validity, directory);
+  if (status && kLayoutKeyRoles.Contains(subject.role)) return CopyLayoutKey(directory);
   if (!status || subject.role != Role::kEtcd) return status;
   return WriteCredentials(etcd_peers_, subject, validity, directory / kEtcdPeerDirectoryName);
 }

@@ -39,12 +39,13 @@ Result<std::filesystem::path> FindCertificate(const std::filesystem::path& direc
 // trusts.
 class Issuer {
  public:
-  // Generates and syncs the CAs. It fails if `directory` has them.
+  // Generates and syncs the CAs and the layout key. It fails if `directory` has them.
   static Result<Issuer> Create(const std::filesystem::path& directory, uint64_t cluster_id);
   static Result<Issuer> Load(const std::filesystem::path& directory);
 
   // Writes a new key, its certificate and the CA's to `directory`, which it creates if necessary.
-  // It fails if a key is there. An NBD client's files get the names that QEMU and libnbd expect.
+  // It adds the layout key for kLayoutKeyRoles. It fails if a key is there. An NBD client's files
+  // get the names that QEMU and libnbd expect.
   Status Issue(const tls::Subject& subject, std::chrono::days validity,
                const std::filesystem::path& directory) const;
   // Replaces the certificates that Issue wrote to `directory`, and returns their paths.
@@ -54,11 +55,17 @@ class Issuer {
  private:
   using AuthorityResult = Result<tls::CertificateAuthority>;
 
-  Issuer(tls::CertificateAuthority cluster, tls::CertificateAuthority etcd_peers)
-      : cluster_(std::move(cluster)), etcd_peers_(std::move(etcd_peers)) {}
+  Issuer(std::filesystem::path directory, tls::CertificateAuthority cluster,
+         tls::CertificateAuthority etcd_peers)
+      : directory_(std::move(directory)),
+        cluster_(std::move(cluster)),
+        etcd_peers_(std::move(etcd_peers)) {}
 
-  static Result<Issuer> Combine(AuthorityResult cluster, AuthorityResult etcd_peers);
+  static Result<Issuer> Combine(const std::filesystem::path& directory, AuthorityResult cluster,
+                                AuthorityResult etcd_peers);
+  Status CopyLayoutKey(const std::filesystem::path& directory) const;
 
+  std::filesystem::path directory_;
   tls::CertificateAuthority cluster_;
   tls::CertificateAuthority etcd_peers_;
 };

@@ -213,8 +213,8 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
     }
   }
   if (!status) return status;
-  fmt::print("Created cluster {}. Keep {} secret, and back it up.\n", FormatId(cluster_id),
-             (directory / kCaKeyFileName).string());
+  fmt::print("Created cluster {}. Keep {} secret, and back it up with {}.\n", FormatId(cluster_id),
+             (directory / kCaKeyFileName).string(), kLayoutKeyFileName);
   for (size_t index = 0; index < members->size(); ++index) {
     fmt::print("Copy {} to {}, and run `etcd --config-file {}` in it.\n",
                (directory / GetEtcdMemberName(index)).string(), (*members)[index].host,

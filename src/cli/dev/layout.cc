@@ -193,7 +193,8 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
       is_new ? Issuer::Create(layout.directory, layout.cluster_id) : Issuer::Load(layout.directory);
   if (!issuer) return std::unexpected(issuer.error());
   if (is_new) {
-    for (const char* name : {kCaKeyFileName, kCaCertificateFileName, kEtcdPeerDirectoryName}) {
+    for (const char* name :
+         {kCaKeyFileName, kCaCertificateFileName, kLayoutKeyFileName, kEtcdPeerDirectoryName}) {
       created_paths.push_back(layout.directory / name);
     }
   }

@@ -19,6 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kSecretLabel = "WALBD SECRET";
+
 constexpr std::chrono::days kAuthorityValidity(30 * 365);
 constexpr size_t kMaxHostNameSize = 253;
 
@@ -81,6 +83,23 @@ bool IsIpAddress(const std::string& host) {
          ::inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
+Result<BioPointer> OpenPrivateFile(const fs::path& path) {
+  Result<BioPointer> file = OpenFile(path);
+  if (!file) return file;
+  FILE* stream = nullptr;
+  struct stat status{};
+  WALBD_CHECK(BIO_get_fp(file->get(), &stream) == 1 && ::fstat(::fileno(stream), &status) == 0);
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "the private key '{}' has mode {:04o}, which gives other users access; "
+                     "change it with chmod 600",
+                     path.string(), status.st_mode & ALLPERMS);
+  }
+  return file;
+}
+
+int RefusePassword(char* /*text*/, int /*size*/, int /*mode*/, void* /*data*/) { return -1; }
+
 }  // namespace
 
 Status ValidateHost(const std::string& host) {
@@ -104,22 +123,37 @@ Result<CertificatePointer> ReadCertificate(const fs::path& path) {
                    TakeOpenSslError());
 }
 
-Result<KeyPointer> ReadPrivateKey(const fs::path& path) {
-  const Result<BioPointer> file = OpenFile(path);
+std::string GenerateSecretPem() {
+  Secret secret{};
+  const BioPointer output(BIO_new(BIO_s_mem()));
+  WALBD_CHECK(RAND_priv_bytes(secret.data(), sizeof(secret)) == 1 &&
+              PEM_write_bio(output.get(), kSecretLabel, "", secret.data(), sizeof(secret)) > 0);
+  char* text = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &text));
+  return {text, size};
+}
+
+Result<Secret> ReadSecret(const fs::path& path) {
+  const Result<BioPointer> file = OpenPrivateFile(path);
   if (!file) return std::unexpected(file.error());
-  FILE* stream = nullptr;
-  struct stat status{};
-  WALBD_CHECK(BIO_get_fp(file->get(), &stream) == 1 && ::fstat(::fileno(stream), &status) == 0);
-  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "the private key '{}' has mode {:04o}, which gives other users access; "
-                     "change it with chmod 600",
-                     path.string(), status.st_mode & ALLPERMS);
-  }
-  const auto refuse_password = [](char* /*text*/, int /*size*/, int /*mode*/, void* /*data*/) {
-    return -1;
-  };
-  KeyPointer key(PEM_read_bio_PrivateKey(file->get(), nullptr, refuse_password, nullptr));
+  Secret secret{};
+  uint8_t* bytes = nullptr;
+  int64_t size = 0;
+  const bool is_valid = PEM_bytes_read_bio(&bytes, &size, nullptr, kSecretLabel, file->get(),
+                                           RefusePassword, nullptr) == 1 &&
+                        size == std::ssize(secret);
+  if (is_valid) std::copy_n(bytes, size, secret.begin());
+  OPENSSL_free(bytes);
+  ERR_clear_error();
+  if (is_valid) return secret;
+  return MakeError(ErrorCode::kInvalidArgument, "'{}' holds no PEM block \"{}\" of {} bytes",
+                   path.string(), kSecretLabel, secret.size());
+}
+
+Result<KeyPointer> ReadPrivateKey(const fs::path& path) {
+  const Result<BioPointer> file = OpenPrivateFile(path);
+  if (!file) return std::unexpected(file.error());
+  KeyPointer key(PEM_read_bio_PrivateKey(file->get(), nullptr, RefusePassword, nullptr));
   if (key) return key;
   return MakeError(ErrorCode::kInvalidArgument, "'{}' holds no unencrypted PEM private key: {}",
                    path.string(), TakeOpenSslError());

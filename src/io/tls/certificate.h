@@ -2,7 +2,9 @@
 
 // The cluster's X.509 certificates and P-256 keys. A subject is "OU=<name>, CN=<role>".
 
+#include <array>
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -27,6 +29,12 @@ Status ValidateHost(const std::string& host);
 Result<CertificatePointer> ReadCertificate(const std::filesystem::path& path);
 // Fails with kPermissionDenied if the file's mode gives its group or others any access.
 Result<KeyPointer> ReadPrivateKey(const std::filesystem::path& path);
+
+// A symmetric key.
+using Secret = std::array<uint8_t, 32>;
+std::string GenerateSecretPem();
+// Reads what GenerateSecretPem returned. It requires the same file mode as ReadPrivateKey.
+Result<Secret> ReadSecret(const std::filesystem::path& path);
 
 // Returns nothing unless `certificate` has exactly one common name, which is a role.
 std::optional<Role> GetRole(const X509& certificate);

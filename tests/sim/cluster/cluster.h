@@ -47,7 +47,9 @@ class Cluster {
   const std::vector<Host*>& GetHosts() const { return hosts_; }
   // The operator's machine. No fault affects it.
   Host& GetAdmin() { return admin_; }
-  ClusterAccess GetAdminAccess() { return {admin_.GetMetadata(), admin_.GetStoreClient()}; }
+  ClusterAccess GetAdminAccess() {
+    return {admin_.GetMetadata(), admin_.GetStoreClient(), kLayoutKey};
+  }
 
   // The volumes that clients may attach.
   std::vector<CheckedVolume*>& GetVolumes() { return active_volumes_; }

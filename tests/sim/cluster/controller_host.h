@@ -17,7 +17,7 @@ class ControllerHost final : public Host {
 
  private:
   void OnStart() override {
-    controller_ = Controller::Start({GetMetadata(), GetStoreClient()}, options_);
+    controller_ = Controller::Start({GetMetadata(), GetStoreClient(), kLayoutKey}, options_);
   }
   void OnKill(KillMode /*mode*/) override { controller_.reset(); }
 

@@ -139,6 +139,20 @@ std::vector<BlockRange> SplitIntoReads(uint64_t block_count) {
   return ranges;
 }
 
+// A writer passes a replica's layout on to the others, which refuse it without a valid signature.
+Status CheckLayoutSignatures(Cluster& cluster, const CheckedVolume& volume) {
+  const VolumeLayout layout = cluster.GetLayout(volume);
+  for (const Member& member : layout.members) {
+    const auto reply = cluster.CallStore(member.store, GetLayoutRequest{member.replica_id});
+    if (!reply) return std::unexpected(reply.error());
+    if (!HasValidSignature(layout, kLayoutKey) || !HasValidSignature(reply->layout, kLayoutKey)) {
+      return MakeError(ErrorCode::kCorruption, "a layout of {} has an invalid signature",
+                       volume.name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void CheckRequestsComplete(Cluster& cluster) {
@@ -188,6 +202,7 @@ void CheckConvergence(Cluster& cluster) {
     for (const BlockRange& range : SplitIntoReads(volume->block_count)) {
       ExpectSuccessWithinTimeout(cluster, [&] { return CompareReplicas(cluster, *volume, range); });
     }
+    ExpectSuccessWithinTimeout(cluster, [&] { return CheckLayoutSignatures(cluster, *volume); });
   }
   ExpectSuccessWithinTimeout(cluster, [&] { return GetStoreProblem(cluster); });
   CheckHealthBecomesOk(cluster);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "protocol/layout_signature.h"
 #include "protocol/store_client.h"
 #include "tests/sim/runtime/memory_key_value_store.h"
 #include "tests/sim/runtime/simulation.h"
@@ -10,6 +11,7 @@
 namespace walbd::sim {
 
 inline constexpr uint64_t kClusterId = 0xc1;
+inline constexpr LayoutKey kLayoutKey{0x1a};
 
 // A machine that runs one process at a time. It is killed before it is destroyed. Each function
 // does nothing if the host is already in the requested state.

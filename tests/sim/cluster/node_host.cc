@@ -36,6 +36,7 @@ void NodeHost::OnStart() {
                                     .advertised_address = GetAddress()},
                            .store = options_.store,
                            .replica = options_.replica};
+  options.replica.layout_key = kLayoutKey;
   options.open_device = [this]() -> Result<std::unique_ptr<Device>> {
     return disk_.Open(GetProcess());
   };

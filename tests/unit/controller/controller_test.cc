@@ -27,7 +27,8 @@ TEST_F(ControllerTest, StandbyLeadsAfterAPartitionAndAfterAResignation) {
   StartController({.name = "first"});
   simulation_.RunFor(1s);
   MemoryKeyValueStore other_metadata(loop_, server_);
-  const auto standby = Controller::Start({other_metadata, client_}, {.name = "second"});
+  const auto standby =
+      Controller::Start({other_metadata, client_, layout_key_}, {.name = "second"});
   simulation_.RunFor(60s);
   EXPECT_TRUE(controller_->IsLeader());
   EXPECT_FALSE(standby->IsLeader());

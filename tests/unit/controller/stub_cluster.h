@@ -97,7 +97,8 @@ class StubClusterTest : public testing::Test {
   MemoryKeyValueStore metadata_{loop_, server_};
   Catalog catalog_{metadata_};
   StoreClient client_{loop_, 1};
-  ClusterAccess cluster_{metadata_, client_};
+  const LayoutKey layout_key_{1};
+  ClusterAccess cluster_{metadata_, client_, layout_key_};
   std::unique_ptr<Controller> controller_;
 };
 

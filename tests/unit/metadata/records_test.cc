@@ -36,6 +36,7 @@ TEST(Records, RoundTrip) {
   VolumeRecord volume = MakeVolumeRecord("vm1");
   volume.layout.members.back().role = MemberRole::kLeaving;
   volume.layout.members.push_back({4, {14, "d:1"}, MemberRole::kJoining});
+  volume.layout.signature = {1, UINT64_MAX};
   volume.state = VolumeState::kRecovering;
   EXPECT_EQ(DecodeValue<VolumeRecord>(EncodeRecord(volume)).value(), volume);
 
