@@ -26,7 +26,8 @@ SslContextPointer CreateContext() {
               SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
               SSL_CTX_set_num_tickets(context.get(), 0) == 1);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // A system's configuration may enable kernel TLS, which would encrypt Session's records again.
+  SSL_CTX_clear_options(context.get(), SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ENABLE_KTLS);
   // The peer has the CA's certificate, and decoding a copy is the slowest step of a handshake.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   // A system's default may put P-384 first, which makes a handshake several times as expensive and

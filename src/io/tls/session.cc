@@ -160,6 +160,7 @@ Status Session::OpenRecords(ByteSpan& records, uint8_t*& output) {
 }
 
 Status Session::HandleHandshakeBytes(ByteSpan bytes) {
+  if (bytes.empty()) return MakeProtocolError("a handshake record is empty");
   std::vector<uint8_t> buffer = std::exchange(partial_handshake_message_, {});
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
   ByteSpan unread(buffer);

@@ -142,5 +142,16 @@ TEST_F(SessionTest, RepeatedRecordIsRefused) {
   EXPECT_EQ(plaintext_.GetSize(), 10U);
 }
 
+TEST_F(SessionTest, RefusesAnEmptyHandshakeRecord) {
+  session_ = std::make_unique<Session>(TrafficSecret{1}, TrafficSecret{2});
+  std::array<uint8_t, kRecordOverhead> record{};
+  GatherReader no_content({});
+  RecordCipher(TrafficSecret{2}).Seal(ContentType::kHandshake, no_content, 0, record.data());
+  Deliver(record);
+  const Status status = Receive();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("a handshake record is empty"));
+}
+
 }  // namespace
 }  // namespace walbd::tls
