@@ -60,9 +60,12 @@ std::chrono::sys_seconds Credentials::GetExpiryTime() {
   return expiry_time_;
 }
 
-SslPointer Credentials::CreateConnection() {
+SslPointer Credentials::CreateConnection(void (*set_callbacks)(SSL_CTX&)) {
   const std::scoped_lock lock(mutex_);
   Refresh();
+  if (set_callbacks != nullptr && SSL_CTX_get_keylog_callback(context_.get()) == nullptr) {
+    set_callbacks(*context_);
+  }
   SslPointer connection(SSL_new(context_.get()));
   WALBD_CHECK(connection != nullptr);
   return connection;

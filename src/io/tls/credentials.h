@@ -37,7 +37,8 @@ class Credentials {
 
   // Returns the state of a new connection. If a file has changed, it first loads all three again,
   // and keeps the previous ones on failure. It therefore blocks on the file system.
-  SslPointer CreateConnection();
+  // `set_callbacks` sets a key log callback among others, and runs once for each new context.
+  SslPointer CreateConnection(void (*set_callbacks)(SSL_CTX&) = nullptr);
 
  private:
   using FileTimes = std::array<std::filesystem::file_time_type, 3>;

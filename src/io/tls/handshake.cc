@@ -45,7 +45,7 @@ void AppendProtocol(std::string& protocols, std::string_view name) {
 
 Handshake::Handshake(Credentials& credentials, const AuthenticationOptions& options,
                      const FileDescriptor& socket)
-    : options_(options), connection_(credentials.CreateConnection()) {
+    : options_(options), connection_(credentials.CreateConnection(SetCallbacks)) {
   if (options.allows_local_plaintext && !credentials.EncryptsLocalConnections() &&
       IsPeerOnThisHost(socket)) {
     AppendProtocol(protocols_, kPlaintextProtocol);
@@ -56,15 +56,18 @@ Handshake::Handshake(Credentials& credentials, const AuthenticationOptions& opti
   SSL_set_app_data(connection, this);
   SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, VerifyPeer);
   WALBD_CHECK(SSL_set_fd(connection, socket.Get()) == 1);
-  SSL_CTX_set_keylog_callback(SSL_get_SSL_CTX(connection), RecordSecret);
   if (options.is_server) {
-    SSL_CTX_set_alpn_select_cb(SSL_get_SSL_CTX(connection), SelectProtocol, nullptr);
     SSL_set_accept_state(connection);
   } else {
     WALBD_CHECK(SSL_set_alpn_protos(connection, reinterpret_cast<const uint8_t*>(protocols_.data()),
                                     protocols_.size()) == 0);
     SSL_set_connect_state(connection);
   }
+}
+
+void Handshake::SetCallbacks(SSL_CTX& context) {
+  SSL_CTX_set_keylog_callback(&context, RecordSecret);
+  SSL_CTX_set_alpn_select_cb(&context, SelectProtocol, nullptr);
 }
 
 Result<bool> Handshake::Advance() {

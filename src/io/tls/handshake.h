@@ -37,6 +37,7 @@ class Handshake {
   std::unique_ptr<Session> CreateSession() const;
 
  private:
+  static void SetCallbacks(SSL_CTX& context);
   static void RecordSecret(const SSL* connection, const char* line);
   static int VerifyPeer(int is_verified, X509_STORE_CTX* verification);
   static int SelectProtocol(SSL* connection, const uint8_t** selected, uint8_t* selected_size,
