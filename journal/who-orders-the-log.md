@@ -35,3 +35,27 @@ topology from the same code.
 - **Sub-block writes take no lock.** Per-block locks were the first plan. A patch only needs the
   content after all earlier appends, and any append that arrives during its read supplies newer
   content, so the order of appends is enough. It also removes the lock that a re-attach could deadlock on.
+
+## Where the gateway runs
+
+Both topologies, alternately, three times each, on [separate machines](../docs/scale-out.md) with three
+storage nodes. The client is fio with 4 KiB random writes. It reaches the gateway on its own host over a
+Unix socket, and the one on a storage node over NBD with TLS.
+
+| | On the client's host | On a storage node |
+|---|--:|--:|
+| Depth 1, mean | 3.5, 4.0, 3.3 ms | 6.7, 7.1, 5.9 ms |
+| Depth 1, p99 | 5.3, 5.7, 4.6 ms | 9.6, 12.0, 8.3 ms |
+| One volume at depth 16, as QEMU's NBD client has, writes/s | 4,760, 4,990, 5,430 | 2,600, 2,560, 1,990 |
+| Eight volumes at depth 32, writes/s | 17,900, 15,300, 26,800 | 12,000, 12,100, 12,500 |
+| Copies that leave the client's host | 3 | 1 |
+
+The second round trip doubles the latency and halves a VM's rate. The guess was that the remote gateway
+would win at saturation, because the client sends a third of the bytes. It lost there too: its node
+receives one copy and sends two on top of its own store's work. That row is not a fair comparison of
+cores, since the node has two and the client's host four. The remote gateway also brings back the single
+node whose failure stalls a volume, and it is the only topology in which a
+[close can be delayed](nbd-reconnect.md#clients-on-another-host).
+
+The gateway belongs on the client's host. The other placement is a matter of configuration, for a host
+that cannot run walbd or whose uplink cannot carry three copies.
