@@ -14,7 +14,7 @@ addresses and injects no faults, so it runs on any cluster.
 
 | Run | Symptom | Cause | Change |
 |---|---|---|---|
-| A power cut of everything, then one machine destroyed | Two volumes stalled for 87 s, until their clients exited. Their repair stalled too. | A new session waits 10 s for the third replica after a crash. These clients gave up after 1 and 8 s, so each attempt started the wait again, and displaced the maintenance writer. | The replica counts the wait across sessions. |
+| A power cut of everything, then one machine destroyed | Two volumes stalled for 87 s, until their clients exited. Their repair stalled too. | A new session waits 10 s for the third replica after a crash. These clients gave up after 1 and 8 s, so each attempt started the wait again, and displaced the maintenance writer. | The replica counts the wait across sessions. The same faults then stalled such clients for 24 s, of which the nodes were down for 5. |
 | 1 MiB writes, no fault | Replicas left the writer's window, and some resynced. | Three assumptions that hold only if the stores are the bottleneck. | [slow-replica.md](slow-replica.md#what-a-real-network-showed) |
 | Partitions between NBD clients and their gateway | **Stale reads**, a violation of P2 and P3. | A retransmitted write of a closed connection. | [nbd-reconnect.md](nbd-reconnect.md#clients-on-another-host) |
 | The same, with the first fix | Three of eight clients hung. | The probe itself. | The same entry |
@@ -35,4 +35,4 @@ nodes stalled no steady client for 0.2 s, the shortest stall that was recorded.
 - A new leading controller starts `node_down_timeout_seconds` again.
 - With 600 peers, one small message at a time is the worst case for a tunnelled network: a client that
   sends 17,000 writes/s to 48 nodes at depth 256 could not sustain 3,000 requests/s to 600. In the worst
-  machine the tunnel took 1.4 cores and the gateway 0.5.
+  machine the tunnel and the machine's own agent took 1.4 cores and the gateway 0.5.

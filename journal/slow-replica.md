@@ -57,5 +57,5 @@ ignored, because the hold had halved the rate and left the peers' paths 35% busy
 
 In the simulator, a member at 0.6 times its peers' bandwidth left the window 8 times in 12 s before, and
 never does now. The three changes were measured only together. On the real network they are not enough:
-with 32 volumes a gateway, a prefill still logged about one replica in seven as far slower, on paths that
+with 32 volumes a gateway, a prefill of 1,536 replicas still ignored a member 216 times, on paths that
 differ by up to a factor of three. The two versions were not compared there with one workload.
