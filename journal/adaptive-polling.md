@@ -35,3 +35,24 @@ with `sched_yield` gives a whole time slice to any unrelated busy process, which
 
 **Cost.** From somewhere between 2,000 and 20,000 requests/s, a loop occupies a whole core. Writes per core were the same with
 and without polling (about 100,000). Waits for a disk with a latency above 200 µs are not polled.
+
+## Depth 1 on a disk
+
+The target is 1.3 times the mean of fio's three parallel synchronous writers, and walbd takes 2.0 to
+2.7 times as long. To divide the difference, a single-threaded program submitted three synchronous
+8 KiB writes at once and waited for the second, with and without a flusher's random writes every
+100 ms. The three files share one virtio disk, and the load average was 5 to 19.
+
+| What | Mean, µs |
+|---|--:|
+| fio, three independent writers | 249 to 326 |
+| The program | 287 to 344 |
+| The program, with the flusher's writes | 322 to 374 |
+| walbd, polling for 1 ms | 510, 551 |
+| walbd | 496 to 714 |
+
+With no network and no engine, the shared device already takes about 1.2 times fio's figure, because
+the three writes arrive together. The polling path adds 50 µs, so the target is below this machine's
+floor. Polling through the device's latency saves about 130 µs of wake-ups, but would hold four cores
+for 2,000 writes/s, and is not done. About 130 µs remain, which include the flushers' syncs and
+checkpoints; they were not measured separately.
