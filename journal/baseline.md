@@ -4,34 +4,38 @@ The baseline is commit 944c651 (tag `baseline`), the first that does the whole j
 against it. At that commit the executable is not a default target:
 `cmake --preset release && cmake --build build --target walbd`.
 
-It ran alternately with commit f42ffa8, three runs of 5 s each, under the later commit's suite and load
+It ran alternately with commit cf9559a, three runs each, under the later commit's suite and load
 generator. The machine is an idle VM with 32 AMD EPYC vCPUs and ext4 on a virtio disk, as described in
 [docs/performance.md](../docs/performance.md). Every run met the suite's conditions. The equivalent
-command is:
+commands are:
 
 ```sh
-bench/run --repeats 3 --duration 5 --warmup 2 --walbd baseline=../baseline/build/walbd \
-  --walbd current=build/walbd write depth-1 disk-write
+builds=(--walbd baseline=../baseline/build/walbd --walbd current=build/walbd)
+bench/run --repeats 3 --duration 15 --warmup 1 "${builds[@]}" write
+bench/run --repeats 3 --duration 5 --warmup 1 "${builds[@]}" depth-1 disk-write
 ```
 
 Cells hold the median and the range.
 
-| Row | Metric | 944c651 | f42ffa8 | Change |
+| Row | Metric | 944c651 | cf9559a | Change |
 |---|---|--:|--:|--:|
-| `write`, tmpfs | writes/s | 173,500 (169,900 to 173,800) | 177,000 (164,500 to 178,900) | within the noise |
-| | writes/s per core | 29,100 (29,000 to 29,100) | 35,200 (32,800 to 36,100) | +21% |
-| | p99, ms | 4.13 (4.11 to 4.29) | 3.59 (2.85 to 4.52) | within the noise |
-| | device bytes per replica byte | 1.91 (1.91 to 1.93) | 2.04 | +7%, worse |
-| | node memory over its budget | 0.61 | 0.036 | -94% |
-| `depth-1`, tmpfs | mean, µs | 50.3 (46.6 to 53.4) | 51.3 (44.8 to 53.4) | within the noise |
-| `disk-write`, ext4 | writes/s | 30,700 (29,900 to 31,700) | 36,200 (34,200 to 36,300) | +18% |
-| | writes/s per core | 21,600 (19,100 to 22,000) | 14,900 (14,400 to 15,700) | -31%, worse |
-| | p99, ms | 27.8 (25.8 to 40.4) | 13.3 (13.2 to 15.9) | -52% |
-| | device bytes per replica byte | 2.03 | 1.81 (1.80 to 1.81) | -11% |
+| `write`, tmpfs | writes/s | 164,400 (154,300 to 172,300) | 182,600 (177,400 to 188,900) | +11%, about the baseline's range |
+| | writes/s per core | 28,200 (27,100 to 29,300) | 40,100 (38,600 to 40,500) | +42% |
+| | p99, ms | 4.49 (4.18 to 4.72) | 3.00 (2.82 to 3.10) | -33% |
+| | device bytes per replica byte | 1.92 (1.91 to 1.93) | 2.04 | +6%, worse |
+| | peak node memory, MiB | 1,401 (1,397 to 1,404) | 96 (95 to 97) | -93% |
+| `depth-1`, tmpfs | mean, µs | 51.3 (49.6 to 54.1) | 57.9 (52.1 to 58.3) | +13%, worse; the ranges overlap |
+| `disk-write`, ext4 | writes/s | 28,500 (28,300 to 30,100) | 36,800 (34,300 to 38,700) | +29% |
+| | writes/s per core | 19,100 (18,700 to 19,300) | 17,500 (16,900 to 17,700) | -8%, worse |
+| | p99, ms | 38.5 (38.3 to 40.1) | 14.8 (13.1 to 16.3) | -62% |
+| | device bytes per replica byte | 2.03 | 1.74 (1.72 to 1.74) | -14% |
+| | peak node memory, MiB | 88 (86 to 89) | 396 (392 to 404) | 4.5 times, worse |
 
-[write-path-tuning.md](write-path-tuning.md) lists the changes in between. Prompt flush rounds on tmpfs
-hold few payloads in memory, and absorb no overwrites. On ext4, fewer flushers came with smaller
-journal batches (31 blocks against 43) and more CPU per write.
+[write-path-tuning.md](write-path-tuning.md) and [gateway-threads.md](gateway-threads.md) describe the
+changes in between. Prompt flush rounds on tmpfs hold few payloads in memory, and absorb no overwrites.
+On ext4, fewer flushers allow a backlog, which absorbs overwrites and stays in memory. They came with
+smaller journal batches (36 blocks against 42) and more CPU per write. Polling several gateway loops
+adds about 5 µs at depth 1.
 
 A first attempt measured 86,000 writes/s, on a VM whose memory had never been touched. These runs
 touched it first.
