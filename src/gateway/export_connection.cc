@@ -1,12 +1,15 @@
 #include "gateway/export_connection.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace walbd {
 namespace {
 
 constexpr Duration kSlowRequestReportInterval = 10s;
+// By ExportConnection::RequestKind.
+constexpr std::array kKindNames = {"", "read", "write", "zeroing", "block status"};
 
 }  // namespace
 
@@ -36,15 +39,15 @@ size_t ExportConnection::AddRequest(const Request& request) {
 
 ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   const Request request = requests_[index];
-  WALBD_CHECK(!request.operation.empty());
-  requests_[index].operation = {};
+  WALBD_CHECK(request.kind != RequestKind::kUnused);
+  requests_[index].kind = RequestKind::kUnused;
   free_indexes_.push_back(index);
   outstanding_memory_bytes_ -= request.memory_bytes;
   const Duration latency = context_.loop.GetTime() - request.start_time;
   context_.loop.RecordRequestLatency(latency);
   ClientTotals& totals = context_.meter.GetIntervalTotals();
-  if (request.operation == "write") totals.writes.Record(request.size, latency);
-  if (request.operation == "read") totals.reads.Record(request.size, latency);
+  if (request.kind == RequestKind::kWrite) totals.writes.Record(request.size, latency);
+  if (request.kind == RequestKind::kRead) totals.reads.Record(request.size, latency);
   if (is_closed_ && GetOutstandingCount() == 0) context_.owner.OnConnectionStateChanged();
   return request;
 }
@@ -52,7 +55,7 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
 void ExportConnection::ReportSlowRequest() {
   if (GetOutstandingCount() == 0) return;
   const Request& oldest = *std::ranges::min_element(requests_, {}, [](const Request& request) {
-    return request.operation.empty() ? TimePoint::max() : request.start_time;
+    return request.kind == RequestKind::kUnused ? TimePoint::max() : request.start_time;
   });
   const Duration age = context_.loop.GetTime() - oldest.start_time;
   if (age < kSlowRequestThreshold) {
@@ -61,7 +64,8 @@ void ExportConnection::ReportSlowRequest() {
   }
   context_.owner.OnSlowRequest(
       fmt::format("{} of {} bytes at offset {} has waited {} ms, the oldest of {} outstanding",
-                  oldest.operation, oldest.size, oldest.offset, age / 1ms, GetOutstandingCount()));
+                  kKindNames.at(std::to_underlying(oldest.kind)), oldest.size, oldest.offset,
+                  age / 1ms, GetOutstandingCount()));
   slow_request_timer_.Start(kSlowRequestReportInterval);
 }
 

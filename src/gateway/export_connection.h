@@ -4,7 +4,6 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "gateway/activity_meter.h"
@@ -32,10 +31,14 @@ class ExportConnection {
     EventLoop& loop;
     Volume& volume;
     Owner& owner;
-    ActivityMeter& meter;  // It counts the operations "read" and "write".
+    ActivityMeter& meter;  // It counts reads and writes.
   };
 
   static constexpr Duration kSlowRequestThreshold = 1s;
+  // A connection takes no request from its client at either limit. The bytes are those of
+  // outstanding requests and of unsent replies, and may exceed the limit by one request.
+  static constexpr size_t kMaxOutstandingCount = 1024;
+  static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
 
   explicit ExportConnection(const Context& context);
   virtual ~ExportConnection() = default;
@@ -58,9 +61,11 @@ class ExportConnection {
   size_t GetOutstandingCount() const { return requests_.size() - free_indexes_.size(); }
 
  protected:
+  enum class RequestKind : uint8_t { kUnused, kRead, kWrite, kZeroing, kBlockStatus };
+
   struct Request {
-    std::string_view operation;  // A string literal. Empty in an unused element of `requests_`.
-    uint64_t tag = 0;            // Identifies the request to the client.
+    RequestKind kind = RequestKind::kUnused;
+    uint64_t tag = 0;  // Identifies the request to the client.
     uint64_t offset = 0;
     uint32_t size = 0;
     uint32_t memory_bytes = 0;  // The payload that the request holds or will return.
@@ -72,7 +77,10 @@ class ExportConnection {
   Volume& GetVolume() const { return context_.volume; }
   EventLoop& GetLoop() const { return context_.loop; }
   Owner& GetOwner() const { return context_.owner; }
-  uint64_t GetOutstandingMemoryBytes() const { return outstanding_memory_bytes_; }
+  bool IsAtLimit(uint64_t unsent_bytes = 0) const {
+    return GetOutstandingCount() >= kMaxOutstandingCount ||
+           outstanding_memory_bytes_ + unsent_bytes >= kMaxBufferedBytes;
+  }
 
   // Returns the index to pass to RemoveRequest when the request completes.
   size_t AddRequest(const Request& request);

@@ -14,9 +14,8 @@ void PostToExport(ExportWorker& worker, uint64_t volume_id, Callback<Export&> fu
   });
 }
 
-Task<> StoreLookupResult(Task<Result<VolumeLayout>> lookup,
-                         std::optional<Result<VolumeLayout>>& result, Condition& finished) {
-  result = co_await std::move(lookup);
+Task<> NotifyWhenFinished(Task<> task, Condition& finished) {
+  co_await std::move(task);
   finished.NotifyAll();
 }
 
@@ -136,7 +135,7 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(std::string name) {
   std::optional<Result<VolumeLayout>> result;
   Condition finished(loop_);
   TaskGroup lookup;
-  lookup.Spawn(StoreLookupResult(catalog_.LookUpVolume(name), result, finished));
+  lookup.Spawn(NotifyWhenFinished(StoreResult(catalog_.LookUpVolume(name), result), finished));
   if (!result) co_await finished.Wait(kCachedLookupTimeout);
   while (!result && !routes_.contains(name)) co_await finished.Wait();
 

@@ -16,7 +16,7 @@ class LoopWorker;
 
 struct GatewayOptions {
   std::string name;  // Unique in the cluster. Shown as the owner of attached volumes.
-  // At least one. Each is "unix:PATH", or "HOST:PORT" on a loopback interface.
+  // At least one. Each is "unix:PATH" or "HOST:PORT". See nbd::RequiresTls.
   std::vector<std::string> nbd_addresses;
   // An absolute path. It holds the vhost-user sockets. Empty disables vhost-user.
   std::string vhost_user_directory;

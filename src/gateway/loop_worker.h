@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "gateway/export_router.h"
+#include "gateway/export_worker.h"
 #include "io/uring_loop.h"
 #include "protocol/store_client.h"
 

@@ -8,7 +8,7 @@
 #include <deque>
 #include <utility>
 
-#include "gateway/vhost_user/front_end.h"
+#include "gateway/vhost_user/client/front_end.h"
 #include "io/endpoint.h"
 #include "io/system_error.h"
 #include "writer/volume.h"

@@ -77,7 +77,7 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
   size_t position = 0;
   size_t required_bytes = kRequestHeaderSize;
   while (state_ == State::kReceiving && data.size() - position >= kRequestHeaderSize) {
-    if (IsAtLimit()) {
+    if (IsAtLimit(stream_->GetQueuedBytes())) {
       PauseReceive(State::kThrottled);
       break;
     }
@@ -144,23 +144,23 @@ void Connection::HandleRequest(const Header& header, Buffer payload) {
   switch (header.command) {
     case Command::kRead:
       GetVolume().Read(header.offset, header.size,
-                       [this, index = TrackRequest(header, "read", header.size)](
+                       [this, index = TrackRequest(header, RequestKind::kRead, header.size)](
                            Result<BufferList> data) { OnReadDone(index, std::move(data)); });
       break;
     case Command::kWrite:
       GetVolume().Write(header.offset, std::move(payload),
-                        [this, index = TrackRequest(header, "write", header.size)](
+                        [this, index = TrackRequest(header, RequestKind::kWrite, header.size)](
                             const Status& status) { OnWriteDone(index, status); });
       break;
     case Command::kTrim:
     case Command::kWriteZeroes:
       GetVolume().WriteZeroes(header.offset, header.size,
-                              [this, index = TrackRequest(header, "zeroing", 0)](
+                              [this, index = TrackRequest(header, RequestKind::kZeroing, 0)](
                                   const Status& status) { OnWriteDone(index, status); });
       break;
     case Command::kBlockStatus: {
       const size_t max_count = (header.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
-      const size_t index = TrackRequest(header, "block status", max_count * kExtentSize);
+      const size_t index = TrackRequest(header, RequestKind::kBlockStatus, max_count * kExtentSize);
       GetVolume().GetAllocation(header.offset, header.size,
                                 [this, index, max_count](const auto& extents) {
                                   OnAllocationDone(index, max_count, extents);
@@ -209,9 +209,8 @@ std::optional<Connection::Rejection> Connection::Validate(const Header& header) 
   return std::nullopt;
 }
 
-size_t Connection::TrackRequest(const Header& header, std::string_view operation,
-                                uint32_t memory_bytes) {
-  return AddRequest({.operation = operation,
+size_t Connection::TrackRequest(const Header& header, RequestKind kind, uint32_t memory_bytes) {
+  return AddRequest({.kind = kind,
                      .tag = header.cookie,
                      .offset = header.offset,
                      .size = header.size,
@@ -291,11 +290,6 @@ void Connection::SendError(uint64_t cookie, ReplyError error, std::string_view m
   SendChunk(cookie, ChunkType::kError, 0, error, static_cast<uint16_t>(text.size()), text);
 }
 
-bool Connection::IsAtLimit() const {
-  return GetOutstandingCount() >= kMaxOutstandingCount ||
-         GetOutstandingMemoryBytes() + stream_->GetQueuedBytes() >= kMaxBufferedBytes;
-}
-
 void Connection::PauseReceive(State state) {
   state_ = state;
   last_queued_bytes_ = 0;
@@ -318,7 +312,7 @@ void Connection::OnPauseTimer() {
     state_ = State::kThrottled;
     GetOwner().OnConnectionStateChanged();
   }
-  if (state_ == State::kThrottled && !IsAtLimit()) {
+  if (state_ == State::kThrottled && !IsAtLimit(stream_->GetQueuedBytes())) {
     state_ = State::kReceiving;
     stream_->SetReceivePaused(false);
     return;

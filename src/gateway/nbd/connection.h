@@ -17,11 +17,6 @@ namespace walbd::nbd {
 // slices, and a request allocates nothing.
 class Connection final : public ExportConnection, private StreamHandler {
  public:
-  // Receiving pauses at either limit. The bytes are those of outstanding requests and of the send
-  // queue, and may exceed the limit by one request.
-  static constexpr size_t kMaxOutstandingCount = 1024;
-  static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
-
   // Receiving on `stream` is paused or has not started.
   Connection(const Context& context, std::unique_ptr<Stream> stream, Features features);
 
@@ -62,7 +57,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   std::optional<Header> ParseHeader(ByteSpan bytes);
   void HandleRequest(const Header& header, Buffer payload);
   std::optional<Rejection> Validate(const Header& header) const;
-  size_t TrackRequest(const Header& header, std::string_view operation, uint32_t memory_bytes);
+  size_t TrackRequest(const Header& header, RequestKind kind, uint32_t memory_bytes);
   // Removes the request. Returns nothing if the connection is closed.
   std::optional<Request> FinishRequest(size_t index);
   void OnReadDone(size_t index, Result<BufferList> data);
@@ -75,7 +70,6 @@ class Connection final : public ExportConnection, private StreamHandler {
   void SendChunk(uint64_t cookie, ChunkType type, uint32_t trailing_size, const auto&... fields);
   void SendError(uint64_t cookie, ReplyError error, std::string_view message);
 
-  bool IsAtLimit() const;
   void PauseReceive(State state);
   void OnPauseTimer();
   void PollProbe();

@@ -83,11 +83,6 @@ void Connection::SetNotificationsEnabled(bool is_enabled) {
   if (GetDevice().GetMemory().HasFaulted()) publish_timer_.Start(Duration::zero());
 }
 
-bool Connection::IsAtLimit() const {
-  return GetOutstandingCount() >= kMaxOutstandingCount ||
-         GetOutstandingMemoryBytes() >= kMaxOutstandingBytes;
-}
-
 void Connection::Fail(const Error& error) {
   LogDisconnection(GetDevice().GetExportName(), error);
   Close();
@@ -167,24 +162,26 @@ void Connection::SubmitRequest(const BlockRequest& request, const SegmentList& r
     WALBD_CHECK(readable.Read(GetDevice().GetMemory(), sizeof(virtio_blk_outhdr), data.span()));
   }
   if (FailIfMemoryFaulted()) return;
-  const auto make_write_callback = [&](std::string_view operation) {
-    return [this, index = TrackRequest(operation, request, std::move(reply))](
-               const Status& status) { OnRequestDone(index, status.has_value()); };
+  const auto make_write_callback = [&](RequestKind kind) {
+    return [this, index = TrackRequest(kind, request, std::move(reply))](const Status& status) {
+      OnRequestDone(index, status.has_value());
+    };
   };
 
   switch (request.operation) {
     case Operation::kRead:
       GetVolume().Read(request.offset, request.size,
-                       [this, index = TrackRequest("read", request, std::move(reply))](
+                       [this, index = TrackRequest(RequestKind::kRead, request, std::move(reply))](
                            const Result<BufferList>& result) {
                          result ? OnRequestDone(index, true, *result) : OnRequestDone(index, false);
                        });
       break;
     case Operation::kWrite:
-      GetVolume().Write(request.offset, std::move(data), make_write_callback("write"));
+      GetVolume().Write(request.offset, std::move(data), make_write_callback(RequestKind::kWrite));
       break;
     case Operation::kZero:
-      GetVolume().WriteZeroes(request.offset, request.size, make_write_callback("zeroing"));
+      GetVolume().WriteZeroes(request.offset, request.size,
+                              make_write_callback(RequestKind::kZeroing));
       break;
     case Operation::kGetId:
       CompleteRequest(reply, VIRTIO_BLK_S_OK, {MakeId(GetDevice().GetExportName(), request.size)});
@@ -195,10 +192,9 @@ void Connection::SubmitRequest(const BlockRequest& request, const SegmentList& r
   }
 }
 
-size_t Connection::TrackRequest(std::string_view operation, const BlockRequest& request,
-                                Reply reply) {
+size_t Connection::TrackRequest(RequestKind kind, const BlockRequest& request, Reply reply) {
   const size_t index =
-      AddRequest({.operation = operation,
+      AddRequest({.kind = kind,
                   .offset = request.offset,
                   .size = request.size,
                   .memory_bytes = request.operation == Operation::kZero ? 0 : request.size});

@@ -30,10 +30,6 @@ struct DeviceLease {
 // everywhere.
 class Connection final : public ExportConnection, private PolledSource {
  public:
-  // Requests stay in the rings while either limit is reached.
-  static constexpr size_t kMaxOutstandingCount = 1024;
-  static constexpr uint64_t kMaxOutstandingBytes = 64 * kMiB;
-
   // `context.loop` is a UringLoop.
   Connection(const Context& context, std::unique_ptr<DeviceLease> lease);
   ~Connection() override { CloseTransport(); }
@@ -57,7 +53,6 @@ class Connection final : public ExportConnection, private PolledSource {
   void SetNotificationsEnabled(bool is_enabled) override;
 
   Device& GetDevice() const { return *lease_->device; }
-  bool IsAtLimit() const;
   void Fail(const Error& error);
   // Returns whether it did. Nothing that was read from a faulted memory may reach the volume.
   bool FailIfMemoryFaulted();
@@ -67,7 +62,7 @@ class Connection final : public ExportConnection, private PolledSource {
 
   void FetchRequest(size_t queue_index);
   void SubmitRequest(const BlockRequest& request, const SegmentList& readable, Reply reply);
-  size_t TrackRequest(std::string_view operation, const BlockRequest& request, Reply reply);
+  size_t TrackRequest(RequestKind kind, const BlockRequest& request, Reply reply);
   void OnRequestDone(size_t index, bool is_successful, const BufferList& data = {});
   void CompleteRequest(const Reply& reply, uint8_t status, const BufferList& data = {});
   void PublishCompletions();

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/vhost_user/front_end.h"
+#include "gateway/vhost_user/client/front_end.h"
 #include "io/uring_loop.h"
 #include "metadata/catalog.h"
 #include "tests/sim/runtime/memory_key_value_store.h"

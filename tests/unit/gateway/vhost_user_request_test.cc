@@ -205,7 +205,7 @@ TEST_F(VhostUserRequestTest, ChangesAfterTheFetchHaveNoEffect) {
 TEST_F(VhostUserRequestTest, RequestsBeyondTheLimitsWaitInTheRings) {
   const auto guest = StartGuest({.queue_size = 1024});
   ExpectWorkingDisk(*guest);
-  const size_t limit = Connection::kMaxOutstandingBytes / kVolumeSize;
+  const size_t limit = Connection::kMaxBufferedBytes / kVolumeSize;
   disk.has_quorum = false;
   const TestRequest first =
       guest->Submit(guest->Build(VIRTIO_BLK_T_IN, 0, std::string(kVolumeSize, 0)));

@@ -11,36 +11,11 @@
 #include <span>
 #include <vector>
 
+#include "gateway/vhost_user/client/driver_queue.h"
 #include "gateway/vhost_user/message_socket.h"
 #include "gateway/vhost_user/shared_mapping.h"
 
 namespace walbd::vhost_user {
-
-// The driver's side of a split virtqueue.
-class DriverQueue {
- public:
-  static constexpr size_t kRingBytes = 32 * 1024;
-
-  // `rings` has kRingBytes zero bytes, and is aligned to a page.
-  DriverQueue(uint8_t* rings, uint16_t size, bool has_event_index);
-
-  void AddRequest(uint16_t head);
-  // Makes the added requests available, and kicks if the device asks for that.
-  void PublishRequests();
-  // If it returns nothing, the next completion signals `call`.
-  std::optional<vring_used_elem> TakeCompletion();
-
-  const std::span<vring_desc> descriptors;
-  vring_avail& available;
-  vring_used& used;
-  FileDescriptor kick;
-  FileDescriptor call;
-
- private:
-  const bool has_event_index_;
-  uint16_t next_available_index_ = 0;
-  uint16_t next_used_index_ = 0;
-};
 
 // Its memory, queues and in-flight region outlast its connections, so that requests continue when
 // it connects to a restarted back end. A guest address is an offset in its memory.

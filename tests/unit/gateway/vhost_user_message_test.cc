@@ -1,0 +1,88 @@
+// The framing, validation and acknowledgement of messages.
+
+#include <sys/eventfd.h>
+
+#include "tests/unit/gateway/vhost_user_device_fixture.h"
+
+namespace walbd::vhost_user {
+namespace {
+
+using VhostUserMessageTest = VhostUserDeviceFixture;
+
+TEST_F(VhostUserMessageTest, InvalidMessagesCloseTheConnection) {
+  struct Case {
+    RequestType type;
+    std::vector<uint8_t> payload;
+    std::vector<int> descriptors;
+  };
+  const auto encode = [](const auto& value) {
+    return std::vector(GetBytes(value).begin(), GetBytes(value).end());
+  };
+  const auto encode_region = [&](RegionDescription region) {
+    return encode(MemoryTable{.region_count = 1, .regions = {region}});
+  };
+  const auto encode_addresses = [&](auto field, int64_t change) {
+    vhost_vring_addr addresses = front_end.GetQueueAddresses(0);
+    addresses.*field += change;
+    return encode(addresses);
+  };
+  const int memory = front_end.GetMemoryFile().Get();
+  const uint64_t memory_size = front_end.GetMemory().size();
+  const FileDescriptor event(::eventfd(0, EFD_CLOEXEC));
+  const std::vector<Case> cases = {
+      {RequestType{1000}},
+      {RequestType::kGetFeatures, std::vector<uint8_t>(kMaxPayloadSize + 1)},
+      {RequestType::kGetFeatures, {}, {memory}},
+      {RequestType::kSetFeatures, {1}},
+      {RequestType::kSetFeatures, encode(GetBitMask(VIRTIO_F_RING_PACKED))},
+      {RequestType::kSetProtocolFeatures, encode(GetBitMask(14))},
+      {RequestType::kGetConfig, encode(ConfigRange{.size = UINT32_MAX})},
+      {RequestType::kSetMemoryTable, encode(MemoryTable{.region_count = 9})},
+      {RequestType::kSetMemoryTable, encode(MemoryTable{})},  // The running rings disappear.
+      {RequestType::kSetMemoryTable, encode_region({.size = 1})},
+      {RequestType::kSetMemoryTable, encode_region({.size = 1}), {event.Get()}},
+      {RequestType::kSetMemoryTable, encode_region({.size = memory_size + 1}), {memory}},
+      {RequestType::kSetMemoryTable,
+       encode_region({.size = 2, .file_offset = UINT64_MAX}),
+       {memory}},
+      {RequestType::kSetMemoryTable, encode_region({UINT64_MAX, 2}), {memory}},
+      {RequestType::kSetLogBase, encode(LogDescription{memory_size + 1}), {memory}},
+      {RequestType::kSetQueueSize, encode(vhost_vring_state{0, 8})},  // The queue is started.
+      {RequestType::kSetQueueSize, encode(vhost_vring_state{1, 0})},
+      {RequestType::kSetQueueSize, encode(vhost_vring_state{1, 3})},
+      {RequestType::kSetQueueSize, encode(vhost_vring_state{1, 2 * kMaxQueueSize})},
+      {RequestType::kGetQueueBase, encode(vhost_vring_state{kMaxQueueCount})},
+      {RequestType::kSetQueueAddresses, encode_addresses(&vhost_vring_addr::used_user_addr, 2)},
+      {RequestType::kSetQueueAddresses, encode_addresses(&vhost_vring_addr::desc_user_addr, -16)},
+      {RequestType::kSetQueueAddresses,
+       encode_addresses(&vhost_vring_addr::desc_user_addr, memory_size - 16)},
+      {RequestType::kSetQueueKick, encode(uint64_t{1}), {event.Get()}},  // It has no addresses.
+      {RequestType::kSetQueueKick, encode(kFlagNoDescriptor)},
+      {RequestType::kSetQueueCall, encode(uint64_t{0}), {memory}},
+      {RequestType::kGetInflightRegion, encode(InflightDescription{0, 0, UINT16_MAX, 256})},
+      {RequestType::kSetInflightRegion,
+       encode(InflightDescription{memory_size, 0, 1, 256}),
+       {memory}},
+  };
+  for (const Case& test_case : cases) {
+    Attach(*guest);
+    ExpectWorkingDisk(*guest);
+    const auto reply = front_end.Call(test_case.type, test_case.payload, test_case.descriptors);
+    EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kUnavailable)
+        << "case " << &test_case - cases.data();
+  }
+}
+
+TEST_F(VhostUserMessageTest, MessageMayArriveInPieces) {
+  ASSERT_TRUE(front_end.Connect(OpenSocket()));
+  const std::array<uint32_t, 5> message = {std::to_underlying(RequestType::kGetQueueBase), kVersion,
+                                           8};
+  for (const uint8_t byte : GetBytes(message)) {
+    EXPECT_FALSE(HasMessage(front_end.GetSocket()));
+    ASSERT_EQ(::write(front_end.GetSocket().GetDescriptor(), &byte, 1), 1);
+  }
+  EXPECT_EQ(ReceiveBase(), 0);
+}
+
+}  // namespace
+}  // namespace walbd::vhost_user
