@@ -16,14 +16,6 @@
 #include "io/system_error.h"
 
 namespace walbd {
-namespace {
-
-Error MakeConnectionError(int error_number) {
-  return {ErrorCode::kUnavailable,
-          MakeSystemError(error_number, "the connection failed").error().message};
-}
-
-}  // namespace
 
 void SocketContext::FlushStreams() {
   const size_t count = streams_to_flush.size();
@@ -48,6 +40,7 @@ SocketStream::SocketStream(SocketContext& context)
 
 SocketStream::~SocketStream() {
   if (flush_index_) context_.streams_to_flush[*flush_index_] = nullptr;
+  if (tls_session_) tls_session_->SendClosingAlert(socket_);
 }
 
 void SocketStream::Adopt(DetachedStream detached) {
@@ -153,7 +146,7 @@ bool SocketStream::PollProbe() {
   ::ioctl(socket_.Get(), SIOCOUTQ, &unacknowledged_size);
   if (unacknowledged_size > 0 || send_queue_.GetSize() > 0) return false;
   if (std::exchange(is_probe_sent_, true)) return true;
-  if (tls_session_->Send(socket_, {}) < 0) Close(MakeConnectionError(errno));
+  if (tls_session_->Send(socket_, {}) < 0) Close(MakeConnectionError(errno).error());
   return false;
 }
 
@@ -196,7 +189,7 @@ void SocketStream::Flush() {
                                 : ::sendmsg(socket_.Get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (sent_size < 0 && errno != EAGAIN && errno != EINTR) {
     // The peer's last bytes may explain the failure. The shutdown puts an end after them.
-    error_ = MakeConnectionError(errno);
+    error_ = MakeConnectionError(errno).error();
     ::shutdown(socket_.Get(), SHUT_RDWR);
     send_queue_.Consume(send_queue_.GetSize());
     notification_timer_.Defer();
@@ -219,9 +212,9 @@ void SocketStream::Receive() {
   const int error_number = errno;
   receive_buffer_.Commit(std::max<ssize_t>(received_size, 0));
   if (received_size == 0) {
-    Close({ErrorCode::kUnavailable, "the peer closed the connection"});
+    Close(MakePeerClosedError().error());
   } else if (received_size < 0 && error_number != EAGAIN && error_number != EINTR) {
-    Close(MakeConnectionError(error_number));
+    Close(MakeConnectionError(error_number).error());
   }
 }
 
@@ -254,6 +247,7 @@ void SocketStream::NotifyHandler() {
 void SocketStream::Close(Error error) {
   if (!error_) error_ = std::move(error);
   registration_.Remove();
+  if (tls_session_) std::exchange(tls_session_, nullptr)->SendClosingAlert(socket_);
   socket_ = FileDescriptor();
   is_waiting_for_space_ = false;
   send_queue_.Consume(send_queue_.GetSize());

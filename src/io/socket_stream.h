@@ -82,7 +82,7 @@ class SocketStream final : public Stream {
 
   SocketContext& context_;
   FileDescriptor socket_;  // Invalid while connecting or authenticating, and after Close.
-  std::unique_ptr<tls::Session> tls_session_;  // Null unless the connection is encrypted.
+  std::unique_ptr<tls::Session> tls_session_;  // Null unless `socket_` is valid and encrypted.
   std::unique_ptr<tls::AuthenticationRequest> authentication_;  // Set until the handshake starts.
   Role peer_role_ = Role::kNbdClient;
   Poller::Registration registration_;

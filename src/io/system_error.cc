@@ -31,4 +31,13 @@ std::unexpected<Error> MakeSystemError(int error_number, std::string_view action
                    std::generic_category().message(error_number));
 }
 
+std::unexpected<Error> MakePeerClosedError() {
+  return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
+}
+
+std::unexpected<Error> MakeConnectionError(int error_number) {
+  return MakeError(ErrorCode::kUnavailable, "the connection failed: {}",
+                   std::generic_category().message(error_number));
+}
+
 }  // namespace walbd

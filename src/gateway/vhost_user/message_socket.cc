@@ -15,10 +15,6 @@ struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, CMSG_SPACE(kMaxRegionCount * sizeof(int))> bytes{};
 };
 
-std::unexpected<Error> MakeClosedError() {
-  return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
-}
-
 }  // namespace
 
 bool MessageSocket::HasPeerClosed() const {
@@ -62,7 +58,7 @@ Result<size_t> MessageSocket::ReceiveBytes(std::span<uint8_t> space) {
                  .msg_controllen = sizeof(control)};
   const ssize_t size = ::recvmsg(socket_.Get(), &request, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return 0;
-  if (size == 0 || (size < 0 && errno == ECONNRESET)) return MakeClosedError();
+  if (size == 0 || (size < 0 && errno == ECONNRESET)) return MakePeerClosedError();
   if (size < 0) return MakeSystemError(errno, "cannot receive a message");
 
   for (cmsghdr* entry = CMSG_FIRSTHDR(&request); entry != nullptr;
@@ -102,7 +98,7 @@ Status MessageSocket::Send(MessageHeader header, ByteSpan payload,
   if (size >= 0 || errno == EAGAIN) {
     return MakeError(ErrorCode::kInvalidArgument, "the peer does not read its messages");
   }
-  if (errno == EPIPE || errno == ECONNRESET) return MakeClosedError();
+  if (errno == EPIPE || errno == ECONNRESET) return MakePeerClosedError();
   return MakeSystemError(errno, "cannot send a message");
 }
 

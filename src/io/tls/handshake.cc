@@ -88,8 +88,13 @@ Result<bool> Handshake::Advance() {
 std::unique_ptr<Session> Handshake::CreateSession() const {
   if (ContinuesInPlaintext()) return nullptr;
   WALBD_CHECK(client_secret_ && server_secret_);
-  return options_.is_server ? std::make_unique<Session>(*server_secret_, *client_secret_)
-                            : std::make_unique<Session>(*client_secret_, *server_secret_);
+  SessionOptions options{.is_server = options_.is_server};
+  // OpenSSL grants every client's max_fragment_length. Code 1 means 512 bytes, and each doubles it.
+  if (const int code = SSL_SESSION_get_max_fragment_length(SSL_get_session(connection_.get()))) {
+    options.max_content_size = size_t{256} << code;
+  }
+  return options_.is_server ? std::make_unique<Session>(*server_secret_, *client_secret_, options)
+                            : std::make_unique<Session>(*client_secret_, *server_secret_, options);
 }
 
 // OpenSSL exports traffic secrets only as the lines of a key log: "LABEL CLIENT_RANDOM SECRET".

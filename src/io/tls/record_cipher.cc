@@ -113,8 +113,7 @@ std::optional<RecordCipher::Content> RecordCipher::Open(ByteSpan record, uint8_t
                              TakeNonce().data(), record.data(), kRecordHeaderSize, tag.data(),
                              tag.size());
   if (CRYPTO_memcmp(tag.data(), record.last(kTagSize).data(), kTagSize) != 0) return std::nullopt;
-  while (size != 0 && output[size - 1] == 0) --size;  // Padding.
-  if (size == 0) return std::nullopt;
+  while (size > 1 && output[size - 1] == 0) --size;  // Padding.
   return Content{static_cast<ContentType>(output[size - 1]), size - 1};
 }
 

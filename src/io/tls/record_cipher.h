@@ -23,7 +23,12 @@ inline constexpr size_t kMaxRecordSize = kMaxContentSize + kRecordOverhead;
 
 using TrafficSecret = std::array<uint8_t, 32>;
 
-enum class ContentType : uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
+enum class ContentType : uint8_t {
+  kInvalid = 0,
+  kAlert = 21,
+  kHandshake = 22,
+  kApplicationData = 23
+};
 
 // Reads consecutive bytes from several ranges.
 class GatherReader {
@@ -61,7 +66,8 @@ class RecordCipher {
   // Writes a record with the next `size` bytes of `content` to `output`, and returns its end.
   uint8_t* Seal(ContentType type, GatherReader& content, size_t size, uint8_t* output);
   // `record` has at least kRecordOverhead bytes, and `output` has room for as many as it has.
-  // Returns nothing unless it is authentic; `output` must then be ignored.
+  // Returns nothing unless it is authentic; `output` must then be ignored. A record of only
+  // padding has the type kInvalid.
   std::optional<Content> Open(ByteSpan record, uint8_t* output);
 
  private:

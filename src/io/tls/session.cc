@@ -7,8 +7,9 @@
 #include <array>
 #include <cerrno>
 #include <memory>
-#include <system_error>
 #include <utility>
+
+#include "io/system_error.h"
 
 namespace walbd::tls {
 namespace {
@@ -18,7 +19,7 @@ constexpr size_t kMaxBatchRecordCount = 32;
 // One more record is a key update.
 constexpr size_t kScratchSize = (kMaxBatchRecordCount + 1) * kMaxRecordSize;
 constexpr size_t kHandshakeHeaderSize = 4;
-constexpr size_t kMaxHandshakeMessageSize = 64 * kKiB;
+constexpr size_t kMaxHandshakeMessageSize = 129 * kKiB;  // Holds the largest NewSessionTicket.
 
 // Holds ciphertext during one call of Send or Receive.
 uint8_t* GetScratch() {
@@ -33,20 +34,6 @@ size_t ReadBigEndian(ByteSpan bytes) {
   return value;
 }
 
-std::unexpected<Error> MakeClosedError() {
-  return MakeError(ErrorCode::kUnavailable, "the peer closed the connection");
-}
-
-std::unexpected<Error> MakeProtocolError(std::string_view cause) {
-  return MakeError(ErrorCode::kUnavailable, "TLS failed: {}", cause);
-}
-
-std::unexpected<Error> ConvertAlert(ByteSpan alert) {
-  if (alert.size() != 2) return MakeProtocolError("an alert is malformed");
-  if (alert[1] == SSL_AD_CLOSE_NOTIFY) return MakeClosedError();
-  return std::unexpected(DescribeAlert(alert[1]));
-}
-
 }  // namespace
 
 Error DescribeAlert(int alert) {
@@ -55,6 +42,10 @@ Error DescribeAlert(int alert) {
     case SSL_AD_BAD_CERTIFICATE:
     case SSL_AD_UNSUPPORTED_CERTIFICATE:
     case SSL_AD_CERTIFICATE_EXPIRED:
+    case SSL_AD_CERTIFICATE_REVOKED:
+    case SSL_AD_CERTIFICATE_UNKNOWN:
+    case SSL_AD_CERTIFICATE_REQUIRED:
+    case SSL_AD_ACCESS_DENIED:
     case SSL_AD_UNKNOWN_CA:
     case SSL_AD_DECRYPT_ERROR:
       return {ErrorCode::kPermissionDenied,
@@ -65,7 +56,7 @@ Error DescribeAlert(int alert) {
 }
 
 ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plaintext) {
-  const bool is_new_batch = batch_plaintext_size_ == 0;
+  const bool is_new_batch = unsent_records_.empty();
   const ByteSpan records =
       is_new_batch ? SealBatch(plaintext) : ByteSpan(unsent_records_).subspan(unsent_offset_);
   const ssize_t result =
@@ -86,23 +77,37 @@ ssize_t Session::Send(const FileDescriptor& socket, std::span<const iovec> plain
   return std::min<ssize_t>(result, 0);
 }
 
+void Session::SendClosingAlert(const FileDescriptor& socket) {
+  if (!closing_alert_ || !unsent_records_.empty()) return;
+  const uint8_t level = *closing_alert_ == kCloseNotify ? SSL3_AL_WARNING : SSL3_AL_FATAL;
+  std::array<uint8_t, 2> alert = {level, *closing_alert_};
+  std::array<uint8_t, sizeof(alert) + kRecordOverhead> record{};
+  SealMessage(ContentType::kAlert, alert, record.data());
+  ::send(socket.Get(), record.data(), record.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+uint8_t* Session::SealMessage(ContentType type, std::span<uint8_t> message, uint8_t* output) {
+  const iovec vector{message.data(), message.size()};
+  GatherReader reader({&vector, 1});
+  return sender_.Seal(type, reader, message.size(), output);
+}
+
 ByteSpan Session::SealBatch(std::span<const iovec> plaintext) {
   uint8_t* const begin = GetScratch();
   uint8_t* end = begin;
-  if (is_key_update_requested_ || sender_.GetRecordCount() >= records_per_key_) {
+  if (is_key_update_requested_ || sender_.GetRecordCount() >= options_.records_per_key) {
     std::array<uint8_t, 5> message = {SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
-    const iovec vector{message.data(), message.size()};
-    GatherReader reader({&vector, 1});
-    end = sender_.Seal(ContentType::kHandshake, reader, message.size(), end);
+    end = SealMessage(ContentType::kHandshake, message, end);
     sender_.UpdateKey();
     is_key_update_requested_ = false;
   }
+  const size_t max_content_size = options_.max_content_size;
   for (const iovec& vector : plaintext) batch_plaintext_size_ += vector.iov_len;
-  batch_plaintext_size_ = std::min(batch_plaintext_size_, kMaxBatchRecordCount * kMaxContentSize);
+  batch_plaintext_size_ = std::min(batch_plaintext_size_, kMaxBatchRecordCount * max_content_size);
   GatherReader reader(plaintext);
   for (size_t offset = 0; offset == 0 || offset < batch_plaintext_size_;
-       offset += kMaxContentSize) {
-    const size_t size = std::min(batch_plaintext_size_ - offset, kMaxContentSize);
+       offset += max_content_size) {
+    const size_t size = std::min(batch_plaintext_size_ - offset, max_content_size);
     end = sender_.Seal(ContentType::kApplicationData, reader, size, end);
   }
   return {begin, end};
@@ -125,10 +130,9 @@ Status Session::Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext,
     status = OpenRecords(records, output);
     partial_record_ = std::vector(records.data(), records.data() + records.size());
   } else if (received_size == 0) {
-    status = MakeClosedError();
+    status = MakePeerClosedError();
   } else if (errno != EAGAIN && errno != EINTR) {
-    status = MakeError(ErrorCode::kUnavailable, "the connection failed: {}",
-                       std::generic_category().message(errno));
+    status = MakeConnectionError(errno);
   }
   plaintext.Commit(output - space.data());
   return status;
@@ -137,49 +141,78 @@ Status Session::Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext,
 Status Session::OpenRecords(ByteSpan& records, uint8_t*& output) {
   while (records.size() >= kRecordHeaderSize) {
     const size_t size = kRecordHeaderSize + ReadBigEndian(records.subspan(3, 2));
-    if (records[0] != std::to_underlying(ContentType::kApplicationData) || size < kRecordOverhead ||
-        size > kMaxRecordSize) {
-      return MakeProtocolError("a record's header is malformed");
+    if (records[0] != std::to_underlying(ContentType::kApplicationData)) {
+      return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE, "a record is not encrypted");
     }
+    if (size < kRecordOverhead)
+      return FailWithAlert(SSL_AD_BAD_RECORD_MAC, "a record is too small");
+    if (size > kMaxRecordSize)
+      return FailWithAlert(SSL_AD_RECORD_OVERFLOW, "a record is too large");
     if (records.size() < size) break;
     const std::optional<RecordCipher::Content> content =
         receiver_.Open(records.first(size), output);
-    if (!content) return MakeProtocolError("a record is not authentic");
+    if (!content) return FailWithAlert(SSL_AD_BAD_RECORD_MAC, "a record is not authentic");
     records = records.subspan(size);
-    if (content->type == ContentType::kAlert) return ConvertAlert({output, content->size});
+    if (content->type == ContentType::kAlert) return HandleAlert({output, content->size});
     if (content->type == ContentType::kHandshake) {
       if (Status handled = HandleHandshakeBytes({output, content->size}); !handled) return handled;
     } else if (content->type == ContentType::kApplicationData &&
                partial_handshake_message_.empty()) {
       output += content->size;
     } else {
-      return MakeProtocolError("a record has an unexpected content type");
+      return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE, "a record has an unexpected content type");
     }
   }
   return {};
 }
 
 Status Session::HandleHandshakeBytes(ByteSpan bytes) {
-  if (bytes.empty()) return MakeProtocolError("a handshake record is empty");
+  if (bytes.empty()) return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE, "a handshake record is empty");
   std::vector<uint8_t> buffer = std::exchange(partial_handshake_message_, {});
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
   ByteSpan unread(buffer);
   while (unread.size() >= kHandshakeHeaderSize) {
     const size_t size = kHandshakeHeaderSize + ReadBigEndian(unread.subspan(1, 3));
-    if (size > kMaxHandshakeMessageSize) return MakeProtocolError("a message is too large");
+    if (size > kMaxHandshakeMessageSize)
+      return FailWithAlert(SSL_AD_DECODE_ERROR, "a message is too large");
     if (unread.size() < size) break;
-    // A key update has one byte, and ends its record.
-    if (unread[0] == SSL3_MT_KEY_UPDATE && size == kHandshakeHeaderSize + 1 &&
-        size == unread.size() && unread.back() <= SSL_KEY_UPDATE_REQUESTED) {
-      receiver_.UpdateKey();
-      is_key_update_requested_ |= unread.back() == SSL_KEY_UPDATE_REQUESTED;
-    } else if (unread[0] != SSL3_MT_NEWSESSION_TICKET) {
-      return MakeProtocolError("an unexpected message follows the handshake");
+    // A KeyUpdate ends its record. Only a server sends tickets, and they are discarded.
+    if (unread[0] == SSL3_MT_KEY_UPDATE && size == unread.size()) {
+      return HandleKeyUpdate(unread.subspan(kHandshakeHeaderSize));
+    }
+    if (unread[0] != SSL3_MT_NEWSESSION_TICKET || options_.is_server) {
+      return FailWithAlert(SSL_AD_UNEXPECTED_MESSAGE,
+                           "an unexpected message follows the handshake");
     }
     unread = unread.subspan(size);
   }
   partial_handshake_message_.assign(unread.begin(), unread.end());
   return {};
+}
+
+Status Session::HandleKeyUpdate(ByteSpan body) {
+  if (body.size() != 1) return FailWithAlert(SSL_AD_DECODE_ERROR, "a KeyUpdate is malformed");
+  if (body[0] > SSL_KEY_UPDATE_REQUESTED) {
+    return FailWithAlert(SSL_AD_ILLEGAL_PARAMETER, "a KeyUpdate has an invalid request_update");
+  }
+  receiver_.UpdateKey();
+  is_key_update_requested_ |= body[0] == SSL_KEY_UPDATE_REQUESTED;
+  return {};
+}
+
+std::unexpected<Error> Session::HandleAlert(ByteSpan alert) {
+  if (alert.size() != 2) {
+    return FailWithAlert(alert.empty() ? SSL_AD_UNEXPECTED_MESSAGE : SSL_AD_DECODE_ERROR,
+                         "an alert is malformed");
+  }
+  if (alert[1] == kCloseNotify || alert[1] == SSL_AD_USER_CANCELLED) return MakePeerClosedError();
+  closing_alert_.reset();
+  return std::unexpected(DescribeAlert(alert[1]));
+}
+
+std::unexpected<Error> Session::FailWithAlert(uint8_t alert, std::string_view cause) {
+  closing_alert_ = alert;
+  return MakeError(ErrorCode::kUnavailable, "TLS failed: {}", cause);
 }
 
 }  // namespace walbd::tls

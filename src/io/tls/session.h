@@ -4,7 +4,9 @@
 #include <sys/uio.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -17,18 +19,22 @@ namespace walbd::tls {
 // `alert` is an AlertDescription from the peer. A refused certificate is kPermissionDenied.
 Error DescribeAlert(int alert);
 
+struct SessionOptions {
+  bool is_server = false;
+  // Of a record that is sent. A client can lower it with max_fragment_length (RFC 6066).
+  size_t max_content_size = kMaxContentSize;
+  uint64_t records_per_key = uint64_t{1} << 23;  // AES-GCM's limit is 2^24.5 full records.
+};
+
 // The TLS 1.3 record layer of one connection after its handshake. Encryption gathers from the send
 // queue and decryption writes to the receive buffer, so neither needs another copy. An idle session
 // holds only its keys. It belongs to no loop, and may move between threads.
 class Session {
  public:
-  // AES-GCM's limit is 2^24.5 full records.
-  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
-
   // No record has used either secret yet.
   Session(const TrafficSecret& send_secret, const TrafficSecret& receive_secret,
-          uint64_t records_per_key = kRecordsPerKey)
-      : sender_(send_secret), receiver_(receive_secret), records_per_key_(records_per_key) {}
+          const SessionOptions& options = {})
+      : sender_(send_secret), receiver_(receive_secret), options_(options) {}
 
   // Like a non-blocking sendmsg, with one system call. Plaintext counts as sent only when the whole
   // batch that it was encrypted in has been, so the next call must pass the same bytes again. Empty
@@ -39,19 +45,30 @@ class Session {
   // waits for `required_size` bytes. An error ends the connection.
   Status Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext, size_t required_size);
 
+  // The last call before `socket` is closed. Sends close_notify, or the alert for the protocol
+  // error that Receive returned. It does not wait: a peer that has stopped reading gets no alert.
+  void SendClosingAlert(const FileDescriptor& socket);
+
  private:
+  static constexpr uint8_t kCloseNotify = 0;
+
+  uint8_t* SealMessage(ContentType type, std::span<uint8_t> message, uint8_t* output);
   // Encrypts a prefix of `plaintext` into this thread's scratch memory.
   ByteSpan SealBatch(std::span<const iovec> plaintext);
   // Consumes the complete records of `records`, and advances `output` past their data.
   Status OpenRecords(ByteSpan& records, uint8_t*& output);
   Status HandleHandshakeBytes(ByteSpan bytes);
+  Status HandleKeyUpdate(ByteSpan body);
+  std::unexpected<Error> HandleAlert(ByteSpan alert);
+  std::unexpected<Error> FailWithAlert(uint8_t alert, std::string_view cause);
 
   RecordCipher sender_;
   RecordCipher receiver_;
-  const uint64_t records_per_key_;
+  const SessionOptions options_;
   bool is_key_update_requested_ = false;
+  std::optional<uint8_t> closing_alert_ = kCloseNotify;  // Empty after the peer's error alert.
 
-  size_t batch_plaintext_size_ = 0;  // Nonzero while a batch has unsent records.
+  size_t batch_plaintext_size_ = 0;  // Of the batch that `unsent_records_` belongs to.
   std::vector<uint8_t> unsent_records_;
   size_t unsent_offset_ = 0;
 

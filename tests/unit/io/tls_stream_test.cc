@@ -91,6 +91,18 @@ TEST_F(TlsStreamTest, ServerAloneForcesEncryption) {
   EXPECT_TRUE(IsServerEncrypted());
 }
 
+TEST_F(TlsStreamTest, DestroyedStreamSendsAnAlert) {
+  AuthenticateServer(Role::kNode, /*encrypts=*/true);
+  AuthenticateClient(Role::kGateway);
+  ExpectExchange();
+  DetachedStream detached = loop_->DetachStream(std::move(client_.stream)).value();
+  detached.tls_session.reset();  // The handler then receives ciphertext.
+  client_.Attach(loop_->AdoptStream(std::move(detached)));
+  server_.stream.reset();
+  ASSERT_TRUE(RunUntil([this] { return client_.error.has_value(); }));
+  EXPECT_EQ(client_.bytes.size(), 2 + tls::kRecordOverhead);
+}
+
 TEST_F(TlsStreamTest, ClientRefusesAServerOfAnotherRole) {
   AuthenticateServer(Role::kGateway);
   AuthenticateClient(Role::kGateway);
