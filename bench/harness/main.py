@@ -7,7 +7,6 @@ import importlib.util
 import os
 import platform
 import shutil
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -16,7 +15,7 @@ from pathlib import Path
 
 from . import ceph, report
 from .model import BenchmarkError, Context, Json, Measurement, Row, RowResult, Scenario
-from .processes import install_signal_handlers, run_cleanup, run_command
+from .processes import run_cleanup, run_command, run_program
 from .rows import ROWS
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
@@ -187,12 +186,4 @@ def run_suite(arguments: argparse.Namespace) -> int:
 def main() -> int:
     """Returns 0 if every run counts, whether or not it met its targets."""
     arguments = build_parser().parse_args()
-    install_signal_handlers()
-    try:
-        return run_suite(arguments)
-    except (BenchmarkError, OSError) as error:
-        print(f"bench/run: {error}", file=sys.stderr)
-        return 2
-    except KeyboardInterrupt:
-        print("bench/run: interrupted", file=sys.stderr)
-        return 130
+    return run_program("bench/run", lambda: run_suite(arguments))

@@ -4,6 +4,7 @@ import os
 import shlex
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -25,6 +26,19 @@ def install_signal_handlers() -> None:
 
     for number in TERMINATION_SIGNALS:
         signal.signal(number, raise_interrupt)
+
+
+def run_program(program_name: str, run: Callable[[], int]) -> int:
+    """Returns the exit code: that of `run`, 2 after an error, or 130 after a signal."""
+    install_signal_handlers()
+    try:
+        return run()
+    except (BenchmarkError, OSError) as error:
+        print(f"{program_name}: {error}", file=sys.stderr)
+        return 2
+    except KeyboardInterrupt:
+        print(f"{program_name}: interrupted", file=sys.stderr)
+        return 130
 
 
 def run_cleanup(cleanup: Callable[[], object]) -> None:

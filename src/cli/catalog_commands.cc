@@ -1,10 +1,9 @@
-#include "cli/catalog_commands.h"
-
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
 
 #include "cli/cluster_command.h"
+#include "cli/commands.h"
 #include "controller/catalog_rebuild.h"
 #include "metadata/catalog.h"
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "gateway/export_provider.h"
 #include "gateway/nbd/server.h"
 #include "io/address.h"
@@ -16,8 +17,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kFirstJoinRetryDelay = 20ms;
-constexpr Duration kMaxJoinRetryDelay = 500ms;
+constexpr Backoff kJoinBackoff(20ms, 500ms);
 
 Result<Registered<GatewayRecord>> SelectGateway(
     const std::vector<Registered<GatewayRecord>>& gateways, const std::string& name) {
@@ -69,17 +69,17 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
 }
 
 Task<Status> ClusterClient::JoinCluster() {
-  for (Duration delay = kFirstJoinRetryDelay;; delay = std::min(2 * delay, kMaxJoinRetryDelay)) {
+  for (Backoff backoff = kJoinBackoff;; backoff.Increase()) {
     const Result<uint64_t> recorded_id = co_await InitializeOrGetClusterId();
     if (recorded_id ||
         (!IsTransient(recorded_id.error()) && recorded_id.error().code != ErrorCode::kNotFound)) {
       co_return CheckClusterId(recorded_id);
     }
-    if (delay == kFirstJoinRetryDelay) {
+    if (backoff.GetDelay() == kJoinBackoff.GetDelay()) {
       spdlog::warn("waiting for etcd, and for a controller to initialize it: {}",
                    recorded_id.error().message);
     }
-    co_await Sleep(*loop_, delay);
+    co_await Sleep(*loop_, backoff.GetDelay());
   }
 }
 

@@ -9,7 +9,7 @@
 
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
-#include "cli/status_json.h"
+#include "cli/status/status_json.h"
 
 namespace walbd {
 

@@ -8,6 +8,11 @@ namespace walbd {
 void AddServerCommands(CommandLine& command_line);
 // `walbd status` and `walbd node list`. It follows AddServerCommands.
 void AddStatusCommands(CommandLine& command_line);
+// `walbd node drain`, `undrain`, `remove`, `maintenance` and `safe-to-stop`. It follows
+// AddServerCommands.
+void AddNodeCommands(CommandLine& command_line);
+// `walbd catalog rebuild`.
+void AddCatalogCommands(CommandLine& command_line);
 // `walbd completion`, and the hidden commands that complete a word and print the man page.
 void AddHelpCommands(CommandLine& command_line);
 // `walbd volume ...`.

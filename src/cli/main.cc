@@ -3,14 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include "cli/attach_command.h"
 #include "cli/bench/bench_command.h"
-#include "cli/catalog_commands.h"
 #include "cli/cluster/cluster_commands.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/dev/dev_command.h"
-#include "cli/node_commands.h"
 #include "cli/top/top_command.h"
 
 namespace {
@@ -35,7 +32,6 @@ int main(int argument_count, char** arguments) {
   walbd::AddDevCommand(command_line);
   walbd::AddClusterCommands(command_line);
   walbd::AddVolumeCommands(command_line);
-  walbd::AddAttachCommand(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
   walbd::AddNodeCommands(command_line);

@@ -1,10 +1,9 @@
-#include "cli/node_commands.h"
-
 #include <fmt/format.h>
 
 #include <map>
 
 #include "cli/cluster_command.h"
+#include "cli/commands.h"
 #include "controller/node_admin.h"
 
 namespace walbd {

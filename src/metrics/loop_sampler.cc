@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/clock.h"
+
 namespace walbd {
 
 void LoopSampler::AddLoop(UringLoop& loop, std::string name, SampleFunction sample) {
@@ -46,7 +48,7 @@ void LoopSampler::RequestSample(Source& source) {
 std::vector<prometheus::MetricFamily> LoopSampler::Collect() const {
   const std::scoped_lock collect_lock(collect_mutex_);
   TakeAddedSources();
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout_;
+  const TimePoint deadline = ReadClock() + timeout_;
   std::ranges::for_each(sources_, RequestSample);
   MetricSet metrics;
   for (Source& source : sources_) {

@@ -7,14 +7,14 @@
 #include <set>
 #include <vector>
 
+#include "base/backoff.h"
 #include "metadata/catalog.h"
 
 namespace walbd {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
-constexpr Duration kFirstRetryDelay = 500ms;
-constexpr Duration kMaxRetryDelay = 15s;
+constexpr Backoff kRetryBackoff(500ms, 15s);
 
 Task<std::set<uint64_t>> FindIntactReplicas(StoreClient& client,
                                             const std::vector<VolumeRecord>& volumes,
@@ -72,8 +72,8 @@ Task<Status> CheckStoreIsRedundant(StoreClient& client, Catalog& catalog, uint64
 Task<> WaitUntilStoreIsRedundant(StoreClient& client, KeyValueStore& metadata, uint64_t store_id) {
   EventLoop& loop = client.GetLoop();
   Catalog catalog(metadata);
-  for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    co_await Sleep(loop, delay);
+  for (Backoff backoff = kRetryBackoff;; backoff.Increase()) {
+    co_await Sleep(loop, backoff.GetDelay());
     const Status redundant = co_await CheckStoreIsRedundant(client, catalog, store_id);
     if (redundant) co_return;
     loop.CountEvent("node.damaged_store_kept");

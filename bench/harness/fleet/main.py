@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import sys
 import time
 from dataclasses import asdict
 from pathlib import Path
@@ -10,7 +9,7 @@ from pathlib import Path
 from ..cluster import Cluster
 from ..main import BUILD_DIRECTORY, create_scratch_directory, describe_machine, save_logs
 from ..model import BenchmarkError, Context, Json, Measurement, Target, Topology
-from ..processes import install_signal_handlers, run_cleanup
+from ..processes import run_cleanup, run_program
 from .scenario import FleetScenario, FleetSize
 
 STORE_SIZE = "24T"  # Sparse. It holds 200 replicas of 100 GiB with room for replacements.
@@ -118,12 +117,4 @@ def main() -> int:
     parser = build_parser()
     arguments = parser.parse_args()
     size = parse_size(parser, arguments)
-    install_signal_handlers()
-    try:
-        return run_fleet(arguments, size)
-    except (BenchmarkError, OSError) as error:
-        print(f"bench/fleet: {error}", file=sys.stderr)
-        return 2
-    except KeyboardInterrupt:
-        print("bench/fleet: interrupted", file=sys.stderr)
-        return 130
+    return run_program("bench/fleet", lambda: run_fleet(arguments, size))

@@ -10,11 +10,10 @@
 #include <vector>
 
 #include "cli/bench/worker.h"
+#include "io/clock.h"
 
 namespace walbd::bench {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kMaxTrackedUnitCount = uint64_t{1} << 30;  // 8 GiB of versions.
 
@@ -67,10 +66,10 @@ class Benchmark {
     if (status && workload.prefill_passes > 0) status = RunPhase(Phase::kPrefill, TimePoint::max());
     if (!status) return status;
 
-    const TimePoint start = Clock::now() + ToDuration(workload.warmup_seconds);
+    const TimePoint start = ReadClock() + ToDuration(workload.warmup_seconds);
     run_.measurement_start = result.measurement_start = start;
     status = RunPhase(Phase::kLoad, start + ToDuration(workload.duration_seconds));
-    result.measured_duration = std::clamp(Clock::now(), start, run_.phase_end.load()) - start;
+    result.measured_duration = std::clamp(ReadClock(), start, run_.phase_end.load()) - start;
     if (status && workload.reads_back) status = RunPhase(Phase::kReadBack, TimePoint::max());
     return status;
   }
@@ -93,7 +92,7 @@ class Benchmark {
   Status RunPhase(Phase phase, TimePoint end) {
     run_.phase = phase;
     run_.phase_end = end;
-    ReportProgress(Clock::now());
+    ReportProgress(ReadClock());
     std::vector<std::future<void>> threads;
     threads.reserve(workers_.size());
     for (Worker& worker : workers_) {
@@ -101,7 +100,7 @@ class Benchmark {
     }
     for (const std::future<void>& thread : threads) {
       while (thread.wait_for(2ms) == std::future_status::timeout) {
-        const TimePoint now = Clock::now();
+        const TimePoint now = ReadClock();
         HandleInterrupt(now);
         ReportProgress(now);
       }

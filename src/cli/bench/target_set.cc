@@ -6,10 +6,11 @@
 #include <chrono>
 #include <thread>
 
-#include "cli/attach_command.h"
 #include "cli/bench/nbd_client.h"
 #include "cli/bench/vhost_user_client.h"
 #include "cli/bench/workload.h"
+#include "cli/volume/attach_command.h"
+#include "io/clock.h"
 
 namespace walbd::bench {
 namespace {
@@ -50,13 +51,12 @@ Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& co
 }
 
 Status TargetSet::DeleteCreatedVolumes() {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kDetachTimeout;
+  const TimePoint deadline = ReadClock() + kDetachTimeout;
   for (const std::string& path : created_sockets_) ::unlink(path.c_str());
   Status first_failure;
   for (const std::string& name : created_names_) {
     Status status = cluster_->DeleteVolume(name);
-    while (!status && status.error().code == ErrorCode::kConflict &&
-           std::chrono::steady_clock::now() < deadline) {
+    while (!status && status.error().code == ErrorCode::kConflict && ReadClock() < deadline) {
       std::this_thread::sleep_for(50ms);
       status = cluster_->DeleteVolume(name);
     }

@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "io/clock.h"
+
 namespace walbd::bench {
 namespace {
 
@@ -102,7 +104,7 @@ void VolumeDriver::OnConnected(uint64_t size_bytes) {
 }
 
 void VolumeDriver::OnCompleted(uint32_t slot_index, ByteSpan data) {
-  const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint now = ReadClock();
   Slot& slot = slots_[slot_index];
   checker_->CompleteRequest(slot.request, data, thread_.statistics);
   ++thread_.completed_request_count;

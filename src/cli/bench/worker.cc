@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "io/clock.h"
+
 namespace walbd::bench {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr Duration kTickInterval = 10ms;
 
@@ -22,13 +22,13 @@ void Worker::RunPhase() {
   // The default slack of 50 us would count as latency in an open loop.
   prctl(PR_SET_TIMERSLACK, 1);
   const Duration poll_duration = std::chrono::microseconds(run_.workload.poll_us);
-  TimePoint next_tick_time = Clock::now();
+  TimePoint next_tick_time = ReadClock();
   TimePoint last_activity_time = next_tick_time;
   thread_.timers = {};
   for (const auto& driver : drivers_) driver->BeginPhase(next_tick_time);
 
   while (!run_.is_aborted) {
-    const TimePoint now = Clock::now();
+    const TimePoint now = ReadClock();
     if (now >= next_tick_time) {
       if (RunTick(now)) break;
       next_tick_time = now + kTickInterval;
@@ -44,7 +44,7 @@ void Worker::RunPhase() {
     const bool is_polling = now - last_activity_time < poll_duration || wake_time <= now;
     if (thread_.poller.Wait(is_polling ? 0ns : wake_time - now)) {
       thread_.poller.DispatchEvents();
-      last_activity_time = Clock::now();
+      last_activity_time = ReadClock();
     }
   }
 

@@ -1,6 +1,5 @@
 #include "cli/dev/local_cluster.h"
 
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/file.h>
@@ -11,6 +10,7 @@
 
 #include "cli/cluster/cluster_directory.h"
 #include "cli/files.h"
+#include "cli/shell_quoting.h"
 #include "cli/size.h"
 #include "store/store.h"
 
@@ -134,10 +134,6 @@ Status StartAllProcesses(const DevLayout& layout) {
   return status;
 }
 
-std::string QuoteForShell(const std::string& text) {
-  return fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "'\\''"}}));
-}
-
 void PrintUsageHint(const DevLayout& layout) {
   fmt::print(
       "The cluster is ready on ports {} to {}. To use it:\n"
@@ -145,7 +141,7 @@ void PrintUsageHint(const DevLayout& layout) {
       "  walbd volume create vm1 --size 100G\n"
       "  walbd volume uri vm1\n",
       layout.base_port, layout.base_port + layout.GetPortCount() - 1,
-      QuoteForShell(layout.GetClientConfigPath()));
+      QuoteShellWord(layout.GetClientConfigPath()));
 }
 
 std::string FormatNames(std::string_view prefix, uint32_t count) {

@@ -17,11 +17,10 @@
 #include <optional>
 
 #include "cli/files.h"
+#include "io/clock.h"
 
 namespace walbd {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // A process that was sent SIGTERM cannot be told from one that will keep running.
 constexpr Duration kTerminationGrace = 1s;
@@ -54,7 +53,7 @@ std::optional<RunningProcess> FindRunningProcess(const ProcessSpec& spec) {
 }
 
 int PollUntil(std::span<pollfd> descriptors, TimePoint deadline) {
-  const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - ReadClock());
   return poll(descriptors.data(), descriptors.size(),
               static_cast<int>(std::max<int64_t>(remaining.count(), 0)));
 }
@@ -176,7 +175,7 @@ bool IsProcessRunning(const ProcessSpec& spec) {
 }
 
 Status StartProcesses(std::span<const ProcessSpec> specs, std::vector<StartedProcess>& started) {
-  const TimePoint grace_deadline = Clock::now() + kTerminationGrace;
+  const TimePoint grace_deadline = ReadClock() + kTerminationGrace;
   for (const ProcessSpec& spec : specs) {
     // Serializes concurrent launchers of this process.
     const FileDescriptor directory(open(spec.directory.c_str(), O_RDONLY | O_CLOEXEC));
@@ -185,7 +184,7 @@ Status StartProcesses(std::span<const ProcessSpec> specs, std::vector<StartedPro
     }
     if (const std::optional<RunningProcess> running = FindRunningProcess(spec)) {
       const bool is_killed = IsKillPending(running->pid);
-      if (!WaitForExit(*running, is_killed ? Clock::now() + kKillTimeout : grace_deadline)) {
+      if (!WaitForExit(*running, is_killed ? ReadClock() + kKillTimeout : grace_deadline)) {
         if (!is_killed) continue;
         return MakeError(ErrorCode::kTimeout, "{} (pid {}) was killed but has not exited",
                          spec.name, running->pid);
@@ -207,7 +206,7 @@ Status WaitUntilReady(std::span<const StartedProcess> processes, Duration timeou
     exits_and_notifications.push_back({.fd = process.notify_socket.Get(), .events = POLLIN});
   }
   for (size_t pending_count = processes.size(); pending_count > 0;) {
-    const bool timed_out = PollUntil(exits_and_notifications, Clock::now() + timeout) == 0;
+    const bool timed_out = PollUntil(exits_and_notifications, ReadClock() + timeout) == 0;
     for (size_t index = 0; index < processes.size(); ++index) {
       const StartedProcess& process = processes[index];
       if (exits_and_notifications[2 * index].revents != 0) return MakeExitError(process);
@@ -240,11 +239,11 @@ Status StopProcesses(std::span<const ProcessSpec> specs, Duration timeout) {
       status = MakeFileError("signal", spec.name);
     }
   }
-  const TimePoint deadline = Clock::now() + timeout;
+  const TimePoint deadline = ReadClock() + timeout;
   for (const auto& [spec, running] : stopping) {
     if (WaitForExit(running, deadline)) continue;
     fmt::print(stderr, "walbd: {} did not stop after SIGTERM; sending SIGKILL\n", spec->name);
-    if (!SendSignal(running, SIGKILL) || !WaitForExit(running, Clock::now() + kKillTimeout)) {
+    if (!SendSignal(running, SIGKILL) || !WaitForExit(running, ReadClock() + kKillTimeout)) {
       status = MakeError(ErrorCode::kTimeout, "{} (pid {}) did not exit", spec->name, running.pid);
     }
   }

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/status_json.h"
+#include "cli/status/status_json.h"
 #include "protocol/activity_messages.h"
 
 namespace walbd::top {

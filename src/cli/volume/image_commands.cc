@@ -7,12 +7,11 @@
 #include "cli/volume/settings_options.h"
 #include "controller/assessment.h"
 #include "controller/settings_update.h"
+#include "io/clock.h"
 #include "metadata/catalog.h"
 
 namespace walbd {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 struct ImageArguments {
   std::string name;
@@ -24,11 +23,10 @@ struct ImageArguments {
   bool prints_json = false;
 };
 
-std::string FormatSummary(const VolumeLayout& layout, uint64_t data_bytes,
-                          Clock::time_point start_time) {
+std::string FormatSummary(const VolumeLayout& layout, uint64_t data_bytes, TimePoint start_time) {
   return fmt::format("volume {} ({}): {} of data in {:.1f} s", layout.name,
                      FormatSize(layout.size_bytes), FormatSize(data_bytes),
-                     std::chrono::duration<double>(Clock::now() - start_time).count());
+                     std::chrono::duration<double>(ReadClock() - start_time).count());
 }
 
 // Does nothing unless `name` is an incomplete import, with `volume_id` if that is given.
@@ -61,7 +59,7 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, VolumeLay
 }
 
 Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
-  const Clock::time_point start_time = Clock::now();
+  const TimePoint start_time = ReadClock();
   Result<ImageReader> image = ImageReader::Open(arguments.path, arguments.size_bytes);
   if (!image) return std::unexpected(image.error());
   if (const auto format = image->DetectFormat(); format && !arguments.is_raw) {
@@ -92,7 +90,7 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
 }
 
 Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
-  const Clock::time_point start_time = Clock::now();
+  const TimePoint start_time = ReadClock();
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeLayout> layout =
       client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));

@@ -40,7 +40,7 @@ ProgressBar::~ProgressBar() {
 
 void ProgressBar::Update(uint64_t done_bytes, uint64_t total_bytes) {
   if (!is_enabled_) return;
-  const Clock::time_point now = Clock::now();
+  const TimePoint now = ReadClock();
   if (now < next_draw_time_) return;
   next_draw_time_ = now + kDrawInterval;
   fmt::print(stderr, "{}{}", kEraseLine,

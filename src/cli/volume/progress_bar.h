@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "io/clock.h"
 
 namespace walbd {
 
@@ -24,12 +25,10 @@ class ProgressBar {
   void Update(uint64_t done_bytes, uint64_t total_bytes);
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   std::string label_;
   bool is_enabled_;
-  Clock::time_point start_time_ = Clock::now();
-  Clock::time_point next_draw_time_;
+  TimePoint start_time_ = ReadClock();
+  TimePoint next_draw_time_;
 };
 
 }  // namespace walbd

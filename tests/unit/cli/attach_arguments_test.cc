@@ -1,4 +1,4 @@
-#include "cli/attach_arguments.h"
+#include "cli/volume/attach_arguments.h"
 
 #include <gmock/gmock.h>
 

@@ -1,9 +1,10 @@
+#include "cli/status/diagnosis.h"
+
 #include <gmock/gmock.h>
 
 #include <algorithm>
 
-#include "cli/status_diagnosis.h"
-#include "cli/status_text.h"
+#include "cli/status/status_text.h"
 
 namespace walbd {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cli/cluster_client.h"
-#include "cli/status_json.h"
-#include "cli/status_text.h"
+#include "cli/status/status_json.h"
+#include "cli/status/status_text.h"
 
 namespace walbd {
 namespace {

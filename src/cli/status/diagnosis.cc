@@ -1,4 +1,4 @@
-#include "cli/status_diagnosis.h"
+#include "cli/status/diagnosis.h"
 
 #include <fmt/ranges.h>
 

@@ -1,4 +1,4 @@
-#include "cli/status_json.h"
+#include "cli/status/status_json.h"
 
 #include <fmt/compile.h>
 

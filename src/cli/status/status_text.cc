@@ -1,4 +1,4 @@
-#include "cli/status_text.h"
+#include "cli/status/status_text.h"
 
 #include <algorithm>
 #include <ranges>
@@ -7,8 +7,8 @@
 
 #include "cli/config.h"
 #include "cli/size.h"
-#include "cli/status_diagnosis.h"
-#include "cli/status_json.h"
+#include "cli/status/diagnosis.h"
+#include "cli/status/status_json.h"
 #include "cli/text_table.h"
 #include "cli/volume/settings_format.h"
 

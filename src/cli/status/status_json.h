@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <string_view>
 
-#include "cli/status_diagnosis.h"
+#include "cli/status/diagnosis.h"
 #include "controller/admin.h"
 #include "controller/cluster_status.h"
 

@@ -1,6 +1,6 @@
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
-#include "cli/status_text.h"
+#include "cli/status/status_text.h"
 
 namespace walbd {
 namespace {

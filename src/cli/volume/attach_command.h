@@ -3,14 +3,14 @@
 #include <string>
 
 #include "base/result.h"
-#include "cli/attach_arguments.h"
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
+#include "cli/volume/attach_arguments.h"
 
 namespace walbd {
 
-// `walbd volume attach-args`. It follows AddVolumeCommands.
-void AddAttachCommand(CommandLine& command_line);
+// Adds `attach-args` to `volume`, which is `walbd volume`.
+void AddAttachCommand(CommandLine& command_line, CLI::App& volume);
 
 // Returns where a client on this host reaches an existing volume, through the gateway that
 // ClusterClient::FindGateway selects. For vhost-user it has the gateway create the socket.

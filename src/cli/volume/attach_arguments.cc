@@ -1,6 +1,5 @@
-#include "cli/attach_arguments.h"
+#include "cli/volume/attach_arguments.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <linux/virtio_blk.h>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "cli/shell_quoting.h"
 #include "gateway/export_provider.h"
 
 namespace walbd {
@@ -20,14 +20,6 @@ constexpr int kNbdReconnectDelaySeconds = 365 * 24 * 3600;
 
 std::string EscapeQemuValue(const std::string& text) {
   return absl::StrReplaceAll(text, {{",", ",,"}});
-}
-
-std::string QuoteShellWord(const std::string& word) {
-  const auto is_plain = [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("-_./,=:@").contains(character);
-  };
-  if (std::ranges::all_of(word, is_plain)) return word;
-  return "'" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
 }
 
 // A parser replaces literal white space in an attribute with spaces.

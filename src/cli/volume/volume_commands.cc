@@ -5,7 +5,8 @@
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
-#include "cli/status_text.h"
+#include "cli/status/status_text.h"
+#include "cli/volume/attach_command.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/progress_bar.h"
 #include "cli/volume/settings_options.h"
@@ -240,6 +241,7 @@ void AddVolumeCommands(CommandLine& command_line) {
 
   AddSettingsCommands(command_line, volume);
   AddImageCommands(command_line, volume);
+  AddAttachCommand(command_line, volume);
 
   for (CLI::App* command : {&create, &resize}) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")

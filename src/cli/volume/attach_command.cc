@@ -1,4 +1,4 @@
-#include "cli/attach_command.h"
+#include "cli/volume/attach_command.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -10,6 +10,7 @@
 #include "cli/cluster_command.h"
 #include "cli/files.h"
 #include "gateway/vhost_user/socket_directory.h"
+#include "io/clock.h"
 
 namespace walbd {
 namespace {
@@ -41,9 +42,9 @@ Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
   if (::mknod(path->c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST) {
     return MakeFileError("create", *path);
   }
-  const TimePoint deadline = std::chrono::steady_clock::now() + kSocketTimeout;
+  const TimePoint deadline = ReadClock() + kSocketTimeout;
   for (std::error_code error; !std::filesystem::is_socket(*path, error);) {
-    if (std::chrono::steady_clock::now() > deadline) {
+    if (ReadClock() > deadline) {
       return MakeError(ErrorCode::kTimeout,
                        "'{}' has not become a socket within {} s: is gateway '{}' running on this "
                        "host?",
@@ -91,9 +92,9 @@ Status RunAttachArguments(ClusterClient& client, const AttachArguments& argument
 
 }  // namespace
 
-void AddAttachCommand(CommandLine& command_line) {
+void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
   auto arguments = std::make_shared<AttachArguments>();
-  CLI::App& command = *command_line.GetRoot().get_subcommand("volume")->add_subcommand(
+  CLI::App& command = *volume.add_subcommand(
       "attach-args", "Print the QEMU arguments or libvirt XML for a volume, on the VM's host");
   SetClusterAction(command_line, command, arguments, RunAttachArguments);
   command.add_option("NAME", arguments->name, "Volume name")->required();
