@@ -5,7 +5,6 @@
 #include <cerrno>
 #include <future>
 #include <memory>
-#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -13,6 +12,7 @@
 #include "io/address.h"
 #include "io/endpoint.h"
 #include "io/system_error.h"
+#include "io/thread.h"
 
 namespace walbd {
 namespace {
@@ -25,14 +25,13 @@ Result<std::future<Endpoints>> StartNameLookup(const Address& address,
   if (!event->IsValid()) return MakeSystemError(errno, "cannot create an eventfd");
   std::promise<Endpoints> promise;
   std::future<Endpoints> endpoints = promise.get_future();
-  try {
-    std::thread([address, event, promise = std::move(promise)]() mutable {
-      promise.set_value(ResolveAddress(address, NameLookup::kAllowed));
-      ::eventfd_write(event->Get(), 1);
-    }).detach();
-  } catch (const std::system_error& error) {
-    return MakeSystemError(error.code().value(), "cannot start a name lookup thread");
-  }
+  Result<std::thread> thread =
+      StartThread("name-lookup", [address, event, promise = std::move(promise)]() mutable {
+        promise.set_value(ResolveAddress(address, NameLookup::kAllowed));
+        ::eventfd_write(event->Get(), 1);
+      });
+  if (!thread) return std::unexpected(std::move(thread.error()));
+  thread->detach();
   return endpoints;
 }
 

@@ -12,6 +12,23 @@
 namespace walbd {
 namespace {
 
+struct SocketAddresses {
+  sockaddr_storage own;
+  sockaddr_storage peer;
+};
+
+// Both have the family AF_UNSPEC unless `socket` is connected.
+SocketAddresses GetAddresses(const FileDescriptor& socket) {
+  SocketAddresses addresses{};
+  socklen_t own_size = sizeof(addresses.own);
+  socklen_t peer_size = sizeof(addresses.peer);
+  if (::getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&addresses.own), &own_size) != 0 ||
+      ::getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&addresses.peer), &peer_size) != 0) {
+    return {};
+  }
+  return addresses;
+}
+
 // Returns false unless `address` is an IP address.
 bool CopyEndpoint(const sockaddr_storage& address, void* host, uint16_t& port) {
   if (address.ss_family == AF_INET) {
@@ -28,19 +45,29 @@ bool CopyEndpoint(const sockaddr_storage& address, void* host, uint16_t& port) {
 
 }  // namespace
 
+// The kernel drops packets from a network that claim a loopback address or one of its own.
+bool IsPeerOnThisHost(const FileDescriptor& socket) {
+  const auto [own, peer] = GetAddresses(socket);
+  if (peer.ss_family == AF_INET) {
+    const in_addr_t address = reinterpret_cast<const sockaddr_in&>(peer).sin_addr.s_addr;
+    return ntohl(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET ||
+           address == reinterpret_cast<const sockaddr_in&>(own).sin_addr.s_addr;
+  }
+  if (peer.ss_family == AF_INET6) {
+    return IN6_ARE_ADDR_EQUAL(&reinterpret_cast<const sockaddr_in6&>(peer).sin6_addr,
+                              &reinterpret_cast<const sockaddr_in6&>(own).sin6_addr);
+  }
+  return peer.ss_family == AF_UNIX;
+}
+
 bool HasLocalTcpPeerClosed(const FileDescriptor& socket) {
-  sockaddr_storage own_address{};
-  sockaddr_storage peer_address{};
-  socklen_t own_size = sizeof(own_address);
-  socklen_t peer_size = sizeof(peer_address);
+  const auto [own_address, peer_address] = GetAddresses(socket);
   struct {
     nlmsghdr header;
     inet_diag_req_v2 query;
   } request{};
   inet_diag_sockid& id = request.query.id;
-  if (::getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&own_address), &own_size) != 0 ||
-      !CopyEndpoint(own_address, id.idiag_dst, id.idiag_dport) ||
-      ::getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&peer_address), &peer_size) != 0 ||
+  if (!CopyEndpoint(own_address, id.idiag_dst, id.idiag_dport) ||
       !CopyEndpoint(peer_address, id.idiag_src, id.idiag_sport)) {
     return false;
   }

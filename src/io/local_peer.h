@@ -4,6 +4,9 @@
 
 namespace walbd {
 
+// True for a Unix socket, and for a TCP peer with a loopback address or the socket's own.
+bool IsPeerOnThisHost(const FileDescriptor& socket);
+
 // Returns whether the other end of the TCP connection `socket` is on this host and has been closed.
 // TCP itself delivers a close only after the bytes that were sent before it, so the kernel's socket
 // table is asked instead. It returns false for any other socket.

@@ -34,7 +34,7 @@ Result<BioPointer> OpenFile(const fs::path& path) {
 
 std::string WriteToString(auto write) {
   const BioPointer memory(BIO_new(BIO_s_mem()));
-  WALBD_CHECK(write(memory.get()) == 1);
+  WALBD_CHECK(write(memory.get()) > 0);
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
   return {text, static_cast<size_t>(size)};
@@ -125,12 +125,10 @@ Result<CertificatePointer> ReadCertificate(const fs::path& path) {
 
 std::string GenerateSecretPem() {
   Secret secret{};
-  const BioPointer output(BIO_new(BIO_s_mem()));
-  WALBD_CHECK(RAND_priv_bytes(secret.data(), sizeof(secret)) == 1 &&
-              PEM_write_bio(output.get(), kSecretLabel, "", secret.data(), sizeof(secret)) > 0);
-  char* text = nullptr;
-  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &text));
-  return {text, size};
+  WALBD_CHECK(RAND_priv_bytes(secret.data(), sizeof(secret)) == 1);
+  return WriteToString([&](BIO* output) {
+    return PEM_write_bio(output, kSecretLabel, "", secret.data(), sizeof(secret));
+  });
 }
 
 Result<Secret> ReadSecret(const fs::path& path) {

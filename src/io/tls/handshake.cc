@@ -1,41 +1,17 @@
 #include "io/tls/handshake.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
-
 #include <cerrno>
 #include <string_view>
 #include <system_error>
 #include <utility>
 
+#include "io/local_peer.h"
 #include "io/tls/certificate.h"
 
 namespace walbd::tls {
 namespace {
 
 constexpr std::string_view kPlaintextProtocol = "walbd-local";
-
-// The kernel drops packets from a network that claim a loopback address or one of its own.
-bool IsPeerOnThisHost(const FileDescriptor& socket) {
-  sockaddr_storage own{};
-  sockaddr_storage peer{};
-  socklen_t own_size = sizeof(own);
-  socklen_t peer_size = sizeof(peer);
-  if (::getsockname(socket.Get(), reinterpret_cast<sockaddr*>(&own), &own_size) != 0 ||
-      ::getpeername(socket.Get(), reinterpret_cast<sockaddr*>(&peer), &peer_size) != 0) {
-    return false;
-  }
-  if (peer.ss_family == AF_INET) {
-    const in_addr_t address = reinterpret_cast<const sockaddr_in&>(peer).sin_addr.s_addr;
-    return ntohl(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET ||
-           address == reinterpret_cast<const sockaddr_in&>(own).sin_addr.s_addr;
-  }
-  if (peer.ss_family == AF_INET6) {
-    return IN6_ARE_ADDR_EQUAL(&reinterpret_cast<const sockaddr_in6&>(peer).sin6_addr,
-                              &reinterpret_cast<const sockaddr_in6&>(own).sin6_addr);
-  }
-  return peer.ss_family == AF_UNIX;
-}
 
 void AppendProtocol(std::string& protocols, std::string_view name) {
   protocols.append(1, static_cast<char>(name.size())).append(name);
