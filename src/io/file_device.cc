@@ -26,9 +26,19 @@ namespace {
 constexpr Duration kLockTimeout = 2s;
 constexpr Duration kLockRetryInterval = 10ms;
 
+// /dev is in memory, so a regular file there would look like a disk and be lost at the next boot.
+bool IsDevicePath(const std::string& path) {
+  std::error_code ignored;  // Opening the path reports it.
+  const std::string resolved_path = std::filesystem::weakly_canonical(path, ignored);
+  return resolved_path.starts_with("/dev/") && !resolved_path.starts_with("/dev/shm/");
+}
+
 Result<FileDescriptor> OpenAndLock(const std::string& path, bool may_create) {
   struct stat status{};
   const bool is_block_device = ::stat(path.c_str(), &status) == 0 && S_ISBLK(status.st_mode);
+  if (!is_block_device && IsDevicePath(path)) {
+    return MakeError(ErrorCode::kNotFound, "cannot open {}: there is no such block device", path);
+  }
   // On a block device, O_EXCL fails if it is mounted or otherwise claimed.
   int flags = O_RDWR | O_CLOEXEC | O_NOCTTY;
   if (is_block_device || may_create) flags |= is_block_device ? O_EXCL : O_CREAT;
@@ -37,24 +47,23 @@ Result<FileDescriptor> OpenAndLock(const std::string& path, bool may_create) {
     if (descriptor.IsValid() && ::flock(descriptor.Get(), LOCK_EX | LOCK_NB) == 0) {
       return descriptor;
     }
-    if (errno != EBUSY && errno != EWOULDBLOCK)
+    if (errno != EBUSY && errno != EWOULDBLOCK) {
       return MakeSystemError(errno, "cannot open " + path);
+    }
     std::this_thread::sleep_for(kLockRetryInterval);
   }
   return MakeError(ErrorCode::kConflict, "cannot open {}: it is in use by another {}", path,
                    is_block_device ? "process or is mounted" : "process or store");
 }
 
-Status InitializeFile(const DeviceFile& file, uint64_t size) {
-  const std::string action = fmt::format("cannot create {} with {} bytes", file.path, size);
-  if (::ftruncate(file.descriptor.Get(), static_cast<off_t>(size)) != 0 ||
-      ::fsync(file.descriptor.Get()) != 0) {
-    return MakeSystemError(errno, action);
-  }
-  const std::filesystem::path parent = std::filesystem::path(file.path).parent_path() / ".";
+// Whoever created the file may not have synced its name, or may have been killed before it did.
+Status SyncParentDirectory(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path parent = std::filesystem::canonical(path, error).parent_path();
+  if (error) return MakeSystemError(error.value(), "cannot resolve " + path);
   const FileDescriptor directory(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.IsValid() || ::fsync(directory.Get()) != 0) return MakeSystemError(errno, action);
-  return {};
+  if (directory.IsValid() && ::fsync(directory.Get()) == 0) return {};
+  return MakeSystemError(errno, "cannot sync the directory of " + path);
 }
 
 Result<uint64_t> GetBlockDeviceSize(const DeviceFile& file) {
@@ -78,9 +87,14 @@ Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
     return MakeError(ErrorCode::kInvalidArgument, "{} is not a regular file or a block device",
                      file.path);
   }
+  if (Status synced = SyncParentDirectory(file.path); !synced) {
+    return std::unexpected(std::move(synced.error()));
+  }
   if (status.st_size != 0 || !create_size) return status.st_size;
-  if (Status created = InitializeFile(file, *create_size); !created) {
-    return std::unexpected(std::move(created.error()));
+  if (::ftruncate(file.descriptor.Get(), static_cast<off_t>(*create_size)) != 0 ||
+      ::fsync(file.descriptor.Get()) != 0) {
+    return MakeSystemError(errno,
+                           fmt::format("cannot create {} with {} bytes", file.path, *create_size));
   }
   return *create_size;
 }

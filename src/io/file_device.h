@@ -14,7 +14,8 @@ namespace walbd {
 // Opens the regular file or block device at `path` for direct I/O, and locks it against any other
 // opener (kConflict). If `create_size` is set and `path` is missing or an empty file, it becomes a
 // durable sparse file of that size with mode 0600. An existing file is never resized. Without
-// `create_size`, a missing file is kNotFound. The device's size is rounded down to 4 KiB.
+// `create_size`, a missing file is kNotFound, as is any path in /dev, outside /dev/shm, that is not
+// a block device. The device's size is rounded down to 4 KiB.
 //
 // Destroying the device blocks until the kernel has finished its operations, then unlocks it.
 Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::string& path,

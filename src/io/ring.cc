@@ -1,6 +1,7 @@
 #include "io/ring.h"
 
 #include <cerrno>
+#include <string_view>
 
 #include "base/check.h"
 #include "io/system_error.h"
@@ -14,6 +15,22 @@ bool IsTransientError(int result) {
   return result == -EINTR || result == -EAGAIN || result == -EBUSY || result == -ENOMEM;
 }
 
+std::string_view GetSetupHint(int error_number) {
+  switch (error_number) {
+    case EPERM:
+    case EACCES:
+      return " (kernel.io_uring_disabled, a seccomp filter or a security module forbids it)";
+    case ENOSYS:
+      return " (the kernel lacks CONFIG_IO_URING, or a seccomp filter forbids it)";
+    case EINVAL:
+      return " (it needs Linux 5.19)";
+    case ENOMEM:
+      return " (it needs 32 KiB below the locked-memory limit, RLIMIT_MEMLOCK)";
+    default:
+      return "";
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Ring>> Ring::Create() {
@@ -22,8 +39,7 @@ Result<std::unique_ptr<Ring>> Ring::Create() {
   io_uring ring{};
   if (const int result = io_uring_queue_init(kSubmissionQueueSize, &ring, kFlags); result < 0) {
     return MakeSystemError(-result,
-                           "cannot create an io_uring (it needs Linux 5.19, permission to use "
-                           "io_uring, and 32 KiB below the locked-memory limit)");
+                           fmt::format("cannot create an io_uring{}", GetSetupHint(-result)));
   }
   return std::unique_ptr<Ring>(new Ring(ring));
 }

@@ -2,9 +2,29 @@
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <set>
 
 #include "tests/unit/io/device_operations.h"
 #include "tests/unit/io/loop_fixture.h"
+
+namespace {
+
+std::set<std::filesystem::path>& GetSyncedPaths() {
+  thread_local std::set<std::filesystem::path> paths;
+  return paths;
+}
+
+}  // namespace
+
+// Replaces the C library's function in this executable.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  GetSyncedPaths().insert(
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
+  return static_cast<int>(::syscall(SYS_fsync, descriptor));
+}
 
 namespace walbd {
 namespace {
@@ -54,6 +74,21 @@ TEST_P(FileDeviceTest, ReopeningKeepsSizeAndContent) {
   device_ = OpenFileDevice(*loop_, path_, kMiB).value();
   EXPECT_EQ(device_->GetSize(), kDeviceSize);
   EXPECT_EQ(ReadBytes(kMiB, data.size()), CopyToVector(data));
+}
+
+TEST_P(FileDeviceTest, SyncsTheDirectoryOfAnExistingFileBehindASymbolicLink) {
+  device_.reset();
+  const TemporaryDirectory link_directory(GetParam());
+  std::filesystem::create_symlink(path_, link_directory.GetPath("link"));
+  GetSyncedPaths().clear();
+  ASSERT_TRUE(OpenFileDevice(*loop_, link_directory.GetPath("link")));
+  EXPECT_TRUE(GetSyncedPaths().contains(std::filesystem::canonical(path_).parent_path()));
+}
+
+TEST(DevicePathTest, MissingBlockDeviceIsNotCreatedAsAFile) {
+  const auto loop = UringLoop::Create().value();
+  EXPECT_THAT(OpenFileDevice(*loop, "/dev/walbd-missing/disk", kMiB).error().message,
+              HasSubstr("there is no such block device"));
 }
 
 TEST_P(FileDeviceTest, RefusesSecondOpener) {
