@@ -123,6 +123,12 @@ void Export::CreateWriter() {
   };
   options.on_layout_doubtful = [this] { callbacks_.on_layout_doubtful(); };
   options.on_layout_changed = [this] { UpdateLayout(writer_->GetLayout()); };
+  options.has_abandoned_request = [this] {
+    return std::ranges::any_of(connections_, [](const Connection& entry) {
+      entry.connection->CloseIfPeerClosed();
+      return entry.connection->IsClosed() && entry.connection->GetOutstandingCount() > 0;
+    });
+  };
   writer_ = create_writer_(std::move(options));
 }
 

@@ -169,12 +169,21 @@ class StandbyWriter final : public Writer {
             fmt::format("the handover of volume {} has ended", options_.layout.name)});
       return;
     }
-    if (!std::exchange(is_standby_, false)) return;
+    if (StopIfWriteWasAbandoned() || !std::exchange(is_standby_, false)) return;
     standby_tasks_.CancelAll();
     read_tasks_.CancelAll();
     is_plain_client_ = HasHandoverEnded();
     loop_.CountEvent(is_plain_client_ ? "writer.attach_after_handover" : "writer.takeover");
     CreateWriter(is_plain_client_ ? AttachMode::kClient : AttachMode::kForced);
+  }
+
+  bool StopIfWriteWasAbandoned() {
+    if (queued_writes_.empty() || !options_.has_abandoned_request ||
+        !options_.has_abandoned_request()) {
+      return false;
+    }
+    Stop({ErrorCode::kConflict, "a client closed its connection before the handover was complete"});
+    return true;
   }
 
   void CreateWriter(AttachMode mode) {
@@ -193,6 +202,7 @@ class StandbyWriter final : public Writer {
 
   void OnWriterAttached() {
     if (!is_standby_ && HasHandoverEnded() && !is_plain_client_) return LeaveStandby();
+    if (StopIfWriteWasAbandoned()) return;
     is_writer_attached_ = true;
     RestartReads();
     if (is_standby_) return;

@@ -15,7 +15,8 @@ namespace walbd {
 //   the handover ends   the session attaches as any other client does
 //
 // A write that was submitted under a handover takes effect only if the session takes the volume
-// under that handover. Otherwise the session stops.
+// under that handover, and while the connection of the write is open: a client that has closed it
+// may have written through the source since. Otherwise the session stops.
 std::unique_ptr<Writer> CreateStandbyWriter(StoreClient& client, WriterOptions options);
 
 }  // namespace walbd

@@ -30,6 +30,8 @@ struct WriterOptions {
   std::move_only_function<void()> on_layout_doubtful;
   // Optional. GetLayout has changed. It may also run inside UpdateLayout.
   std::move_only_function<void()> on_layout_changed;
+  // Optional. Whether an outstanding request is from a connection that its client has closed.
+  std::move_only_function<bool()> has_abandoned_request;
 };
 
 // One session of a volume: orders its writes, replicates them and serves its reads. It attaches

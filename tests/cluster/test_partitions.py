@@ -1,11 +1,14 @@
 """Partitions between network namespaces."""
 
 import random
+import re
 import time
 
+import nbd
 import pytest
 
-from harness.cluster import JOURNAL_SIZE, MIB, NODES
+from harness.cluster import BLOCK_SIZE, JOURNAL_SIZE, MIB, NODES
+from harness.volume import connect
 
 pytestmark = pytest.mark.root
 
@@ -92,6 +95,26 @@ def test_gateway_in_minority_acknowledges_nothing(network, volume):
     network.heal()
     successor.wait_for_writes(JOURNAL_SIZE)
     volume.check_promises()
+
+
+def test_r11_closed_connection_of_handover_destination_replaces_no_write(cluster, network, volume):
+    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
+    destination = nbd.NBD()
+    destination.connect_uri(volume.get_uri("gateway1"))
+    network.partition(["gateway1"], list(NODES))
+    destination.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"a" * BLOCK_SIZE)), 0)
+    cluster.wait_until(lambda: "taking the volume over" in cluster.read_log("gateway1"),
+                       "the write waits in the destination")
+    del destination  # Closes the connection.
+    with connect(volume.get_uri()) as source:
+        source.pwrite(b"b" * BLOCK_SIZE, 0)
+    network.heal()
+    cluster.wait_until(
+        lambda: re.search("detached|ending the session", cluster.read_log("gateway1")),
+        "the destination's session has ended")
+    cluster.run("volume", "handover", "end", volume.name)
+    with connect(volume.get_uri()) as source:
+        assert source.pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
 
 
 def test_random_partitions_with_competing_gateways(network, create_volume, request):
