@@ -20,6 +20,7 @@ constexpr uint64_t kSectorSize = 512;
 constexpr size_t kMaxCachedBlockCount = 128 * kMiB / kBlockSize;
 constexpr uint64_t kMaxWriteBackSize = 1 * kMiB;
 constexpr size_t kWriteBackConcurrency = 32;
+constexpr Duration kNoSpaceRetryDelay = 100ms;
 // One write in this many reaches the backing device in part before it does in full.
 constexpr uint64_t kTearInterval = 4;
 
@@ -199,7 +200,14 @@ class VolatileCacheDevice final : public Device {
       const Range run = runs.back();
       runs.pop_back();
       Status run_status = co_await RunLocked(run, WriteBackRange(run));
-      if (!run_status) status = std::move(run_status);
+      if (run_status) continue;
+      if (run_status.error().code == ErrorCode::kNoSpace) {
+        // Only a write may report kNoSpace: a failed sync means that data was lost.
+        runs.push_back(run);
+        co_await Sleep(loop_, kNoSpaceRetryDelay);
+      } else {
+        status = std::move(run_status);
+      }
     }
     finished.NotifyAll();
   }

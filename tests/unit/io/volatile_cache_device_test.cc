@@ -68,6 +68,17 @@ class VolatileCacheDeviceTest : public testing::Test {
   std::unique_ptr<Device> device_ = MakeVolatileCacheDevice(process_, disk_.Open(process_));
 };
 
+TEST_F(VolatileCacheDeviceTest, S7SyncWaitsWhileTheFileSystemIsFull) {
+  WriteEveryBlock(1);
+  disk_.SetFileSystemFull(true);
+  Timer free_space(process_, [this] { disk_.SetFileSystemFull(false); });
+  free_space.Start(5s);
+  ASSERT_TRUE(simulation_.RunTask(SyncDevice(*device_)));
+  for (uint64_t index = 0; index < kBlockCount; ++index) {
+    EXPECT_THAT(GetSectorValues(index), Each(1));
+  }
+}
+
 TEST_F(VolatileCacheDeviceTest, UnsyncedWritesAreReadableButLostOrTornOnDisk) {
   WriteEveryBlock(1);
   const Buffer content = Buffer::Allocate(device_->GetSize());
