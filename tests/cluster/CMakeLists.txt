@@ -1,11 +1,13 @@
-# Tools of the black-box suite. They share no storage or protocol code with walbd.
+# Tools of the black-box suite. They share no storage or NBD code with walbd.
 pkg_check_modules(test_fuse REQUIRED IMPORTED_TARGET fuse3)
 pkg_check_modules(test_nbd REQUIRED IMPORTED_TARGET libnbd)
 
-add_library(history STATIC history/checker.cc history/history.cc history/load_client.cc
-                           history/sector_pattern.cc history/workload.cc)
+add_library(
+  history STATIC
+  history/checker.cc history/history.cc history/load_client.cc history/nbd_transport.cc
+  history/sector_pattern.cc history/vhost_user_transport.cc history/workload.cc)
 target_include_directories(history PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(history PUBLIC walbd_base PkgConfig::test_nbd)
+target_link_libraries(history PUBLIC walbd_gateway PkgConfig::test_nbd)
 
 add_executable(nbd_history history/main.cc)
 target_link_libraries(nbd_history PRIVATE history CLI11::CLI11 nlohmann_json::nlohmann_json)

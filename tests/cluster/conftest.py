@@ -32,6 +32,8 @@ def pytest_addoption(parser):
                      help="the executable under test; nbd_history and power_cut_fs are beside it")
     parser.addoption("--log-directory", type=Path, help="where to copy the logs of failed tests")
     parser.addoption("--fault-count", type=int, default=25, help="faults per randomized test")
+    parser.addoption("--soak-seconds", type=int,
+                     help="also run each test of test_overlapping_faults.py, for this long")
     parser.addoption("--postgresql", action="store_true",
                      help="also run the guest tests that need the package postgresql-15")
 

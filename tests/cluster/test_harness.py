@@ -53,7 +53,7 @@ def history(executable, directory):
 @pytest.mark.sanitize
 def test_checker_accepts_correct_server_that_restarts(server, history):
     server.start()
-    load = history.start_load([server.uri], connections=1)
+    load = history.start_load([server.uri], connections=1, all_commands=True)
     for _ in range(3):
         load.wait_for_writes(8 * MIB)
         server.kill()
@@ -82,6 +82,13 @@ def test_checker_rejects_one_flipped_bit(server, history):
     flip_bits(server.image_path, find_blocks(server.image_path, with_client_data=True)[-1:])
     assert history.scan(server.uri, 60).returncode == 0
     with pytest.raises(AssertionError, match="unwritten data"):
+        history.check()
+
+
+def test_checker_rejects_data_reported_as_hole(server, history):
+    server.start("--filter=extentlist", "extentlist=/dev/null")
+    history.start_load([server.uri], connections=1, all_commands=True).wait_for_writes(16 * MIB)
+    with pytest.raises(AssertionError, match="stale read"):
         history.check()
 
 

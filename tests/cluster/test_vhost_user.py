@@ -39,6 +39,18 @@ def is_listening(path):
         return client.connect_ex(str(path)) == 0
 
 
+def test_r11_client_alternates_between_front_ends_while_gateway_restarts(cluster, create_volume):
+    volume = create_volume(size=8 * MIB)
+    uris = [f"vhost-user:{request_socket(cluster, volume)}", volume.get_uri()]
+    load = volume.history.start_load(uris, all_commands=True, reconnect_interval=0.05)
+    for _ in range(3):
+        load.wait_for_increase("session_count", 5)
+        cluster.kill("gateway0")
+        cluster.start("gateway0")
+    load.wait_for_outstanding_requests()
+    volume.check_promises()
+
+
 @pytest.mark.sanitize
 def test_requests_continue_across_gateway_restarts_and_power_cuts(cluster, create_volume,
                                                                   directory):

@@ -40,11 +40,13 @@ class Cluster:
             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, start_new_session=True)
 
     def configure(self, *, nodes: int = 3, stores_per_node: int = 1, gateways: int = 1,
+                  etcd_members: int = 1, controllers: int = 1,
                   journal_size: int = JOURNAL_SIZE, store_size: str = "8G",
                   volatile_cache: bool = True, **node_settings: object) -> None:
         """Writes the configuration files. `node_settings` go into each `[node]` section."""
         self.run_dev("up", "--no-start", "--base-port", self.base_port, "--nodes", nodes,
                      "--stores-per-node", stores_per_node, "--gateways", gateways,
+                     "--etcd-members", etcd_members, "--controllers", controllers,
                      "--journal-size", journal_size, "--store-size", store_size,
                      *(["--volatile-cache"] if volatile_cache else []))
         for index in range(nodes):
@@ -99,6 +101,7 @@ class Cluster:
         """Stops processes cleanly."""
         self.check_processes()
         for name in names:
+            self._processes[name].is_exit_expected = True
             self.run_dev("stop", name)
             assert self._processes.pop(name).has_exited(TIMEOUT_SECONDS), f"{name} did not stop"
 
@@ -106,6 +109,8 @@ class Cluster:
         """Kills processes together: none of them sees another one exit."""
         self.check_processes()
         self.pause(*names)
+        for name in names:
+            self._processes[name].is_exit_expected = True
         self._send_signal(signal.SIGKILL, names)
         self.wait_for_exit(*names)
 
@@ -124,7 +129,8 @@ class Cluster:
         return self._processes[name].pid
 
     def check_processes(self) -> None:
-        exited = [name for name, process in self._processes.items() if process.has_exited()]
+        exited = [name for name, process in list(self._processes.items())
+                  if process.has_exited() and not process.is_exit_expected]
         assert not exited, f"{exited} exited unexpectedly"
 
     def wait_until(self, get_result: Callable[[], Result | None], description: str,

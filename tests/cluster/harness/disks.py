@@ -87,10 +87,10 @@ class PowerCutFileSystem:
 
     def __init__(self, executable: Path, directory: Path) -> None:
         self.mount_point = directory / "mount"
-        backing_directory = directory / "backing"
+        self.backing_directory = directory / "backing"
         self.mount_point.mkdir(parents=True)
-        backing_directory.mkdir()
-        self._child = start_child([executable, backing_directory, self.mount_point])
+        self.backing_directory.mkdir()
+        self._child = start_child([executable, self.backing_directory, self.mount_point])
         wait_until(lambda: self.mount_point.is_mount() or self._child.poll() is not None,
                    f"{self.mount_point} is mounted")
         assert self._child.poll() is None, "power_cut_fs exited"

@@ -5,6 +5,7 @@ their last process.
 """
 
 import os
+import re
 from typing import Iterable
 
 from .cluster import Cluster
@@ -37,22 +38,25 @@ class Host:
 
 
 class Network:
-    """Gives each node and gateway of a configured cluster its own host, under the same name."""
+    """Gives processes of a configured cluster their own hosts, under the same names."""
 
     def __init__(self) -> None:
         self._hosts: dict[str, Host] = {}
 
-    def start_cluster(self, cluster: Cluster) -> None:
+    def start_cluster(self, cluster: Cluster,
+                      separate_roles: tuple[str, ...] = ("node", "gateway")) -> None:
         control = self._add_host(CONTROL_HOST)
         cluster.command_prefix = control.command_prefix
-        etcd_config_path = cluster.directory / "etcd0" / "etcd.yml"
-        etcd_config_path.write_text(
-            etcd_config_path.read_text().replace("127.0.0.1", control.address))
-        for name in ["", *cluster.list_processes()[1:]]:
+        etcd_config_paths = list(cluster.directory.glob("etcd*/etcd.yml"))
+        for path in etcd_config_paths:
+            path.write_text(re.sub(r"(?<=client-urls: https://)127\.0\.0\.1", control.address,
+                                   path.read_text()))
+        for name in ["", *cluster.list_processes()[len(etcd_config_paths):]]:
             with cluster.edit_config(name) as config:
                 config["cluster"]["etcd_endpoints"] = [
-                    f"https://{control.address}:{cluster.base_port}"]
-                if name.startswith(("node", "gateway")):
+                    endpoint.replace("127.0.0.1", control.address)
+                    for endpoint in config["cluster"]["etcd_endpoints"]]
+                if name.startswith(separate_roles):
                     host = self._add_host(name)
                     cluster.process_prefixes[name] = host.command_prefix
                     for store in config.get("node", {}).get("stores", []):
@@ -75,6 +79,12 @@ class Network:
     def drop_connection(self, source_port: int, destination: str) -> None:
         """Silently drops the TCP packets that reach `destination` from `source_port`."""
         self._hosts[destination].run_nft(f"add rule ip faults input tcp sport {source_port} drop")
+
+    def reset_connections(self, destination: str, percent: int) -> None:
+        """Answers `percent` of the TCP packets that reach `destination` with a reset."""
+        self._hosts[destination].run_nft(
+            f"add rule ip faults input meta l4proto tcp numgen random mod 100 < {percent} "
+            "reject with tcp reset")
 
     def partition(self, left: list[str], right: list[str] | None = None) -> None:
         """Separates `left` from `right`, which defaults to every other host."""

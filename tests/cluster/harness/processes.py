@@ -54,6 +54,7 @@ class DetachedProcess:
 
     def __init__(self, pid: int) -> None:
         self.pid = pid
+        self.is_exit_expected = False
         self._pidfd = os.fdopen(os.pidfd_open(pid), "rb", buffering=0)
 
     def send_signal(self, number: signal.Signals) -> None:

@@ -24,7 +24,7 @@ class Load:
             self._child = start_child(command, stdout=progress_file)
 
     def get_counter(self, name: str) -> int:
-        """Returns read_count, write_count, written_bytes or session_count, at most 50 ms old."""
+        """Returns a field of the client's last progress line, which is at most 50 ms old."""
         with self._progress_path.open("rb") as progress_file:
             progress_file.seek(max(progress_file.seek(0, os.SEEK_END) - 512, 0))
             complete_lines = progress_file.read().split(b"\n")[:-1]
@@ -43,6 +43,11 @@ class Load:
 
     def wait_for_writes(self, byte_count: int) -> None:
         self.wait_for_increase("written_bytes", byte_count)
+
+    def wait_for_outstanding_requests(self) -> None:
+        now_ns = time.monotonic_ns()
+        wait_until(lambda: self.get_counter("oldest_request_start_ns") > now_ns,
+                   "the client's outstanding requests have ended")
 
     def wait_until_blocked(self) -> None:
         def is_blocked() -> bool:

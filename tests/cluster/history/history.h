@@ -1,6 +1,6 @@
 #pragma once
 
-// The record of what NBD clients sent to one volume and what they received.
+// The record of what clients sent to one volume and what they received.
 
 #include <cstdint>
 #include <string>

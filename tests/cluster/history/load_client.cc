@@ -1,30 +1,28 @@
 #include "tests/cluster/history/load_client.h"
 
-#include <libnbd.h>
-#include <poll.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <cstdio>
 #include <fstream>
 #include <memory>
 #include <optional>
 #include <random>
+#include <string_view>
 #include <thread>
 
+#include "base/check.h"
 #include "tests/cluster/history/history.h"
+#include "tests/cluster/history/nbd_transport.h"
 #include "tests/cluster/history/sector_pattern.h"
+#include "tests/cluster/history/vhost_user_transport.h"
 #include "tests/cluster/history/workload.h"
 
 namespace walbd::history {
 namespace {
 
-constexpr int kPollTimeoutMs = 10;
+constexpr std::string_view kVhostUserScheme = "vhost-user:";
 constexpr int64_t kProgressIntervalNs = 50'000'000;
 constexpr std::chrono::milliseconds kReconnectDelay(50);
 constexpr uint64_t kNoScan = ~uint64_t{0};
-
-using Connection = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
 
 int64_t GetTimeNs() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
@@ -40,18 +38,27 @@ class LoadClient {
   Status Run() {
     history_.open(options_.history_path, std::ios::binary | std::ios::app);
     if (options_.scan_only) scan_sector_ = 0;
-    for (size_t attempt = 0; history_.good() && !ShouldStop(); ++attempt) {
-      if (Connect(options_.uris[attempt % options_.uris.size()])) {
-        if (Status status = ReadVolumeSize(); !status) return status;
+    for (size_t uri_index = 0; history_.good() && !ShouldStop();) {
+      if (!transport_) {
+        Status status = CreateTransport(options_.uris[uri_index++ % options_.uris.size()]);
+        if (!status) return status;
+      }
+      last_reply_ns_ = GetTimeNs();
+      const Result<uint64_t> size_bytes = transport_->Connect();
+      if (size_bytes) {
+        if (Status status = SetVolumeSize(*size_bytes); !status) return status;
         ++session_count_;
         const bool was_closed_by_server = !RunSession();
         if (was_closed_by_server || options_.scan_only) scan_sector_ = 0;
         Disconnect();
       } else {
-        connections_.clear();
+        ReportError(size_bytes.error());
+        Disconnect();
+        PrintProgress();
         std::this_thread::sleep_for(kReconnectDelay);
       }
     }
+    DestroyTransport();
     PrintProgress();
     if (!history_.flush()) {
       return MakeError(ErrorCode::kIo, "cannot write {}", options_.history_path);
@@ -64,11 +71,11 @@ class LoadClient {
 
  private:
   struct Slot {
-    LoadClient* client = nullptr;  // Null while the slot is free.
+    bool is_outstanding = false;
     Request request;
     uint64_t value = kZeroValue;
     int64_t start_ns = 0;
-    std::vector<Sector> data = std::vector<Sector>(kMaxRequestSectors);
+    std::vector<Request> holes;  // The result of kFindHoles.
   };
 
   bool ShouldStop() const {
@@ -76,44 +83,48 @@ class LoadClient {
            HasElapsed(start_ns_, options_.duration_seconds);
   }
 
-  bool ShouldKeepWaiting() const {
+  bool ShouldKeepWaiting() {
+    if (GetTimeNs() - last_progress_ns_ >= kProgressIntervalNs) PrintProgress();
     return !ShouldStop() && !HasElapsed(last_reply_ns_, options_.timeout_seconds);
   }
 
-  // Takes the result of a libnbd call.
-  bool CheckCall(int64_t result) {
-    if (result >= 0) return true;
-    if (last_error_ != nbd_get_error()) {
-      last_error_ = nbd_get_error();
-      fmt::print(stderr, "{:.6f} {}\n", GetTimeNs() / 1e9, last_error_);
-    }
-    return false;
+  void ReportError(const Error& error) {
+    if (last_error_ == error.message) return;
+    last_error_ = error.message;
+    fmt::print(stderr, "{:.6f} {}: {}\n", GetTimeNs() / 1e9, uri_, last_error_);
   }
 
-  bool Connect(const std::string& uri) {
-    last_reply_ns_ = GetTimeNs();
-    while (connections_.size() < options_.connection_count) {
-      nbd_handle* connection = connections_.emplace_back(nbd_create(), &nbd_close).get();
-      nbd_set_uri_allow_local_file(connection, true);  // For tls-certificates=DIRECTORY.
-      if (!CheckCall(nbd_aio_connect_uri(connection, uri.c_str()))) return false;
-      while (nbd_aio_is_ready(connection) == 0) {
-        if (!PollConnections() || !ShouldKeepWaiting()) return false;
-      }
+  Status CreateTransport(const std::string& uri) {
+    uri_ = uri;
+    Transport::Options options{
+        .slot_count = slots_.size(),
+        .connection_count = options_.connection_count,
+        .should_keep_waiting = std::bind_front(&LoadClient::ShouldKeepWaiting, this),
+        .on_completion = std::bind_front(&LoadClient::FinishRequest, this),
+        .on_hole = [this](size_t slot_index, uint64_t first_sector, uint64_t sector_count) {
+          slots_[slot_index].holes.push_back({RequestType::kFindHoles, first_sector, sector_count});
+        }};
+    if (!uri.starts_with(kVhostUserScheme)) {
+      transport_ = CreateNbdTransport(uri, std::move(options));
+      return {};
     }
-    return true;
+    auto transport =
+        CreateVhostUserTransport(uri.substr(kVhostUserScheme.size()), std::move(options));
+    if (!transport) return std::unexpected(transport.error());
+    transport_ = std::move(*transport);
+    return {};
   }
 
-  Status ReadVolumeSize() {
-    if (workload_) return {};
-    const int64_t size = nbd_get_size(connections_.front().get());
-    const uint64_t block_count = size / kSectorSize / kSectorsPerBlock;
+  Status SetVolumeSize(uint64_t size_bytes) {
+    const uint64_t block_count = size_bytes / kSectorSize / kSectorsPerBlock;
     if (block_count < kMinVolumeBlocks || block_count > UINT32_MAX) {
       return MakeError(ErrorCode::kInvalidArgument,
-                       "the volume has {} bytes; expected at least 1 MiB and under 16 TiB", size);
+                       "the volume has {} bytes; expected at least 1 MiB and under 16 TiB",
+                       size_bytes);
     }
+    if (sector_count_ == block_count * kSectorsPerBlock) return {};
     sector_count_ = block_count * kSectorsPerBlock;
-    workload_.emplace(block_count, options_.read_percent, options_.has_whole_blocks_only,
-                      next_write_id_);
+    workload_.emplace(block_count, options_.workload, next_write_id_);
     return {};
   }
 
@@ -121,15 +132,12 @@ class LoadClient {
   bool RunSession() {
     const int64_t session_start_ns = GetTimeNs();
     while (ShouldKeepWaiting()) {
-      for (size_t index = 0; index < slots_.size(); ++index) {
-        if (slots_[index].client != nullptr) continue;
-        const std::optional<Request> request = ChooseRequest();
-        if (!request) break;
-        if (!Submit(slots_[index], *request, connections_[index % connections_.size()].get())) {
-          return false;
-        }
+      Status status = SubmitRequests();
+      if (status) status = transport_->Poll();
+      if (!status) {
+        ReportError(status.error());
+        return false;
       }
-      if (!PollConnections()) return false;
       if (scan_sector_ == kNoScan &&
           HasElapsed(session_start_ns, options_.reconnect_interval_seconds)) {
         break;
@@ -138,97 +146,99 @@ class LoadClient {
     return true;
   }
 
+  Status SubmitRequests() {
+    for (size_t index = 0; index < slots_.size(); ++index) {
+      if (slots_[index].is_outstanding) continue;
+      const std::optional<Request> request = ChooseRequest();
+      if (!request) break;
+      slots_[index].request = *request;
+      StartRequest(index);
+      if (Status status = transport_->Submit(index, *request); !status) return status;
+    }
+    return {};
+  }
+
   std::optional<Request> ChooseRequest() {
     if (scan_sector_ < sector_count_) {
-      const uint64_t count = std::min(kMaxRequestSectors, sector_count_ - scan_sector_);
+      const uint64_t count = std::min(kMediumRequestSectors, sector_count_ - scan_sector_);
       return Request{RequestType::kRead, std::exchange(scan_sector_, scan_sector_ + count), count};
     }
     if (scan_sector_ != kNoScan) {
-      if (std::ranges::any_of(slots_, &Slot::client)) return std::nullopt;
+      if (std::ranges::any_of(slots_, &Slot::is_outstanding)) return std::nullopt;
       is_scan_complete_ = options_.scan_only;
       if (is_scan_complete_) return std::nullopt;
       scan_sector_ = kNoScan;
     }
-    return workload_->ChooseRequest();
+    while (true) {
+      const Request request = workload_->ChooseRequest();
+      if (request.type != RequestType::kFindHoles || transport_->CanFindHoles()) return request;
+    }
   }
 
-  bool Submit(Slot& slot, const Request& request, nbd_handle* connection) {
-    slot.client = this;
-    slot.request = request;
+  void StartRequest(size_t slot_index) {
+    Slot& slot = slots_[slot_index];
+    slot.is_outstanding = true;
     slot.value = kZeroValue;
-    if (request.type == RequestType::kWrite) {
+    slot.holes.clear();
+    if (slot.request.type == RequestType::kWrite) {
       slot.value = next_write_id_++;
-      for (uint64_t index = 0; index < request.sector_count; ++index) {
-        slot.data[index] = EncodeSector(slot.value, request.first_sector + index);
+      const std::span<Sector> payload = transport_->GetBuffer(slot_index);
+      for (uint64_t index = 0; index < slot.request.sector_count; ++index) {
+        payload[index] = EncodeSector(slot.value, slot.request.first_sector + index);
       }
     }
-    const uint64_t offset = request.first_sector * kSectorSize;
-    const uint64_t size = request.sector_count * kSectorSize;
-    const nbd_completion_callback callback{.callback = &OnCompletion, .user_data = &slot};
     // Unique start times keep the events of different reads apart.
     slot.start_ns = last_start_ns_ = std::max(GetTimeNs(), last_start_ns_ + 1);
-    if (request.type == RequestType::kRead) {
-      return CheckCall(nbd_aio_pread(connection, slot.data.data(), size, offset, callback, 0));
-    }
-    if (request.type == RequestType::kWrite) {
-      return CheckCall(nbd_aio_pwrite(connection, slot.data.data(), size, offset, callback, 0));
-    }
-    return CheckCall(nbd_aio_zero(connection, size, offset, callback, 0));
   }
 
-  static int OnCompletion(void* user_data, int* error) {
-    Slot& slot = *static_cast<Slot*>(user_data);
-    // libnbd reports a lost connection as ENOTCONN, which no NBD error code maps to.
-    if (*error != ENOTCONN) {
-      slot.client->Finish(slot, *error == 0 ? Outcome::kAcknowledged : Outcome::kFailed);
-    }
-    return 1;
-  }
-
-  // Returns false if a connection has ended.
-  bool PollConnections() {
-    std::vector<pollfd> descriptors;
-    for (const Connection& connection : connections_) {
-      const unsigned direction = nbd_aio_get_direction(connection.get());
-      const int events = ((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
-                         ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0);
-      if (events == 0) return false;
-      descriptors.push_back({nbd_aio_get_fd(connection.get()), static_cast<int16_t>(events), 0});
-    }
-    poll(descriptors.data(), descriptors.size(), kPollTimeoutMs);
-    if (GetTimeNs() - last_progress_ns_ >= kProgressIntervalNs) PrintProgress();
-    for (size_t index = 0; index < descriptors.size(); ++index) {
-      const pollfd& descriptor = descriptors[index];
-      if (descriptor.revents == 0) continue;
-      const bool is_readable = (descriptor.events & POLLIN) != 0 && descriptor.revents != POLLOUT;
-      const auto notify = is_readable ? nbd_aio_notify_read : nbd_aio_notify_write;
-      if (!CheckCall(notify(connections_[index].get()))) return false;
-    }
-    return true;
-  }
-
+  // A write that the next server executes again may already have taken effect. Its second execution
+  // gets a new value, so that the history has two writes that each take effect at most once.
   void Disconnect() {
-    connections_.clear();
-    for (Slot& slot : slots_) {
-      if (slot.client != nullptr) Finish(slot, Outcome::kAbandoned);
-    }
+    if (!transport_->CanResume()) return DestroyTransport();
+    for (const size_t slot_index : AbandonRequests()) StartRequest(slot_index);
   }
 
-  void Finish(Slot& slot, Outcome outcome) {
-    slot.client = nullptr;
+  void DestroyTransport() {
+    transport_.reset();
+    AbandonRequests();
+  }
+
+  // Returns the indexes of the slots that were outstanding.
+  std::vector<size_t> AbandonRequests() {
+    std::vector<size_t> slot_indexes;
+    for (size_t index = 0; index < slots_.size(); ++index) {
+      if (!slots_[index].is_outstanding) continue;
+      FinishRequest(index, Outcome::kAbandoned);
+      slot_indexes.push_back(index);
+    }
+    return slot_indexes;
+  }
+
+  void FinishRequest(size_t slot_index, Outcome outcome) {
+    Slot& slot = slots_[slot_index];
+    WALBD_CHECK(slot.is_outstanding);
+    slot.is_outstanding = false;
     last_reply_ns_ = std::max(GetTimeNs(), slot.start_ns);
     const Request& request = slot.request;
-    const bool is_read = request.type == RequestType::kRead;
-    if (outcome == Outcome::kAcknowledged) {
-      ++(is_read ? read_count_ : write_count_);
-      if (request.type == RequestType::kWrite) written_bytes_ += request.sector_count * kSectorSize;
+    if (outcome != Outcome::kAcknowledged) return RecordEvents(slot, request, outcome, {});
+    ++(request.IsRead() ? read_count_ : write_count_);
+    if (request.type == RequestType::kWrite) written_bytes_ += request.sector_count * kSectorSize;
+    if (request.type == RequestType::kFindHoles) {
+      for (const Request& hole : slot.holes) RecordEvents(slot, hole, outcome, {});
+    } else if (request.type == RequestType::kRead) {
+      RecordEvents(slot, request, outcome, transport_->GetBuffer(slot_index));
+    } else {
+      RecordEvents(slot, request, outcome, {});
     }
+  }
+
+  // The sectors of `range` have the values in `received`, or `slot.value` if that is empty.
+  void RecordEvents(const Slot& slot, const Request& range, Outcome outcome,
+                    std::span<const Sector> received) {
     events_.clear();
-    for (uint64_t index = 0; index < request.sector_count; ++index) {
-      const uint64_t sector = request.first_sector + index;
-      const uint64_t value = is_read && outcome == Outcome::kAcknowledged
-                                 ? DecodeSector(slot.data[index], sector)
-                                 : slot.value;
+    for (uint64_t index = 0; index < range.sector_count; ++index) {
+      const uint64_t sector = range.first_sector + index;
+      const uint64_t value = received.empty() ? slot.value : DecodeSector(received[index], sector);
       if (index > 0 && sector % kSectorsPerBlock != 0 && events_.back().value == value) {
         ++events_.back().sector_count;
         continue;
@@ -239,7 +249,7 @@ class LoadClient {
                          .block = static_cast<uint32_t>(sector / kSectorsPerBlock),
                          .first_sector = static_cast<uint8_t>(sector % kSectorsPerBlock),
                          .sector_count = 1,
-                         .operation = is_read ? Operation::kRead : Operation::kWrite,
+                         .operation = range.IsRead() ? Operation::kRead : Operation::kWrite,
                          .outcome = outcome});
     }
     history_.write(reinterpret_cast<const char*>(events_.data()), events_.size() * sizeof(Event));
@@ -247,10 +257,14 @@ class LoadClient {
 
   void PrintProgress() {
     last_progress_ns_ = GetTimeNs();
-    fmt::print(
-        R"({{"read_count": {}, "write_count": {}, "written_bytes": {}, "session_count": {}}})"
-        "\n",
-        read_count_, write_count_, written_bytes_, session_count_);
+    int64_t oldest_start_ns = last_progress_ns_;
+    for (const Slot& slot : slots_) {
+      if (slot.is_outstanding) oldest_start_ns = std::min(oldest_start_ns, slot.start_ns);
+    }
+    fmt::print(R"({{"read_count": {}, "write_count": {}, "written_bytes": {}, )"
+               R"("session_count": {}, "oldest_request_start_ns": {}}})"
+               "\n",
+               read_count_, write_count_, written_bytes_, session_count_, oldest_start_ns);
     std::fflush(stdout);
   }
 
@@ -259,7 +273,8 @@ class LoadClient {
   std::ofstream history_;
   std::vector<Event> events_;
   std::vector<Slot> slots_;
-  std::vector<Connection> connections_;
+  std::string uri_;  // Of `transport_`.
+  std::unique_ptr<Transport> transport_;
   std::optional<Workload> workload_;
   uint64_t sector_count_ = 0;
   uint64_t scan_sector_ = kNoScan;

@@ -1,9 +1,10 @@
 #pragma once
 
-// An NBD client that runs a Workload and records every request in a history file.
+// A client that runs a Workload and records every request in a history file.
 //
 // It replaces all of its connections at once, so a request is never sent before an abandoned one's
-// connection is closed. It never resends a request.
+// connection is closed. It never resends a request, but a restarted vhost-user back end executes
+// the outstanding ones again.
 
 #include <chrono>
 #include <csignal>
@@ -12,17 +13,19 @@
 #include <vector>
 
 #include "base/result.h"
+#include "tests/cluster/history/workload.h"
 
 namespace walbd::history {
 
 struct LoadOptions {
-  std::vector<std::string> uris;  // Of one volume. A reconnect moves on to the next.
+  // NBD URIs or "vhost-user:SOCKET_PATH", all of one volume. A reconnect moves on to the next,
+  // unless a vhost-user back end has closed the connection.
+  std::vector<std::string> uris;
   std::string history_path;
   double duration_seconds = 600;
   uint32_t connection_count = 2;
   uint32_t queue_depth = 32;  // Over all connections.
-  uint32_t read_percent = 40;
-  bool has_whole_blocks_only = false;
+  WorkloadOptions workload;
   // The client drops its connections when no reply or handshake has completed for this long.
   double timeout_seconds = 600;
   // The client drops its connections, with requests in flight, after this long.

@@ -1,4 +1,4 @@
-// nbd_history records the requests of an NBD client under load and checks the record.
+// nbd_history records the requests of an NBD or vhost-user client under load and checks the record.
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -38,14 +38,20 @@ Status CheckFiles(const std::vector<std::string>& paths) {
 }
 
 void AddRecordOptions(CLI::App& command, LoadOptions& options) {
-  command.add_option("--uri", options.uris, "NBD URIs of one volume, tried in turn")->required();
+  command
+      .add_option("--uri", options.uris,
+                  "NBD URIs or vhost-user:SOCKET of one volume, tried in turn")
+      ->required();
   command.add_option("--history", options.history_path, "File to append to")->required();
   command.add_flag("--scan", options.scan_only, "Only read the whole volume once");
   command.add_option("--duration", options.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   command.add_option("--connections", options.connection_count)->check(CLI::Range(1, 64));
   command.add_option("--depth", options.queue_depth, "In total")->check(CLI::Range(1, 1024));
-  command.add_option("--read-percent", options.read_percent)->check(CLI::Range(0, 100));
-  command.add_flag("--whole-blocks", options.has_whole_blocks_only, "No sub-block requests");
+  command.add_option("--read-percent", options.workload.read_percent)->check(CLI::Range(0, 100));
+  command.add_flag("--whole-blocks", options.workload.has_whole_blocks_only,
+                   "No sub-block requests");
+  command.add_flag("--all-commands", options.workload.has_all_commands,
+                   "Also discards, allocation queries and large requests");
   command.add_option("--timeout", options.timeout_seconds, "Seconds without a reply to reconnect")
       ->check(CLI::PositiveNumber);
   command

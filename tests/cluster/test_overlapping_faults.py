@@ -1,0 +1,257 @@
+"""check_deployment.py under long random sequences of overlapping faults. Needs --soak-seconds."""
+
+import contextlib
+import json
+import random
+import re
+import signal
+import sys
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import MIB
+from harness.disks import copy_store, fill_file_system, find_blocks, flip_bits, mount_tmpfs
+from harness.network import Network
+from harness.processes import start_child, stop_child
+
+pytestmark = pytest.mark.root
+
+NODES = [f"node{index}" for index in range(5)]
+FUSE_NODES, TMPFS_NODES = NODES[:2], NODES[2:]
+GATEWAYS = ["gateway0", "gateway1"]
+VOLUME_COUNT = 8
+ROUND_SECONDS = 20
+CONCURRENT_FAULT_COUNT = 3
+# On both sides of the timeouts of hedged reads, connections, attaches and leases.
+SHORT_FAULT_SECONDS = [0.02, 0.1, 0.3, 1]
+LONG_FAULT_SECONDS = [2, 3, 7, 12]
+DAMAGE_PATTERN = re.compile(r".*(will be replaced|fails its checksum|conflicts with committed).*")
+
+
+class FaultInjector:
+    """A fault is a generator: it yields the names to lock, yields once injected, and then repairs.
+
+    One round damages the disk of one node at most, because walbd survives the loss of only one.
+    """
+
+    def __init__(self, cluster, network, disks, directory):
+        self.fault_counts = Counter()
+        self._cluster, self._network, self._disks = cluster, network, disks
+        self._directory = directory
+        self._locks = {name: threading.Lock() for name in [*cluster.list_processes(), "network"]}
+        self._damaged_node = None
+
+    def run_round(self, *, with_disk_damage):
+        self._damaged_node = random.choice(NODES)
+        faults = [self._cut_power, self._pause, self._partition] * 3 + [
+            self._stop, self._cut_power_of_role, self._reset_connections, self._slow_disks,
+            self._fill_file_systems]
+        if with_disk_damage:
+            faults += [self._erase_disk, self._restore_old_disk, self._corrupt_disk,
+                       self._fail_sync]
+        deadline = time.monotonic() + ROUND_SECONDS
+        with ThreadPoolExecutor(CONCURRENT_FAULT_COUNT) as executor:
+            futures = [executor.submit(self._inject_faults, faults, deadline)
+                       for _ in range(random.randint(2, CONCURRENT_FAULT_COUNT))]
+        for future in futures:
+            future.result()
+
+    def save_disk(self, node):
+        """Keeps a copy for `_restore_old_disk`."""
+        self._cluster.pause(node)
+        copy_store(self._get_backing_path(node), self._directory / f"{node}.old")
+        self._cluster.resume(node)
+
+    def _get_backing_path(self, node):
+        if node in self._disks:
+            return self._disks[node].backing_directory / "store.img"
+        return self._cluster.get_store_path(node)
+
+    def _inject_faults(self, faults, deadline):
+        durations = random.choice([SHORT_FAULT_SECONDS, SHORT_FAULT_SECONDS + LONG_FAULT_SECONDS])
+        while time.monotonic() < deadline:
+            fault = random.choice(faults)
+            steps = fault()
+            names = next(steps)
+            with contextlib.ExitStack() as stack:
+                for name in names:
+                    if not self._locks[name].acquire(blocking=False):
+                        break
+                    stack.callback(self._locks[name].release)
+                else:
+                    seconds = random.choice(durations)
+                    print(time.strftime("%T"), fault.__name__, *names, seconds, flush=True)
+                    self.fault_counts[fault.__name__.lstrip("_")] += 1
+                    next(steps)
+                    time.sleep(seconds)
+                    next(steps, None)
+            time.sleep(random.uniform(0, 1))
+
+    def _choose_processes(self):
+        candidates = self._cluster.list_processes() + NODES + GATEWAYS
+        return sorted(set(random.choices(candidates, k=random.choice([1, 1, 1, 2, 3]))))
+
+    def _kill(self, names):
+        self._cluster.pause(*names)
+        for node in self._disks.keys() & names:
+            self._disks[node].send_command("cut", "now", random.choice(["discard", "tear"]))
+        self._cluster.kill(*names)
+
+    def _cut_power(self, names=None, change_disk=None):
+        names = names or self._choose_processes()
+        yield names
+        self._kill(names)
+        if change_disk:
+            change_disk(self._get_backing_path(*names))
+        yield
+        self._cluster.start(*names, wait=False)
+
+    def _cut_power_of_role(self):
+        prefix = random.choice(["", "node", "gateway", "etcd", "controller"])
+        return self._cut_power(
+            [name for name in self._cluster.list_processes() if name.startswith(prefix)])
+
+    def _erase_disk(self):
+        return self._cut_power([self._damaged_node], lambda path: path.write_bytes(b""))
+
+    def _restore_old_disk(self):
+        old_path = self._directory / f"{self._damaged_node}.old"
+        return self._cut_power([self._damaged_node], lambda path: copy_store(old_path, path))
+
+    def _corrupt_disk(self):
+        def corrupt_blocks(path):
+            if offsets := find_blocks(path, with_client_data=True):
+                flip_bits(path, random.choices(offsets, k=100))
+
+        return self._cut_power([self._damaged_node], corrupt_blocks)
+
+    def _fail_sync(self):
+        node = random.choice(FUSE_NODES)
+        yield [node]
+        self._disks[node].send_command("fail", random.choice(["write", "sync"]))
+        yield
+        self._kill([node])
+        self._cluster.start(node, wait=False)
+
+    def _stop(self):
+        names = self._choose_processes()
+        yield names
+        self._cluster.stop(*names)
+        yield
+        self._cluster.start(*names, wait=False)
+
+    def _pause(self):
+        names = self._choose_processes()
+        yield names
+        self._cluster.pause(*names)
+        yield
+        self._cluster.resume(*names)
+
+    def _partition(self):
+        yield ["network"]
+        hosts = self._network.list_hosts()
+        hosts = random.sample(hosts, random.choice([2, 4, len(hosts), len(hosts)]))
+        split_index = random.randrange(1, len(hosts))
+        separate = random.choice([self._network.partition, self._network.drop_packets])
+        print("  ", separate.__name__, hosts[:split_index], hosts[split_index:])
+        separate(hosts[:split_index], hosts[split_index:])
+        yield
+        self._network.heal()
+
+    def _reset_connections(self):
+        yield ["network"]
+        self._network.reset_connections(random.choice(self._network.list_hosts()), 2)
+        yield
+        self._network.heal()
+
+    def _slow_disks(self):
+        nodes = random.sample(FUSE_NODES, random.randint(1, len(FUSE_NODES)))
+        yield nodes
+        for node in nodes:
+            self._disks[node].send_command("delay", random.choice([500, 5_000, 50_000]))
+        yield
+        for node in nodes:
+            self._disks[node].send_command("delay", 0)
+
+    def _fill_file_systems(self):
+        nodes = random.sample(TMPFS_NODES, random.randint(1, len(TMPFS_NODES)))
+        yield nodes
+        for node in nodes:
+            fill_file_system(self._directory / node / "filler")
+        yield
+        for node in nodes:
+            (self._directory / node / "filler").unlink()
+
+
+@pytest.fixture
+def soak_seconds(request):
+    return request.config.getoption("--soak-seconds") or pytest.skip("needs --soak-seconds")
+
+
+@pytest.fixture
+def injector(soak_seconds, new_cluster, directory, resources, mount_power_cut_fs):
+    new_cluster.configure(nodes=len(NODES), gateways=len(GATEWAYS), etcd_members=3, controllers=2,
+                          journal_size=random.choice([4, 16, 64]) * MIB, store_size="2G",
+                          scrub_bytes_per_second="32M", scrub_interval_seconds=1,
+                          resync_bytes_per_second=random.choice(["32M", "400M"]))
+    for name in ("controller0", "controller1"):
+        with new_cluster.edit_config(name) as config:
+            config["controller"].update(node_down_timeout_seconds=5, rebalance_delay_seconds=3)
+    disks = {node: mount_power_cut_fs(node) for node in FUSE_NODES}
+    for node in NODES:
+        mount_point = disks[node].mount_point if node in disks else resources.enter_context(
+            mount_tmpfs(directory / node, 1024 * MIB))
+        new_cluster.set_store_path(node, mount_point / "store.img")
+    network = resources.enter_context(contextlib.closing(Network()))
+    network.start_cluster(new_cluster, ("node", "gateway", "controller"))
+    return FaultInjector(new_cluster, network, disks, directory)
+
+
+@pytest.mark.parametrize("with_disk_damage", [False, True], ids=["intact_disks", "damaged_disks"])
+def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory, soak_seconds,
+                                                request, with_disk_damage):
+    def is_healthy():
+        assert check.poll() is None, "check_deployment.py exited"
+        result = cluster.run("status", "--json", check=False)
+        if result.returncode != 0:
+            return False
+        status = json.loads(result.stdout)
+        store_states = [store["state"] for node in status["nodes"] for store in node["stores"]]
+        volume_states = [volume["health"] for volume in status["volumes"]
+                         if not volume["name"].endswith("scratch")]
+        return store_states == ["up"] * len(NODES) and volume_states == ["ok"] * VOLUME_COUNT
+
+    cluster = new_cluster
+    print("directory:", directory)
+    uris = [template.format(cluster.directory / gateway) for template in
+            ("nbd+unix:///{{volume}}?socket={}/nbd.sock", "vhost-user:{}/vhost/{{volume}}.sock")
+            for gateway in GATEWAYS]
+    check = start_child([
+        *cluster.command_prefix, sys.executable, Path(__file__).with_name("check_deployment.py"),
+        "--walbd", cluster.executable, "--config", cluster.get_config_path(), "--operator",
+        "--directory", directory / "histories", "--volumes", VOLUME_COUNT, "--size", "24M",
+        "--duration", 10 * soak_seconds + 3600, *(f"--uri={uri}" for uri in uris)])
+    request.addfinalizer(lambda: stop_child(check))
+    cluster.wait_until(is_healthy, "the volumes exist")
+    for node in NODES:
+        injector.save_disk(node)
+    deadline = time.monotonic() + soak_seconds
+    while time.monotonic() < deadline:
+        time.sleep(3)  # Nodes publish progress beyond the saved disks.
+        injector.run_round(with_disk_damage=with_disk_damage)
+        start_time = time.monotonic()
+        cluster.wait_until(is_healthy, "every volume has three current replicas")
+        print(time.strftime("%T"), f"healthy after {time.monotonic() - start_time:.1f} s")
+        injector.save_disk(random.choice(NODES))
+    print(json.dumps({"fault_counts": injector.fault_counts}), flush=True)
+    check.send_signal(signal.SIGUSR1)
+    assert check.wait() == 0
+    if not with_disk_damage:
+        for node in NODES:
+            damage = DAMAGE_PATTERN.search(cluster.read_log(node))
+            assert not damage, f"{node} reported damage on an intact disk: {damage[0]}"
