@@ -123,7 +123,7 @@ void SocketStream::SetReceivePaused(bool paused) {
 }
 
 bool SocketStream::HasPeerClosed() const {
-  if (error_) return true;
+  if (error_ || HasReceivedCloseNotify()) return true;
   pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
   int ready_count = 0;
   do {
@@ -204,7 +204,7 @@ void SocketStream::Flush() {
 void SocketStream::Receive() {
   if (tls_session_) {
     Status status = tls_session_->Receive(socket_, receive_buffer_, required_size_);
-    if (!status) Close(std::move(status.error()));
+    if (!status && !HasReceivedCloseNotify()) Close(std::move(status.error()));
     return;
   }
   const std::span<uint8_t> space = receive_buffer_.PrepareSpace(required_size_);
@@ -233,6 +233,8 @@ void SocketStream::NotifyHandler() {
     const bool needs_more_bytes = consumed_size == 0 && !is_receive_paused_;
     required_size_ = std::max(required_size, needs_more_bytes ? data.size() + 1 : 1);
   }
+  // Like the end of a plaintext stream, close_notify leaves a paused handler able to send replies.
+  if (HasReceivedCloseNotify() && CanReceive()) Close(MakePeerClosedError().error());
   UpdateEvents();
 
   // A paused handler may be waiting for the send queue to drain, so it learns of a failure too.

@@ -66,6 +66,9 @@ class SocketStream final : public Stream {
 
   bool CanSend() const { return !error_; }
   bool CanReceive() const { return handler_ != nullptr && !is_receive_paused_; }
+  bool HasReceivedCloseNotify() const {
+    return tls_session_ && tls_session_->HasReceivedCloseNotify();
+  }
 
   Task<> RunConnect(std::string address);
   // Runs the handshake that Authenticate has requested, if any, and then starts using `socket`.

@@ -292,6 +292,22 @@ def test_nbd_over_tls_admits_only_client_certificates(cluster, volume, directory
     assert "role 'node'" in cluster.read_log("gateway0")
 
 
+def test_nbd_over_tls_answers_the_requests_before_a_disconnect(cluster, volume):
+    handle = nbd.NBD()
+    handle.set_tls_certificates(str(issue(cluster, "nbd-client", "vm")))
+    handle.connect_uri(get_tcp_uri(cluster, volume, "nbds"))
+    errors = []
+    cluster.pause("gateway0")  # It then receives the writes and the close_notify together.
+    for index in range(4):
+        handle.aio_pwrite(nbd.Buffer(512), index * 512,
+                          completion=lambda error: errors.append(error.value))
+    handle.aio_disconnect()
+    cluster.resume("gateway0")
+    while not handle.aio_is_closed():
+        assert handle.poll(int(TIMEOUT_SECONDS * 1000)) == 1
+    assert errors == 4 * [0]
+
+
 @pytest.mark.root
 def test_nbd_off_loopback_requires_tls(new_cluster, network, create_volume, directory):
     cluster = new_cluster

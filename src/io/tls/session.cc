@@ -115,6 +115,7 @@ ByteSpan Session::SealBatch(std::span<const iovec> plaintext) {
 
 Status Session::Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext,
                         size_t required_size) {
+  if (has_received_close_notify_) return MakePeerClosedError();
   // No more ciphertext is read than there is room for plaintext.
   const std::span<uint8_t> space = plaintext.PrepareSpace(required_size, kMaxRecordSize);
   uint8_t* const begin = GetScratch();
@@ -205,7 +206,8 @@ std::unexpected<Error> Session::HandleAlert(ByteSpan alert) {
     return FailWithAlert(alert.empty() ? SSL_AD_UNEXPECTED_MESSAGE : SSL_AD_DECODE_ERROR,
                          "an alert is malformed");
   }
-  if (alert[1] == kCloseNotify || alert[1] == SSL_AD_USER_CANCELLED) return MakePeerClosedError();
+  has_received_close_notify_ = alert[1] == kCloseNotify;
+  if (has_received_close_notify_ || alert[1] == SSL_AD_USER_CANCELLED) return MakePeerClosedError();
   closing_alert_.reset();
   return std::unexpected(DescribeAlert(alert[1]));
 }

@@ -44,6 +44,8 @@ class Session {
   // Makes one recv, and appends the data of every complete record to `plaintext`, whose consumer
   // waits for `required_size` bytes. An error ends the connection.
   Status Receive(const FileDescriptor& socket, ReceiveBuffer& plaintext, size_t required_size);
+  // True once Receive has failed because the peer sent close_notify. Send still works.
+  bool HasReceivedCloseNotify() const { return has_received_close_notify_; }
 
   // The last call before `socket` is closed. Sends close_notify, or the alert for the protocol
   // error that Receive returned. It does not wait: a peer that has stopped reading gets no alert.
@@ -66,6 +68,7 @@ class Session {
   RecordCipher receiver_;
   const SessionOptions options_;
   bool is_key_update_requested_ = false;
+  bool has_received_close_notify_ = false;
   std::optional<uint8_t> closing_alert_ = kCloseNotify;  // Empty after the peer's error alert.
 
   size_t batch_plaintext_size_ = 0;  // Of the batch that `unsent_records_` belongs to.
