@@ -164,7 +164,10 @@ void Export::Update() {
   ApplyLayout();
   for (auto& [handle_id, handle] : handles_) {
     if (!views_ || !handle.on_attached) continue;
-    std::exchange(handle.on_attached, nullptr)(DescribeExport(layout_, handle.is_read_only));
+    const ExportInfo info = DescribeExport(layout_, handle.is_read_only);
+    // A connection that was advertised as read-only stays so if the volume becomes writable.
+    handle.is_read_only = info.is_read_only;
+    std::exchange(handle.on_attached, nullptr)(info);
   }
   std::erase_if(connections_, [](const Connection& entry) {
     return entry.connection->IsClosed() && entry.connection->GetOutstandingCount() == 0;

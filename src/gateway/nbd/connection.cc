@@ -53,7 +53,8 @@ Connection::Connection(const Context& context, std::unique_ptr<Stream> stream, F
 void Connection::Start() { stream_->SetReceivePaused(false); }
 
 void Connection::CloseIfPeerClosed() {
-  if (IsClosed() || !stream_->HasPeerClosed()) return;
+  // After NBD_CMD_DISC no request is unread, and the client may have closed only its sending side.
+  if (IsClosed() || state_ == State::kDisconnecting || !stream_->HasPeerClosed()) return;
   GetLoop().CountEvent("nbd.unread_requests_dropped");
   Close();
 }
@@ -70,6 +71,11 @@ void Connection::OnConnectionAdded() {
   probe_poll_delay_.Reset();
   if (GetOutstandingCount() == 0) return;
   PauseReceive(is_probe_needed_ ? State::kDraining : State::kProbingPeer);
+}
+
+bool Connection::IsDraining() const {
+  return state_ == State::kDraining ||
+         (state_ == State::kDisconnecting && GetOutstandingCount() > 0);
 }
 
 StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
@@ -200,8 +206,9 @@ std::optional<Connection::Rejection> Connection::Validate(const Header& header) 
                                  header.size, header.offset, volume_size)};
   }
   if (header.command == Command::kRead && header.size > kMaxRequestSize) {
-    return reject(
-        fmt::format("a read of {} bytes exceeds the maximum of {}", header.size, kMaxRequestSize));
+    return Rejection{
+        features_.has_structured_replies ? ReplyError::kOverflow : ReplyError::kInvalid,
+        fmt::format("a read of {} bytes exceeds the maximum of {}", header.size, kMaxRequestSize)};
   }
   if (header.command == Command::kBlockStatus && !features_.has_allocation_context) {
     return reject("no metadata context was negotiated for this export");
@@ -318,6 +325,7 @@ void Connection::OnPauseTimer() {
     return;
   }
   if (GetOutstandingCount() > 0) return;  // A completion starts the timer again.
+  if (state_ == State::kDisconnecting) GetOwner().OnConnectionStateChanged();
   if (state_ == State::kProbingRemotePeer) {
     PollProbe();
     return;

@@ -23,7 +23,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   void Start() override;
   void CloseIfPeerClosed() override;
   void OnConnectionAdded() override;
-  bool IsDraining() const override { return state_ == State::kDraining; }
+  bool IsDraining() const override;
 
  private:
   struct Header {

@@ -62,6 +62,8 @@ StreamHandler::Consumption Negotiation::ReceiveClientFlags(const Buffer& data) {
   client_flags_ = FieldReader(data.span()).Read<uint32_t>();
   if ((*client_flags_ & ~uint32_t{kHandshakeFlags}) != 0) {
     Fail(fmt::format("unknown client flags {:#x}", *client_flags_));
+  } else if (awaits_tls_ && !IsFixedNewstyle()) {
+    Fail("this address requires TLS, which requires NBD_FLAG_C_FIXED_NEWSTYLE");
   }
   return {sizeof(uint32_t), kOptionHeaderSize};
 }
@@ -81,7 +83,7 @@ StreamHandler::Consumption Negotiation::ReceiveOption(const Buffer& data) {
     return {};
   }
   if (data.size() < kOptionHeaderSize + size) return {0, kOptionHeaderSize + size};
-  if (option_ == Option::kStartTls && size == 0 && !has_tls_) {
+  if (option_ == Option::kStartTls && size == 0 && !has_tls_ && IsFixedNewstyle()) {
     StartTls(data.size() - kOptionHeaderSize);
   } else {
     state_ = State::kHandlingOption;
@@ -129,7 +131,11 @@ void Negotiation::RefuseWithoutTls() {
 Task<> Negotiation::DispatchOption(Buffer data) {
   switch (option_) {
     case Option::kStartTls:
-      SendError(OptionReply::kErrorInvalid, "NBD_OPT_STARTTLS takes no data and is sent once");
+      if (IsFixedNewstyle()) {
+        SendError(OptionReply::kErrorInvalid, "NBD_OPT_STARTTLS takes no data and is sent once");
+      } else {
+        SendError(OptionReply::kErrorPolicy, "NBD_OPT_STARTTLS requires NBD_FLAG_C_FIXED_NEWSTYLE");
+      }
       break;
     case Option::kExportName:
       co_await HandleExportName(data);

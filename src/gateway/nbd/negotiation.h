@@ -51,6 +51,7 @@ class Negotiation : private StreamHandler {
   // On success, the stream goes to the export when the current option has been handled.
   Task<Result<ExportInfo>> OpenExport(std::string name);
 
+  bool IsFixedNewstyle() const { return (*client_flags_ & kHandshakeFixedNewstyle) != 0; }
   uint16_t GetTransmissionFlags(const ExportInfo& info) const;
   void SendReply(OptionReply type, const auto&... fields);
   void SendError(OptionReply type, std::string_view message);

@@ -100,7 +100,8 @@ enum class ReplyError : uint32_t {
   kPermission = 1,
   kIo = 5,
   kInvalid = 22,
-  kNoSpace = 28
+  kNoSpace = 28,
+  kOverflow = 75,
 };
 
 // What negotiation has enabled for the transmission phase.

@@ -100,8 +100,10 @@ TEST_F(ConnectionTest, MaximumRequestSizeIsExact) {
   EXPECT_EQ(client->Write(1, data), ReplyError::kNone);
   EXPECT_TRUE(client->Read(1, kMaxRequestSize) == data);
   const Reply reply = client->Call({Command::kRead, 0, kMaxRequestSize + 1});
-  EXPECT_EQ(reply.error, ReplyError::kInvalid);
+  EXPECT_EQ(reply.error, ReplyError::kOverflow);
   EXPECT_THAT(reply.data, HasSubstr("maximum"));
+  EXPECT_EQ(Attach("large", false)->Call({Command::kRead, 0, kMaxRequestSize + 1}).error,
+            ReplyError::kInvalid);
   EXPECT_EQ(client->Call({Command::kWriteZeroes, 0, 2 * kMaxRequestSize}).error, ReplyError::kNone);
   client->SendRequest({Command::kWrite, 0, kMaxRequestSize + 1});
   EXPECT_TRUE(client->WaitUntilClosed());

@@ -180,6 +180,30 @@ TEST_F(ExportTest, R11BacklogThatPrecedesTheCloseWaitsForAReply) {
   ExpectNewWriteSurvives(*client);
 }
 
+// The network may delay the close that follows NBD_CMD_DISC.
+TEST_F(ExportTest, R11OutstandingWriteOfADisconnectingClientPrecedesTheNewConnection) {
+  disk.is_newest_first = true;
+  const auto old_client = AttachWithBlockedWrite("old");
+  old_client->SendRequest({Command::kDisconnect});
+  simulation.RunFor(10ms);
+  const auto client = Attach();
+  client->SendWrite(0, "new");
+  ExpectNewWriteSurvives(*client);
+  EXPECT_EQ(old_client->ReceiveReply().error, ReplyError::kNone);
+}
+
+TEST_F(ExportTest, UnreadReplyOfADisconnectingClientDoesNotDelayTheNewConnection) {
+  const auto old_client = AttachWithBlockedWrite("old");
+  old_client->GetStream().SetReceivePaused(true);
+  for (int count = 0; count < 32; ++count)
+    old_client->SendRequest({Command::kRead, 0, kVolumeSize});
+  old_client->SendRequest({Command::kDisconnect});
+  simulation.RunFor(10ms);
+  const auto client = Attach();
+  client->SendWrite(0, "new");
+  ExpectNewWriteSurvives(*client);
+}
+
 TEST_F(ExportTest, BusyConnectionContinuesAfterAnotherIsAdded) {
   const auto first = AttachWithBlockedWrite("one");
   const auto second = Attach();

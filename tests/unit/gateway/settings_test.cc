@@ -123,6 +123,14 @@ TEST_F(SettingsTest, ReadOnlyVolumeRefusesTheWritesOfEveryConnection) {
   EXPECT_EQ(client->Read(0, 4), "data");
 }
 
+TEST_F(SettingsTest, ConnectionThatWasAdvertisedAsReadOnlyStaysReadOnly) {
+  ChangeSettings({.is_read_only = true});
+  const auto client = Attach();
+  ChangeSettings({});
+  EXPECT_EQ(Attach()->Write(0, "data"), ReplyError::kNone);
+  EXPECT_EQ(client->Write(0, "next"), ReplyError::kPermission);
+}
+
 TEST_F(SettingsTest, OpenConnectionMayUseTheSpaceThatWasAdded) {
   const auto client = Attach();
   EXPECT_EQ(client->Write(kVolumeSize, "data"), ReplyError::kNoSpace);

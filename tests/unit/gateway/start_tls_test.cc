@@ -39,6 +39,29 @@ TEST_F(StartTlsTest, ExportNameBeforeTlsClosesTheConnection) {
   EXPECT_EQ(client->GetReceivedSize(), 0U);
 }
 
+TEST_F(StartTlsTest, TlsRequiresFixedNewstyle) {
+  const auto local_client = Connect();
+  local_client->Greet(0);
+  EXPECT_EQ(CallOption(*local_client, Option::kStartTls), OptionReply::kErrorPolicy);
+  EXPECT_EQ(local_client->Go("disk").type, OptionReply::kAck);
+  TestClient remote_client(client_process, kRemoteAddress);
+  remote_client.Greet(0);
+  EXPECT_TRUE(remote_client.WaitUntilClosed());
+}
+
+TEST_F(StartTlsTest, OptionsNegotiatedInPlaintextAreDiscarded) {
+  const auto client = ConnectAndGreet();
+  const std::string query = EncodeFields(EncodeString("disk"), 1U, EncodeString("base:allocation"));
+  EXPECT_EQ(CallOption(*client, Option::kStructuredReply), OptionReply::kAck);
+  EXPECT_EQ(CallOption(*client, Option::kSetMetaContext, query), OptionReply::kAck);
+  EXPECT_EQ(CallOption(*client, Option::kStartTls), OptionReply::kAck);
+  const auto replies = client->CallOption(Option::kInfo, TestClient::EncodeExportRequest("disk"));
+  EXPECT_EQ(replies.at(0).data.back() & kExportSendDontFragment, 0);
+  EXPECT_EQ(CallOption(*client, Option::kStructuredReply), OptionReply::kAck);
+  ASSERT_EQ(client->Go("disk").type, OptionReply::kAck);
+  EXPECT_EQ(client->Call({Command::kBlockStatus, 0, 1}).error, ReplyError::kInvalid);
+}
+
 TEST_F(StartTlsTest, PlaintextAfterTheOptionClosesTheConnection) {
   const auto client = ConnectRemotely();
   client->SendOption(Option::kStartTls);
