@@ -26,8 +26,25 @@ The destination of a migration connects while the source owns the volume, so a c
 attach on arrival as NBD's does. Messages also arrive while requests run: a new memory table, the
 dirty log, an interrupt descriptor. Keeping messages on the accepting thread would need a lock or an
 acknowledged snapshot for each. Instead the whole `Device`, socket included, moves to the volume's
-thread when a queue starts and back when all have stopped. Nothing is shared, and a reply to
+thread when a queue starts and back when the volume is released. Nothing is shared, and a reply to
 `SET_LOG_BASE` implies that every later write is logged.
+
+## When a device releases its volume
+
+The first version released the volume whenever all queues had stopped, since that is what a
+switchover looks like. So do a pause and a reboot. A second VM that was waiting then took the volume,
+and the first resumed later with caches that no longer matched the disk.
+
+| Option | Why not |
+|---|---|
+| Release on every stop | The corruption above. A paused VM's volume could also be deleted. |
+| Release only on disconnect | Every migration needs a handover, or stalls until the source's QEMU exits. |
+| Refuse the second VM in its handshake | A migration's destination sends the same messages. |
+| **Release on a stop while `VHOST_F_LOG_ALL` is set** | Chosen. |
+
+QEMU sends nothing to a stopped device, so the migration of a paused guest is invisible, and its
+destination waits for the source to exit. After a gateway restart, a paused guest looks like a
+destination and owns nothing until it resumes.
 
 ## Truncated memory
 

@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import MIB
 from harness.guest import MEMORY_SIZE, Guest, build_initramfs, get_attach_arguments
+from harness.processes import run_command
 from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -165,6 +166,23 @@ def test_vhost_user_guest_migrates_without_a_handover_and_sees_growth(cluster, v
         guest.start_destination(gateway)
         guest.migrate().close()
         assert volume.get_info()["owner"] == gateway
+
+    # A paused guest keeps its volume until its QEMU exits.
+    source = guest.current
+    source.execute("stop")
+    other_uri = cluster.run("volume", "uri", volume.name, "--gateway", "gateway1").stdout.strip()
+    assert "attached by gateway0" in run_command("qemu-img", "info", other_uri, check=False).stderr
+    guest.start_destination("gateway1")
+    guest.migrate_until("completed")
+    guest.current = guest.destination
+    cluster.wait_until(lambda: guest.current.execute("query-status")["status"] == "paused",
+                       "the destination has loaded the guest")
+    guest.current.execute("cont")
+    cluster.wait_until(lambda: f"is waiting: volume {volume.name} is attached by gateway0"
+                       in cluster.read_log("gateway1"), "the destination waits for the source")
+    source.close()
+    guest.wait_for_writes()
+
     cluster.run("volume", "resize", volume.name, "--size", 2 * volume.size)
     cluster.wait_until(
         lambda: int(guest.current.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size,

@@ -70,7 +70,7 @@ virtio_blk_config MakeBlockConfig(uint64_t size_bytes) {
 }
 
 BlockRequest ParseBlockRequest(const GuestMemory& memory, const DescriptorChain& chain,
-                               uint64_t volume_size) {
+                               uint64_t volume_size, bool is_read_only) {
   virtio_blk_outhdr header{};
   if (!ReadValue(memory, chain.readable, 0, header)) return kInvalidRequest;
   const uint64_t output_size = chain.readable.GetSize() - sizeof(header);
@@ -80,7 +80,7 @@ BlockRequest ParseBlockRequest(const GuestMemory& memory, const DescriptorChain&
       if (output_size != 0) return kInvalidRequest;
       return MakeRangeRequest(Operation::kRead, header.sector, input_size, volume_size);
     case VIRTIO_BLK_T_OUT:
-      if (input_size != 0) return kInvalidRequest;
+      if (input_size != 0 || is_read_only) return kInvalidRequest;
       return MakeRangeRequest(Operation::kWrite, header.sector, output_size, volume_size);
     case VIRTIO_BLK_T_FLUSH:
       return {};
@@ -89,6 +89,7 @@ BlockRequest ParseBlockRequest(const GuestMemory& memory, const DescriptorChain&
               .size = static_cast<uint32_t>(std::min<uint64_t>(input_size, VIRTIO_BLK_ID_BYTES))};
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES:
+      if (is_read_only) return kInvalidRequest;
       return ParseZeroing(memory, chain.readable, header.type, volume_size);
     default:
       return kUnsupportedRequest;

@@ -39,6 +39,6 @@ struct BlockRequest {
 // A read, write or zeroing that it returns meets the preconditions of Volume. It assumes nothing
 // about how the bytes are divided among descriptors.
 BlockRequest ParseBlockRequest(const GuestMemory& memory, const DescriptorChain& chain,
-                               uint64_t volume_size);
+                               uint64_t volume_size, bool is_read_only);
 
 }  // namespace walbd::vhost_user

@@ -48,7 +48,7 @@ void Connection::CloseTransport() {
   message_timer_.Stop();
   publish_timer_.Stop();
   watches_.clear();
-  if (lease_) lease_->device.reset();
+  if (lease_ && (has_failed_ || GetDevice().NeedsVolume())) lease_->device.reset();
   lease_.reset();
 }
 
@@ -85,6 +85,7 @@ void Connection::SetNotificationsEnabled(bool is_enabled) {
 
 void Connection::Fail(const Error& error) {
   LogDisconnection(GetDevice().GetExportName(), error);
+  has_failed_ = true;
   Close();
 }
 
@@ -106,7 +107,7 @@ void Connection::HandleMessages() {
   // The queues may have changed, and with them their request for kicks.
   SetNotificationsEnabled(false);
   StartPolling();
-  ReturnDeviceIfUnused();
+  CloseIfSwitchedOver();
 }
 
 Status Connection::WatchDescriptors() {
@@ -130,11 +131,10 @@ Status Connection::WatchDescriptors() {
   return status;
 }
 
-void Connection::ReturnDeviceIfUnused() {
-  if (GetDevice().NeedsVolume()) return;
-  watches_.clear();
-  lease_.reset();
-  Close();
+// Queues also stop when the guest pauses or reboots. If that released the volume, another guest
+// could change it underneath this one's caches.
+void Connection::CloseIfSwitchedOver() {
+  if (GetDevice().IsMigrationSource() && !GetDevice().NeedsVolume()) Close();
 }
 
 void Connection::FetchRequest(size_t queue_index) {
@@ -149,8 +149,8 @@ void Connection::FetchRequest(size_t queue_index) {
     publish_timer_.Defer();  // The queue may count as drained now.
     return;
   }
-  const BlockRequest request =
-      ParseBlockRequest(GetDevice().GetMemory(), chain, GetVolume().GetSize());
+  const BlockRequest request = ParseBlockRequest(GetDevice().GetMemory(), chain,
+                                                 GetVolume().GetSize(), GetDevice().IsReadOnly());
   SubmitRequest(request, chain.readable, {queue_index, chain.head, std::move(chain.writable)});
 }
 
@@ -238,7 +238,7 @@ void Connection::PublishCompletions() {
   if (GetDevice().HasWaitingMessage()) {
     message_timer_.Defer();
   } else {
-    ReturnDeviceIfUnused();
+    CloseIfSwitchedOver();
   }
 }
 

@@ -21,9 +21,9 @@ struct DeviceLease {
   Callback<std::unique_ptr<Device>> on_returned;
 };
 
-// Serves a device's queues from a volume, from when one starts until all have stopped. It then
-// returns the device and closes. If it closes for any other reason it destroys the device: the
-// front end reconnects, and the in-flight tables name the requests to submit again.
+// Serves a device's queues from a volume, from when one starts until all stop for a migration's
+// switchover. When it closes, it returns a device whose queues are stopped and destroys any other:
+// the front end reconnects, and the in-flight tables name the requests to submit again.
 //
 // A write's data is copied once, before anything reads it. Checksums and all replicas use that
 // copy, so a guest that changes the buffer in flight gets some mix of its versions, the same
@@ -58,7 +58,7 @@ class Connection final : public ExportConnection, private PolledSource {
   bool FailIfMemoryFaulted();
   void HandleMessages();
   Status WatchDescriptors();
-  void ReturnDeviceIfUnused();
+  void CloseIfSwitchedOver();
 
   void FetchRequest(size_t queue_index);
   void SubmitRequest(const BlockRequest& request, const SegmentList& readable, Reply reply);
@@ -72,6 +72,7 @@ class Connection final : public ExportConnection, private PolledSource {
   std::vector<Reply> replies_;  // By the index from AddRequest.
   size_t next_queue_index_ = 0;
   bool is_started_ = false;
+  bool has_failed_ = false;
   Timer message_timer_;
   Timer publish_timer_;
 };

@@ -84,7 +84,16 @@ bool Device::NeedsVolume() const {
 
 void Device::UpdateSize(uint64_t size_bytes) {
   info_.size_bytes = size_bytes;
-  if (!backend_channel_ || reported_size_bytes_ == size_bytes) return;
+  is_size_change_pending_ = reported_size_bytes_ != size_bytes;
+  if (!IsSuspended()) AnnounceSizeChange();
+}
+
+bool Device::IsSuspended() const {
+  return std::ranges::none_of(queues_, [](const Queue& queue) { return queue.ring != nullptr; });
+}
+
+void Device::AnnounceSizeChange() {
+  if (!backend_channel_ || !is_size_change_pending_) return;
   if (!backend_channel_->Send({RequestType::kConfigChanged}, {})) backend_channel_.reset();
 }
 
@@ -106,28 +115,24 @@ bool Device::MustWait(const Message& message) {
 }
 
 Status Device::HandleMessage(Message& message) {
-  const std::optional<MessageFormat> format = GetMessageFormat(message);
-  if (!format) return MakeError(ErrorCode::kUnsupported, "it is not supported");
-  if (message.header.payload_size < format->min_payload_size ||
-      message.descriptors.size() != format->descriptor_count) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "it has {} payload bytes and {} file descriptors, expected {} and {}",
-                     message.header.payload_size, message.descriptors.size(),
-                     format->min_payload_size, format->descriptor_count);
-  }
-  has_replied_ = false;
-  const Status status =
-      format->is_for_queue ? HandleQueueMessage(message) : HandleDeviceMessage(message);
+  const RequestType type = message.header.type;
+  Status status = ValidateMessage(message);
+  if (status)
+    status = IsQueueMessage(type) ? HandleQueueMessage(message) : HandleDeviceMessage(message);
   // The flag counts even if REPLY_ACK was not negotiated on this connection. QEMU 7.2 reconnects a
   // device whose guest is stopped, such as a migration's destination, without negotiating again.
-  const bool needs_acknowledgement = (message.header.flags & kFlagNeedsReply) != 0;
-  if (!status || has_replied_ || !needs_acknowledgement) return status;
-  return SendReply(message, GetBytes(uint64_t{0}));
+  if ((message.header.flags & kFlagNeedsReply) != 0 && !HasExplicitReply(type)) {
+    const Status sent = SendReply(message, GetBytes(uint64_t{status ? 0U : 1U}));
+    if (status) return sent;
+  }
+  // A guest can cause a refused configuration write, and it leaves the device usable.
+  return !status && status.error().code == ErrorCode::kReadOnly ? Status() : status;
 }
 
 Status Device::HandleDeviceMessage(Message& message) {
   switch (message.header.type) {
     case RequestType::kGetFeatures:
+      has_read_only_feature_ = IsReadOnly();
       return SendReply(message, GetBytes(kFeatures | (IsReadOnly() ? kFeatureReadOnly : 0)));
     case RequestType::kSetFeatures:
       return SetFeatures(message.GetPayload<uint64_t>());
@@ -149,11 +154,13 @@ Status Device::HandleDeviceMessage(Message& message) {
       return {};
     case RequestType::kGetConfig:
       return SendConfig(message);
+    case RequestType::kSetConfig:
+      return SetConfig(message.GetPayload<ConfigRange>());
     case RequestType::kGetInflightRegion:
       return CreateInflightRegion(message);
     case RequestType::kSetInflightRegion:
       return SetInflightRegion(message);
-    default:  // The owner has no use, and the only writable configuration is the cache mode.
+    default:  // The owner and the log's eventfd have no use.
       return {};
   }
 }
@@ -209,7 +216,6 @@ Status Device::HandleQueueMessage(Message& message) {
 
 Status Device::SendReply(const Message& request, ByteSpan payload,
                          std::span<const int> descriptors) {
-  has_replied_ = true;
   return socket_.Send({request.header.type, kVersion | kFlagReply}, payload, descriptors);
 }
 
@@ -218,6 +224,7 @@ Status Device::SetFeatures(uint64_t features) {
   are_queues_always_enabled_ = (features & kFeatureProtocolFeatures) == 0;
   memory_.SetLoggingEnabled((features & kFeatureLogAll) != 0);
   // A guest keeps the features of an earlier connection, when the volume may have been read-only.
+  if ((features & kFeatureReadOnly) != 0) has_read_only_feature_ = true;
   return CheckFeatures(features, kFeatures | kFeatureReadOnly);
 }
 
@@ -235,11 +242,25 @@ Status Device::SendConfig(const Message& message) {
   auto range = message.GetPayload<ConfigRange>();
   // Fields that were added to the specification later are zero.
   range.bytes = {};
-  const virtio_blk_config config = MakeBlockConfig(info_.size_bytes);
+  virtio_blk_config config = MakeBlockConfig(info_.size_bytes);
+  config.wce = cache_mode_;
   const ByteSpan bytes = GetBytes(config).subspan(std::min<size_t>(range.offset, sizeof(config)));
   std::ranges::copy(bytes, range.bytes.begin());
-  if (range.offset == 0) reported_size_bytes_ = info_.size_bytes;
+  if (range.offset == 0) {
+    reported_size_bytes_ = info_.size_bytes;
+    is_size_change_pending_ = false;
+  }
   return SendReply(message, GetBytes(range).first(offsetof(ConfigRange, bytes) + range.size));
+}
+
+Status Device::SetConfig(const ConfigRange& range) {
+  const uint64_t cache_mode_index = offsetof(virtio_blk_config, wce) - uint64_t{range.offset};
+  if ((range.flags & kConfigFlagMigration) == 0 && (cache_mode_index != 0 || range.size != 1)) {
+    return MakeError(ErrorCode::kReadOnly, "{} configuration bytes at offset {} are not writable",
+                     range.size, range.offset);
+  }
+  if (cache_mode_index < range.size) cache_mode_ = range.bytes[cache_mode_index];
+  return {};
 }
 
 Status Device::CreateInflightRegion(const Message& message) {
@@ -254,7 +275,7 @@ Status Device::CreateInflightRegion(const Message& message) {
 }
 
 Status Device::SetInflightRegion(const Message& message) {
-  if (std::ranges::any_of(queues_, [](const Queue& queue) { return queue.ring != nullptr; })) {
+  if (!IsSuspended()) {
     return MakeError(ErrorCode::kInvalidArgument, "a queue is started");
   }
   const auto description = message.GetPayload<InflightDescription>();
@@ -272,8 +293,6 @@ Status Device::SetInflightRegion(const Message& message) {
   return {};
 }
 
-// The specification starts a queue at its first kick. A previous back end may have consumed that
-// kick, or suppressed it, so the queue starts as soon as it has the descriptor.
 Status Device::StartQueue(size_t index) {
   Queue& queue = queues_[index];
   if (queue.size == 0 || !queue.addresses) {
@@ -296,6 +315,7 @@ Status Device::StartQueue(size_t index) {
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
+  if (IsSuspended()) AnnounceSizeChange();
   queue.ring = std::move(*ring);
   // A previous back end may have been killed between a completion and its interrupt.
   SignalEvent(queue.call);
@@ -303,11 +323,16 @@ Status Device::StartQueue(size_t index) {
 }
 
 void Device::UpdateQueues() {
-  // A queue cannot drain while it fetches, and a write that is not logged would be lost.
-  const bool can_fetch = !HasWaitingMessage() && !memory_.IsLogMissing();
+  using enum Virtqueue::FetchMode;
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
-    queue.ring->SetAcceptsRequests(can_fetch && (queue.is_enabled || are_queues_always_enabled_));
+    if (HasWaitingMessage()) {
+      queue.ring->SetFetchMode(kRecovered);  // The queue must drain.
+    } else if (memory_.IsLogMissing()) {
+      queue.ring->SetFetchMode(kNone);  // A store to guest memory would not migrate.
+    } else {
+      queue.ring->SetFetchMode(queue.is_enabled || are_queues_always_enabled_ ? kAll : kRecovered);
+    }
   }
 }
 

@@ -16,8 +16,8 @@
 namespace walbd::vhost_user {
 
 // One front end's connection and everything that its messages have configured. It refers to no
-// event loop and no volume, so it can move between threads: the server holds it while its queues
-// are stopped, and a Connection while they run.
+// event loop and no volume, so it can move between threads: a Connection holds it while its
+// volume is attached, and the server otherwise.
 class Device {
  public:
   struct Queue {
@@ -44,13 +44,15 @@ class Device {
   bool HasWaitingMessage() const { return !messages_.empty(); }
   // True if a queue may fetch requests or has unfinished ones.
   bool NeedsVolume() const;
+  // True while the front end logs dirty pages, as the source of a live migration does.
+  bool IsMigrationSource() const { return (features_ & kFeatureLogAll) != 0; }
 
-  // Tells the front end of a size that it has not read yet. A queue must be started.
+  // Tells the front end of a size that it has not read yet, now or when a queue next starts.
   void UpdateSize(uint64_t size_bytes);
 
   const MessageSocket& GetSocket() const { return socket_; }
   const std::string& GetExportName() const { return export_name_; }
-  bool IsReadOnly() const { return info_.is_read_only; }
+  bool IsReadOnly() const { return info_.is_read_only || has_read_only_feature_; }
   GuestMemory& GetMemory() { return memory_; }
   // Ends with the highest queue that a message has named.
   std::span<Queue> GetQueues() { return queues_; }
@@ -67,19 +69,25 @@ class Device {
   Status SetFeatures(uint64_t features);
   Status SetMemoryTable(const Message& message);
   Status SendConfig(const Message& message);
+  Status SetConfig(const ConfigRange& range);
   Status CreateInflightRegion(const Message& message);
   Status SetInflightRegion(const Message& message);
   Status StartQueue(size_t index);
   void UpdateQueues();
+  // True while all queues are stopped. The device then sends nothing but replies.
+  bool IsSuspended() const;
+  void AnnounceSizeChange();
 
   MessageSocket socket_;
   std::optional<MessageSocket> backend_channel_;
   std::deque<Message> messages_;
-  bool has_replied_ = false;  // To the message that is being handled.
 
   const std::string export_name_;
   ExportInfo info_;  // The size is 0 until SetInfo.
   std::optional<uint64_t> reported_size_bytes_;
+  bool is_size_change_pending_ = false;
+  bool has_read_only_feature_ = false;  // It was offered to or negotiated by the guest.
+  uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;
 

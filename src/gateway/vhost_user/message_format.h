@@ -1,20 +1,17 @@
 #pragma once
 
-#include <cstddef>
-#include <optional>
-
 #include "gateway/vhost_user/message_socket.h"
 
 namespace walbd::vhost_user {
 
-// What a front end's message must contain.
-struct MessageFormat {
-  size_t min_payload_size = 0;
-  size_t descriptor_count = 0;
-  bool is_for_queue = false;
-};
+// Fails unless a front end's message has a supported type, and the payload size and the number of
+// file descriptors that the type requires.
+Status ValidateMessage(const Message& message);
 
-// Returns nothing for an unsupported message.
-std::optional<MessageFormat> GetMessageFormat(const Message& message);
+// True if the payload starts with a queue index.
+bool IsQueueMessage(RequestType type);
+
+// True if the message has a reply even without kFlagNeedsReply. It then has no acknowledgement.
+bool HasExplicitReply(RequestType type);
 
 }  // namespace walbd::vhost_user

@@ -23,6 +23,7 @@ enum class RequestType : uint32_t {
   kResetOwner = 4,
   kSetMemoryTable = 5,
   kSetLogBase = 6,
+  kSetLogEvent = 7,
   kSetQueueSize = 8,
   kSetQueueAddresses = 9,
   kSetQueueBase = 10,
@@ -118,6 +119,9 @@ struct InflightDescription {
   uint16_t queue_size = 0;
   uint32_t padding = 0;
 };
+
+// In ConfigRange::flags. It permits a write to read-only fields.
+inline constexpr uint32_t kConfigFlagMigration = 1;
 
 // A message has only the first `size` of the bytes.
 struct ConfigRange {

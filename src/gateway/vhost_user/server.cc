@@ -14,6 +14,7 @@ namespace {
 // How long the handshake waits to learn whether the volume is read-only.
 constexpr Duration kLookupTimeout = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
+constexpr Duration kWarningInterval = 10s;
 
 }  // namespace
 
@@ -51,6 +52,7 @@ class Server::Session {
       Result<std::unique_ptr<ExportHandle>> handle;
       if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(export_name_);
       if (!device_) co_return;
+      if (handle && *handle) device_->SetInfo((*handle)->GetInfo());
       if (IsUsedByOtherDevice()) {
         handle =
             MakeError(ErrorCode::kConflict, "another vhost-user device of this gateway uses it");
@@ -66,7 +68,11 @@ class Server::Session {
       Fail(error);
       return false;
     }
-    if (std::exchange(last_error_message_, error.message) != error.message) {
+    const TimePoint now = server_.loop_.GetTime();
+    if (std::exchange(last_error_message_, error.message) != error.message ||
+        now >= next_warning_time_) {
+      next_warning_time_ = now + kWarningInterval;
+      server_.loop_.CountEvent("vhost_user.device_waiting");
       spdlog::warn("volume {}: a vhost-user device is waiting: {}", export_name_, error.message);
     }
     return true;
@@ -107,7 +113,6 @@ class Server::Session {
     StopWatchingSocket();
     lookup_task_.CancelAll();
     last_error_message_.clear();
-    device_->SetInfo(handle.GetInfo());
     server_.attached_names_.insert(export_name_);
     auto lease = std::make_unique<DeviceLease>();
     lease->device = std::move(device_);
@@ -141,6 +146,7 @@ class Server::Session {
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
   std::unique_ptr<Watch> watch_;
   std::string last_error_message_;
+  TimePoint next_warning_time_;
   Timer handshake_timer_;
   Timer removal_timer_;
   Lifetime lifetime_;

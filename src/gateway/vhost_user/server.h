@@ -13,8 +13,8 @@
 
 namespace walbd::vhost_user {
 
-// Answers front ends while their queues are stopped, and attaches a volume only while they run. So
-// the destination of a live migration can connect while the source still uses the volume.
+// Answers front ends that have no volume yet, and attaches it when a queue starts. So the
+// destination of a live migration can connect while the source still uses the volume.
 //
 // A device whose volume is in use waits, with its requests in the rings. That includes use by
 // another device of this server, unless the volume is read-only.

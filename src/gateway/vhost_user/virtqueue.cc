@@ -44,6 +44,8 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
 
 uint16_t Virtqueue::Stop() {
   WALBD_CHECK(IsDrained());
+  // A previous back end may have been killed between storing the index and logging it.
+  StoreUsed(used_->idx, published_index_);
   SetKicksEnabled(true);
   if (inflight_) inflight_->Clear();
   return next_available_index_;

@@ -28,6 +28,12 @@ class Virtqueue {
     std::optional<InflightTable> inflight;
   };
 
+  enum class FetchMode : uint8_t {
+    kNone,
+    kRecovered,  // Only the requests that a previous back end left unfinished.
+    kAll,
+  };
+
   // `memory` outlives the queue.
   static Result<std::unique_ptr<Virtqueue>> Start(GuestMemory& memory, const Options& options);
   // Requires IsDrained. Returns the next available index. The queue can only be destroyed
@@ -38,12 +44,11 @@ class Virtqueue {
   // destroyed.
   Status MapRings(const vhost_vring_addr& addresses);
 
-  // While false, Fetch returns only the requests that a previous back end left unfinished.
-  void SetAcceptsRequests(bool accepts_requests) { accepts_requests_ = accepts_requests; }
+  void SetFetchMode(FetchMode mode) { fetch_mode_ = mode; }
   bool CanFetch() const {
-    return !has_failed_ &&
-           (!recovered_heads_.empty() ||
-            (accepts_requests_ && LoadShared(available_->idx) != next_available_index_));
+    if (has_failed_ || fetch_mode_ == FetchMode::kNone) return false;
+    return !recovered_heads_.empty() ||
+           (fetch_mode_ == FetchMode::kAll && LoadShared(available_->idx) != next_available_index_);
   }
   // Requires CanFetch. The chain has a writable byte. An error makes the queue fail.
   Status Fetch(DescriptorChain& chain);
@@ -80,7 +85,7 @@ class Virtqueue {
   uint16_t next_available_index_;
   uint16_t known_available_index_;  // The ring's index when it was last validated.
   uint16_t published_index_ = 0;
-  bool accepts_requests_ = false;
+  FetchMode fetch_mode_ = FetchMode::kNone;
   bool has_failed_ = false;
   std::deque<uint16_t> recovered_heads_;
   std::vector<uint16_t> completed_heads_;

@@ -15,6 +15,8 @@ inline std::string MakeSector(char value) { return std::string(kSectorSize, valu
 // Adds one guest, which has no connection at the start.
 class VhostUserDeviceFixture : public VhostUserFixture {
  protected:
+  static constexpr uint64_t kLogSize = 256;  // It covers all guest memory.
+
   void RequestStop() {
     ASSERT_TRUE(front_end.GetSocket().Send({RequestType::kGetQueueBase}, GetBytes(uint64_t{0})));
   }
@@ -40,16 +42,20 @@ class VhostUserDeviceFixture : public VhostUserFixture {
     return MessageSocket(FileDescriptor(sockets[1]));
   }
 
-  // Returns the log's file.
-  FileDescriptor StartLogging(uint64_t log_size) {
+  // Both return the log's file.
+  static FileDescriptor SendLog(FrontEnd& sender, uint64_t log_size = kLogSize) {
     FileDescriptor log = CreateMemoryFile("log", log_size).value();
-    vhost_vring_addr addresses = front_end.GetQueueAddresses(0);
+    EXPECT_TRUE(sender.Call(RequestType::kSetLogBase, GetBytes(LogDescription{log_size}),
+                            std::array{log.Get()}));
+    return log;
+  }
+  static FileDescriptor StartLogging(FrontEnd& sender, uint64_t log_size = kLogSize) {
+    FileDescriptor log = SendLog(sender, log_size);
+    vhost_vring_addr addresses = sender.GetQueueAddresses(0);
     addresses.flags = GetBitMask(VHOST_VRING_F_LOG);
-    EXPECT_TRUE(front_end.Call(RequestType::kSetLogBase, GetBytes(LogDescription{log_size}),
-                               std::array{log.Get()}));
-    EXPECT_TRUE(front_end.Call(RequestType::kSetFeatures,
-                               GetBytes(FrontEnd::Options().features | kFeatureLogAll)));
-    EXPECT_TRUE(front_end.Call(RequestType::kSetQueueAddresses, GetBytes(addresses)));
+    EXPECT_TRUE(sender.Call(RequestType::kSetFeatures,
+                            GetBytes(FrontEnd::Options().features | kFeatureLogAll)));
+    EXPECT_TRUE(sender.Call(RequestType::kSetQueueAddresses, GetBytes(addresses)));
     return log;
   }
 

@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 using VhostUserDeviceTest = VhostUserDeviceFixture;
 
-TEST_F(VhostUserDeviceTest, VolumeIsAttachedOnlyWhileQueuesRun) {
+TEST_F(VhostUserDeviceTest, VolumeIsAttachedFromTheFirstStartUntilASwitchover) {
   ASSERT_TRUE(front_end.Connect(OpenSocket()));
   EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
   RunIterations();
@@ -18,6 +18,7 @@ TEST_F(VhostUserDeviceTest, VolumeIsAttachedOnlyWhileQueuesRun) {
   for (const uint32_t expected_base : {2, 4}) {
     ASSERT_TRUE(front_end.StartQueues());
     ExpectWorkingDisk(*guest);
+    StartLogging(front_end);
     RequestStop();
     EXPECT_EQ(ReceiveBase(), expected_base);
     RunUntil([&] { return disk.writer == nullptr; });
@@ -70,16 +71,45 @@ TEST_F(VhostUserDeviceTest, RequestsWaitWhileAnotherGatewayOwnsTheVolume) {
   RunUntil([&] { return guest->GetCompletions().size() == 1; });
 }
 
-TEST_F(VhostUserDeviceTest, SecondDeviceWaitsUntilTheFirstStops) {
+TEST_F(VhostUserDeviceTest, SecondDeviceWaitsUntilTheFirstDisconnects) {
   Attach(*guest);
   ExpectWorkingDisk(*guest);
   const auto second_guest = StartGuest();
   second_guest->Submit(second_guest->Build(VIRTIO_BLK_T_OUT, 0, MakeSector('b')));
   loop->RunTask(Sleep(*loop, 20ms));
   ExpectWorkingDisk(*guest);
-  EXPECT_TRUE(second_guest->GetCompletions().empty());
-  RequestStop();
+  RequestStop();  // The guest pauses or reboots.
+  ReceiveBase();
+  loop->RunTask(Sleep(*loop, 300ms));
+  ASSERT_TRUE(second_guest->GetCompletions().empty());
+  ASSERT_TRUE(front_end.StartQueues());
+  ExpectWorkingDisk(*guest);
+  EXPECT_EQ(disk.created_writer_count, 1);
+  front_end.Disconnect();
   RunUntil([&] { return second_guest->GetCompletions().size() == 1; });
+}
+
+TEST_F(VhostUserDeviceTest, StoppedDeviceKeepsItsConnectionWhenTheSessionIsLost) {
+  Attach(*guest);
+  ExpectWorkingDisk(*guest);
+  RequestStop();
+  ReceiveBase();
+  RunIterations();
+  ASSERT_NE(disk.writer, nullptr);
+  disk.writer->Stop({ErrorCode::kConflict, "fenced"});
+  ASSERT_TRUE(front_end.StartQueues());
+  ExpectWorkingDisk(*guest);
+}
+
+TEST_F(VhostUserDeviceTest, GuestThatNegotiatedReadOnlyCannotWriteToAWritableVolume) {
+  const auto read_only_guest = CreateGuest({.features = kFeatureVersion1 | kFeatureReadOnly});
+  Attach(*read_only_guest, "disk@ro");
+  // The handshake reports the missing feature. QEMU continues with the guest's features.
+  EXPECT_FALSE(read_only_guest->GetFrontEnd().Connect(OpenSocket()));
+  ASSERT_TRUE(read_only_guest->GetFrontEnd().StartQueues());
+  EXPECT_EQ(Execute(*read_only_guest, read_only_guest->Build(VIRTIO_BLK_T_OUT, 0, MakeSector('a'))),
+            VIRTIO_BLK_S_IOERR);
+  EXPECT_EQ(ReadVolume(0, kSectorSize), MakeSector(0));
 }
 
 TEST_F(VhostUserDeviceTest, WriteOfAClosedDeviceCannotLandOverItsSuccessors) {
@@ -166,12 +196,22 @@ TEST_F(VhostUserDeviceTest, GrowthIsAnnouncedWhileQueuesRunOrWhenTheyStart) {
 
   RequestStop();
   ReceiveBase();
-  RunUntil([&] { return disk.writer == nullptr; });
   ResizeVolume(3 * kVolumeSize);
+  loop->RunTask(Sleep(*loop, 20ms));
+  EXPECT_FALSE(HasMessage(channel));  // A suspended device sends no message.
+  ASSERT_TRUE(front_end.StartQueues());
+  RunUntil([&] { return HasMessage(channel); });
+  EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity} * kSectorSize, 3 * kVolumeSize);
+
+  StartLogging(front_end);
+  RequestStop();
+  ReceiveBase();
+  RunUntil([&] { return disk.writer == nullptr; });
+  ResizeVolume(4 * kVolumeSize);
   ASSERT_TRUE(front_end.StartQueues());
   RunUntil([&] { return HasMessage(channel); });
   const uint64_t last_sector = front_end.GetConfig()->capacity - 1;
-  EXPECT_EQ(last_sector, (3 * kVolumeSize / kSectorSize) - 1);
+  EXPECT_EQ(last_sector, (4 * kVolumeSize / kSectorSize) - 1);
   EXPECT_EQ(Execute(*guest, guest->Build(VIRTIO_BLK_T_OUT, last_sector, MakeSector('a'))), 0);
 }
 

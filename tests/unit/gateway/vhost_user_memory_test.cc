@@ -10,7 +10,18 @@
 namespace walbd::vhost_user {
 namespace {
 
-using VhostUserMemoryTest = VhostUserDeviceFixture;
+class VhostUserMemoryTest : public VhostUserDeviceFixture {
+ protected:
+  static std::set<uint64_t> ReadDirtyPages(const FileDescriptor& log) {
+    std::array<uint8_t, kLogSize> bits{};
+    EXPECT_EQ(::pread(log.Get(), bits.data(), bits.size(), 0), bits.size());
+    std::set<uint64_t> pages;
+    for (uint64_t page = 0; page < 8 * bits.size(); ++page) {
+      if ((bits[page / 8] & GetBitMask(page % 8)) != 0) pages.insert(page);
+    }
+    return pages;
+  }
+};
 
 TEST_F(VhostUserMemoryTest, LogHasExactlyThePagesThatWereWritten) {
   Attach(*guest);
@@ -22,8 +33,7 @@ TEST_F(VhostUserMemoryTest, LogHasExactlyThePagesThatWereWritten) {
   // Logging begins while the read is in flight.
   disk.has_quorum = false;
   guest->Submit(read);
-  std::array<uint8_t, 256> bits{};
-  const FileDescriptor log = StartLogging(bits.size());
+  const FileDescriptor log = StartLogging(front_end);
   disk.has_quorum = true;
   RunUntil([&] { return guest->GetCompletions().size() == 3; });
   Execute(*guest, write);
@@ -36,18 +46,42 @@ TEST_F(VhostUserMemoryTest, LogHasExactlyThePagesThatWereWritten) {
   }
   for (const uint8_t& byte : read.data)
     expected_pages.insert(guest->GetAddress(&byte) / kLogPageSize);
-  ASSERT_EQ(::pread(log.Get(), bits.data(), bits.size(), 0), bits.size());
-  std::set<uint64_t> pages;
-  for (uint64_t page = 0; page < 8 * bits.size(); ++page) {
-    if ((bits[page / 8] & GetBitMask(page % 8)) != 0) pages.insert(page);
-  }
-  EXPECT_EQ(pages, expected_pages);
+  EXPECT_EQ(ReadDirtyPages(log), expected_pages);
+}
+
+// When QEMU reconnects during a migration, it starts the queues before it sends the log.
+TEST_F(VhostUserMemoryTest, RecoveredReadWaitsForTheLog) {
+  const auto source = StartGuest({.features = FrontEnd::Options().features | kFeatureLogAll});
+  SendLog(source->GetFrontEnd());
+  ExpectWorkingDisk(*source);
+  disk.has_quorum = false;
+  const TestRequest read = source->Submit(source->Build(VIRTIO_BLK_T_IN, 0, MakeSector(0)));
+  RunIterations();
+  RestartGateway();
+  disk.has_quorum = true;
+  Attach(*source);
+  RunUntil([&] { return disk.writer != nullptr; });
+  loop->RunTask(Sleep(*loop, 20ms));
+  const FileDescriptor log = SendLog(source->GetFrontEnd());
+  RunUntil([&] { return source->GetCompletions().size() == 3; });
+  EXPECT_THAT(ReadDirtyPages(log),
+              testing::Contains(source->GetAddress(read.data.data()) / kLogPageSize));
+}
+
+// A previous gateway may have been killed between storing the index and logging it.
+TEST_F(VhostUserMemoryTest, StopLogsTheUsedIndex) {
+  const auto source = StartGuest({.queue_size = kMaxQueueSize});  // The used ring has three pages.
+  ExpectWorkingDisk(*source);
+  const FileDescriptor log = StartLogging(source->GetFrontEnd());
+  ASSERT_TRUE(source->GetFrontEnd().Call(RequestType::kGetQueueBase, GetBytes(uint64_t{0})));
+  const uint64_t index_address = source->GetAddress(&source->GetFrontEnd().GetQueue(0).used.idx);
+  EXPECT_THAT(ReadDirtyPages(log), testing::Contains(index_address / kLogPageSize));
 }
 
 TEST_F(VhostUserMemoryTest, WriteOutsideTheLogIsNotPublished) {
   Attach(*guest);
   ExpectWorkingDisk(*guest);
-  const FileDescriptor log = StartLogging(1);
+  const FileDescriptor log = StartLogging(front_end, 1);
   guest->Submit(guest->Build(VIRTIO_BLK_T_IN, 0, MakeSector(0)));
   WaitForDisconnection();
   EXPECT_EQ(guest->GetCompletions().size(), 2);

@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <set>
+
 #include "tests/unit/gateway/vhost_user_device_fixture.h"
 
 namespace walbd::vhost_user {
@@ -67,9 +69,18 @@ TEST_F(VhostUserMessageTest, InvalidMessagesCloseTheConnection) {
   for (const Case& test_case : cases) {
     Attach(*guest);
     ExpectWorkingDisk(*guest);
+    SCOPED_TRACE(&test_case - cases.data());
     const auto reply = front_end.Call(test_case.type, test_case.payload, test_case.descriptors);
-    EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kUnavailable)
-        << "case " << &test_case - cases.data();
+    // A failure cannot be acknowledged in place of a reply that has its own payload.
+    const std::set types_with_reply = {RequestType::kGetFeatures, RequestType::kGetConfig,
+                                       RequestType::kSetLogBase, RequestType::kGetQueueBase,
+                                       RequestType::kGetInflightRegion};
+    if (types_with_reply.contains(test_case.type)) {
+      EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kUnavailable);
+    } else {
+      EXPECT_TRUE(reply && reply->GetPayload<uint64_t>() != 0);
+    }
+    WaitForDisconnection();
   }
 }
 
@@ -82,6 +93,32 @@ TEST_F(VhostUserMessageTest, MessageMayArriveInPieces) {
     ASSERT_EQ(::write(front_end.GetSocket().GetDescriptor(), &byte, 1), 1);
   }
   EXPECT_EQ(ReceiveBase(), 0);
+}
+
+TEST_F(VhostUserMessageTest, OnlyTheCacheModeIsWritableConfiguration) {
+  Attach(*guest);
+  const auto is_accepted = [&](const ConfigRange& range) {
+    return front_end.Call(RequestType::kSetConfig, GetBytes(range))
+               .value()
+               .GetPayload<uint64_t>() == 0;
+  };
+  constexpr uint32_t kCacheModeOffset = offsetof(virtio_blk_config, wce);
+  EXPECT_FALSE(is_accepted({.offset = 0, .size = 8}));
+  EXPECT_FALSE(is_accepted({.offset = kCacheModeOffset, .size = 2, .bytes = {1}}));
+  EXPECT_EQ(front_end.GetConfig()->wce, 0);
+  EXPECT_TRUE(is_accepted({.offset = kCacheModeOffset, .size = 1, .bytes = {1}}));
+  EXPECT_EQ(front_end.GetConfig()->wce, 1);
+  EXPECT_TRUE(is_accepted({.size = sizeof(virtio_blk_config), .flags = kConfigFlagMigration}));
+  EXPECT_EQ(front_end.GetConfig()->wce, 0);
+  EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
+}
+
+TEST_F(VhostUserMessageTest, LogEventIsAccepted) {
+  Attach(*guest);
+  const FileDescriptor event(::eventfd(0, EFD_CLOEXEC));
+  const auto reply = front_end.Call(RequestType::kSetLogEvent, {}, std::array{event.Get()});
+  ASSERT_TRUE(reply && reply->GetPayload<uint64_t>() == 0);
+  ExpectWorkingDisk(*guest);
 }
 
 }  // namespace
