@@ -166,12 +166,4 @@ void StoreDevice::SetFailureHandler(Callback<Error> on_failure) {
   error_&& on_failure_ ? failure_timer_.Defer() : failure_timer_.Stop();
 }
 
-Task<> OperationCounter::WaitUntilAtMost(size_t limit) {
-  if (state_->count <= limit) co_return;
-  Future<> reached;
-  state_->limit = limit;
-  state_->wake = reached.MakeCallback();
-  co_await reached;
-}
-
 }  // namespace walbd

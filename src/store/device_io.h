@@ -9,6 +9,7 @@
 #include "base/task.h"
 #include "io/device.h"
 #include "io/event_loop.h"
+#include "store/operation_counter.h"
 #include "store/superblock.h"
 
 namespace walbd {
@@ -17,28 +18,6 @@ Task<Result<Buffer>> ReadDevice(Device& device, uint64_t offset, uint64_t size);
 Task<Status> WriteDevice(Device& device, uint64_t offset, Buffer data,
                          Device::Durability durability);
 Task<Status> SyncDevice(Device& device);
-
-// Counts operations, so that a task can wait until at most some number are outstanding.
-class OperationCounter {
- public:
-  Callback<> Start() {
-    ++state_->count;
-    return [state = state_] {
-      if (--state->count <= state->limit && state->wake) std::exchange(state->wake, nullptr)();
-    };
-  }
-  size_t GetCount() const { return state_->count; }
-  Task<> WaitUntilAtMost(size_t limit);
-
- private:
-  struct State {
-    size_t count = 0;
-    size_t limit = 0;
-    Callback<> wake;
-  };
-
-  std::shared_ptr<State> state_ = std::make_shared<State>();
-};
 
 // The device of an open store. A failed write or sync fails the store: no operation completes
 // afterwards, so nothing can rest on data that may be lost. A write that found the file system full

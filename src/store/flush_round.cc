@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <tuple>
 #include <utility>
 
 #include "base/checksum.h"
@@ -10,11 +9,6 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kMaxWriteSize = 512 * kKiB;
-// Bounds how long a journal write can queue behind the flusher in the device.
-constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
-// The most writes that are sorted in one step.
-constexpr ptrdiff_t kMaxSortSize = 2048;
 // The blocks of a discard that are planned in one step.
 constexpr uint32_t kMaxDiscardBlocks = 1024 * kExtentBlocks;
 // Replicas that are in no round free their entries this many times in a lap of the journal.
@@ -76,13 +70,10 @@ Task<> FlushRound::Run() {
                             &LogEntry::position, &LogEntry::position)) {
       co_await PlanSpill(work);
     }
-    const size_t write_count = writes_.size();
+    const size_t block_count = writer_.GetBlockCount();
     PlanCopies(work);
-    if (pacer_.CountWork(writes_.size() - write_count)) co_await pacer_.Yield();
+    if (pacer_.CountWork(writer_.GetBlockCount() - block_count)) co_await pacer_.Yield();
   }
-  OperationCounter earlier_reads = std::exchange(core_.block_reads, {});
-  co_await SortWrites();
-  co_await earlier_reads.WaitUntilAtMost(0);
   co_await WriteBlocks();
   for (const ChecksumUpdate& update : result_.checkpoint.checksum_updates) {
     core_.checksums.Apply(update);
@@ -184,10 +175,8 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
 
 void FlushRound::AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source,
                                size_t source_offset) {
-  writes_.push_back({.offset = core_.superblock.GetExtentOffset(extent) + index * kBlockSize,
-                     .order = static_cast<uint32_t>(writes_.size()),
-                     .source_offset = static_cast<uint32_t>(source_offset),
-                     .source = &source});
+  writer_.AddBlock(core_.superblock.GetExtentOffset(extent) + index * kBlockSize, source,
+                   source_offset);
 }
 
 void FlushRound::PlanDiscard(ReplicaRecord& replica, BlockRange blocks) {
@@ -262,61 +251,14 @@ void FlushRound::PlanCopies(ReplicaWork& work) {
   }
 }
 
-Task<> FlushRound::SortWrites() {
-  const auto is_before = [](const BlockWrite& left, const BlockWrite& right) {
-    return std::tie(left.offset, right.order) < std::tie(right.offset, left.order);
-  };
-  // A quicksort that can yield: each range is split at its median until it is small.
-  absl::InlinedVector<std::span<BlockWrite>, 8> ranges = {writes_};
-  while (!ranges.empty()) {
-    const std::span<BlockWrite> range = ranges.back();
-    ranges.pop_back();
-    if (std::ssize(range) <= kMaxSortSize) {
-      std::ranges::sort(range, is_before);
-    } else {
-      std::ranges::nth_element(range, range.begin() + std::ssize(range) / 2, is_before);
-      ranges.push_back(range.first(range.size() / 2));
-      ranges.push_back(range.subspan(range.size() / 2));
-    }
-    if (pacer_.CountWork(range.size() / 2)) co_await pacer_.Yield();
-  }
-}
-
 Task<> FlushRound::WriteBlocks() {
-  const auto superseded = std::ranges::unique(writes_, {}, &BlockWrite::offset);
-  writes_.erase(superseded.begin(), superseded.end());
-  result_.needs_sync = !writes_.empty();
-  core_.statistics.flushed_bytes += writes_.size() * kBlockSize;
-  OperationCounter flushers;
-  for (size_t first = 0, end = 0; first < writes_.size(); first = end) {
-    BufferList data;
-    for (size_t run = first;
-         end < writes_.size() && (end - first) * kBlockSize < kMaxWriteSize &&
-         writes_[end].offset == writes_[first].offset + (end - first) * kBlockSize;
-         ++end) {
-      const BlockWrite& start = writes_[run];
-      const size_t run_size = (end - run) * kBlockSize;
-      if (end > run && writes_[end].source == start.source &&
-          writes_[end].source_offset == start.source_offset + run_size) {
-        data.back() = start.source->Slice(start.source_offset, run_size + kBlockSize);
-      } else {
-        run = end;
-        data.push_back(writes_[end].source->Slice(writes_[end].source_offset, kBlockSize));
-      }
-    }
-    const size_t limit =
-        std::min<size_t>(flusher_count_, kMaxWritingBytes / ((end - first) * kBlockSize));
-    // Refilling a quarter at a time keeps the queue deep at a fraction of the resumptions.
-    if (flushers.GetCount() >= limit) {
-      co_await flushers.WaitUntilAtMost(limit * 3 / 4);
-      const size_t writing_count = std::min(first, flushers.GetCount() * (end - first));
-      ReportProgress(static_cast<double>(first - writing_count) /
-                     static_cast<double>(writes_.size()));
-    }
-    core_.device.Write(writes_[first].offset, std::move(data), Device::Durability::kAfterSync,
-                       flushers.Start());
-  }
-  co_await flushers.WaitUntilAtMost(0);
+  OperationCounter earlier_reads = std::exchange(core_.block_reads, {});
+  co_await writer_.SortBlocks();
+  co_await earlier_reads.WaitUntilAtMost(0);
+  result_.needs_sync = writer_.GetBlockCount() > 0;
+  core_.statistics.flushed_bytes += writer_.GetBlockCount() * kBlockSize;
+  const std::function on_progress = [this](double fraction) { ReportProgress(fraction); };
+  co_await writer_.WriteBlocks(on_progress);
 }
 
 Task<> FlushRound::RetireEntries() {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "store/block_writer.h"
 #include "store/checkpointer.h"
 #include "store/store_core.h"
 
@@ -22,7 +23,7 @@ class FlushRound {
              TimePoint start_time)
       : core_(core),
         checkpointer_(checkpointer),
-        flusher_count_(flusher_count),
+        writer_(core.device, pacer_, flusher_count),
         report_time_(start_time) {}
 
   // Batches are added in journal order.
@@ -43,13 +44,6 @@ class FlushRound {
     std::vector<BlockCopyRequest> copies;
   };
 
-  struct BlockWrite {
-    uint64_t offset = 0;
-    uint32_t order = 0;  // The last write of an offset wins.
-    uint32_t source_offset = 0;
-    const Buffer* source = nullptr;
-  };
-
   Task<> RemoveReplica(ReplicaRecord& replica);
   void SelectEntries(ReplicaWork& work) const;
   Task<> PlanEntries();
@@ -60,7 +54,6 @@ class FlushRound {
                  size_t source_offset);
   void PlanDiscard(ReplicaRecord& replica, BlockRange blocks);
   void AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source, size_t source_offset);
-  Task<> SortWrites();
   Task<> WriteBlocks();
   Task<> RetireEntries();
   Task<> FreeEmptyExtents(ReplicaRecord& replica);
@@ -72,9 +65,8 @@ class FlushRound {
   StoreCore& core_;
   WorkPacer& pacer_ = core_.flush_pacer;
   Checkpointer& checkpointer_;
-  const uint32_t flusher_count_;
+  BlockWriter writer_;
   std::vector<ReplicaWork> work_;
-  std::vector<BlockWrite> writes_;
   Roaring discarded_extents_;  // Discarded whole, and not written since.
   std::vector<std::shared_ptr<ReplicaRecord>> deleted_replicas_;
   const uint64_t start_position_ = core_.flushed_state.position;

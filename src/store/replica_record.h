@@ -7,6 +7,7 @@
 #include <roaring/roaring.hh>
 #include <vector>
 
+#include "store/block_set.h"
 #include "store/checkpoint_format.h"
 #include "store/dirty_map.h"
 #include "store/extent_map.h"
@@ -171,11 +172,5 @@ void VisitExtents(BlockRange blocks, auto visit) {
     block += count;
   }
 }
-
-void AddRange(Roaring& blocks, BlockRange range);
-// Returns the blocks in [first_block, end_block) as at most `max_range_count` ranges. The page also
-// ends early to bound the time of the call.
-BlockList ListRanges(const Roaring& blocks, uint64_t first_block, uint64_t end_block,
-                     size_t max_range_count);
 
 }  // namespace walbd

@@ -1,0 +1,78 @@
+#include "store/block_writer.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+constexpr uint64_t kMaxWriteSize = 512 * kKiB;
+// Bounds how long a journal write can queue behind the flusher in the device.
+constexpr uint64_t kMaxWritingBytes = 4 * kMiB;
+// The most blocks that are sorted in one step.
+constexpr ptrdiff_t kMaxSortSize = 2048;
+
+}  // namespace
+
+Task<> BlockWriter::SortBlocks() {
+  const auto is_before = [](const Block& left, const Block& right) {
+    return std::tie(left.offset, right.order) < std::tie(right.offset, left.order);
+  };
+  // A quicksort that can yield: each range is split at its median until it is small.
+  absl::InlinedVector<std::span<Block>, 8> ranges = {blocks_};
+  while (!ranges.empty()) {
+    const std::span<Block> range = ranges.back();
+    ranges.pop_back();
+    if (std::ssize(range) <= kMaxSortSize) {
+      std::ranges::sort(range, is_before);
+    } else {
+      std::ranges::nth_element(range, range.begin() + std::ssize(range) / 2, is_before);
+      ranges.push_back(range.first(range.size() / 2));
+      ranges.push_back(range.subspan(range.size() / 2));
+    }
+    if (pacer_.CountWork(range.size() / 2)) co_await pacer_.Yield();
+  }
+  const auto superseded = std::ranges::unique(blocks_, {}, &Block::offset);
+  blocks_.erase(superseded.begin(), superseded.end());
+}
+
+size_t BlockWriter::MergeBlocks(size_t first, BufferList& data) const {
+  size_t end = first;
+  for (size_t run = first;
+       end < blocks_.size() && (end - first) * kBlockSize < kMaxWriteSize &&
+       blocks_[end].offset == blocks_[first].offset + (end - first) * kBlockSize;
+       ++end) {
+    const Block& start = blocks_[run];
+    const size_t run_size = (end - run) * kBlockSize;
+    if (end > run && blocks_[end].source == start.source &&
+        blocks_[end].source_offset == start.source_offset + run_size) {
+      data.back() = start.source->Slice(start.source_offset, run_size + kBlockSize);
+    } else {
+      run = end;
+      data.push_back(blocks_[end].source->Slice(blocks_[end].source_offset, kBlockSize));
+    }
+  }
+  return end;
+}
+
+Task<> BlockWriter::WriteBlocks(std::function<void(double)> on_progress) {
+  OperationCounter flushers;
+  for (size_t first = 0, end = 0; first < blocks_.size(); first = end) {
+    BufferList data;
+    end = MergeBlocks(first, data);
+    const size_t limit =
+        std::min<size_t>(flusher_count_, kMaxWritingBytes / ((end - first) * kBlockSize));
+    // Refilling a quarter at a time keeps the queue deep at a fraction of the resumptions.
+    if (flushers.GetCount() >= limit) {
+      co_await flushers.WaitUntilAtMost(limit * 3 / 4);
+      const size_t writing_count = std::min(first, flushers.GetCount() * (end - first));
+      on_progress(static_cast<double>(first - writing_count) / static_cast<double>(blocks_.size()));
+    }
+    device_.Write(blocks_[first].offset, std::move(data), Device::Durability::kAfterSync,
+                  flushers.Start());
+  }
+  co_await flushers.WaitUntilAtMost(0);
+}
+
+}  // namespace walbd
