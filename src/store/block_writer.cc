@@ -71,6 +71,7 @@ Task<> BlockWriter::WriteBlocks(std::function<void(double)> on_progress) {
     }
     device_.Write(blocks_[first].offset, std::move(data), Device::Durability::kAfterSync,
                   flushers.Start());
+    if (pacer_.CountWork(1)) co_await pacer_.Yield();
   }
   co_await flushers.WaitUntilAtMost(0);
 }

@@ -11,7 +11,8 @@ constexpr size_t kMaxGroupUpdates = 1024;
 // A compaction takes a small share of the device from the flusher.
 constexpr size_t kMaxConcurrentGroups = 8;
 constexpr size_t kGroupsPerSync = 256;
-constexpr uint64_t kWorkPerPage = 64;
+constexpr uint64_t kWorkPerPage = 128;
+constexpr size_t kPrefetchCount = 64;
 
 void Fill(ExtentChecksums& checksums, const ChecksumUpdate& update) {
   std::fill_n(checksums.begin() + update.index, update.count, update.checksum);
@@ -77,6 +78,31 @@ void ChecksumTable::Apply(const ChecksumUpdate& update) {
   if (group.needs_home_write[slot]) return;
   group.updates.push_back(update);
   if (group.updates.size() == kMaxGroupUpdates) AbsorbUpdates(group);
+}
+
+// In a large table, an update follows three pointers that all miss the cache. Each pass loads one
+// level for all of `updates`.
+void ChecksumTable::PrefetchTargets(std::span<const ChecksumUpdate> updates) {
+  for (const ChecksumUpdate& update : updates) {
+    const Group& group = GetGroup(update.extent);
+    __builtin_prefetch(&group);
+    __builtin_prefetch(&group.compacting_updates);  // The end of `updates`.
+    __builtin_prefetch(&group.pages[update.extent % kGroupExtents]);
+  }
+  for (const ChecksumUpdate& update : updates) {
+    const Group& group = GetGroup(update.extent);
+    __builtin_prefetch(group.updates.data() + group.updates.size());
+    if (const auto& page = group.pages[update.extent % kGroupExtents])
+      __builtin_prefetch(page->checksums.data() + update.index);
+  }
+}
+
+void ChecksumTable::ApplyAll(std::span<const ChecksumUpdate> updates) {
+  for (size_t index = 0; index < updates.size(); ++index) {
+    if (index % kPrefetchCount == 0)
+      PrefetchTargets(updates.subspan(index, std::min(kPrefetchCount, updates.size() - index)));
+    Apply(updates[index]);
+  }
 }
 
 void ChecksumTable::RemoveExtents(Group& group, ExtentSet extents) {

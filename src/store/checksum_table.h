@@ -41,6 +41,8 @@ class ChecksumTable {
 
   // Needs no loaded page. The first update of a newly allocated extent covers all of it.
   void Apply(const ChecksumUpdate& update);
+  // Applies `updates` in order, with their cache misses overlapped.
+  void ApplyAll(std::span<const ChecksumUpdate> updates);
   // Frees the memory of an extent that is no longer allocated.
   void Remove(uint32_t extent);
   // Likewise for each extent with an update that is not yet compacted, if it is not in `extents`.
@@ -82,6 +84,7 @@ class ChecksumTable {
   };
 
   Group& GetGroup(uint32_t extent);
+  void PrefetchTargets(std::span<const ChecksumUpdate> updates);
   static void FillPage(Group& group, const ChecksumUpdate& update);
   // Moves the group's updates into pages, which bounds their number.
   static void AbsorbUpdates(Group& group);

@@ -96,6 +96,11 @@ void DirtyMap::RemoveZero(const LogEntry& entry) {
   }
 }
 
+void DirtyMap::PrefetchSlot(uint64_t block) const {
+  const uint64_t key = GetKey(block);
+  table_.shards_[table_.GetShardIndex(key)].prefetch(key);
+}
+
 uint64_t DirtyMap::Find(uint64_t block) const {
   if (removed_seq_ == last_seq_) return 0;
   const uint64_t key = GetKey(block);

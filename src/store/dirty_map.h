@@ -44,6 +44,7 @@ class DirtyMap {
   void Remove(const LogEntry& entry);
   // Returns the entry's seq, or 0 if the block region is current.
   uint64_t Find(uint64_t block) const;
+  void PrefetchSlot(uint64_t block) const;
   bool HasZeros() const { return !zeros_.empty(); }
 
  private:

@@ -25,12 +25,17 @@ struct MappedExtent {
 // 8 bytes per extent, and can be traversed in order and in steps while it changes.
 class ExtentMap {
  public:
-  // Null if the index is not mapped. The pointer is valid until the map is destroyed.
-  MappedExtent* Find(uint32_t logical_index) const {
+  // Returns where the mapping would be, if its chunk exists, without reading it.
+  MappedExtent* FindSlot(uint32_t logical_index) const {
     const size_t index = logical_index / kChunkSize;
     if (index >= chunks_.size() || !chunks_[index]) return nullptr;
-    MappedExtent& mapped = (*chunks_[index])[logical_index % kChunkSize];
-    return mapped.extent == kNoExtent ? nullptr : &mapped;
+    return &(*chunks_[index])[logical_index % kChunkSize];
+  }
+
+  // Null if the index is not mapped. The pointer is valid until the map is destroyed.
+  MappedExtent* Find(uint32_t logical_index) const {
+    MappedExtent* mapped = FindSlot(logical_index);
+    return mapped == nullptr || mapped->extent == kNoExtent ? nullptr : mapped;
   }
 
   // Returns the lowest mapped index that is at least `logical_index`.

@@ -11,10 +11,38 @@ namespace {
 
 // The blocks of a discard that are planned in one step.
 constexpr uint32_t kMaxDiscardBlocks = 1024 * kExtentBlocks;
+constexpr size_t kUpdatesPerStep = 256;
 // Replicas that are in no round free their entries this many times in a lap of the journal.
 constexpr uint64_t kSweepsPerJournal = 32;
 
 }  // namespace
+
+class FlushRound::Prefetcher {
+ public:
+  explicit Prefetcher(std::span<const ReplicaWork> work) : work_(work) {}
+
+  // The pass calls it before each entry.
+  void Advance() {
+    constexpr size_t kPrefetchCount = 32;
+    if (entry_count_++ % kPrefetchCount != 0) return;
+    for (size_t count = 0; count < kPrefetchCount && !work_.empty();) {
+      ReplicaRecord& replica = *work_.front().replica;
+      seq_ = std::max(seq_, replica.flushed_seq) + 1;
+      if (seq_ <= work_.front().flush_through_seq) {
+        replica.PrefetchSlots(replica.GetEntry(seq_).entry);
+        ++count;
+      } else {
+        work_ = work_.subspan(1);
+        seq_ = 0;
+      }
+    }
+  }
+
+ private:
+  std::span<const ReplicaWork> work_;
+  uint64_t seq_ = 0;  // The last prefetched entry of work_.front().
+  size_t entry_count_ = 0;
+};
 
 void FlushRound::AddBatch(const Batch& batch) {
   AdvanceJournalState(batch, core_.flushed_state);
@@ -75,10 +103,7 @@ Task<> FlushRound::Run() {
     if (pacer_.CountWork(writer_.GetBlockCount() - block_count)) co_await pacer_.Yield();
   }
   co_await WriteBlocks();
-  for (const ChecksumUpdate& update : result_.checkpoint.checksum_updates) {
-    core_.checksums.Apply(update);
-    if (pacer_.CountWork(update.count > 1 ? 8 : 1)) co_await pacer_.Yield();
-  }
+  co_await ApplyChecksums();
   co_await RetireEntries();
   result_.changed_replicas.reserve(work_.size());
   for (ReplicaWork& work : work_) {
@@ -126,11 +151,13 @@ void FlushRound::SelectEntries(ReplicaWork& work) const {
 }
 
 Task<> FlushRound::PlanEntries() {
+  Prefetcher prefetcher(work_);
   for (const ReplicaWork& work : work_) {
     ReplicaRecord& replica = *work.replica;
     for (uint64_t seq = replica.flushed_seq + 1; seq <= work.flush_through_seq; ++seq) {
       const StoredEntry& stored = replica.GetEntry(seq);
       const LogEntry& entry = stored.entry;
+      prefetcher.Advance();
       cost_ += entry.GetCost();
       if (entry.kind == EntryKind::kZero) co_await PlanZeroEntry(replica, entry.blocks);
       const bool may_be_superseded = stored.is_superseded || replica.dirty_map.HasZeros();
@@ -261,10 +288,23 @@ Task<> FlushRound::WriteBlocks() {
   co_await writer_.WriteBlocks(on_progress);
 }
 
+Task<> FlushRound::ApplyChecksums() {
+  for (std::span updates = result_.checkpoint.checksum_updates; !updates.empty();) {
+    const std::span step = updates.first(std::min(kUpdatesPerStep, updates.size()));
+    updates = updates.subspan(step.size());
+    core_.checksums.ApplyAll(step);
+    uint64_t unit_count = 0;
+    for (const ChecksumUpdate& update : step) unit_count += update.count > 1 ? 8 : 1;
+    if (pacer_.CountWork(unit_count)) co_await pacer_.Yield();
+  }
+}
+
 Task<> FlushRound::RetireEntries() {
+  Prefetcher prefetcher(work_);
   for (const ReplicaWork& work : work_) {
     ReplicaRecord& replica = *work.replica;
     while (replica.flushed_seq < work.flush_through_seq) {
+      prefetcher.Advance();
       if (pacer_.CountWork(replica.RetireEntry())) co_await pacer_.Yield();
     }
     replica.ReportDamagedBlocks();

@@ -44,6 +44,9 @@ class FlushRound {
     std::vector<BlockCopyRequest> copies;
   };
 
+  // Prefetches the table slots of the round's entries, ahead of a pass over them.
+  class Prefetcher;
+
   Task<> RemoveReplica(ReplicaRecord& replica);
   void SelectEntries(ReplicaWork& work) const;
   Task<> PlanEntries();
@@ -55,6 +58,7 @@ class FlushRound {
   void PlanDiscard(ReplicaRecord& replica, BlockRange blocks);
   void AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source, size_t source_offset);
   Task<> WriteBlocks();
+  Task<> ApplyChecksums();
   Task<> RetireEntries();
   Task<> FreeEmptyExtents(ReplicaRecord& replica);
   Task<> FreeIdleEntries();

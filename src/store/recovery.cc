@@ -1,6 +1,6 @@
 #include "store/recovery.h"
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <functional>
@@ -33,7 +33,7 @@ class Recovery {
   Status AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
 
   StoreCore& core_;
-  absl::btree_map<uint64_t, ReplicaRecord*> replicas_;  // Those that are not deleted.
+  absl::flat_hash_map<uint64_t, ReplicaRecord*> replicas_;  // Those that are not deleted.
 };
 
 Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas) {
@@ -61,8 +61,8 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
         uint32_t{update.index} + update.count > kExtentBlocks) {
       return MakeError(ErrorCode::kCorruption, "a checkpoint has an out-of-range checksum update");
     }
-    core_.checksums.Apply(update);
   }
+  core_.checksums.ApplyAll(checkpoint.checksum_updates);
   return {};
 }
 
@@ -164,6 +164,11 @@ Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
 
 Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
   Batch& batch = core_.journal.AddRecoveredBatch(scanned.header, scanned.checksum, scanned.size);
+  for (const ScannedBatch::Record& record : scanned.records) {
+    if (record.control.kind != RecordKind::kEntry) continue;
+    if (const auto replica = replicas_.find(record.control.replica_id); replica != replicas_.end())
+      replica->second->PrefetchSlots(record.stored.entry);
+  }
   for (ScannedBatch::Record& record : scanned.records) {
     if (record.control.kind != RecordKind::kEntry) {
       if (Status applied = ApplyControl(record.control, batch); !applied) return applied;

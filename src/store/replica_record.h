@@ -81,6 +81,12 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
     return entries[seq - freed_seq - 1];
   }
 
+  // Starts to load what the extent map and the dirty map hold for the first block of `entry`.
+  void PrefetchSlots(const LogEntry& entry) const {
+    __builtin_prefetch(extents.FindSlot(entry.blocks.first / kExtentBlocks));
+    dirty_map.PrefetchSlot(entry.blocks.first);
+  }
+
   // The entry's extents are mapped.
   void AddEntry(StoredEntry&& stored);
   // Applies a record at the head. The caller has validated it.

@@ -20,7 +20,8 @@ void RingReader::StartRead() {
     const uint64_t size =
         std::clamp(requested_position_ - start_position_, kMinSlabSize, kMaxSlabSize);
     // Faulting in 4 KiB pages takes longer than the reads that fill them.
-    slabs_.push_back({requested_position_, AllocateHugePages(size)});
+    if (spare_slab_.size() != size) spare_slab_ = AllocateHugePages(size);
+    slabs_.push_back({requested_position_, std::exchange(spare_slab_, {})});
   }
   const Slab& slab = slabs_.back();
   const uint64_t offset = requested_position_ - slab.position;
@@ -57,7 +58,9 @@ Buffer RingReader::GetBytes(uint64_t position, uint64_t size) const {
 }
 
 void RingReader::Drop(uint64_t position) {
-  while (slabs_.size() > 1 && slabs_[1].position <= position) slabs_.pop_front();
+  for (; slabs_.size() > 1 && slabs_[1].position <= position; slabs_.pop_front()) {
+    if (slabs_.front().bytes.IsUnique()) spare_slab_ = slabs_.front().bytes;
+  }
 }
 
 }  // namespace walbd

@@ -47,6 +47,7 @@ class RingReader {
   uint64_t ready_position_;
   uint64_t requested_position_;
   std::deque<Slab> slabs_;
+  Buffer spare_slab_;  // Dropped and unreferenced. The kernel need not clear it again.
   std::deque<PendingRead> reads_;
 };
 
