@@ -9,6 +9,7 @@
 #include <ctime>
 #include <deque>
 #include <filesystem>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -50,14 +51,16 @@ class FilteredDevice final : public Device {
   enum class Mode : uint8_t { kWrite, kDrop, kNeverComplete };
 
   FilteredDevice(EventLoop& loop, std::unique_ptr<Device> device, uint64_t block_region_offset,
-                 const Mode& mode)
+                 const Mode& mode, uint64_t& read_bytes)
       : device_(std::move(device)),
         block_region_offset_(block_region_offset),
         mode_(mode),
+        read_bytes_(read_bytes),
         completions_(loop) {}
 
   uint64_t GetSize() const override { return device_->GetSize(); }
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {
+    read_bytes_ += destination.size();
     device_->Read(offset, std::move(destination), std::move(done));
   }
   void Write(uint64_t offset, BufferList data, Durability durability,
@@ -80,6 +83,7 @@ class FilteredDevice final : public Device {
   std::unique_ptr<Device> device_;
   uint64_t block_region_offset_;
   const Mode& mode_;
+  uint64_t& read_bytes_;
   CompletionQueue completions_;
 };
 
@@ -99,6 +103,7 @@ class Benchmark {
                       std::function<std::pair<size_t, uint64_t>(uint64_t)> choose_block);
   Task<> WriteRandomEntries(uint64_t size, double max_fill);
   void CommitDurableEntries();
+  Task<> WaitUntilCompacted();
   Task<> MeasureWrites();
   Task<Status> MeasureRestart();
 
@@ -108,6 +113,7 @@ class Benchmark {
   std::mt19937_64 random_{std::random_device()()};
   Superblock superblock_;
   FilteredDevice::Mode mode_ = FilteredDevice::Mode::kWrite;
+  uint64_t read_bytes_ = 0;
   std::unique_ptr<Store> store_;
   std::vector<ReplicaLog*> logs_;
   std::deque<std::pair<ReplicaLog*, uint64_t>> uncommitted_entries_;
@@ -132,8 +138,8 @@ Task<Status> Benchmark::Format() {
 Task<Status> Benchmark::Open() {
   Result<std::unique_ptr<Device>> file = OpenFileDevice(loop_, options_.path);
   if (!file) co_return std::unexpected(file.error());
-  auto device = std::make_unique<FilteredDevice>(loop_, std::move(*file),
-                                                 superblock_.GetExtentOffset(0), mode_);
+  auto device = std::make_unique<FilteredDevice>(
+      loop_, std::move(*file), superblock_.GetExtentOffset(0), mode_, read_bytes_);
   const StoreOptions store_options;
   Result<std::unique_ptr<Store>> store =
       co_await Store::Open(loop_, std::move(device), store_options);
@@ -191,6 +197,13 @@ Task<> Benchmark::WriteRandomEntries(uint64_t size, double max_fill) {
   });
 }
 
+Task<> Benchmark::WaitUntilCompacted() {
+  for (uint64_t size = 0; size != store_->GetStatistics().metadata_written_bytes;) {
+    size = store_->GetStatistics().metadata_written_bytes;
+    co_await Sleep(loop_, 200ms);
+  }
+}
+
 Task<> Benchmark::MeasureWrites() {
   iteration_seconds_.clear();
   iteration_seconds_.reserve(options_.write_size / kBlockSize);
@@ -223,9 +236,11 @@ Task<Status> Benchmark::MeasureRestart() {
       static_cast<double>(store_->GetStatistics().journal_unflushed_bytes) / kGiB;
   report_["peak_memory_with_full_journal_mib"] = GetPeakMemoryMib();
   store_.reset();
+  read_bytes_ = 0;
   const double start_time = ReadClockSeconds(CLOCK_MONOTONIC);
   Status status = co_await Open();
   report_["restart_seconds"] = ReadClockSeconds(CLOCK_MONOTONIC) - start_time;
+  report_["restart_read_gib"] = static_cast<double>(read_bytes_) / kGiB;
   co_return status;
 }
 
@@ -248,7 +263,10 @@ Task<Status> Benchmark::Run() {
     return std::pair<size_t, uint64_t>(index % logs_.size(), index / logs_.size() * stride);
   };
   co_await WriteEntries(block_count / stride * logs_.size(), entry_blocks, 1, choose_block);
+  // Allocating terabytes in seconds leaves a backlog of first home pages.
+  co_await WaitUntilCompacted();
   co_await WriteRandomEntries(options_.write_size / 2, 1);
+  co_await WaitUntilCompacted();
   co_await MeasureWrites();
   co_return co_await MeasureRestart();
 }
@@ -286,7 +304,8 @@ int RunCommand(int argument_count, char** arguments) {
                "Drop the writes to the block region, so that only metadata needs space");
   app.add_flag("--absent-peer", options.has_absent_peer, "Release no entries");
   CLI11_PARSE(app, argument_count, arguments);
-  const Status status = RunBenchmark(options);
+  // As in a node, the store does not use the main thread, whose arena jemalloc purges eagerly.
+  const Status status = std::async(std::launch::async, RunBenchmark, options).get();
   if (!status) fmt::print(stderr, "walbd_store_bench: {}\n", status.error().message);
   return status ? 0 : 1;
 }

@@ -11,7 +11,7 @@ constexpr size_t kMaxGroupUpdates = 1024;
 // A compaction takes a small share of the device from the flusher.
 constexpr size_t kMaxConcurrentGroups = 8;
 constexpr size_t kGroupsPerSync = 256;
-constexpr uint64_t kWorkPerPage = 128;
+constexpr uint64_t kWorkPerPage = 64;
 constexpr size_t kPrefetchCount = 64;
 
 void Fill(ExtentChecksums& checksums, const ChecksumUpdate& update) {

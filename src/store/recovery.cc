@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <deque>
 #include <functional>
 #include <utility>
 
@@ -12,6 +13,9 @@
 namespace walbd {
 namespace {
 
+// The checksum table's state for this many extents fits the processor's cache.
+constexpr uint32_t kPartitionExtents = 512 * kGroupExtents;
+
 std::unexpected<Error> MakeInconsistencyError(std::string_view what, uint64_t replica_id) {
   return MakeError(ErrorCode::kCorruption, "{} of replica {:016x} is inconsistent", what,
                    replica_id);
@@ -19,13 +23,16 @@ std::unexpected<Error> MakeInconsistencyError(std::string_view what, uint64_t re
 
 class Recovery {
  public:
-  explicit Recovery(StoreCore& core) : core_(core) {}
+  explicit Recovery(StoreCore& core)
+      : core_(core),
+        checksum_updates_(DivideRoundingUp(core.superblock.extent_count, kPartitionExtents)) {}
 
   Task<Result<RecoveryResult>> Run();
 
  private:
   Status ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas);
   Status ApplyReplicaCheckpoint(ReplicaCheckpoint& changes);
+  void ApplyChecksumUpdates();
   Status ClaimExtents();
   Task<Status> LoadSpill(ReplicaRecord& replica);
   Status ApplyBatch(ScannedBatch& scanned, JournalState& state);
@@ -33,7 +40,8 @@ class Recovery {
   Status AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
 
   StoreCore& core_;
-  absl::flat_hash_map<uint64_t, ReplicaRecord*> replicas_;  // Those that are not deleted.
+  absl::flat_hash_map<uint64_t, ReplicaRecord*> replicas_;    // Those that are not deleted.
+  std::vector<std::deque<ChecksumUpdate>> checksum_updates_;  // By partition, each in log order.
 };
 
 Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas) {
@@ -61,9 +69,15 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
         uint32_t{update.index} + update.count > kExtentBlocks) {
       return MakeError(ErrorCode::kCorruption, "a checkpoint has an out-of-range checksum update");
     }
+    checksum_updates_[update.extent / kPartitionExtents].push_back(update);
   }
-  core_.checksums.ApplyAll(checkpoint.checksum_updates);
   return {};
+}
+
+void Recovery::ApplyChecksumUpdates() {
+  for (std::deque<ChecksumUpdate>& partition : checksum_updates_) {
+    for (; !partition.empty(); partition.pop_front()) core_.checksums.Apply(partition.front());
+  }
 }
 
 Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
@@ -228,6 +242,7 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
 Task<Result<RecoveryResult>> Recovery::Run() {
   auto apply_checkpoint = std::bind_front(&Recovery::ApplyCheckpoint, this);
   Status status = co_await core_.checkpoints.Recover(apply_checkpoint);
+  ApplyChecksumUpdates();
   if (status) status = ClaimExtents();
   for (const auto& replica : core_.replicas) {
     if (status) status = co_await LoadSpill(*replica);

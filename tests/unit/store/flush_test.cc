@@ -213,6 +213,22 @@ TEST(FlushTest, S8ManyLargeDiscardsFitTheCheckpointLog) {
   EXPECT_THAT(harness.Read(log, {kDiscardedBlocks, 2000}), Each(2));
 }
 
+TEST(FlushTest, ChecksumUpdatesOfDistantExtentsAreRecoveredInOrder) {
+  constexpr uint64_t kExtentCount = 17000;  // More than one of recovery's partitions.
+  StoreHarness harness({.device_size = 80 * kGiB, .journal_size = 64 * kMiB});
+  ReplicaLog& log = harness.CreateReplica(1, kExtentCount * kExtentBlocks);
+  for (uint64_t index = 0; index < kExtentCount; ++index)
+    log.Commit(harness.Append(log, MakeWrite({index * kExtentBlocks, 1}, 1)));
+  const std::array<uint64_t, 2> blocks = {0, (kExtentCount - 1) * kExtentBlocks};
+  for (const uint64_t tag : {2, 3}) {
+    for (const uint64_t block : blocks) harness.AppendStable(log, MakeWrite({block, 1}, tag));
+    harness.Flush(log);
+  }
+  harness.Restart();
+  for (const uint64_t block : blocks)
+    EXPECT_EQ(harness.Read(harness.GetReplica(1), {block, 2}), (Tags{3, kHoleTag}));
+}
+
 TEST(FlushTest, S11UncommittedTailSurvivesTenWrapsWithoutStallingOthers) {
   constexpr uint64_t kEntryCount = kMaxUnstableBlocks / kMaxEntryBlocks;
   StoreHarness harness;
