@@ -14,7 +14,7 @@ void TombstoneTrimmer::Trim(const Topology& topology, const Survey& survey) {
   };
   // The first pass only lists, so it needs no evidence.
   if (pass_.GetTaskCount() > 0 || metadata_.GetLoop().GetTime() < next_pass_time_ ||
-      (listed_revision_ != 0 && !std::ranges::all_of(topology.GetStores(), has_answered))) {
+      (listed_keys_ && !std::ranges::all_of(topology.GetStores(), has_answered))) {
     return;
   }
   absl::flat_hash_set<uint64_t> stored_volume_ids;
@@ -33,7 +33,7 @@ Task<> TombstoneTrimmer::RunPass(absl::flat_hash_set<uint64_t> stored_volume_ids
   std::vector<Transaction> transactions;
   for (const KeyValue& entry : page->entries) {
     uint64_t volume_id = 0;
-    if (entry.revision > listed_revision_ ||
+    if (!listed_keys_ || !listed_keys_->contains(entry.key) ||
         !absl::SimpleHexAtoi(entry.key.substr(entry.key.rfind('/') + 1), &volume_id) ||
         stored_volume_ids.contains(volume_id)) {
       continue;
@@ -48,7 +48,8 @@ Task<> TombstoneTrimmer::RunPass(absl::flat_hash_set<uint64_t> stored_volume_ids
     if (!revision) co_return;
     metadata_.GetLoop().CountEvent("controller.tombstones_trimmed");
   }
-  listed_revision_ = page->revision;
+  listed_keys_.emplace();
+  for (const KeyValue& entry : page->entries) listed_keys_->insert(entry.key);
   next_pass_time_ = metadata_.GetLoop().GetTime() + retention_;
 }
 

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include "base/task.h"
 #include "controller/survey.h"
@@ -29,9 +31,9 @@ class TombstoneTrimmer {
 
   KeyValueStore& metadata_;
   const Duration retention_;
-  // etcd has no clock. The tombstones up to this revision existed at the last pass, and passes are
-  // at least the retention time apart.
-  Revision listed_revision_ = 0;
+  // The keys at the last pass. Passes are at least the retention time apart. A revision would not
+  // tell a key's age, because it goes back when etcd is restored.
+  std::optional<absl::flat_hash_set<std::string>> listed_keys_;
   TimePoint next_pass_time_;
   TaskGroup pass_;
 };

@@ -122,5 +122,18 @@ TEST_F(CatalogRebuildTest, TombstoneIsTrimmedOnlyWhenOldAndWhenEveryStoreDeniesA
   EXPECT_TRUE(Await(catalog_.HasTombstone(recent.volume_id)).value());
 }
 
+TEST_F(CatalogRebuildTest, TombstoneKeepsItsRetentionAfterTheRevisionWentBack) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(Await(cluster_.metadata.Commit({.mutations = {{"key", "value"}}})));
+  }
+  StartController({.tombstone_retention = 100s});
+  simulation_.RunFor(50s);
+  LoseMetadata();
+  const VolumeLayout layout = Create("vm").value();
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  simulation_.RunFor(99s);
+  EXPECT_TRUE(Await(catalog_.HasTombstone(layout.volume_id)).value());
+}
+
 }  // namespace
 }  // namespace walbd
