@@ -11,8 +11,10 @@ namespace {
 // More than one, so that a lost request does not delay the next call.
 constexpr size_t kMaxRequestsInFlight = 4;
 
+// etcd applies the transaction that exceeds its quota, and then reports kNoSpace.
 bool HasUnknownOutcome(const Result<Revision>& revision) {
-  return !revision && IsTransient(revision.error());
+  return !revision &&
+         (IsTransient(revision.error()) || revision.error().code == ErrorCode::kNoSpace);
 }
 
 }  // namespace

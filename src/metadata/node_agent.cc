@@ -80,11 +80,11 @@ Task<Status> NodeAgent::Stop() {
 
 Task<> NodeAgent::RunPublisher() {
   co_await registration_.WaitUntilRegistered();
-  LeaseId lease_id = registration_.GetLeaseId();
+  uint64_t registration_count = registration_.GetRegistrationCount();
   bool is_failing = false;
   while (true) {
-    if (lease_id != registration_.GetLeaseId()) {
-      lease_id = registration_.GetLeaseId();
+    if (registration_count != registration_.GetRegistrationCount()) {
+      registration_count = registration_.GetRegistrationCount();
       progress_revision_.reset();
       ++update_count_;
     }

@@ -31,8 +31,7 @@ class NodeAgent {
   static constexpr Duration kPublishInterval = 1s;
 
   // `record` has a valid name and lists every store that the node has opened, fewer than
-  // kMaxTransactionSize. The controller
-  // replaces the replicas of a store that is no longer listed.
+  // kMaxTransactionSize. The controller replaces the replicas of a store that is no longer listed.
   NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record);
 
   // Schedules publication, at most once per kPublishInterval, if `progress` is ahead of the last

@@ -54,7 +54,7 @@ Task<Status> Registration::Stop() {
 Task<> Registration::Run() {
   bool is_failing = false;
   while (true) {
-    const Status status = co_await Refresh();
+    const Status status = co_await Refresh(is_failing);
     if (!status && !is_failing) {
       spdlog::warn("cannot refresh {}, retrying: {}", record_key_, status.error().message);
     } else if (status && is_failing) {
@@ -70,21 +70,27 @@ Task<> Registration::Run() {
   }
 }
 
-Task<Status> Registration::Refresh() {
+Task<Status> Registration::Refresh(bool follows_failure) {
   if (lease_id_ == 0) {
     registered_value_.clear();
     const Result<LeaseId> lease_id = co_await store_.GrantLease(kLeaseTimeToLive);
     if (!lease_id) co_return std::unexpected(lease_id.error());
     lease_id_ = *lease_id;
+  } else {
+    const Status renewed = co_await store_.RenewLease(lease_id_);
+    // A restored snapshot keeps the lease, and may have an older record.
+    if (!renewed || (registered_value_ == value_ && !follows_failure)) co_return renewed;
   }
-  if (registered_value_ != value_) co_return co_await WriteRecord();
-  co_return co_await store_.RenewLease(lease_id_);
+  const Status written = co_await WriteRecord();
+  if (written) ++registration_count_;
+  co_return written;
 }
 
 // The comparison keeps a delayed request of an earlier process from overwriting this record.
 Task<Status> Registration::WriteRecord() {
   const Result<KeyValue> entry = co_await store_.Get(record_key_);
   if (!entry) co_return std::unexpected(entry.error());
+  if (registered_value_ == value_ && entry->revision == registered_revision_) co_return Status{};
   if (node_ && entry->revision != 0) {
     const Status is_free = co_await CheckNodeName(store_, *node_, *entry);
     if (!is_free) co_return is_free;
@@ -97,6 +103,7 @@ Task<Status> Registration::WriteRecord() {
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (!revision) co_return std::unexpected(revision.error());
   registered_value_ = value;
+  registered_revision_ = *revision;
   registered_.NotifyAll();
   co_return Status{};
 }

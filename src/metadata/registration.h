@@ -26,8 +26,9 @@ class Registration {
   void UpdateRecord(const NodeRecord& record);
   // Resumes when etcd has the current record.
   Task<> WaitUntilRegistered();
-  // It changes when the process registers again, for example with an etcd that lost its data.
-  LeaseId GetLeaseId() const { return lease_id_; }
+  // Counts the times that the record was written, or checked after a failure. etcd may have lost
+  // its data or been restored from a snapshot before each.
+  uint64_t GetRegistrationCount() const { return registration_count_; }
   // Stops renewing the lease and makes one attempt to revoke it.
   Task<Status> Stop();
 
@@ -36,7 +37,7 @@ class Registration {
                std::string value);
 
   Task<> Run();
-  Task<Status> Refresh();
+  Task<Status> Refresh(bool follows_failure);
   Task<Status> WriteRecord();
 
   KeyValueStore& store_;
@@ -45,6 +46,8 @@ class Registration {
   std::optional<NodeRecord> node_;  // As it was constructed. Absent for a gateway.
   std::string value_;
   std::string registered_value_;  // Empty unless it was written under `lease_id_`.
+  Revision registered_revision_ = 0;
+  uint64_t registration_count_ = 0;
   LeaseId lease_id_ = 0;
   Condition value_changed_;
   Condition registered_;

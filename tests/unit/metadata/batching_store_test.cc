@@ -58,6 +58,14 @@ TEST_F(BatchingStoreTest, AConflictFailsOnlyItsOwnTransaction) {
   EXPECT_EQ(server_.GetEntries().at("1").value, "first");
 }
 
+TEST_F(BatchingStoreTest, BatchThatExceedsTheQuotaIsNotSentAgain) {
+  store_.ExceedQuota();
+  for (const Result<Revision>& revision : CommitAll(MakeCreations(3))) {
+    EXPECT_EQ(revision.error().code, ErrorCode::kNoSpace);
+  }
+  EXPECT_EQ(store_.GetRefusalCount(), 1);
+}
+
 TEST_F(BatchingStoreTest, OneOfTwoCreationsOfAKeyWins) {
   const auto results = CommitAll({MakeCreation("key", "0"), MakeCreation("key", "1")});
   EXPECT_NE(results[0].has_value(), results[1].has_value());

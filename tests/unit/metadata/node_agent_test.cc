@@ -1,5 +1,6 @@
 #include "metadata/node_agent.h"
 
+#include "metadata/keys.h"
 #include "tests/unit/metadata/sample_records.h"
 #include "tests/unit/metadata/simulated_fixture.h"
 
@@ -120,6 +121,34 @@ TEST_F(NodeAgentTest, IdleNodeRepopulatesAnEmptiedEtcd) {
   simulation_.RunFor(30s);
   EXPECT_TRUE(GetNode().is_live);
   EXPECT_EQ(GetProgress(), (StoreProgress{1, 10}));
+}
+
+TEST_F(NodeAgentTest, IdleNodeCorrectsARestoredSnapshotThatHasItsLease) {
+  StartAgent("node0", {1, 10});
+  Transaction restoration;
+  for (const std::string prefix : {keys::kNodePrefix, keys::kProgressPrefix}) {
+    const KeyValue& entry = server_.GetEntries().at(prefix + "node0");
+    restoration.mutations.push_back({entry.key, entry.value});
+  }
+  agent_->UpdateProgress(kStoreId, {1, 20});
+  agent_->ReportStoreFailure(kStoreId, {ErrorCode::kIo, "sync failed"});
+  Await(agent_->WaitUntilPublished());
+
+  ASSERT_TRUE(Await(reliable_store_.Commit(restoration)));
+  server_.SetDown(true);
+  simulation_.RunFor(5s);
+  server_.SetDown(false);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(GetProgress(), (StoreProgress{1, 20}));
+  EXPECT_EQ(GetNode().record.stores.at(0).failure, "sync failed");
+}
+
+TEST_F(NodeAgentTest, LeaseIsRenewedWhileTheRecordCannotBeWritten) {
+  StartAgent("node0", {1, 10});
+  store_.ExceedQuota();
+  agent_->ReportStoreFailure(kStoreId, {ErrorCode::kIo, "sync failed"});
+  simulation_.RunFor(3 * kLeaseTimeToLive);
+  EXPECT_TRUE(GetNode().is_live);
 }
 
 TEST_F(NodeAgentTest, GatewayRecordRemainsAfterStop) {
