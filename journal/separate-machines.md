@@ -26,12 +26,18 @@ The expected trouble did not appear. With 2.5 ms round trips, no timeout of the 
 heartbeats needed a change. A partition, pause, power cut, 50 ms of delay or 10% of loss on one of five
 nodes stalled no steady client for 0.2 s, the shortest stall that was recorded.
 
+## Spreading clients over etcd
+
+Every process used the first endpoint until it failed. At 600 nodes one member had 1,442 descriptors and
+the others under 30. It needed 0.6 cores. Nodes and gateways now start at the CRC32C of their name. A
+random start for every client was built first and dropped: an operator could no longer put a dead member
+last for commands, and a fault test could not know which member a command used. The 600 machines were
+not measured again.
+
 ## Not changed
 
 - A dead or paused etcd member delays an attach by one request timeout, up to 6 s as measured, and a
   command by 2 s. Hedged reads would hide that.
-- Every process uses the first etcd endpoint until it fails. At 600 nodes one member had 1,442
-  descriptors and the others under 30. It needed 0.6 cores.
 - A new leading controller starts `node_down_timeout_seconds` again.
 - With 600 peers, one small message at a time is the worst case for a tunnelled network: a client that
   sends 17,000 writes/s to 48 nodes at depth 256 could not sustain 3,000 requests/s to 600. In the worst

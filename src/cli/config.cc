@@ -4,6 +4,7 @@
 #include <charconv>
 #include <functional>
 
+#include "base/checksum.h"
 #include "cli/toml_reader.h"
 #include "io/address.h"
 #include "metadata/records.h"
@@ -162,6 +163,13 @@ class SectionReader {
   Config& config_;
 };
 
+// Spreads nodes and gateways over etcd's members. Other clients keep the configured order.
+size_t SelectFirstEtcdEndpoint(const Config& config) {
+  if (!config.node && !config.gateway) return 0;
+  const std::string& name = config.node ? config.node->name : config.gateway->name;
+  return ComputeCrc32c({reinterpret_cast<const uint8_t*>(name.data()), name.size()});
+}
+
 }  // namespace
 
 Result<Config> LoadConfig(const fs::path& path) {
@@ -170,6 +178,7 @@ Result<Config> LoadConfig(const fs::path& path) {
   const Status status =
       TomlReader::ReadFile(path, std::bind_front(&SectionReader::ReadRoot, &reader));
   if (!status) return std::unexpected(status.error());
+  config.etcd.first_endpoint_index = SelectFirstEtcdEndpoint(config);
   return config;
 }
 

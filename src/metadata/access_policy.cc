@@ -1,6 +1,5 @@
 #include "metadata/access_policy.h"
 
-#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -91,20 +90,12 @@ std::string GetPolicyKey(const std::vector<Request>& requests) {
 
 }  // namespace
 
-bool MayWriteKey(Role role, std::string_view key) {
-  return kUnrestrictedRoles.Contains(role) ||
-         std::ranges::any_of(kWriteGrants, [&](const WriteGrant& grant) {
-           return grant.role == role && key.starts_with(grant.key_prefix);
-         });
-}
-
 Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options) {
   const std::vector<Request> requests = ListRequests();
   const std::string key = GetPolicyKey(requests);
-  const RangeRequest lookup{.begin_key = key, .end_key = GetPrefixEnd(key)};
-  const Result<RangePage> applied = co_await store.ReadRange(lookup);
+  const Result<KeyValue> applied = co_await store.Get(key);
   if (!applied) co_return std::unexpected(applied.error());
-  if (!applied->entries.empty()) co_return Status();
+  if (applied->revision != 0) co_return Status();
 
   const Result<std::unique_ptr<EtcdTransport>> transport =
       EtcdTransport::Create(store.GetLoop(), options);

@@ -32,9 +32,6 @@ inline constexpr std::array kWriteGrants = {
 
 inline constexpr RoleSet kUnrestrictedRoles = {Role::kAdmin, Role::kController};
 
-// True if etcd lets `role` put or delete `key`.
-bool MayWriteKey(Role role, std::string_view key);
-
 // Creates etcd's users, roles and grants and enables its authentication, unless `store` records
 // that this policy has been applied. It is idempotent, and removes nothing. The process has one of
 // kUnrestrictedRoles, and `store` is a client of the etcd that `options` names.

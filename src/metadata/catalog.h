@@ -44,7 +44,8 @@ class Catalog {
   Task<Result<std::optional<std::string>>> GetLeaderName();
 
   // The following fail with kConflict unless the key is still at `record.revision`. After a lost
-  // reply they read the key to learn whether the change was applied.
+  // reply they read the key to learn whether the change was applied. If another change has
+  // replaced it by then, the result is kConflict too.
 
   // Returns `record` with its new revision. Revision 0 creates it.
   Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record);

@@ -16,6 +16,7 @@ constexpr uint32_t kHeaderRevision = 3;
 constexpr uint32_t kKey = 1;  // Of KeyValue, and of the range, put, delete and watch requests.
 constexpr uint32_t kRangeEnd = 2;
 constexpr uint32_t kRangeLimit = 3;
+constexpr uint32_t kRangeRevision = 4;
 constexpr uint32_t kRangeEntries = 2;
 constexpr uint32_t kRangeHasMore = 3;
 constexpr uint32_t kEntryModRevision = 3;
@@ -39,6 +40,8 @@ constexpr uint32_t kLeaseReplyTimeToLive = 3;
 constexpr uint32_t kWatchCreate = 1;
 constexpr uint32_t kWatchStartRevision = 3;
 constexpr uint32_t kWatchCanceled = 4;
+constexpr uint32_t kWatchCompactRevision = 5;
+constexpr uint32_t kWatchCancelReason = 6;
 constexpr uint32_t kWatchEvents = 11;
 constexpr uint32_t kEventIsDelete = 1;
 constexpr uint32_t kEventEntry = 2;
@@ -109,8 +112,13 @@ struct WatchReply {
 };
 
 Result<WatchReply> ParseWatchReply(const ProtobufView& reply) {
+  if (const Revision revision = reply.GetInteger(field::kWatchCompactRevision)) {
+    return MakeError(ErrorCode::kUnavailable, "the history is compacted up to revision {}",
+                     revision);
+  }
   if (reply.GetInteger(field::kWatchCanceled) != 0) {
-    return MakeError(ErrorCode::kUnavailable, "the watch was canceled or its revision compacted");
+    return MakeError(ErrorCode::kUnavailable, "the watch was canceled: {}",
+                     reply.GetBytes(field::kWatchCancelReason));
   }
   WatchReply parsed{.revision = ParseRevision(reply)};
   for (const ProtobufView& event : reply.GetMessages(field::kWatchEvents)) {
@@ -155,7 +163,8 @@ class EtcdClient final : public KeyValueStore {
     ProtobufBuilder body;
     body.AddBytes(field::kKey, request.begin_key)
         .AddBytes(field::kRangeEnd, request.end_key)
-        .AddInteger(field::kRangeLimit, static_cast<int64_t>(request.max_entry_count));
+        .AddInteger(field::kRangeLimit, static_cast<int64_t>(request.max_entry_count))
+        .AddInteger(field::kRangeRevision, request.revision);
     return Call("KV/Range", body.Build(), ParseRangeReply, Resend::kAlways);
   }
 
@@ -181,7 +190,7 @@ class EtcdClient final : public KeyValueStore {
 
   Task<Result<Revision>> Commit(Transaction transaction) override {
     return Call("KV/Txn", FormatTransaction(transaction).Build(), ParseTransactionReply,
-                Resend::kIfUnsent);
+                Resend::kIfUnprocessed);
   }
 
   Task<Result<LeaseId>> GrantLease(Duration time_to_live) override {

@@ -20,10 +20,19 @@ std::string GetMethodPath(const char* method) { return fmt::format("/etcdserverp
 
 // etcd's gRPC codes do not tell these cases from others.
 Error RefineError(Error error) {
-  if (error.message.contains("space exceeded")) error.code = ErrorCode::kNoSpace;
+  if (error.message.contains("space exceeded")) {
+    error.code = ErrorCode::kNoSpace;
+    error.message += "; run `etcdctl defrag` on each member, then `etcdctl alarm disarm`";
+  }
   if (error.message.contains("already exists")) error.code = ErrorCode::kAlreadyExists;
   if (error.message.contains("auth store is old")) error.code = ErrorCode::kUnavailable;
   return error;
+}
+
+// A member gives these answers before it reads the request.
+bool IsRefusedByMember(const Status& status) {
+  return !status && (status.error().message == "etcdserver: no leader" ||
+                     status.error().message == "etcdserver: rpc not supported for learner");
 }
 
 }  // namespace
@@ -52,6 +61,8 @@ Result<std::unique_ptr<EtcdTransport>> EtcdTransport::Create(EventLoop& loop,
   if (addresses.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "no etcd endpoint is configured");
   }
+  const auto first_index = static_cast<ptrdiff_t>(options.first_endpoint_index % addresses.size());
+  std::ranges::rotate(addresses, addresses.begin() + first_index);
   return std::unique_ptr<EtcdTransport>(
       new EtcdTransport(loop, std::move(addresses), options.request_timeout));
 }
@@ -61,31 +72,31 @@ Task<Result<std::string>> EtcdTransport::Call(const char* method, std::string re
   const size_t max_attempt_count = addresses_.size() + CountUntriedEndpoints();
   for (size_t attempt = 1;; ++attempt) {
     const uint64_t failover_count = failover_count_;
-    bool was_sent = false;
-    Result<std::string> reply = co_await CallOnce(method, request, was_sent);
+    bool may_be_processed = false;
+    Result<std::string> reply = co_await CallOnce(method, request, may_be_processed);
     if (reply) co_return reply;
     const Error error = RefineError(std::move(reply.error()));
-    const bool is_endpoint_faulty = IsTransient(error) || !was_sent;
+    const bool is_endpoint_faulty = IsTransient(error) || !may_be_processed;
     if (is_endpoint_faulty) FailOver(failover_count);
     if (!is_endpoint_faulty || attempt == max_attempt_count ||
-        (resend == Resend::kIfUnsent && was_sent)) {
+        (resend == Resend::kIfUnprocessed && may_be_processed)) {
       co_return std::unexpected(AddEndpoint(failover_count, error));
     }
   }
 }
 
 Task<Result<std::string>> EtcdTransport::CallOnce(const char* method, const std::string& request,
-                                                  bool& was_sent) {
+                                                  bool& may_be_processed) {
   const TimePoint deadline = loop_.GetTime() + request_timeout_;
   const std::shared_ptr<GrpcConnection> connection = GetConnection();
   const Status ready = co_await connection->WaitUntilReady(GetConnectTimeout());
   if (!ready) co_return std::unexpected(ready.error());
   GrpcCall call(*connection, GetMethodPath(method), request);
-  was_sent = !call.GetStatus();
   while (!call.GetStatus() && loop_.GetTime() < deadline) {
     co_await call.WaitForProgress(deadline - loop_.GetTime());
   }
   const std::optional<Status>& status = call.GetStatus();
+  may_be_processed = !call.IsRefused() && !(status && IsRefusedByMember(*status));
   if (!status) {
     co_return MakeError(ErrorCode::kTimeout, "no reply within {} ms", request_timeout_ / 1ms);
   }
@@ -111,6 +122,9 @@ Task<Error> EtcdTransport::CallStreaming(const char* method, std::string request
       const Status handled = on_message(*message);
       if (!handled) co_return AddEndpoint(failover_count, handled.error());
     }
+  }
+  if (const Status status = call.GetStatus().value_or(Status()); !status) {
+    co_return AddEndpoint(failover_count, status.error());
   }
   co_return AddEndpoint(failover_count, {ErrorCode::kUnavailable, "the watch lost its connection"});
 }

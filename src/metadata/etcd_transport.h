@@ -19,6 +19,7 @@ class GrpcConnection;
 struct EtcdOptions {
   std::vector<std::string> endpoints;  // "https://HOST:PORT".
   Duration request_timeout = 5s;       // For each endpoint that a request tries.
+  size_t first_endpoint_index = 0;     // Modulo the number of endpoints.
 };
 
 // Returns the "HOST:PORT" of an endpoint.
@@ -29,7 +30,8 @@ Result<std::string> ParseEtcdEndpoint(std::string_view endpoint);
 // when one fails. Errors name the endpoint. It outlives its calls.
 class EtcdTransport {
  public:
-  enum class Resend : uint8_t { kAlways, kIfUnsent };
+  // kIfUnprocessed requires proof that no server has acted on the request.
+  enum class Resend : uint8_t { kAlways, kIfUnprocessed };
   // An error ends the call.
   using MessageHandler = std::function<Status(const std::string&)>;
 
@@ -51,7 +53,7 @@ class EtcdTransport {
   // Returns the connection to the endpoint in use. It may still be connecting.
   std::shared_ptr<GrpcConnection> GetConnection();
   Task<Result<std::string>> CallOnce(const char* method, const std::string& request,
-                                     bool& was_sent);
+                                     bool& may_be_processed);
   // Counts the endpoints that the transport has never left, if it has a choice.
   size_t CountUntriedEndpoints() const;
   Duration GetConnectTimeout() const;

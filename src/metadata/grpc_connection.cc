@@ -105,7 +105,10 @@ int GrpcConnection::OnData(nghttp2_session* /*session*/, uint8_t /*flags*/, int3
 
 int GrpcConnection::OnStreamClosed(nghttp2_session* /*session*/, int32_t stream_id,
                                    uint32_t error_code, void* self) {
-  if (GrpcCall* call = FindCall(self, stream_id)) call->Finish(call->GetTrailerStatus(error_code));
+  if (GrpcCall* call = FindCall(self, stream_id)) {
+    call->is_refused_ = error_code == NGHTTP2_REFUSED_STREAM;
+    call->Finish(call->GetTrailerStatus(error_code));
+  }
   return 0;
 }
 
@@ -176,6 +179,7 @@ GrpcCall::GrpcCall(GrpcConnection& connection, const std::string& method, std::s
                                         headers.size(), &body, nullptr);
   }
   if (stream_id_ < 0) {
+    is_refused_ = true;
     Finish(MakeError(ErrorCode::kUnavailable, "the connection accepts no more requests"));
     return;
   }

@@ -83,6 +83,8 @@ class GrpcCall {
   std::optional<std::string> TakeMessage();
   // Set when the call has ended.
   const std::optional<Status>& GetStatus() const { return status_; }
+  // True if it has ended without reaching the server's application, as after a GOAWAY frame.
+  bool IsRefused() const { return is_refused_; }
 
  private:
   friend class GrpcConnection;
@@ -99,6 +101,7 @@ class GrpcCall {
   std::optional<int> grpc_code_;
   std::string grpc_message_;
   std::optional<Status> status_;
+  bool is_refused_ = false;
   Condition progress_;
 };
 

@@ -34,6 +34,7 @@ Task<Result<RangePage>> KeyValueStore::ReadPrefix(std::string prefix) {
   Result<RangePage> result = co_await ReadRange(request);
   while (result && result->has_more && !result->entries.empty()) {
     request.begin_key = result->entries.back().key + '\0';
+    request.revision = result->revision;
     Result<RangePage> page = co_await ReadRange(request);
     if (!page) co_return page;
     std::ranges::move(page->entries, std::back_inserter(result->entries));

@@ -31,6 +31,7 @@ struct RangeRequest {
   std::string begin_key;
   std::string end_key;  // Exclusive.
   uint32_t max_entry_count = 1;
+  Revision revision = 0;  // 0 is the current one. One that is no longer kept is kUnavailable.
 };
 
 struct RangePage {
@@ -69,8 +70,8 @@ struct WatchEvent {
 using WatchHandler = std::move_only_function<void(const WatchEvent&)>;
 
 // A linearizable key-value store, used from one event loop. It outlives the tasks that it returns.
-// Every operation but Watch ends within a timeout. After kUnavailable or kTimeout, the operation
-// may have taken effect, or may still take effect.
+// Every operation but Watch ends within a timeout. After kUnavailable, kTimeout or kNoSpace, the
+// operation may have taken effect, or may still take effect.
 class KeyValueStore {
  public:
   virtual ~KeyValueStore() = default;
@@ -96,8 +97,8 @@ class KeyValueStore {
   virtual Task<Result<KeyValue>> Get(std::string key);
   // Returns what Get would for each of at most kMaxTransactionSize keys, in their order.
   virtual Task<Result<std::vector<KeyValue>>> ReadKeys(std::vector<std::string> keys);
-  // Reads every key that starts with `prefix`, page by page. Each entry is at least as new as the
-  // returned revision.
+  // Reads every key that starts with `prefix`, page by page. All pages are of the returned
+  // revision.
   Task<Result<RangePage>> ReadPrefix(std::string prefix);
 };
 

@@ -4,7 +4,8 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB
 
-ETCD_MEMBERS = ("etcd0", "etcd1", "etcd2")
+# In the order in which the gateway uses them. The name "gateway0" selects the first.
+ETCD_MEMBERS = ("etcd2", "etcd0", "etcd1")
 
 
 @pytest.fixture

@@ -15,6 +15,13 @@ std::unexpected<Error> MakeLeaseError(LeaseId lease_id) {
 
 }  // namespace
 
+bool MayWriteKey(Role role, std::string_view key) {
+  return kUnrestrictedRoles.Contains(role) ||
+         std::ranges::any_of(kWriteGrants, [&](const WriteGrant& grant) {
+           return grant.role == role && key.starts_with(grant.key_prefix);
+         });
+}
+
 void MemoryKeyValueServer::SetDown(bool is_down) {
   if (is_down_ == is_down) return;
   is_down_ = is_down;
@@ -50,7 +57,17 @@ Task<> MemoryKeyValueServer::RunAfter(Duration delay, Callback<> action) {
   action();
 }
 
-RangePage MemoryKeyValueServer::ReadRange(const RangeRequest& request) const {
+// It keeps no old values, so it reports a revision as compacted once the range has changed.
+Result<RangePage> MemoryKeyValueServer::ReadRange(const RangeRequest& request) const {
+  const auto is_later_change = [&](const WatchEvent& event) {
+    return event.revision > request.revision && event.key >= request.begin_key &&
+           event.key < request.end_key;
+  };
+  if (request.revision != 0 &&
+      (request.revision < compacted_revision_ || request.revision > revision_ ||
+       std::ranges::any_of(history_, is_later_change))) {
+    return MakeError(ErrorCode::kUnavailable, "etcd: revision {} is compacted", request.revision);
+  }
   RangePage page{.revision = revision_};
   for (auto entry = entries_.lower_bound(request.begin_key);
        entry != entries_.end() && entry->first < request.end_key && !page.has_more; ++entry) {

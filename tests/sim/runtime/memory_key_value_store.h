@@ -7,12 +7,16 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "io/event_loop.h"
 #include "metadata/key_value_store.h"
 
 namespace walbd {
+
+// True if the access policy lets `role` put or delete `key`.
+bool MayWriteKey(Role role, std::string_view key);
 
 // It outlives its clients. `loop` delivers requests and expires leases, and is never paused.
 class MemoryKeyValueServer {
@@ -40,7 +44,7 @@ class MemoryKeyValueServer {
   };
 
   Task<> RunAfter(Duration delay, Callback<> action);
-  RangePage ReadRange(const RangeRequest& request) const;
+  Result<RangePage> ReadRange(const RangeRequest& request) const;
   Result<Revision> Commit(const Transaction& transaction);
   LeaseId GrantLease(Duration time_to_live);
   Status RenewLease(LeaseId lease_id);

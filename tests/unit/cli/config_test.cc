@@ -115,5 +115,15 @@ TEST_F(ConfigTest, UnreadableFileNamesTheCause) {
   EXPECT_THAT(GetErrorMessage(LoadText(std::string(2 * kMiB, '#'))), HasSubstr("larger than"));
 }
 
+TEST_F(ConfigTest, NodesAreSpreadOverEtcdMembers) {
+  std::vector<int> node_counts(3);
+  for (int index = 0; index < 60; ++index) {
+    const Result<Config> config =
+        LoadText(absl::StrReplaceAll(kValidConfig, {{"node0", fmt::format("node{}", index)}}));
+    ++node_counts[config.value().etcd.first_endpoint_index % node_counts.size()];
+  }
+  EXPECT_THAT(node_counts, testing::Each(testing::Ge(10)));
+}
+
 }  // namespace
 }  // namespace walbd

@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <array>
 #include <csignal>
 
 #include "metadata/access_policy.h"
 #include "metadata/protobuf.h"
+#include "tests/sim/runtime/memory_key_value_store.h"
+#include "tests/unit/io/recording_handler.h"
 #include "tests/unit/metadata/etcd_server.h"
 #include "tests/unit/metadata/real_time_fixture.h"
 
@@ -14,11 +17,9 @@ using testing::HasSubstr;
 
 class EtcdClientTest : public RealTimeFixture {
  protected:
-  void Compact(const std::string& endpoint, Revision revision) {
+  void CallMethod(const std::string& endpoint, const char* method, ProtobufBuilder request) {
     const auto transport = EtcdTransport::Create(*loop_, {{endpoint}, 60s}).value();
-    ASSERT_TRUE(
-        Await(transport->Call("KV/Compact", ProtobufBuilder().AddInteger(1, revision).Build(),
-                              EtcdTransport::Resend::kAlways)));
+    ASSERT_TRUE(Await(transport->Call(method, request.Build(), EtcdTransport::Resend::kAlways)));
   }
 
   Task<> PutAndCount(std::string key, int& success_count) {
@@ -26,6 +27,11 @@ class EtcdClientTest : public RealTimeFixture {
     transaction.mutations.push_back({std::move(key), "value"});
     const Result<Revision> revision = co_await store_->Commit(std::move(transaction));
     success_count += revision ? 1 : 0;
+  }
+
+  Task<> PutRepeatedly(std::string key) {
+    int success_count = 0;
+    while (true) co_await PutAndCount(key, success_count);
   }
 
   bool WaitForWatchError() {
@@ -84,6 +90,8 @@ TEST_F(EtcdClientTest, AccessPolicyAgreesWithMayWriteKey) {
       EXPECT_TRUE(written || written.error().code == ErrorCode::kPermissionDenied);
     }
   }
+  Await(RecordEvents(keys::kRootPrefix, 1));
+  EXPECT_THAT(watch_error_->message, HasSubstr("permission denied"));
 }
 
 TEST_F(EtcdClientTest, ReadKeysReturnsAbsentKeysInOrder) {
@@ -102,6 +110,68 @@ TEST_F(EtcdClientTest, UnsentTransactionMovesToTheNextEndpoint) {
                                      .request_timeout = 60s})
                .value();
   EXPECT_TRUE(Put("key", "value"));
+}
+
+TEST_F(EtcdClientTest, EndpointsAreTriedInARingFromTheFirstIndex) {
+  TestAuthority().AssumeRole(Role::kAdmin);
+  const EtcdOptions options = {.endpoints = {ReserveLoopbackUrl(), ReserveLoopbackUrl()},
+                               .first_endpoint_index = 3};
+  store_ = CreateEtcdClient(*loop_, options).value();
+  // The error names the endpoint that was tried last.
+  EXPECT_THAT(Put("key", "value").error().message,
+              HasSubstr(ParseEtcdEndpoint(options.endpoints[0]).value()));
+}
+
+TEST_F(EtcdClientTest, TransactionThatGoAwayExcludesMovesToTheNextEndpoint) {
+  EtcdServer etcd;
+  ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}});
+  etcd.GetAuthority().AssumeRole(Role::kEtcd);
+  static constexpr std::array<uint8_t, 9> kSettingsFrame = {0, 0, 0, 4};
+  static constexpr std::array<uint8_t, 17> kGoAwayFrame = {0, 0, 8, 7};  // Its last stream id is 0.
+  RecordingHandler server;
+  server.on_receive = [&](const Buffer& data) -> StreamHandler::Consumption {
+    if (std::ranges::search(data.span(), std::string_view("payload")).empty()) return {};
+    server.stream->Send(Buffer::CopyFrom(kGoAwayFrame));
+    return {data.size(), 0};
+  };
+  const std::string endpoint = ReserveLoopbackUrl();
+  const auto listener =
+      loop_->Listen(ParseEtcdEndpoint(endpoint).value(), [&](std::unique_ptr<Stream> stream) {
+        server.error.reset();
+        server.Attach(std::move(stream));
+        server.stream->Authenticate({true, {Role::kEtcd}, "h2"});
+        server.stream->Send(Buffer::CopyFrom(kSettingsFrame));
+      });
+  store_ = CreateEtcdClient(*loop_, {{endpoint, etcd.GetEndpoint()}, 60s}).value();
+  EXPECT_TRUE(Put("key", "payload"));
+}
+
+TEST_F(EtcdClientTest, MemberWithoutALeaderEndsTheWatchAndPassesOnATransaction) {
+  const EtcdServer isolated;
+  ConnectToEtcd({.endpoints = {isolated.GetEndpoint()}, .request_timeout = 60s});
+  tasks_.Spawn(RecordEvents("p/", 1));
+  ASSERT_TRUE(Put("p/a", "value") && PollUntil([this] { return !events_.empty(); }));
+  // A second member that never starts takes the quorum away.
+  CallMethod(isolated.GetEndpoint(), "Cluster/MemberAdd",
+             ProtobufBuilder().AddBytes(1, ReserveLoopbackUrl()));
+  ASSERT_TRUE(WaitForWatchError());
+  EXPECT_THAT(watch_error_->message, HasSubstr("no leader"));
+
+  const std::string next_endpoint = ReserveLoopbackUrl();
+  store_ = CreateEtcdClient(*loop_, {{isolated.GetEndpoint(), next_endpoint}, 60s}).value();
+  EXPECT_THAT(Put("key", "value").error().message,
+              HasSubstr(ParseEtcdEndpoint(next_endpoint).value()));
+}
+
+TEST_F(EtcdClientTest, ReadPrefixReturnsOneRevisionDespiteConcurrentWrites) {
+  const EtcdServer etcd;
+  ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}, .request_timeout = 60s});
+  PutNumberedKeys("p/", 70 * kMaxTransactionSize);
+  tasks_.Spawn(PutRepeatedly("p/last"));
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    const RangePage page = Await(store_->ReadPrefix("p/")).value();
+    EXPECT_LE(page.entries.back().revision, page.revision);
+  }
 }
 
 TEST_F(EtcdClientTest, PausedServerTimesOutAndEndsTheWatch) {
@@ -132,7 +202,7 @@ TEST_F(EtcdClientTest, WatchFromACompactedOrFutureRevisionFails) {
   ConnectToEtcd({.endpoints = {etcd.GetEndpoint()}, .request_timeout = 60s});
   const Revision revision = Put("p/a", "1").value();
   ASSERT_TRUE(Put("p/a", "2") && Put("p/a", "3"));
-  Compact(etcd.GetEndpoint(), revision + 2);
+  CallMethod(etcd.GetEndpoint(), "KV/Compact", ProtobufBuilder().AddInteger(1, revision + 2));
   Await(RecordEvents("p/", revision));
   EXPECT_THAT(watch_error_->message, HasSubstr("compacted"));
   Await(RecordEvents("p/", revision + 100));

@@ -58,12 +58,7 @@ TEST_P(KeyValueStoreTest, TransactionAppliesAllMutationsOrNone) {
 TEST_P(KeyValueStoreTest, ReadPrefixSpansPagesAndExcludesNeighbors) {
   constexpr size_t kKeyCount = 70 * kMaxTransactionSize;
   ASSERT_TRUE(Put("p", "before") && Put("p0", "after"));
-  Transaction transaction;
-  for (size_t index = 0; index < kKeyCount; ++index) {
-    transaction.mutations.push_back({fmt::format("p/{:05}", index), "value"});
-    if (transaction.mutations.size() < kMaxTransactionSize) continue;
-    ASSERT_TRUE(Await(store_->Commit(std::exchange(transaction, {}))));
-  }
+  PutNumberedKeys("p/", kKeyCount);
   const RangePage page = Await(store_->ReadPrefix("p/")).value();
   ASSERT_EQ(page.entries.size(), kKeyCount);
   for (size_t index = 0; index < kKeyCount; ++index) {

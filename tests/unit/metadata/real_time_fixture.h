@@ -43,6 +43,16 @@ class RealTimeFixture : public testing::Test {
     return Await(store_->Commit({.mutations = {{key, value, lease_id}}}));
   }
 
+  // `key_count` is a multiple of kMaxTransactionSize.
+  void PutNumberedKeys(const std::string& prefix, size_t key_count) {
+    Transaction transaction;
+    for (size_t index = 0; index < key_count; ++index) {
+      transaction.mutations.push_back({fmt::format("{}{:05}", prefix, index), "value"});
+      if (transaction.mutations.size() < kMaxTransactionSize) continue;
+      ASSERT_TRUE(Await(store_->Commit(std::exchange(transaction, {}))));
+    }
+  }
+
   KeyValue Get(const std::string& key) { return Await(store_->Get(key)).value(); }
 
   // Appends the events to `events_`, and stores the watch's end in `watch_error_`.
