@@ -7,8 +7,8 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "io/concurrency.h"
 #include "metadata/batching_store.h"
-#include "metadata/concurrency.h"
 #include "metadata/keys.h"
 
 namespace walbd {

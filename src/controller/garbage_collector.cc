@@ -9,7 +9,7 @@
 #include "controller/member_requests.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -1,6 +1,6 @@
 #include "controller/member_requests.h"
 
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -9,8 +9,8 @@
 
 #include "controller/member_requests.h"
 #include "controller/placement.h"
+#include "io/concurrency.h"
 #include "metadata/batching_store.h"
-#include "metadata/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"
 

@@ -12,7 +12,7 @@
 #include "cli/files.h"
 #include "cli/top/frame.h"
 #include "controller/topology.h"
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -11,7 +11,7 @@
 #include "cli/volume/progress_bar.h"
 #include "cli/volume/settings_options.h"
 #include "controller/assessment.h"
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 
 namespace walbd {
 namespace {

@@ -1,6 +1,6 @@
 // What an operator sees while nothing is wrong.
 
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {

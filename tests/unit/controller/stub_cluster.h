@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "controller/controller.h"
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 #include "tests/sim/runtime/memory_key_value_store.h"
 #include "tests/sim/runtime/simulation.h"
 #include "tests/unit/controller/stub_store.h"

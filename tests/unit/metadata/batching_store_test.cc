@@ -1,6 +1,6 @@
 #include "metadata/batching_store.h"
 
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 #include "tests/unit/metadata/simulated_fixture.h"
 
 namespace walbd {

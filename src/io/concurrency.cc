@@ -1,4 +1,4 @@
-#include "metadata/concurrency.h"
+#include "io/concurrency.h"
 
 #include <algorithm>
 
