@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import re
+import shutil
 import signal
 import sys
 import threading
@@ -21,10 +22,11 @@ from harness.processes import start_child, stop_child
 
 pytestmark = pytest.mark.root
 
-NODES = [f"node{index}" for index in range(5)]
-FUSE_NODES, TMPFS_NODES = NODES[:2], NODES[2:]
+FUSE_NODES = ["node0", "node1"]  # The other nodes' stores are on tmpfs.
 GATEWAYS = ["gateway0", "gateway1"]
+ETCD_MEMBERS = ["etcd0", "etcd1", "etcd2"]
 VOLUME_COUNT = 8
+FUSE_VOLUME_IOPS = 500  # A rate per volume that a store on FUSE sustains.
 ROUND_SECONDS = 20
 CONCURRENT_FAULT_COUNT = 3
 # On both sides of the timeouts of hedged reads, connections, attaches and leases.
@@ -39,19 +41,22 @@ class FaultInjector:
     One round damages the disk of one node at most, because walbd survives the loss of only one.
     """
 
-    def __init__(self, cluster, network, disks, directory):
+    def __init__(self, cluster, nodes, network, disks, directory):
+        self.nodes = nodes
         self.fault_counts = Counter()
         self._cluster, self._network, self._disks = cluster, network, disks
         self._directory = directory
         self._locks = {name: threading.Lock() for name in [*cluster.list_processes(), "network"]}
         self._damaged_node = None
 
-    def run_round(self, *, with_disk_damage):
-        self._damaged_node = random.choice(NODES)
+    def run_round(self, damage):
+        self._damaged_node = random.choice(self.nodes)
         faults = [self._cut_power, self._pause, self._partition] * 3 + [
             self._stop, self._cut_power_of_role, self._reset_connections, self._slow_disks,
             self._fill_file_systems]
-        if with_disk_damage:
+        if damage == "etcd":
+            faults.append(self._restore_etcd_backup)
+        elif damage == "disks":
             faults += [self._erase_disk, self._restore_old_disk, self._corrupt_disk,
                        self._fail_sync]
         deadline = time.monotonic() + ROUND_SECONDS
@@ -93,7 +98,7 @@ class FaultInjector:
             time.sleep(random.uniform(0, 1))
 
     def _choose_processes(self):
-        candidates = self._cluster.list_processes() + NODES + GATEWAYS
+        candidates = self._cluster.list_processes() + self.nodes + GATEWAYS
         return sorted(set(random.choices(candidates, k=random.choice([1, 1, 1, 2, 3]))))
 
     def _kill(self, names):
@@ -130,9 +135,24 @@ class FaultInjector:
 
         return self._cut_power([self._damaged_node], corrupt_blocks)
 
+    def _restore_etcd_backup(self):
+        """Takes a backup if there is none."""
+        yield ETCD_MEMBERS
+        self._kill(ETCD_MEMBERS)
+        for name in ETCD_MEMBERS:
+            data, backup = self._cluster.directory / name / "data", self._directory / name
+            if backup.exists():
+                shutil.rmtree(data)
+                backup.rename(data)
+            else:
+                shutil.copytree(data, backup)
+        yield
+        self._cluster.start(*ETCD_MEMBERS, wait=False)
+
     def _fail_sync(self):
         node = random.choice(FUSE_NODES)
         yield [node]
+        self._cluster.allow_exit(node)  # A node exits if its only disk fails while it starts.
         self._disks[node].send_command("fail", random.choice(["write", "sync"]))
         yield
         self._kill([node])
@@ -179,7 +199,8 @@ class FaultInjector:
             self._disks[node].send_command("delay", 0)
 
     def _fill_file_systems(self):
-        nodes = random.sample(TMPFS_NODES, random.randint(1, len(TMPFS_NODES)))
+        nodes = self.nodes[len(FUSE_NODES):]
+        nodes = random.sample(nodes, random.randint(1, len(nodes)))
         yield nodes
         for node in nodes:
             fill_file_system(self._directory / node / "filler")
@@ -194,27 +215,31 @@ def soak_seconds(request):
 
 
 @pytest.fixture
-def injector(soak_seconds, new_cluster, directory, resources, mount_power_cut_fs):
-    new_cluster.configure(nodes=len(NODES), gateways=len(GATEWAYS), etcd_members=3, controllers=2,
-                          journal_size=random.choice([4, 16, 64]) * MIB, store_size="2G",
+def injector(soak_seconds, new_cluster, directory, resources, mount_power_cut_fs, node_count):
+    nodes = [f"node{index}" for index in range(node_count)]
+    # Three nodes have no room for the replacements of all of a store's replicas.
+    store_size = "640M" if node_count == 3 else "2G"
+    new_cluster.configure(nodes=node_count, gateways=len(GATEWAYS), etcd_members=3, controllers=2,
+                          journal_size=random.choice([4, 16, 64]) * MIB, store_size=store_size,
                           scrub_bytes_per_second="32M", scrub_interval_seconds=1,
                           resync_bytes_per_second=random.choice(["32M", "400M"]))
     for name in ("controller0", "controller1"):
         with new_cluster.edit_config(name) as config:
             config["controller"].update(node_down_timeout_seconds=5, rebalance_delay_seconds=3)
     disks = {node: mount_power_cut_fs(node) for node in FUSE_NODES}
-    for node in NODES:
+    for node in nodes:
         mount_point = disks[node].mount_point if node in disks else resources.enter_context(
             mount_tmpfs(directory / node, 1024 * MIB))
         new_cluster.set_store_path(node, mount_point / "store.img")
     network = resources.enter_context(contextlib.closing(Network()))
     network.start_cluster(new_cluster, ("node", "gateway", "controller"))
-    return FaultInjector(new_cluster, network, disks, directory)
+    return FaultInjector(new_cluster, nodes, network, disks, directory)
 
 
-@pytest.mark.parametrize("with_disk_damage", [False, True], ids=["intact_disks", "damaged_disks"])
+@pytest.mark.parametrize("damage, node_count",
+                         [("none", 5), ("disks", 5), ("disks", 3), ("etcd", 5)])
 def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory, soak_seconds,
-                                                request, with_disk_damage):
+                                                request, damage):
     def is_healthy():
         assert check.poll() is None, "check_deployment.py exited"
         result = cluster.run("status", "--json", check=False)
@@ -224,7 +249,12 @@ def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory
         store_states = [store["state"] for node in status["nodes"] for store in node["stores"]]
         volume_states = [volume["health"] for volume in status["volumes"]
                          if not volume["name"].endswith("scratch")]
-        return store_states == ["up"] * len(NODES) and volume_states == ["ok"] * VOLUME_COUNT
+        return (store_states == ["up"] * len(injector.nodes)
+                and volume_states == ["ok"] * VOLUME_COUNT)
+
+    def limit_volumes(iops):
+        return all(cluster.run("volume", "set", f"check-{index}", "--iops", iops,
+                               check=False).returncode == 0 for index in range(VOLUME_COUNT))
 
     cluster = new_cluster
     print("directory:", directory)
@@ -238,20 +268,26 @@ def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory
         "--duration", 10 * soak_seconds + 3600, *(f"--uri={uri}" for uri in uris)])
     request.addfinalizer(lambda: stop_child(check))
     cluster.wait_until(is_healthy, "the volumes exist")
-    for node in NODES:
+    for node in injector.nodes:
         injector.save_disk(node)
     deadline = time.monotonic() + soak_seconds
     while time.monotonic() < deadline:
         time.sleep(3)  # Nodes publish progress beyond the saved disks.
-        injector.run_round(with_disk_damage=with_disk_damage)
+        injector.run_round(damage)
         start_time = time.monotonic()
-        cluster.wait_until(is_healthy, "every volume has three current replicas")
+        cluster.wait_until(lambda: is_healthy() or time.monotonic() > start_time + ROUND_SECONDS,
+                           "the cluster has had time to recover under full load")
+        if time.monotonic() > start_time + ROUND_SECONDS:
+            # A disk that is far slower than its peers stays behind while the load exceeds its rate.
+            cluster.wait_until(lambda: limit_volumes(FUSE_VOLUME_IOPS) and is_healthy(),
+                               "every volume has three current replicas")
+            cluster.wait_until(lambda: limit_volumes(0), "the rate limits are removed")
         print(time.strftime("%T"), f"healthy after {time.monotonic() - start_time:.1f} s")
-        injector.save_disk(random.choice(NODES))
+        injector.save_disk(random.choice(injector.nodes))
     print(json.dumps({"fault_counts": injector.fault_counts}), flush=True)
     check.send_signal(signal.SIGUSR1)
     assert check.wait() == 0
-    if not with_disk_damage:
-        for node in NODES:
+    if damage != "disks":
+        for node in injector.nodes:
             damage = DAMAGE_PATTERN.search(cluster.read_log(node))
             assert not damage, f"{node} reported damage on an intact disk: {damage[0]}"

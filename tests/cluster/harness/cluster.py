@@ -100,8 +100,8 @@ class Cluster:
     def stop(self, *names: str) -> None:
         """Stops processes cleanly."""
         self.check_processes()
+        self.allow_exit(*names)
         for name in names:
-            self._processes[name].is_exit_expected = True
             self.run_dev("stop", name)
             assert self._processes.pop(name).has_exited(TIMEOUT_SECONDS), f"{name} did not stop"
 
@@ -109,10 +109,13 @@ class Cluster:
         """Kills processes together: none of them sees another one exit."""
         self.check_processes()
         self.pause(*names)
-        for name in names:
-            self._processes[name].is_exit_expected = True
+        self.allow_exit(*names)
         self._send_signal(signal.SIGKILL, names)
         self.wait_for_exit(*names)
+
+    def allow_exit(self, *names: str) -> None:
+        for name in names:
+            self._processes[name].is_exit_expected = True
 
     def wait_for_exit(self, *names: str) -> None:
         for name in names:
