@@ -84,7 +84,14 @@ Task<Status> ClusterClient::JoinCluster() {
 }
 
 Task<Status> ClusterClient::ApplyAccessPolicy() {
-  return walbd::ApplyAccessPolicy(*metadata_, config_.etcd);
+  // The policy of a later release must not be replaced.
+  Catalog catalog(*metadata_);
+  const Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
+  if (!cluster_id &&
+      (cluster_id.error().code == ErrorCode::kUnsupported || IsTransient(cluster_id.error()))) {
+    co_return std::unexpected(cluster_id.error());
+  }
+  co_return co_await walbd::ApplyAccessPolicy(*metadata_, config_.etcd);
 }
 
 // The id is recorded last, so no node or gateway starts while etcd admits every certificate.

@@ -31,6 +31,16 @@ void ApplyRecord(const WatchEvent& event, const std::string& name, Records& reco
   }
 }
 
+// The stores of a skipped node would appear lost, and their replicas would be replaced at once.
+Status CheckNodeRecordVersions(const RangePage& page) {
+  for (const KeyValue& entry : page.entries) {
+    if (!entry.key.starts_with(keys::kNodePrefix)) continue;
+    const Result<NodeRecord> node = DecodeRecord<NodeRecord>(entry);
+    if (!node && node.error().code == ErrorCode::kUnsupported) return std::unexpected(node.error());
+  }
+  return {};
+}
+
 }  // namespace
 
 CatalogCache::CatalogCache(EventLoop& loop, KeyValueStore& store,
@@ -73,6 +83,10 @@ Task<Error> CatalogCache::LoadAndWatch() {
   {
     Result<RangePage> page = co_await store_.ReadPrefix(keys::kCatalogPrefix);
     if (!page) co_return page.error();
+    if (const Status supported = CheckNodeRecordVersions(*page); !supported) {
+      spdlog::error("repairs are suspended: {}", supported.error().message);
+      co_return supported.error();
+    }
     nodes_.clear();
     live_node_names_.clear();
     node_modes_ = {};

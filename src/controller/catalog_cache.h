@@ -17,7 +17,8 @@
 namespace walbd {
 
 // A copy of the node and volume records: one read, then a watch. It may lag behind etcd, which the
-// compare-and-swap of every change tolerates. It skips records that it cannot decode.
+// compare-and-swap of every change tolerates. It skips records that it cannot decode, but does not
+// load while a node record has a newer version.
 class CatalogCache {
  public:
   // `on_nodes_changed` runs when a node registers, changes its record or mode, or loses its lease.

@@ -94,6 +94,11 @@ Task<Status> Registration::WriteRecord() {
   if (node_ && entry->revision != 0) {
     const Status is_free = co_await CheckNodeName(store_, *node_, *entry);
     if (!is_free) co_return is_free;
+  } else if (entry->revision != 0) {
+    const Result<GatewayRecord> previous = DecodeRecord<GatewayRecord>(*entry);
+    if (!previous && previous.error().code == ErrorCode::kUnsupported) {
+      co_return std::unexpected(previous.error());
+    }
   }
   const std::string value = value_;
   Transaction transaction;

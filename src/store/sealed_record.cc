@@ -24,9 +24,9 @@ std::optional<Envelope> PeekEnvelope(ByteSpan bytes, uint64_t magic, uint64_t ma
   return envelope;
 }
 
-std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic) {
+std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic, uint32_t version) {
   const std::optional<Envelope> envelope = PeekEnvelope(bytes, magic, bytes.size());
-  if (!envelope || envelope->version != kDiskFormatVersion ||
+  if (!envelope || envelope->version != version ||
       envelope->checksum != ComputeRecordChecksum(bytes, envelope->body_size)) {
     return std::nullopt;
   }

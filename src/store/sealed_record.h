@@ -29,7 +29,8 @@ static_assert(sizeof(Envelope) == 24);
 std::optional<Envelope> PeekEnvelope(ByteSpan bytes, uint64_t magic, uint64_t max_size);
 
 // Returns the body of the record in `bytes` if its version is current and its checksum matches.
-std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic);
+std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic,
+                                     uint32_t version = kDiskFormatVersion);
 
 // Fills in the envelope and padding of `record`, which holds a body of `body_size` bytes.
 void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size);

@@ -95,7 +95,12 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
     const Result<Buffer> block = co_await ReadDevice(device, offset, kBlockSize);
     if (!block) continue;
     if (const auto envelope = PeekEnvelope(block->span(), kSuperblockMagic, kBlockSize)) {
-      found_version = envelope->version;
+      found_version = std::max(found_version.value_or(0), envelope->version);
+      // A later release rewrites the copies in this order, so the next one may be outdated.
+      if (envelope->version > kDiskFormatVersion &&
+          UnsealRecord(block->span(), kSuperblockMagic, envelope->version)) {
+        break;
+      }
     }
     const std::optional<ByteSpan> body = UnsealRecord(block->span(), kSuperblockMagic);
     Superblock superblock;

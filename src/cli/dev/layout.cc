@@ -16,6 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr uint32_t kDirectoryVersion = 1;
 constexpr const char* kHost = "127.0.0.1";
 constexpr uint32_t kPortsPerEtcdMember = 2;
 
@@ -127,6 +128,13 @@ std::vector<ProcessSpec> DevProcesses::ListAll() const {
 Result<DevLayout> LoadDevLayout(const fs::path& directory) {
   DevLayout layout{.directory = directory};
   const Status status = TomlReader::ReadFile(layout.GetLayoutPath(), [&](TomlReader& table) {
+    uint32_t version = 1;
+    table.ReadInteger("version", version, 1);
+    if (version > kDirectoryVersion) {
+      table.RejectKey("version", fmt::format("the directory has the newer version {}; this "
+                                             "program supports {}",
+                                             version, kDirectoryVersion));
+    }
     table.RequireKeys({"cluster_id", "base_port"});
     table.ReadString("cluster_id", StoreParsed(ParseClusterId, layout.cluster_id));
     table.ReadInteger("nodes", layout.node_count, 1, kMaxDevNodeCount);
@@ -150,13 +158,14 @@ Result<DevLayout> LoadDevLayout(const fs::path& directory) {
 Status SaveDevLayout(const DevLayout& layout) {
   const std::string text = fmt::format(
       "# The options of `walbd dev up`. Each process has its own configuration file.\n"
+      "version = {}\n"
       "cluster_id = \"{}\"\nnodes = {}\nstores_per_node = {}\ngateways = {}\nbase_port = {}\n"
       "journal_size = {}\nstore_size = {}\nvolatile_cache = {}\nnodes_per_rack = {}\n"
       "etcd_members = {}\ncontrollers = {}\nencrypt_local = {}\n",
-      FormatId(layout.cluster_id), layout.node_count, layout.stores_per_node, layout.gateway_count,
-      layout.base_port, layout.journal_size, layout.store_size, layout.volatile_cache,
-      layout.nodes_per_rack, layout.etcd_member_count, layout.controller_count,
-      layout.encrypt_local);
+      kDirectoryVersion, FormatId(layout.cluster_id), layout.node_count, layout.stores_per_node,
+      layout.gateway_count, layout.base_port, layout.journal_size, layout.store_size,
+      layout.volatile_cache, layout.nodes_per_rack, layout.etcd_member_count,
+      layout.controller_count, layout.encrypt_local);
   return WriteTextFile(layout.GetLayoutPath(), text);
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "metadata/keys.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {
@@ -75,6 +76,26 @@ TEST_F(ControllerTest, NodeIsReplacedOnlyAfterTheTimeoutAndWithinTheLimits) {
     }
     EXPECT_EQ(racks.size(), kReplicaCount);
     EXPECT_EQ(GetReplica(layout.members.back()).status.state, ReplicaState::kResyncing);
+  }
+}
+
+TEST_F(ControllerTest, RecordOfANewerVersionCausesNoReplacementOrDeletion) {
+  AddNodes(3);
+  Create("vm").value();
+  AddNodes(1);
+  const auto put_value = [this](const std::string& key, const std::string& value) {
+    return Await(metadata_.Commit({.mutations = {{key, value}}})).value();
+  };
+  for (const std::string& key :
+       {keys::GetVolumeKey("vm"), keys::kNodePrefix + std::string("node0")}) {
+    const std::string original_value = Await(metadata_.Get(key))->value;
+    const Revision revision = put_value(key, R"({"version":1000})");
+    StartController();
+    simulation_.RunFor(10min);
+    controller_.reset();
+    EXPECT_EQ(CountReplicas(), 3) << key;
+    EXPECT_EQ(Await(metadata_.Get(key))->revision, revision);
+    put_value(key, original_value);
   }
 }
 

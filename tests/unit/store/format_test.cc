@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/checksum.h"
+#include "store/sealed_record.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace walbd {
@@ -50,6 +52,17 @@ TEST_F(FormatTest, NewerVersionIsUnsupported) {
   ASSERT_TRUE(Format());
   for (const uint64_t offset : kSuperblockOffsets) disk.FlipBit(offset + 4, 7);
   EXPECT_EQ(ReadIdentity().error().code, ErrorCode::kUnsupported);
+}
+
+TEST_F(FormatTest, NewerVersionInTheFirstCopyIsUnsupportedOnlyWithAValidChecksum) {
+  ASSERT_TRUE(Format());
+  disk.WriteBytes(4, Encode(kDiskFormatVersion + 1));
+  EXPECT_TRUE(ReadIdentity());
+  const size_t record_size = sizeof(Envelope) + GetEncodedSize(Superblock());
+  disk.WriteBytes(0, Encode(ComputeCrc32c(disk.ReadBytes(4, record_size - 4))));
+  const Result<StoreIdentity> identity = ReadIdentity();
+  ASSERT_FALSE(identity);
+  EXPECT_EQ(identity.error().code, ErrorCode::kUnsupported);
 }
 
 TEST_F(FormatTest, S9DamageInEverySuperblockCopyIsCorruption) {
