@@ -25,6 +25,11 @@ foreach(component base io protocol store metadata replica writer controller node
   walbd_add_test(${component}_test unit/${component} walbd_${component} walbd_sim_runtime)
 endforeach()
 
+file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/v1/store.tar.xz
+     DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/fixtures/v1)
+set_property(SOURCE unit/store/compatibility_test.cc PROPERTY COMPILE_DEFINITIONS
+             WALBD_FIXTURE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/fixtures")
+
 add_subdirectory(sim)
 add_subdirectory(fuzz)
 add_subdirectory(cluster)

@@ -10,6 +10,7 @@ import nbd
 import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB, NODES
+from harness.etcd import run_etcdctl
 from harness.processes import TIMEOUT_SECONDS, run_command, start_child
 from harness.volume import connect
 
@@ -52,16 +53,6 @@ def call_server(address, context):
           context.wrap_socket(connection) as stream):
         assert stream.recv(1), "the server sends a heartbeat"
         return ssl.DER_cert_to_PEM_cert(stream.getpeercert(binary_form=True))
-
-
-def run_etcdctl(cluster, holder, *arguments):
-    directory = cluster.directory / holder
-    prefix = "client-" if holder == "vm" else ""
-    return run_command(
-        "env", "-i", shutil.which("etcdctl"), "--cacert", cluster.directory / "ca-cert.pem",
-        "--cert", directory / f"{prefix}cert.pem", "--key", directory / f"{prefix}key.pem",
-        "--endpoints", cluster.read_config()["cluster"]["etcd_endpoints"][0],
-        "--command-timeout", f"{TIMEOUT_SECONDS / 2}s", *arguments, check=False)
 
 
 def read_tree(directory):
