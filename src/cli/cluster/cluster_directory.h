@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "io/tls/certificate.h"
+#include "io/tls/certificate_authority.h"
 
 namespace walbd {
 

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "base/check.h"
-#include "io/tls/certificate.h"
+#include "io/tls/certificate_authority.h"
 #include "io/tls/credentials.h"
 
 namespace walbd {
