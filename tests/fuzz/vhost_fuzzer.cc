@@ -139,7 +139,7 @@ class VhostFuzzer final : public vhost_user::VhostUserFixture {
     } else if (type == RequestType::kSetLogBase || type >= RequestType::kGetInflightRegion) {
       // The area overlaps the rings, so that kChangeRings changes it too.
       assign(vhost_user::InflightDescription{4096, 0, kQueueCount, kQueueSize});
-    } else if (type == RequestType::kGetConfig) {
+    } else if (type == RequestType::kGetConfig || type == RequestType::kSetConfig) {
       assign(vhost_user::ConfigRange{.size = sizeof(virtio_blk_config)});
     } else {
       assign(vhost_vring_state{queue_index, input_.Take()});
