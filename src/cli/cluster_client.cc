@@ -116,16 +116,6 @@ Status ClusterClient::AddRoleHint(Status status) const {
   return status;
 }
 
-Status ClusterClient::CreateVolume(const std::string& name, uint64_t size_bytes) {
-  const Result<VolumeLayout> layout = Run(walbd::CreateVolume, VolumeSpec{name, size_bytes});
-  if (!layout) return std::unexpected(layout.error());
-  return {};
-}
-
-Status ClusterClient::DeleteVolume(const std::string& name) {
-  return Run(walbd::DeleteVolume, name, /*ignore_unreachable=*/false);
-}
-
 Result<GatewayRecord> ClusterClient::FindGateway(const std::string& name) {
   Catalog catalog(*metadata_);
   const auto gateways = loop_->RunTask(catalog.ListGateways());

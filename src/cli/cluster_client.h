@@ -42,9 +42,6 @@ class ClusterClient {
   // Adds to a refusal that the configured certificate is not an administrator's, if so.
   Status AddRoleHint(Status status) const;
 
-  // Fails with kAlreadyExists if the name is taken.
-  Status CreateVolume(const std::string& name, uint64_t size_bytes);
-  Status DeleteVolume(const std::string& name);
   // An empty `name` selects the first gateway that is running. It notes on stderr, once, that the
   // selected one is not running.
   Result<GatewayRecord> FindGateway(const std::string& name);

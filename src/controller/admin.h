@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -44,10 +45,19 @@ Task<Result<VolumeLayout>> CreateVolume(ClusterAccess cluster, VolumeSpec spec);
 Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
                                                       std::vector<VolumeSpec> specs);
 
-// Fails with kConflict if a client has the volume attached. Fails with kUnavailable if too few
-// replicas answer to rule that out, unless `ignore_unreachable` is set. The controller deletes the
-// replicas of stores that are down when they return.
-Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, bool ignore_unreachable = false);
+struct DeleteOptions {
+  // The volume that the caller has examined. Another one may have taken its name since.
+  std::optional<uint64_t> volume_id;
+  bool requires_incomplete_import = false;
+  bool ignores_unreachable = false;
+  Duration detach_timeout{};  // How long to wait for an attached volume to be released.
+};
+
+// Fails with kConflict if a client has the volume attached, or if it is not the one that `options`
+// describes. Fails with kUnavailable if too few replicas answer to rule out a client, unless
+// `ignores_unreachable` is set. The controller deletes the replicas of stores that are down when
+// they return.
+Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions options = {});
 
 // Grows a volume, attached or not. Every member must answer and have the space.
 Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,

@@ -150,9 +150,11 @@ bool CanVote(const MemberStatus& member) {
   return CanServe(member) || member.condition == MemberCondition::kResyncing;
 }
 
-bool IsLost(const MemberStatus& member) {
-  return !CanVote(member) && member.condition != MemberCondition::kUnreachable;
+bool IsUnreachable(const MemberStatus& member) {
+  return member.condition == MemberCondition::kUnreachable;
 }
+
+bool IsLost(const MemberStatus& member) { return !CanVote(member) && !IsUnreachable(member); }
 
 bool AreVotersServing(const VolumeStatus& volume) {
   return std::ranges::all_of(volume.members, [](const MemberStatus& member) {
@@ -191,17 +193,21 @@ std::string DescribeMember(const MemberStatus& member) {
   return text;
 }
 
+Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record) {
+  Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  SurveyRequests requests = RequestMembers(record.layout);
+  Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
+  co_await ConfirmFollowers(cluster.stores, *topology, survey);
+  VolumeStatus status = AssessVolume(record, *topology, survey);
+  co_return VolumeInspection{std::move(*topology), std::move(survey), std::move(status)};
+}
+
 Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name) {
   Catalog catalog(cluster.metadata);
   const Result<VolumeRecord> record = co_await catalog.GetVolume(std::move(name));
   if (!record) co_return std::unexpected(record.error());
-  Result<Topology> topology = co_await ReadTopology(cluster.metadata);
-  if (!topology) co_return std::unexpected(topology.error());
-  SurveyRequests requests = RequestMembers(record->layout);
-  Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
-  co_await ConfirmFollowers(cluster.stores, *topology, survey);
-  VolumeStatus status = AssessVolume(*record, *topology, survey);
-  co_return VolumeInspection{std::move(*topology), std::move(survey), std::move(status)};
+  co_return co_await InspectRecord(cluster, *record);
 }
 
 }  // namespace walbd

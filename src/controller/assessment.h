@@ -20,6 +20,7 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
 bool CanServe(const MemberStatus& member);
 // Promises epochs: it can serve, or is resyncing.
 bool CanVote(const MemberStatus& member);
+bool IsUnreachable(const MemberStatus& member);
 // It will never vote again, or not without an operator.
 bool IsLost(const MemberStatus& member);
 
@@ -38,6 +39,8 @@ struct VolumeInspection {
   VolumeStatus status;
 };
 
+// Asks the members of `record`.
+Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record);
 // Reads a volume's record, in any state, and asks its members.
 Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name);
 

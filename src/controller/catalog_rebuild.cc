@@ -19,26 +19,6 @@ constexpr size_t kMaxConcurrency = 96;
 // record skips their generations, so that no generation ever names two layouts.
 constexpr uint64_t kGenerationGap = 1000;
 
-struct NewestReplica {
-  StoreAddress store;
-  const ReplicaStatus* status = nullptr;
-};
-
-// By volume id.
-std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
-                                                     const Survey& survey) {
-  std::map<uint64_t, NewestReplica> replicas;
-  for (const auto& [store_id, reply] : survey.replies) {
-    if (!reply) continue;
-    for (const ReplicaStatus& replica : reply->replicas) {
-      NewestReplica& newest = replicas[replica.volume_id];
-      if (newest.status != nullptr && newest.status->generation >= replica.generation) continue;
-      newest = {topology.FindStore(store_id)->record.store, &replica};
-    }
-  }
-  return replicas;
-}
-
 void RecordFailure(UnrecordedVolume& volume, std::string message) {
   volume.outcome = RebuildOutcome::kFailed;
   volume.error = std::move(message);

@@ -68,8 +68,7 @@ Task<> DropDeletedVolumes(Catalog& catalog, std::vector<VolumeStatus>& volumes) 
 bool MayBeChangingLayout(const VolumeStatus& volume) {
   const VolumeRecord& record = volume.record;
   if (volume.health == Health::kOk || record.state != VolumeState::kActive ||
-      std::ranges::count(volume.members, MemberCondition::kUnreachable, &MemberStatus::condition) >
-          0) {
+      std::ranges::any_of(volume.members, IsUnreachable)) {
     return false;
   }
   if (volume.members.size() > kReplicaCount) return record.move.has_value();

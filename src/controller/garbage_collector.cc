@@ -120,13 +120,13 @@ Task<> GarbageCollector::CleanUpRecord(VolumeRecord record) {
   if (!current_record || current_record->revision != record.revision) co_return;
   Status status;
   if (record.state == VolumeState::kCreating) {
-    status = co_await AbortCreation(cluster_, record);
+    status = co_await ResolveAbandonedCreation(cluster_, record);
   } else {
     status = co_await FinishDeletion(cluster_, cache_.GetTopology(), record, false);
   }
   if (!status) co_return;
   cluster_.stores.GetLoop().CountEvent("controller.abandoned_record_removed");
-  spdlog::info("removed volume {}, which was left in state \"{}\"", record.layout.name,
+  spdlog::info("cleaned up volume {}, which was left in state \"{}\"", record.layout.name,
                GetVolumeStateName(record.state));
 }
 

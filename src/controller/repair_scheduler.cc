@@ -148,19 +148,25 @@ void RepairScheduler::QueueWork(const Survey& survey) {
   queue_.clear();
   HealthSummary& health = summary_.emplace(LeaderSummary{.survey_time = loop_.GetTime()}).health;
   bool is_rebuilding = false;
+  std::vector<const VolumeRecord*> unrepairable_records;
   for (const auto& [name, record] : cache_.GetVolumes()) {
     bool is_movable = false;
     if (record.state == VolumeState::kActive) {
       const VolumeStatus volume = AssessVolume(record, topology, survey);
       health.AddVolume(volume);
       const RepairPlan plan = PlanRepair(volume, topology, outages_, context_.is_rebuilding);
-      if (plan.HasWork()) QueueRepair(volume, plan);
+      if (plan.HasWork()) {
+        QueueRepair(volume, plan);
+      } else if (volume.health == Health::kUnavailable) {
+        unrepairable_records.push_back(&record);
+      }
       // A repair that has failed may be waiting for the space that rebalancing frees.
       is_rebuilding = is_rebuilding || (IsRebuild(volume, plan) && !failures_.contains(name));
       is_movable = IsMovable(volume, plan) && !running_volume_names_.contains(name);
     }
     planner.AddVolume(record, is_movable);
   }
+  QueueLayoutAdoptions(unrepairable_records, survey);
   context_.is_rebuilding = is_rebuilding;
   if (is_rebuilding) DelayRebalancing();
   QueueMoves(planner);
@@ -186,6 +192,21 @@ void RepairScheduler::QueueRepair(const VolumeStatus& volume, const RepairPlan& 
         MakeReplacementRequest(layout, plan.member.replica_id, PlacementPurpose::kRepair);
   }
   Enqueue(std::move(repair));
+}
+
+// After etcd was restored from a backup, a record may list only members that have been replaced.
+void RepairScheduler::QueueLayoutAdoptions(const std::vector<const VolumeRecord*>& records,
+                                           const Survey& survey) {
+  if (records.empty()) return;
+  const auto newest_replicas = FindNewestReplicas(cache_.GetTopology(), survey);
+  for (const VolumeRecord* record : records) {
+    const auto newest = newest_replicas.find(record->layout.volume_id);
+    if (newest == newest_replicas.end()) continue;
+    const auto& [store, replica] = newest->second;
+    if (replica->generation <= record->layout.generation) continue;
+    Enqueue(
+        {.volume_name = record->layout.name, .layout_source = Member{replica->replica_id, store}});
+  }
 }
 
 void RepairScheduler::QueueMoves(MovePlanner& planner) {
@@ -286,7 +307,9 @@ Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued) {
   running_volume_names_.insert(queued.volume_name);
   VolumeRepair repair(context_, std::move(record), queued.is_move ? move_slots_ : repair_slots_,
                       queued.node_names, queued.replacement);
-  const Status status = co_await repair.Run();
+  Task<Status> work =
+      queued.layout_source ? repair.AdoptLayout(*queued.layout_source) : repair.Run();
+  const Status status = co_await std::move(work);
   running_volume_names_.erase(queued.volume_name);
   if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
   if (status) {

@@ -42,6 +42,8 @@ class RepairScheduler {
     // Present if the first step adds a learner. Its store is chosen when the repair starts.
     std::optional<PlacementRequest> placement;
     Replacement replacement;
+    // Present if the only step is to adopt the layout of this replica, which is not a member.
+    std::optional<Member> layout_source;
   };
 
   struct Failure {
@@ -58,6 +60,7 @@ class RepairScheduler {
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
   void QueueWork(const Survey& survey);
   void QueueRepair(const VolumeStatus& volume, const RepairPlan& plan);
+  void QueueLayoutAdoptions(const std::vector<const VolumeRecord*>& records, const Survey& survey);
   void QueueMoves(MovePlanner& planner);
   void QueueMove(const PlannedMove& planned);
   void Enqueue(QueuedRepair repair);

@@ -129,6 +129,21 @@ const ReplicaStatus* Survey::FindReplica(uint64_t store_id, uint64_t replica_id)
                                                                                : nullptr;
 }
 
+std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
+                                                     const Survey& survey) {
+  std::map<uint64_t, NewestReplica> replicas;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    const GetStatusReply* reply = survey.FindReply(store_id);
+    if (reply == nullptr) continue;
+    for (const ReplicaStatus& replica : reply->replicas) {
+      NewestReplica& newest = replicas[replica.volume_id];
+      if (newest.status != nullptr && newest.status->generation >= replica.generation) continue;
+      newest = {location.record.store, &replica};
+    }
+  }
+  return replicas;
+}
+
 SurveyRequests RequestAllReplicas(const Topology& topology) {
   SurveyRequests requests;
   for (const auto& [store_id, location] : topology.GetStores()) requests.try_emplace(store_id);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/result.h"
@@ -24,6 +25,15 @@ struct Survey {
   // By store id. Each reply's replicas are in ascending order of id.
   absl::btree_map<uint64_t, Result<GetStatusReply>> replies;
 };
+
+struct NewestReplica {
+  StoreAddress store;
+  const ReplicaStatus* status = nullptr;  // Points into the survey.
+};
+
+// Returns, by volume id, a replica with the highest layout generation on a store of `topology`.
+std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
+                                                     const Survey& survey);
 
 // The Request functions ask for all replicas of all stores, for no replica of any store (that is,
 // for statistics only), and for the members of one volume.

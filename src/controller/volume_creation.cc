@@ -4,9 +4,12 @@
 
 #include "controller/volume_creation.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 
+#include "controller/assessment.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
 #include "io/concurrency.h"
@@ -88,8 +91,8 @@ Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
       continue;
     }
     loop.CountEvent("controller.creation_taken_over");
-    const Status aborted = co_await AbortCreation(cluster, *record);
-    if (!aborted && aborted.error().code != ErrorCode::kConflict) co_return aborted;
+    const Status resolved = co_await ResolveAbandonedCreation(cluster, *record);
+    if (!resolved && resolved.error().code != ErrorCode::kConflict) co_return resolved;
   }
 }
 
@@ -148,6 +151,28 @@ Task<Status> AbortCreation(ClusterAccess cluster, VolumeRecord record) {
     co_await DeleteReplicas(cluster.stores, record.layout.members, kUnconditionalDeletion);
   }
   co_return removed;
+}
+
+Task<Status> ResolveAbandonedCreation(ClusterAccess cluster, VolumeRecord record) {
+  const Result<VolumeInspection> inspection = co_await InspectRecord(cluster, record);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const auto was_used = [](const MemberStatus& member) {
+    return member.replica && (member.replica->promised_epoch > 0 || member.replica->generation > 1);
+  };
+  if (std::ranges::any_of(inspection->status.members, was_used)) {
+    record.state = VolumeState::kActive;
+    const Result<VolumeRecord> active_record = co_await CommitVolumeRecord(cluster, record);
+    if (!active_record) co_return std::unexpected(active_record.error());
+    spdlog::warn("volume {}: etcd had an outdated record; its creation was complete",
+                 record.layout.name);
+    co_return Status{};
+  }
+  if (HasQuorum(inspection->status, IsUnreachable)) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "cannot tell whether an earlier creation of volume {} completed: {}",
+                        record.layout.name, inspection->status.problem);
+  }
+  co_return co_await AbortCreation(cluster, std::move(record));
 }
 
 Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,

@@ -12,6 +12,9 @@
 namespace walbd {
 namespace {
 
+constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
+constexpr Duration kDetachPollInterval = 50ms;
+
 Task<Status> CancelDeletion(ClusterAccess cluster, VolumeRecord record) {
   cluster.stores.GetLoop().CountEvent("controller.deletion_canceled");
   record.state = VolumeState::kActive;
@@ -34,14 +37,42 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      name, handover->destination_name);
   }
-  const auto is_unreachable = [](const MemberStatus& member) {
-    return member.condition == MemberCondition::kUnreachable;
-  };
-  if (!ignore_unreachable && HasQuorum(volume, is_unreachable)) {
+  if (!ignore_unreachable && HasQuorum(volume, IsUnreachable)) {
     return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}", name,
                      volume.problem);
   }
   return {};
+}
+
+Status CheckIdentity(const VolumeLayout& layout, const DeleteOptions& options) {
+  if (options.volume_id != layout.volume_id) {
+    return MakeError(ErrorCode::kConflict,
+                     "another volume has taken the name {} meanwhile, and was not deleted",
+                     layout.name);
+  }
+  if (!options.requires_incomplete_import || layout.settings.is_importing) return {};
+  return MakeError(ErrorCode::kConflict, "the import of volume {} has completed meanwhile",
+                   layout.name);
+}
+
+// Waits until the volume may be deleted. Sets `options.volume_id` if it is absent.
+Task<Result<VolumeInspection>> InspectDeletableVolume(ClusterAccess cluster, std::string name,
+                                                      DeleteOptions& options) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + options.detach_timeout;
+  while (true) {
+    Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    if (!inspection) co_return inspection;
+    const VolumeStatus& volume = inspection->status;
+    if (!options.volume_id) options.volume_id = volume.record.layout.volume_id;
+    Status status = CheckIdentity(volume.record.layout, options);
+    if (!status) co_return std::unexpected(status.error());
+    if (volume.record.state == VolumeState::kDeleting) co_return inspection;
+    status = CheckDetached(volume, options.ignores_unreachable);
+    if (status) co_return inspection;
+    if (!volume.owner_name || loop.GetTime() >= deadline) co_return std::unexpected(status.error());
+    co_await Sleep(loop, kDetachPollInterval);
+  }
 }
 
 }  // namespace
@@ -77,23 +108,20 @@ Task<Status> FinishDeletion(ClusterAccess cluster, const Topology& topology, Vol
   co_return co_await catalog.RemoveVolume(std::move(record));
 }
 
-Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, bool ignore_unreachable) {
-  constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
-  Catalog catalog(cluster.metadata);
+Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions options) {
   for (int attempt = 1;; ++attempt) {
-    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    const Result<VolumeInspection> inspection =
+        co_await InspectDeletableVolume(cluster, name, options);
     if (!inspection) co_return std::unexpected(inspection.error());
     Result<VolumeRecord> record = inspection->status.record;
     if (record->state == VolumeState::kCreating) co_return co_await AbortCreation(cluster, *record);
     if (record->state != VolumeState::kDeleting) {
-      if (Status detached = CheckDetached(inspection->status, ignore_unreachable); !detached) {
-        co_return detached;
-      }
       record->state = VolumeState::kDeleting;
       record = co_await CommitVolumeRecord(cluster, *record);
     }
     if (record) {
-      co_return co_await FinishDeletion(cluster, inspection->topology, *record, ignore_unreachable);
+      co_return co_await FinishDeletion(cluster, inspection->topology, *record,
+                                        options.ignores_unreachable);
     }
     if (record.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {
       co_return std::unexpected(record.error());

@@ -41,6 +41,8 @@ class VolumeRepair {
   VolumeRepair(const RepairContext& context, VolumeRecord record, RepairSlots& slots,
                const std::vector<std::string>& node_names, Replacement replacement);
 
+  // Rewrites the record from the newer layout of `source`.
+  Task<Status> AdoptLayout(Member source);
   // Succeeds when no step remains or is possible. Fails when a step fails or progress has stopped.
   Task<Status> Run();
 
@@ -52,7 +54,6 @@ class VolumeRepair {
   Task<Status> ResendLayout(std::vector<Member> members);
   Result<Member> PlaceLearner(uint64_t replaced_replica_id, bool may_reuse_blocks);
   Task<Status> AddLearner(Member replaced, const VolumeStatus& volume);
-  Task<Status> AdoptLayout(Member source);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
   // `move` is recorded if there is a fourth member.
   Task<Status> ChangeMembers(std::vector<Member> members, std::optional<ReplicaMove> move);

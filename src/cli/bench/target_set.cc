@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <thread>
 
 #include "cli/bench/nbd_client.h"
 #include "cli/bench/vhost_user_client.h"
@@ -42,8 +41,10 @@ Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& co
   for (uint32_t index = 0; index < options.create_count; ++index) {
     if (interrupt_count > 0) return MakeError(ErrorCode::kUnavailable, "interrupted by a signal");
     const std::string name = fmt::format("{}-{}", options.name_prefix, index);
-    if (Status status = cluster_->CreateVolume(name, options.size_bytes); !status) return status;
-    created_names_.push_back(name);
+    const Result<VolumeLayout> layout =
+        cluster_->Run(CreateVolume, VolumeSpec{name, options.size_bytes});
+    if (!layout) return std::unexpected(layout.error());
+    created_volumes_.push_back(*layout);
     Status added = AddTarget(CreateVolumeTarget(options, name), /*is_zeroed=*/true);
     if (!added) return added;
   }
@@ -54,12 +55,10 @@ Status TargetSet::DeleteCreatedVolumes() {
   const TimePoint deadline = ReadClock() + kDetachTimeout;
   for (const std::string& path : created_sockets_) ::unlink(path.c_str());
   Status first_failure;
-  for (const std::string& name : created_names_) {
-    Status status = cluster_->DeleteVolume(name);
-    while (!status && status.error().code == ErrorCode::kConflict && ReadClock() < deadline) {
-      std::this_thread::sleep_for(50ms);
-      status = cluster_->DeleteVolume(name);
-    }
+  for (const VolumeLayout& layout : created_volumes_) {
+    const DeleteOptions options{.volume_id = layout.volume_id,
+                                .detach_timeout = deadline - ReadClock()};
+    const Status status = cluster_->Run(DeleteVolume, layout.name, options);
     if (first_failure) first_failure = status;
   }
   return first_failure;
@@ -89,7 +88,7 @@ Result<Target> TargetSet::CreateVolumeTarget(const TargetOptions& options,
       PrepareAttachment(*cluster_, name, gateway, FrontEnd::kVhostUser);
   if (!disk) return std::unexpected(disk.error());
   // The created volumes come last.
-  if (!created_names_.empty()) created_sockets_.push_back(disk->address.unix_path);
+  if (!created_volumes_.empty()) created_sockets_.push_back(disk->address.unix_path);
   return CreateVhostUserTarget(name, disk->address.unix_path, std::max(depth_, kScanDepth),
                                options.queue_count);
 }

@@ -45,7 +45,7 @@ class TargetSet {
   uint32_t depth_;
   std::unique_ptr<ClusterClient> cluster_;
   std::vector<Target> targets_;
-  std::vector<std::string> created_names_;
+  std::vector<VolumeLayout> created_volumes_;
   std::vector<std::string> created_sockets_;
 };
 

@@ -40,7 +40,9 @@ Status DeleteIncompleteImport(ClusterClient& client, const std::string& name,
   if (!layout.settings.is_importing || volume_id.value_or(layout.volume_id) != layout.volume_id) {
     return {};
   }
-  return client.DeleteVolume(name);
+  return client.Run(
+      DeleteVolume, name,
+      DeleteOptions{.volume_id = layout.volume_id, .requires_incomplete_import = true});
 }
 
 // Returns the bytes of data. On success, `layout` becomes that of the complete volume.

@@ -18,6 +18,8 @@ namespace {
 
 constexpr uint32_t kMaxCreateCount = 100'000;
 constexpr size_t kMaxConcurrentDeletions = 64;
+// A gateway releases a volume shortly after its last connection closes.
+constexpr Duration kDetachTimeout = 1s;
 
 struct VolumeArguments {
   std::string name;
@@ -130,9 +132,11 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
   std::vector<Status> results(layouts->size());
   client.GetLoop().RunTask(
       RunConcurrently(client.GetLoop(), results.size(), kMaxConcurrentDeletions, [&](size_t index) {
-        return AssignResult(
-            DeleteVolume(client.GetAccess(), (*layouts)[index].name, arguments.ignores_unreachable),
-            results[index]);
+        const VolumeLayout& layout = (*layouts)[index];
+        const DeleteOptions options{.volume_id = layout.volume_id,
+                                    .ignores_unreachable = arguments.ignores_unreachable,
+                                    .detach_timeout = kDetachTimeout};
+        return AssignResult(DeleteVolume(client.GetAccess(), layout.name, options), results[index]);
       }));
   std::vector<VolumeLayout> deleted_layouts;
   Status status;

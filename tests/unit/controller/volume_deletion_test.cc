@@ -31,7 +31,7 @@ TEST_F(VolumeDeletionTest, FreesTheReplicasAndTheName) {
 
 TEST_F(VolumeDeletionTest, AttachedVolumeIsRefusedWithItsOwner) {
   AttachClient();
-  EXPECT_THAT(Await(DeleteVolume(cluster_, "vm", true)).error().message,
+  EXPECT_THAT(Await(DeleteVolume(cluster_, "vm", {.ignores_unreachable = true})).error().message,
               testing::HasSubstr("attached by gateway7"));
   EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
 }
@@ -53,7 +53,7 @@ TEST_F(VolumeDeletionTest, UnreachableQuorumIsRefusedUnlessIgnored) {
   stores_[1].Stop();
   EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(CountReplicas(), kReplicaCount);
-  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", true)));
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", {.ignores_unreachable = true})));
   EXPECT_TRUE(Await(catalog_.ListVolumes())->empty());
 }
 
@@ -106,6 +106,26 @@ TEST_F(VolumeDeletionTest, RemovedMemberIsKeptUntilThreeReplicasAreCurrent) {
   simulation_.RunFor(5s);
   EXPECT_FALSE(stores_[0].GetReplicas().contains(99));
   EXPECT_EQ(CountReplicas(), kReplicaCount);
+}
+
+TEST_F(VolumeDeletionTest, VolumeThatTookTheNameAfterTheConfirmationIsKept) {
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  const VolumeLayout successor = Create("vm").value();
+  EXPECT_FALSE(Await(DeleteVolume(cluster_, "vm", {.volume_id = layout_.volume_id})));
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), successor);
+}
+
+TEST_F(VolumeDeletionTest, CleanupOfAnImportKeepsACompleteVolume) {
+  EXPECT_FALSE(Await(DeleteVolume(cluster_, "vm", {.requires_incomplete_import = true})));
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+}
+
+TEST_F(VolumeDeletionTest, WaitsForAReleaseWithinTheDetachTimeout) {
+  AttachClient();
+  simulation_.Schedule(500ms, [this] {
+    for (const Member& member : layout_.members) GetReplica(member).status.has_client_owner = false;
+  });
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", {.detach_timeout = 1s})));
 }
 
 }  // namespace

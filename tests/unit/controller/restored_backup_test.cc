@@ -1,0 +1,71 @@
+// etcd was restored from a backup, so a volume's record is older than its replicas.
+
+#include "tests/unit/controller/stub_cluster.h"
+
+namespace walbd {
+namespace {
+
+class RestoredBackupTest : public StubClusterTest {
+ protected:
+  void SetUp() override {
+    AddNodes(3);
+    layout_ = Create("vm").value();
+  }
+
+  // The backup was taken during the creation, and a client has attached the volume since.
+  void RestoreCreatingRecord() {
+    for (const Member& member : layout_.members) GetReplica(member).status.promised_epoch = 1;
+    VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+    record.state = VolumeState::kCreating;
+    ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
+  }
+
+  VolumeLayout layout_;
+};
+
+TEST_F(RestoredBackupTest, ControllerActivatesAUsedVolumeOnceItsStoresAnswer) {
+  RestoreCreatingRecord();
+  for (StubStore& store : stores_) {
+    store.SetRequestHook([](const Message&) { return MakeError(ErrorCode::kUnavailable, "-"); });
+  }
+  StartController({.abandoned_operation_timeout = 10s});
+  simulation_.RunFor(30s);
+  for (StubStore& store : stores_) store.SetRequestHook(nullptr);
+  simulation_.RunFor(5s);
+  ASSERT_EQ(CountReplicas(), kReplicaCount);
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
+}
+
+TEST_F(RestoredBackupTest, CreationDoesNotTakeOverTheNameOfAUsedVolume) {
+  RestoreCreatingRecord();
+  ASSERT_FALSE(Create("vm"));
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
+}
+
+TEST_F(RestoredBackupTest, AttachedVolumeIsNotDeleted) {
+  RestoreCreatingRecord();
+  for (const Member& member : layout_.members) GetReplica(member).status.has_client_owner = true;
+  EXPECT_FALSE(Await(DeleteVolume(cluster_, "vm")));
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+}
+
+TEST_F(RestoredBackupTest, LayoutIsAdoptedAlthoughEveryMemberWasReplaced) {
+  VolumeLayout newer = layout_;
+  newer.generation = 10;
+  for (Member& member : newer.members) ++member.replica_id;
+  for (const Member& member : newer.members) {
+    const ReplicaStatus status{.replica_id = member.replica_id,
+                               .volume_id = newer.volume_id,
+                               .generation = newer.generation,
+                               .committed_generation = newer.generation};
+    GetStore(member).GetReplicas() = {{member.replica_id, {status, newer.size_bytes, newer}}};
+  }
+  StartController();
+  simulation_.RunFor(5s);
+  const VolumeStatus volume = Await(GetVolumeStatus(cluster_, "vm")).value();
+  EXPECT_EQ(volume.record.layout.members, newer.members);
+  EXPECT_EQ(volume.health, Health::kOk);
+}
+
+}  // namespace
+}  // namespace walbd
