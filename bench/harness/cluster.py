@@ -23,10 +23,11 @@ PLOTTED_STATUS_INTERVAL_SECONDS = 0.25
 
 @dataclass(frozen=True)
 class StatusSample:
-    monotonic_seconds: float  # Of the request. Stores that answer at all do so at once.
+    monotonic_seconds: float  # Of the request.
     health: str
     stores: dict[str, Json]  # The statistics of the stores that answered, by "node0/0".
     unhealthy_volume: Json | None = None  # The status of one of them.
+    duration_seconds: float = 0  # The stores answered within this time of the request.
 
 
 def compute_journal_fill(store_statistics: Json) -> float:
@@ -89,7 +90,8 @@ class Cluster:
                   for node in status["nodes"] for index, store in enumerate(node["stores"])
                   if store["statistics"]}
         unhealthy_volumes = (volume for volume in status["volumes"] if volume["health"] != "ok")
-        return StatusSample(request_time, status["health"], stores, next(unhealthy_volumes, None))
+        return StatusSample(request_time, status["health"], stores, next(unhealthy_volumes, None),
+                            time.monotonic() - request_time)
 
     @contextmanager
     def record_status(self, is_plotted: bool = False) -> Iterator[list[StatusSample]]:

@@ -131,10 +131,11 @@ def measure_load(context: Context, cluster: Cluster, load: Load,
     cores = last_cpu.compute_cores_since(first_cpu)
     measurement.details["client_cores"] = cores.pop("client", None)
     add_cpu_metrics(measurement, cores, process_ids)
-    # A volume is briefly degraded while its client disconnects.
+    # A sample that ends after the measurement may show the client's disconnection.
     end_time = report["start_monotonic_seconds"] + report["duration_seconds"]
-    add_cluster_conditions(measurement, first_status,
-                           [sample for sample in samples if sample.monotonic_seconds < end_time])
+    add_cluster_conditions(measurement, first_status, [
+        sample for sample in samples
+        if sample.monotonic_seconds + sample.duration_seconds < end_time])
     measurement.metrics |= compute_store_metrics(first_status, last_status)
     measurement.metrics |= compute_memory_metrics(cluster, last_status)
     if "--read-back" in options or load.read_percent > 0:

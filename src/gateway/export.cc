@@ -6,6 +6,13 @@
 #include <utility>
 
 namespace walbd {
+namespace {
+
+constexpr Duration kCatchUpPollInterval = 1ms;
+constexpr Duration kCatchUpProgressTimeout = 50ms;
+constexpr Duration kCatchUpTimeout = Export::kAttachRetryTimeout / 4;
+
+}  // namespace
 
 Export::Views::Views(EventLoop& loop, Writer& writer)
     : restricted(loop, writer),
@@ -36,6 +43,7 @@ void Export::AddHandle(uint64_t handle_id, bool is_read_only,
                                      is_read_only});
   if (!writer_) CreateWriter();
   drain_timer_.Stop();
+  catch_up_.reset();
   update_timer_.Defer();
 }
 
@@ -180,8 +188,25 @@ void Export::Update() {
     if (!drain_timer_.IsPending()) drain_timer_.Start(kDrainTimeout);
     return;
   }
+  if (ShouldWaitForReplicas()) {
+    update_timer_.Start(kCatchUpPollInterval);
+    return;
+  }
   if (views_) spdlog::info("volume {}: detached", layout_.name);
   std::exchange(callbacks_.on_finished, nullptr)();
+}
+
+// A replica discards the entries that it has not journaled when the session ends. The volume would
+// then have two current replicas until the controller's next survey.
+bool Export::ShouldWaitForReplicas() {
+  const uint64_t lag_entry_count = views_ ? writer_->CountLaggingEntries() : 0;
+  const TimePoint now = loop_.GetTime();
+  if (!catch_up_) catch_up_ = {lag_entry_count, now, now};
+  if (lag_entry_count < std::exchange(catch_up_->lag_entry_count, lag_entry_count)) {
+    catch_up_->progress_time = now;
+  }
+  return lag_entry_count > 0 && now < catch_up_->progress_time + kCatchUpProgressTimeout &&
+         now < catch_up_->start_time + kCatchUpTimeout;
 }
 
 void Export::StartConnections() {

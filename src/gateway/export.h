@@ -29,7 +29,7 @@ struct ExportSample {
 
 // One session of a volume on one thread: a writer and the client connections that share it. The
 // session lasts while it has a handle or an open connection, and then for up to kDrainTimeout
-// while closed connections have outstanding requests.
+// while closed connections have outstanding requests, and briefly while a replica is catching up.
 //
 // Invariant (R11): a connection starts only when no closed connection has an outstanding request,
 // and every connection that its client closed before the new one arrived is closed. So a write of
@@ -88,6 +88,13 @@ class Export : private ExportConnection::Owner {
     bool is_started = false;
   };
 
+  // The wait for the slowest replica, after the last connection has gone.
+  struct CatchUp {
+    uint64_t lag_entry_count = 0;
+    TimePoint start_time;
+    TimePoint progress_time;
+  };
+
   void OnConnectionStateChanged() override { update_timer_.Defer(); }
   void OnSlowRequest(const std::string& description) override;
 
@@ -98,6 +105,7 @@ class Export : private ExportConnection::Owner {
   void FailHandles(const Error& error, TimePoint deadline);
   void ApplyLayout();
   void Update();
+  bool ShouldWaitForReplicas();
   // Starts the waiting connections if the invariant permits it.
   void StartConnections();
 
@@ -110,6 +118,7 @@ class Export : private ExportConnection::Owner {
   std::vector<Connection> connections_;
   std::unique_ptr<Writer> writer_;  // Destroyed before the connections. Null between attempts.
   std::optional<Views> views_;      // Present while the writer is attached.
+  std::optional<CatchUp> catch_up_;
   Backoff attach_backoff_{2ms, 200ms};
   Timer attach_timer_;
   Timer update_timer_;

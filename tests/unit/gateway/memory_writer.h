@@ -19,6 +19,7 @@ struct MemoryVolume {
   bool is_newest_first = false;       // Requests take effect and complete in reverse order.
   std::optional<Error> attach_error;  // Refuses new sessions.
   std::optional<Error> io_error;      // Fails reads and writes.
+  uint64_t lag_entry_count = 0;
   MemoryWriter* writer = nullptr;
   int created_writer_count = 0;
   std::vector<VolumeActivity> reports;
@@ -39,7 +40,7 @@ class MemoryWriter final : public Writer {
   const VolumeLayout& GetLayout() const override { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout) override;
   std::string DescribeState() const override { return "no quorum"; }
-  uint64_t CountLaggingEntries() const override { return 0; }
+  uint64_t CountLaggingEntries() const override { return volume_.lag_entry_count; }
   void ReportActivity(const VolumeActivity& activity) override {
     volume_.reports.push_back(activity);
   }
