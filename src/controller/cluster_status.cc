@@ -13,6 +13,8 @@ constexpr size_t kMaxRereadRecords = 64;
 constexpr size_t kMaxReassessedVolumes = 256;
 constexpr int kMaxReassessmentRounds = 5;
 constexpr Duration kReassessmentBackoff = 25ms;
+// From the opening of the connections. It leaves time to print the status within 1 s.
+constexpr Duration kStoreTimeout = 700ms;
 
 StoreStatus GetStoreStatus(const StoreRecord& record, const Survey& survey) {
   StoreStatus store{.record = record, .error = record.failure};
@@ -135,6 +137,8 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
   co_await OpenStoreConnections(cluster);
+  const EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint store_deadline = loop.GetTime() + kStoreTimeout;
   // Volumes, then nodes, then stores: each refers only to what the next already has.
   const auto records = co_await catalog.ListVolumes();
   if (!records) co_return std::unexpected(records.error());
@@ -142,7 +146,8 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   if (!nodes) co_return std::unexpected(nodes.error());
   const Topology topology(*nodes);
   SurveyRequests requests = RequestAllReplicas(topology);
-  Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
+  Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests),
+                                        store_deadline - loop.GetTime());
   co_await ConfirmFollowers(cluster.stores, topology, survey);
 
   ClusterStatus status{.controller_name = std::move(*controller_name),

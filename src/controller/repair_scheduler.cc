@@ -81,18 +81,20 @@ Task<> RepairScheduler::RunSurveys() {
       garbage_collector_.Collect(survey);
     }
     StartRepairs();
-    while (loop_.GetTime() < start_time + GetSurveyInterval()) {
-      co_await interval_changed_.Wait(start_time + GetSurveyInterval() - loop_.GetTime());
+    while (loop_.GetTime() < GetNextSurveyTime(start_time)) {
+      co_await interval_changed_.Wait(GetNextSurveyTime(start_time) - loop_.GetTime());
     }
   }
 }
 
-Duration RepairScheduler::GetSurveyInterval() const {
+TimePoint RepairScheduler::GetNextSurveyTime(TimePoint last_start_time) const {
   const size_t volumes_per_second =
       loop_.GetTime() < busy_until_ ? kBusyVolumesPerSecond : kIdleVolumesPerSecond;
   const auto volume_count = static_cast<int64_t>(cache_.GetVolumes().size());
-  return std::max(options_.survey_interval,
-                  Duration(1s) * volume_count / static_cast<int64_t>(volumes_per_second));
+  const Duration interval =
+      std::max(options_.survey_interval,
+               Duration(1s) * volume_count / static_cast<int64_t>(volumes_per_second));
+  return std::min(last_start_time + interval, next_timeout_time_);
 }
 
 // A node without members does not count, so that retired nodes never add up to a mass outage.
@@ -122,9 +124,14 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
     spdlog::warn("{} of {} nodes are unreachable; delaying the replacement of their replicas",
                  down_node_names.size(), cache_.GetNodeCount());
   }
+  next_timeout_time_ = TimePoint::max();
+  for (const uint64_t store_id : down_store_ids) {
+    if (outages_.HasTimedOut(store_id)) continue;
+    next_timeout_time_ =
+        std::min(next_timeout_time_, loop_.GetTime() + outages_.GetRemainingTimeout(store_id));
+  }
   // The stores that are left would be balanced among themselves, and again when the others return.
-  const auto has_timed_out = [this](uint64_t store_id) { return outages_.HasTimedOut(store_id); };
-  if (!maintained_store_ids.empty() || !std::ranges::all_of(down_store_ids, has_timed_out)) {
+  if (!maintained_store_ids.empty() || next_timeout_time_ != TimePoint::max()) {
     DelayRebalancing();
   }
 }

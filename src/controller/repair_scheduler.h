@@ -55,7 +55,7 @@ class RepairScheduler {
   void SurveyFrequently();
   void DelayRebalancing();
   Task<> RunSurveys();
-  Duration GetSurveyInterval() const;
+  TimePoint GetNextSurveyTime(TimePoint last_start_time) const;
   void TrackOutages(const Survey& survey);
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
   void QueueWork(const Survey& survey);
@@ -76,6 +76,8 @@ class RepairScheduler {
   const ControllerOptions options_;
   TimePoint busy_until_;      // Until then, surveys are frequent even in a large cluster.
   TimePoint rebalance_time_;  // Until then, only drains move replicas.
+  // When the next outage times out.
+  TimePoint next_timeout_time_ = TimePoint::max();
   bool is_rebalancing_ = false;
   size_t surveyed_volume_count_ = 0;
   Condition interval_changed_;

@@ -11,10 +11,8 @@
 namespace walbd {
 namespace {
 
-// A survey waits this long for the store of a node that holds a lease.
-constexpr Duration kStatusTimeout = 2s;
-// It also waits this long after each reply. Hundreds of handshakes queue in this process, and the
-// last of them must not count as a store that is down.
+// A survey also waits this long after each reply. Hundreds of handshakes queue in this process, and
+// the last of them must not count as a store that is down.
 constexpr Duration kTimeoutAfterReply = 400ms;
 constexpr Duration kMaxRequestDuration = 30s;
 constexpr int kMaxConfirmationRounds = 6;
@@ -67,8 +65,12 @@ absl::flat_hash_set<uint64_t> FindVolumesInTransition(Survey& survey) {
 // The requests of one survey. Destroying it cancels those that have not ended.
 class StoreQueries {
  public:
-  StoreQueries(StoreClient& client, Survey& survey)
-      : client_(client), loop_(client.GetLoop()), survey_(survey), request_ended_(loop_) {}
+  StoreQueries(StoreClient& client, Survey& survey, Duration live_node_timeout)
+      : client_(client),
+        loop_(client.GetLoop()),
+        survey_(survey),
+        live_node_timeout_(live_node_timeout),
+        request_ended_(loop_) {}
 
   void Start(const StoreLocation& location, GetStatusRequest request) {
     const StoreAddress& store = location.record.store;
@@ -86,9 +88,10 @@ class StoreQueries {
 
  private:
   TimePoint GetDeadline() const {
-    if (!last_reply_time_) return start_time_ + kStatusTimeout;
+    if (!last_reply_time_) return start_time_ + kSurveyTimeout;
     const TimePoint deadline = *last_reply_time_ + kTimeoutAfterReply;
-    return live_request_count_ > 0 ? std::max(deadline, start_time_ + kStatusTimeout) : deadline;
+    return live_request_count_ > 0 ? std::max(deadline, start_time_ + live_node_timeout_)
+                                   : deadline;
   }
 
   Task<> FetchStatus(StoreAddress store, GetStatusRequest request, bool is_node_live) {
@@ -106,6 +109,7 @@ class StoreQueries {
   StoreClient& client_;
   EventLoop& loop_;
   Survey& survey_;
+  const Duration live_node_timeout_;
   const TimePoint start_time_ = loop_.GetTime();
   std::optional<TimePoint> last_reply_time_;
   size_t live_request_count_ = 0;  // In flight, to nodes that hold a lease.
@@ -164,9 +168,10 @@ SurveyRequests RequestMembers(const VolumeLayout& layout) {
   return requests;
 }
 
-Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests) {
+Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests,
+                          Duration live_node_timeout) {
   Survey survey;
-  StoreQueries queries(client, survey);
+  StoreQueries queries(client, survey, live_node_timeout);
   for (auto& [store_id, request] : requests) {
     const StoreLocation* location = topology.FindStore(store_id);
     if (location == nullptr || !location->record.failure.empty()) continue;

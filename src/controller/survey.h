@@ -41,10 +41,14 @@ SurveyRequests RequestAllReplicas(const Topology& topology);
 SurveyRequests RequestStatistics(const Topology& topology);
 SurveyRequests RequestMembers(const VolumeLayout& layout);
 
+inline constexpr Duration kSurveyTimeout = 2s;
+
 // Asks the stores concurrently, at their registered addresses, and skips those that are unlisted or
-// have failed. It gives up on a silent store after 2 s, sooner if its node has no lease, and later
-// while other replies keep arriving. `topology` is read only until the task first suspends.
-Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests);
+// have failed. It waits kSurveyTimeout for the first reply, then for as long as replies keep
+// arriving, and at least `live_node_timeout` in total for a store whose node holds a lease.
+// `topology` is read only until the task first suspends.
+Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyRequests requests,
+                          Duration live_node_timeout = kSurveyTimeout);
 
 // A replica that was paused reports kFollowing until it notices that its writer left it behind.
 // This asks again each follower that had not reached a peer's commit seq, and changes its state to

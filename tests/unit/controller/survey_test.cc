@@ -55,5 +55,24 @@ TEST_F(SurveyTest, WaitsLongerForASilentNodeWhileItHoldsALease) {
   EXPECT_LT(duration_, 500ms);
 }
 
+TEST_F(SurveyTest, StatusReportsASilentNodeWithinOneSimulatedSecond) {
+  processes_.front()->Pause();
+  const TimePoint start_time = loop_.GetTime();
+  const ClusterStatus status = Await(GetClusterStatus(cluster_)).value();
+  EXPECT_LT(loop_.GetTime() - start_time, 1s);
+  EXPECT_TRUE(status.nodes.front().is_live);
+  EXPECT_FALSE(status.nodes.front().stores.front().statistics);
+  EXPECT_TRUE(status.nodes.back().stores.front().statistics);
+}
+
+TEST_F(SurveyTest, ControllerSurveysWhenAnOutageTimesOutHoweverLongItsInterval) {
+  GetStore(Create("vm")->members.front()).Stop();
+  StartController({.node_down_timeout = 50s, .survey_interval = 40s});
+  simulation_.RunFor(49s);
+  EXPECT_TRUE(ListReplacements().empty());
+  simulation_.RunFor(3s);
+  EXPECT_EQ(ListReplacements().size(), 1);
+}
+
 }  // namespace
 }  // namespace walbd
