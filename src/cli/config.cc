@@ -1,5 +1,7 @@
 #include "cli/config.h"
 
+#include <simdjson.h>
+
 #include <algorithm>
 #include <charconv>
 #include <functional>
@@ -36,6 +38,12 @@ void ReadMetricsAddress(TomlReader& table, std::string& output) {
     if (!address->IsUnix() && !address->host.contains(':')) return {};
     return MakeError(ErrorCode::kInvalidArgument, "'{}' must be HOST:PORT with an IPv4 host", text);
   });
+}
+
+// The records in etcd are JSON, and would name another path.
+Status ValidatePublishedPath(const std::string& path) {
+  if (simdjson::validate_utf8(path)) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "the path '{}' is not valid UTF-8", path);
 }
 
 // Reads the sections of a file in `directory`.
@@ -96,6 +104,11 @@ class SectionReader {
     table.ReadSize("scrub_bytes_per_second", node.replica.scrub_bytes_per_second, 0);
     ReadSeconds(table, "scrub_interval_seconds", node.replica.scrub_interval);
     table.ReadTableArray("stores", std::bind_front(&SectionReader::ReadStore, this));
+    // One etcd transaction registers all of them.
+    if (node.stores.size() >= kMaxTransactionSize) {
+      table.RejectKey("stores", fmt::format("a node has at most {} stores, not {}",
+                                            kMaxTransactionSize - 1, node.stores.size()));
+    }
   }
 
   void ReadStore(TomlReader& table) {
@@ -139,7 +152,10 @@ class SectionReader {
       return StoreAddressText(gateway.nbd_addresses.emplace_back())(text);
     });
     if (gateway.nbd_addresses.empty()) gateway.nbd_addresses.emplace_back(kDefaultNbdAddress);
-    table.ReadString("vhost_user_directory", StorePath(gateway.vhost_user_directory));
+    table.ReadString("vhost_user_directory", [&](const std::string& text) {
+      gateway.vhost_user_directory = directory_ / text;
+      return ValidatePublishedPath(gateway.vhost_user_directory);
+    });
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
   }
 
@@ -155,7 +171,7 @@ class SectionReader {
       Result<Address> address = ParseAddress(text);
       if (!address) return std::unexpected(address.error());
       output = address->IsUnix() ? "unix:" + (directory_ / address->unix_path).string() : text;
-      return {};
+      return ValidatePublishedPath(output);
     };
   }
 

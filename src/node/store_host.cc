@@ -11,7 +11,7 @@ namespace walbd {
 namespace {
 
 constexpr Duration kProgressInterval = NodeAgent::kPublishInterval / 4;
-// The kernel releases the files of a killed process's io_uring shortly after the process's exit.
+// The kernel releases the sockets of a killed process's io_uring shortly after the process's exit.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 10ms;
 
@@ -64,7 +64,7 @@ Task<> StoreHost::OpenOrRebuild() {
 }
 
 Task<Status> StoreHost::Open(bool forces_format) {
-  Result<std::unique_ptr<Device>> device = co_await OpenDevice();
+  Result<std::unique_ptr<Device>> device = options_.open_device();
   if (!device) co_return std::unexpected(device.error());
   const Result<StoreIdentity> identity = co_await IdentifyOrFormat(**device, forces_format);
   if (!identity) co_return std::unexpected(identity.error());
@@ -83,16 +83,6 @@ Task<Status> StoreHost::Open(bool forces_format) {
   }
   store_ = std::move(*store);
   co_return Status();
-}
-
-Task<Result<std::unique_ptr<Device>>> StoreHost::OpenDevice() {
-  const TimePoint deadline = loop_.GetTime() + kReleaseTimeout;
-  Result<std::unique_ptr<Device>> device = options_.open_device();
-  while (!device && device.error().code == ErrorCode::kConflict && loop_.GetTime() < deadline) {
-    co_await Sleep(loop_, kReleasePollInterval);
-    device = options_.open_device();
-  }
-  co_return device;
 }
 
 Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool forces_format) {

@@ -68,7 +68,6 @@ class StoreHost {
  private:
   Task<> OpenOrRebuild();
   Task<Status> Open(bool forces_format);
-  Task<Result<std::unique_ptr<Device>>> OpenDevice();
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
   Task<> Serve();
   Task<> Close();

@@ -125,5 +125,19 @@ TEST_F(ConfigTest, NodesAreSpreadOverEtcdMembers) {
   EXPECT_THAT(node_counts, testing::Each(testing::Ge(10)));
 }
 
+TEST_F(ConfigTest, MoreStoresThanANodeCanRegisterAreRefused) {
+  std::string text = kValidConfig;
+  for (int index = 2; index < 128; ++index)
+    text += fmt::format("[[node.stores]]\npath = '{}'\n", index);
+  EXPECT_THAT(GetErrorMessage(LoadText(text)), HasSubstr("at most 127 stores, not 128"));
+}
+
+TEST_F(ConfigTest, SocketPathThatIsNotUtf8IsRefused) {
+  const std::filesystem::path path = GetConfigPath().parent_path() / "caf\xe9" / "walbd.toml";
+  std::filesystem::create_directory(path.parent_path());
+  ASSERT_TRUE(WriteTextFile(path, kValidConfig));
+  EXPECT_THAT(GetErrorMessage(LoadConfig(path)), HasSubstr("is not valid UTF-8"));
+}
+
 }  // namespace
 }  // namespace walbd
