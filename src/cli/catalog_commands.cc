@@ -98,7 +98,7 @@ void AddCatalogCommands(CommandLine& command_line) {
   auto arguments = std::make_shared<RebuildArguments>();
   CLI::App& catalog =
       *command_line.GetRoot().add_subcommand("catalog", "Repair the records in etcd");
-  catalog.require_subcommand(1);
+  command_line.AddConfigOption(catalog);
   CLI::App& rebuild = *catalog.add_subcommand(
       "rebuild", "Restore missing volume records from the stores, after etcd has lost data");
   const auto parse_ids = [arguments](const std::vector<std::string>& texts) {

@@ -1,9 +1,11 @@
 #include "cli/command_line.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <cstdlib>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <system_error>
@@ -17,8 +19,53 @@ namespace walbd {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr const char* kDurationTypeName = "N[s|m|h]";
+
+bool IsNumberType(std::string_view type_name) {
+  return type_name.starts_with("UINT") || type_name.starts_with("INT") ||
+         type_name.starts_with("FLOAT");
+}
+
+// CLI11 reads a number with a leading zero as octal, and its range check accepts NaN.
+std::string NormalizeNumber(std::string& text) {
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+  return absl::AsciiStrToLower(text).contains("nan") ? text + " is not a number" : "";
+}
+
+// An empty value is usually an unset shell variable. It must not select a default, such as the
+// cluster of $WALBD_CONFIG.
+std::string RejectEmptyValue(const std::string& text) {
+  return text.empty() ? "must not be empty" : "";
+}
+
+void AddCommonValidators(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    const std::string type_name = option->get_type_name();
+    if (IsNumberType(type_name) || type_name == kDurationTypeName) {
+      option->transform(CLI::Validator(NormalizeNumber, ""));
+    }
+    if (!option->get_positional()) option->transform(CLI::Validator(RejectEmptyValue, ""));
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) AddCommonValidators(*subcommand);
+}
 
 }  // namespace
+
+void SetUsageCheck(CLI::App& command, std::function<Status()> check) {
+  command.parse_complete_callback([&command, check = std::move(check)] {
+    if (command.remaining_size() > 0) return;  // An unexpected argument is the likelier cause.
+    if (const Status status = check(); !status) throw CLI::ValidationError(status.error().message);
+  });
+}
+
+CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name, uint32_t& seconds,
+                              const std::string& description) {
+  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}};
+  return command.add_option(name, seconds, description)
+      ->transform(CLI::AsNumberWithUnit(units).description(""))
+      ->type_name(kDurationTypeName);
+}
 
 std::string HelpFormatter::make_option_name(const CLI::Option* option, bool is_positional) const {
   // CLI11 appends the value that a negating flag stores.
@@ -31,7 +78,7 @@ std::string HelpFormatter::make_option_opts(const CLI::Option* option) const {
   std::string type = option->get_type_name();
   if (const size_t choices_index = type.find(":{"); choices_index != std::string::npos) {
     type.erase(0, choices_index + 1);
-  } else if (type.starts_with("UINT") || type.starts_with("INT") || type.starts_with("FLOAT")) {
+  } else if (IsNumberType(type)) {
     type = "N";
   } else if (option->get_positional()) {
     type.clear();
@@ -92,6 +139,7 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     words.erase(words.begin() + 1);
     words.push_back("--help");
   }
+  AddCommonValidators(root_);
   try {
     root_.parse(argument_count, words.data());
   } catch (const CLI::ParseError& error) {

@@ -55,14 +55,25 @@ class CommandLine {
   std::function<Status()> selected_action_;
 };
 
+// `check` examines the parsed arguments if `command` was selected. A failure is a usage error.
+void SetUsageCheck(CLI::App& command, std::function<Status()> check);
+
+// Adds an option that takes a whole number with an optional unit s, m or h.
+CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name, uint32_t& seconds,
+                              const std::string& description);
+
 // Adds an option that ParseSize converts. `size_bytes` is a uint64_t, whose value is shown as the
 // default unless it is zero, or an optional one.
 template <typename Size>
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, Size& size_bytes,
-                           const std::string& description) {
-  const auto convert = [name, &size_bytes](const std::string& text) {
+                           const std::string& description, uint64_t min_bytes = 0) {
+  const auto convert = [name, min_bytes, &size_bytes](const std::string& text) {
     const Result<uint64_t> size = ParseSize(text);
     if (!size) throw CLI::ValidationError(name, size.error().message);
+    if (*size < min_bytes) {
+      throw CLI::ValidationError(
+          name, fmt::format("must be at least {}, not {}", FormatSize(min_bytes), text));
+    }
     size_bytes = *size;
   };
   CLI::Option* option = command.add_option_function<std::string>(name, convert, description);

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <map>
-
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "controller/node_admin.h"
@@ -178,22 +176,14 @@ CLI::App& AddNodeCommand(CommandLine& command_line, CLI::App& parent,
   CLI::App& command = *parent.add_subcommand(name, description);
   CLI::Option* nodes = command.add_option("NODE", arguments->node_names, "Names of nodes");
   CLI::Option* rack = command.add_option("--rack", arguments->rack, "All nodes of this rack");
-  command.parse_complete_callback([nodes, rack, arguments] {
-    if (nodes->empty() && (rack->empty() || arguments->rack.empty())) {
+  command.parse_complete_callback([nodes, rack] {
+    if (nodes->empty() && rack->empty()) {
       throw CLI::RequiredError("NODE or --rack");
     }
   });
   AddJsonFlag(command, arguments->prints_json);
   SetClusterAction(command_line, command, arguments, RunOnSelectedNodes<kAction>);
   return command;
-}
-
-CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name, uint32_t& seconds,
-                              const std::string& description) {
-  const std::map<std::string, uint32_t> units{{"s", 1}, {"m", 60}, {"h", 3600}};
-  return command.add_option(name, seconds, description)
-      ->transform(CLI::AsNumberWithUnit(units).description(""))
-      ->type_name("N[s|m|h]");
 }
 
 void AddWaitOptions(CLI::App& command, NodeArguments& arguments, const std::string& description) {
@@ -220,10 +210,12 @@ void AddNodeCommands(CommandLine& command_line) {
   CLI::App& maintenance = *node.add_subcommand(
       "maintenance", "Keep the replicas of nodes in place while they are down");
   maintenance.require_subcommand(1);
+  command_line.AddConfigOption(maintenance);
   CLI::App& start = AddNodeCommand<RunMaintenanceStart>(command_line, maintenance, arguments,
                                                         "start", "Start or extend a maintenance");
   AddSecondsOption(start, "--duration", arguments->maintenance_seconds,
                    "When it ends by itself; at most 24h")
+      ->check(CLI::Range(int64_t{1}, kMaxMaintenanceDuration / 1s).description(""))
       ->default_str("1h");
   AddNodeCommand<RunMaintenanceEnd>(command_line, maintenance, arguments, "end",
                                     "End a maintenance");

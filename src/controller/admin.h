@@ -35,6 +35,9 @@ struct VolumeSpec {
   std::string name;
   uint64_t size_bytes = 0;
   VolumeSettings settings;
+
+  // Checks the name and the size.
+  Status Validate() const;
 };
 
 // Places three replicas on distinct nodes, and on distinct racks where possible. Fails with

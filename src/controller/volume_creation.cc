@@ -26,13 +26,6 @@ constexpr int kMaxAttempts = 4;
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kNamePollInterval = 100ms;
 
-Status ValidateSpec(const VolumeSpec& spec) {
-  if (Status valid = ValidateName("volume", spec.name); !valid) return valid;
-  VolumeLayout layout{.size_bytes = spec.size_bytes};
-  for (uint64_t id = 1; id <= kReplicaCount; ++id) layout.members.push_back({.replica_id = id});
-  return layout.Validate();
-}
-
 PlacementRequest MakePlacementRequest(const VolumeSpec& spec) {
   return {.size_bytes = spec.size_bytes, .replica_count = kReplicaCount};
 }
@@ -122,7 +115,7 @@ Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, Placer& placer
 
 Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, Placer& placer,
                                               const VolumeSpec& spec) {
-  if (Status valid = ValidateSpec(spec); !valid) co_return std::unexpected(valid.error());
+  if (Status valid = spec.Validate(); !valid) co_return std::unexpected(valid.error());
   EventLoop& loop = cluster.stores.GetLoop();
   Result<VolumeLayout> layout;
   bool may_retry = true;
@@ -142,6 +135,13 @@ Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, Placer& pla
 }
 
 }  // namespace
+
+Status VolumeSpec::Validate() const {
+  if (Status valid = ValidateName("volume", name); !valid) return valid;
+  VolumeLayout layout{.size_bytes = size_bytes};
+  for (uint64_t id = 1; id <= kReplicaCount; ++id) layout.members.push_back({.replica_id = id});
+  return layout.Validate();
+}
 
 Task<Status> AbortCreation(ClusterAccess cluster, VolumeRecord record) {
   WALBD_CHECK(record.state == VolumeState::kCreating);
@@ -195,7 +195,7 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
 }
 
 Task<Result<VolumeLayout>> CreateVolume(ClusterAccess cluster, VolumeSpec spec) {
-  if (Status valid = ValidateSpec(spec); !valid) co_return std::unexpected(valid.error());
+  if (Status valid = spec.Validate(); !valid) co_return std::unexpected(valid.error());
   std::vector<VolumeSpec> specs(1, spec);
   std::vector<Result<VolumeLayout>> results = co_await CreateVolumes(cluster, std::move(specs));
   co_return std::move(results.front());

@@ -162,11 +162,11 @@ def test_second_node_of_one_name_is_refused(new_cluster):
 def test_bad_requests_are_refused_with_their_cause(cluster):
     for arguments, exit_code, cause in [
         (("node", "drain"), 2, "NODE or --rack"),
-        (("node", "drain", "--rack", ""), 2, "NODE or --rack"),
+        (("node", "drain", "--rack", ""), 2, "--rack: must not be empty"),
         (("node", "drain", "node9"), 1, "node9 is not registered"),
         (("node", "safe-to-stop", "--rack", "rack9"), 1, "no node is in rack rack9"),
         (("node", "safe-to-stop", "node0", "--timeout", "5"), 2, "--wait"),
-        (("node", "maintenance", "start", "node0", "--duration", "25h"), 1, "86400"),
+        (("node", "maintenance", "start", "node0", "--duration", "25h"), 2, "86400"),
         (("node", "maintenance", "start", "node0", "--duration", "soon"), 2, "--duration"),
         (("catalog", "rebuild", "volume0"), 2, "hexadecimal"),
         (("volume", "create", "large", "--size", "2G"), 1, "the cluster is full"),

@@ -1,6 +1,8 @@
 """Common mistakes on the command line get a prompt and specific answer."""
 
 import json
+import shlex
+import socket
 import subprocess
 
 import pytest
@@ -20,11 +22,47 @@ def list_volume_names(cluster):
     ("volume info first second", "unexpected argument 'second'\n"),
     ("volume set vm1", "--writable is required"),
     ("volume attach-args vm1 --memory 4096", "add a unit"),
+    ("volume delete vm1 --yes --config ''", "--config: must not be empty"),
+    ("volume info 'a b'", "invalid volume name"),
+    ("volume create vm1 --size 100", "multiple of 4 KiB"),
+    ("volume set vm1 --bandwidth 100", "below the minimum"),
+    ("volume export vm1 /dev/stdout --json", "cannot share stdout"),
+    ("node maintenance start node0 --duration 25h", "86400"),
+    ("catalog rebiuld", "did you mean 'rebuild'?"),
+    ("top --interval nan", "nan is not a number"),
+    ("bench", "no target"),
+    ("bench --craete=1", "did you mean '--create'?"),
+    ("bench --create 1 --block-size 100", "--block-size 100"),
+    ("cluster init --dir unused --etcd '[::1]:1,[::1]'", "names 2 members"),
+    ("cluster issue --dir unused node node0", "needs at least one --store"),
 ])
 def test_usage_error_names_its_cause(executable, arguments, expected_message):
-    result = run_command(executable, *arguments.split(), check=False)
+    result = run_command(executable, *shlex.split(arguments), check=False)
     assert (result.returncode, result.stdout) == (2, "")
     assert expected_message in result.stderr
+
+
+def test_etcd_member_may_be_an_ipv6_address(executable, directory):
+    run_command(executable, "cluster", "init", "--dir", directory / "fleet", "--etcd", "[::1]")
+    assert "https://[::1]:2379" in (directory / "fleet" / "walbd.toml").read_text()
+
+
+def test_busy_port_is_named(cluster, directory):
+    port = int(cluster.read_config()["cluster"]["etcd_endpoints"][0].rpartition(":")[2])
+    expected_message = f"cannot listen on '127.0.0.1:{port}': Address already in use\n"
+    result = run_command(cluster.executable, "dev", "up", "--dir", directory / "second",
+                         "--journal-size=4M", "--base-port", port, check=False)
+    assert result.stderr == f"walbd: {expected_message}"
+    cluster.stop("etcd0")
+    with socket.create_server(("127.0.0.1", port)):
+        assert cluster.run_dev("up", check=False).stderr == f"walbd: etcd0 {expected_message}"
+    cluster.start("etcd0")
+
+
+def test_leading_zero_is_decimal_and_export_prints_json(cluster, directory):
+    created = cluster.run("volume", "create", "vm", "--size=1M", "--iops=0100", "--json").stdout
+    assert json.loads(created)["settings"]["iops"] == 100
+    assert cluster.run("volume", "export", "vm", directory / "vm.raw", "--json").stdout == created
 
 
 def test_help_is_also_a_word(executable):

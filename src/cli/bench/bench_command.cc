@@ -25,7 +25,7 @@ struct BenchOptions {
 
 std::atomic<int> interrupt_count = 0;
 
-// Unlike CLI::Range, it rejects NaN.
+// Unlike CLI::Range, it prints whole bounds without decimals.
 CLI::Validator MakeRangeValidator(double minimum, double maximum) {
   const auto validate = [=](const std::string& text) {
     double value = 0;
@@ -131,6 +131,9 @@ Status ValidateOptions(const BenchOptions& options) {
                      "this workload destroys the data of its targets: pass --overwrite to allow "
                      "that, or --create COUNT to use new volumes");
   }
+  if (Status valid = VolumeSpec{targets.name_prefix, targets.size_bytes}.Validate(); !valid) {
+    return valid;
+  }
   return options.workload.Validate();
 }
 
@@ -149,13 +152,11 @@ Status RunAndReport(const BenchOptions& options, std::span<const Target> targets
 }
 
 Status RunBenchCommand(const BenchOptions& options, const CommandLine& command_line) {
-  Status status = ValidateOptions(options);
-  if (!status) return status;
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { ++interrupt_count; });
   }
   TargetSet target_set(options.workload.depth);
-  status = target_set.AddTargets(options.targets, command_line, interrupt_count);
+  Status status = target_set.AddTargets(options.targets, command_line, interrupt_count);
   if (status) status = RunAndReport(options, target_set.GetTargets());
   if (options.keeps_volumes) return status;
   const Status delete_status = target_set.DeleteCreatedVolumes();
@@ -174,6 +175,7 @@ void AddBenchCommand(CommandLine& command_line) {
   bench::AddTargetOptions(command, *options);
   bench::AddLoadOptions(command, options->workload);
   bench::AddRunOptions(command, *options);
+  SetUsageCheck(command, [options] { return bench::ValidateOptions(*options); });
   command_line.SetAction(
       command, [options, &command_line] { return bench::RunBenchCommand(*options, command_line); });
 }

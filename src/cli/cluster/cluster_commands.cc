@@ -46,8 +46,10 @@ void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
   command.add_option("--store", issue.store_paths, "Device or file of a node; may be repeated")
       ->type_name("PATH")
       ->allow_extra_args(false);
-  AddSizeOption(command, "--store-size", issue.store_size, "Size of a store file to be created");
-  AddSizeOption(command, "--journal-size", issue.journal_size, "Journal size of each store");
+  AddSizeOption(command, "--store-size", issue.store_size, "Size of a store file to be created",
+                kMinJournalSize);
+  AddSizeOption(command, "--journal-size", issue.journal_size, "Journal size of each store",
+                kMinJournalSize);
   command.add_option("--rack", issue.rack, "Rack of the nodes");
   command.add_option("--socket", issue.socket_path, "Unix socket of a gateway")->type_name("PATH");
   command
@@ -68,7 +70,9 @@ void AddClusterCommands(CommandLine& command_line) {
   init.add_option("--etcd", arguments->etcd_members, "The 3 or 5 members of etcd")
       ->type_name("HOST[:PORT]")
       ->delimiter(',')
+      ->allow_extra_args(false)  // CLI11 would take the brackets of an IPv6 address for a list.
       ->required();
+  SetUsageCheck(init, [arguments] { return ValidateEtcdMembers(arguments->etcd_members); });
   command_line.SetAction(init, [arguments] {
     return InitializeClusterDirectory(arguments->options, arguments->etcd_members);
   });
@@ -77,10 +81,12 @@ void AddClusterCommands(CommandLine& command_line) {
                                          "Write a key, certificate and configuration for each name",
                                          arguments->options);
   AddIssueOptions(issue, *arguments);
-  command_line.SetAction(issue, [arguments] {
+  SetUsageCheck(issue, [arguments] {
     arguments->issue.role = ParseRole(arguments->role_name).value_or(Role::kNbdClient);
-    return IssueCertificates(arguments->options, arguments->issue);
+    return arguments->issue.Validate();
   });
+  command_line.SetAction(
+      issue, [arguments] { return IssueCertificates(arguments->options, arguments->issue); });
 
   CLI::App& renew = AddClusterSubcommand(
       cluster, "renew", "Replace certificates by newer ones for the same keys", arguments->options);

@@ -145,13 +145,13 @@ struct Holder {
   std::optional<std::string> sections;
 };
 
-Result<std::vector<Holder>> ParseHolders(const fs::path& directory, const IssueOptions& issue) {
+Result<std::vector<Holder>> ParseHolders(const IssueOptions& issue) {
+  if (Status valid = CheckRoleOptions(issue); !valid) return std::unexpected(valid.error());
   std::vector<Holder> holders;
   std::set<std::string> names;
   for (const std::string& text : issue.holders) {
     const std::string name = text.substr(0, text.find('='));
-    Status status = ValidateName(GetRoleName(issue.role), name);
-    if (status) status = CheckAbsent(directory / name);
+    const Status status = ValidateName(GetRoleName(issue.role), name);
     if (!status) return std::unexpected(status.error());
     if (!names.insert(name).second) {
       return MakeError(ErrorCode::kInvalidArgument, "the name '{}' is given twice", name);
@@ -177,6 +177,16 @@ std::vector<fs::path> ListCertificateDirectories(const fs::path& directory) {
 }
 
 }  // namespace
+
+Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members) {
+  const Result<std::vector<Address>> members = ParseEtcdMembers(etcd_members);
+  return members ? Status() : std::unexpected(members.error());
+}
+
+Status IssueOptions::Validate() const {
+  const Result<std::vector<Holder>> parsed = ParseHolders(*this);
+  return parsed ? Status() : std::unexpected(parsed.error());
+}
 
 Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
                                   const std::vector<std::string>& etcd_members) {
@@ -225,13 +235,17 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
 }
 
 Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOptions& issue) {
-  if (Status valid = CheckRoleOptions(issue); !valid) return valid;
   const Result<Issuer> issuer = Issuer::Load(options.directory);
   if (!issuer) return std::unexpected(issuer.error());
   const Result<Config> cluster = LoadConfig(options.directory / kConfigFileName);
   if (!cluster) return std::unexpected(cluster.error());
-  const Result<std::vector<Holder>> holders = ParseHolders(options.directory, issue);
+  const Result<std::vector<Holder>> holders = ParseHolders(issue);
   if (!holders) return std::unexpected(holders.error());
+  for (const Holder& holder : *holders) {
+    if (Status absent = CheckAbsent(options.directory / holder.subject.name); !absent) {
+      return absent;
+    }
+  }
 
   const std::string cluster_section =
       FormatClusterSection(cluster->cluster_id, cluster->etcd.endpoints);

@@ -31,9 +31,12 @@ struct IssueOptions {
   // For gateways.
   std::optional<std::string> socket_path;
   std::optional<std::string> vhost_user_directory;
+
+  Status Validate() const;
 };
 
 // `etcd_members` are "HOST" or "HOST:PORT".
+Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members);
 Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
                                   const std::vector<std::string>& etcd_members);
 Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOptions& issue);

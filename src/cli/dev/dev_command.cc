@@ -22,7 +22,6 @@ CLI::App& AddDevSubcommand(CLI::App& dev, const std::string& name, const std::st
   CLI::App& command = *dev.add_subcommand(name, description);
   command.add_option("--dir", arguments.directory, "Directory of the cluster's data and logs")
       ->type_name("DIRECTORY")
-      ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; })
       ->required();
   return command;
 }
@@ -58,9 +57,11 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
   command.add_option("--controllers", options.controller_count, "Number of controllers")
       ->check(CLI::Range(1U, kMaxDevControllerCount))
       ->default_str(std::to_string(defaults.controller_count));
-  AddSizeOption(command, "--journal-size", options.journal_size, "Journal size of each store")
+  AddSizeOption(command, "--journal-size", options.journal_size, "Journal size of each store",
+                kMinJournalSize)
       ->default_str(FormatSize(defaults.journal_size));
-  AddSizeOption(command, "--store-size", options.store_size, "Size of each sparse store file")
+  AddSizeOption(command, "--store-size", options.store_size, "Size of each sparse store file",
+                kMinJournalSize)
       ->default_str(FormatSize(defaults.store_size));
   command.add_option("--base-port", options.base_port, "First port (default: a free range)")
       ->check(CLI::Range(1, UINT16_MAX));

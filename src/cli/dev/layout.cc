@@ -181,7 +181,10 @@ DevProcesses ListDevProcesses(const DevLayout& layout) {
     const std::string name = GetEtcdMemberName(index);
     const fs::path directory = layout.directory / name;
     processes.etcd.push_back(
-        {name, directory, {"etcd", "--config-file", directory / kEtcdConfigFileName}});
+        {name,
+         directory,
+         {"etcd", "--config-file", directory / kEtcdConfigFileName},
+         {layout.base_port + index * kPortsPerEtcdMember, kPortsPerEtcdMember}});
   }
   for (uint32_t index = 0; index < layout.node_count; ++index) {
     ProcessSpec& node = processes.nodes.emplace_back(make_spec(GetNodeName(index), "node"));

@@ -1,14 +1,13 @@
 #include "cli/dev/local_cluster.h"
 
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <sys/file.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "cli/cluster/cluster_directory.h"
+#include "cli/dev/ports.h"
 #include "cli/files.h"
 #include "cli/shell_quoting.h"
 #include "cli/size.h"
@@ -21,32 +20,6 @@ namespace fs = std::filesystem;
 
 // The longest time in which no process becomes ready. A new store writes its whole journal.
 constexpr Duration kReadyTimeout = 300s;
-// Below the ephemeral range, so that no outgoing connection takes the port of a stopped process.
-constexpr uint32_t kFirstAutomaticPort = 10000;
-constexpr uint32_t kAutomaticPortCount = 10000;
-
-bool IsPortFree(uint32_t port) {
-  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address = {.sin_family = AF_INET,
-                               .sin_port = htons(port),
-                               .sin_addr = {.s_addr = htonl(INADDR_LOOPBACK)}};
-  return bind(probe.Get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-}
-
-// Starts at a random port, so that clusters that are created concurrently or are stopped rarely
-// get the same range.
-Result<uint32_t> FindFreePorts(uint32_t port_count, uint64_t random) {
-  uint32_t free_count = 0;
-  for (uint32_t step = 0; step < 2 * kAutomaticPortCount; ++step) {
-    const uint32_t port = kFirstAutomaticPort + (random + step) % kAutomaticPortCount;
-    if (port == kFirstAutomaticPort) free_count = 0;
-    free_count = IsPortFree(port) ? free_count + 1 : 0;
-    if (free_count == port_count) return port + 1 - port_count;
-  }
-  return MakeError(ErrorCode::kUnavailable,
-                   "no {} consecutive ports are free from {} to {}; pass --base-port", port_count,
-                   kFirstAutomaticPort, kFirstAutomaticPort + kAutomaticPortCount - 1);
-}
 
 Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout) {
   Status status;
@@ -175,8 +148,14 @@ Status StartLocalCluster(const fs::path& directory, const DevUpOptions& options,
   if (!layout) return std::unexpected(layout.error());
 
   std::vector<fs::path> created_paths = {layout->GetLayoutPath()};
+  const uint32_t old_port_count = is_new ? 0 : layout->GetPortCount();
   Status status = ApplyOptions(options, is_new, *layout);
   if (status) status = ValidateLayout(*layout);
+  // Before the layout is saved, because --nodes cannot be lowered again.
+  if (status && starts_processes) {
+    status = CheckPortsAreFree(
+        {layout->base_port + old_port_count, layout->GetPortCount() - old_port_count});
+  }
   if (status) status = SaveDevLayout(*layout);
   if (status) status = CreateMissingDevFiles(*layout, created_paths);
   if (status && starts_processes) status = StartAllProcesses(*layout);

@@ -155,6 +155,9 @@ std::unexpected<Error> MakeStartupError(const StartedProcess& process, ErrorCode
 std::unexpected<Error> MakeExitError(const StartedProcess& process) {
   int status = 0;
   waitpid(process.pid, &status, 0);
+  if (const Status is_free = CheckPortsAreFree(process.spec.ports); !is_free) {
+    return MakeError(ErrorCode::kConflict, "{} {}", process.spec.name, is_free.error().message);
+  }
   return MakeStartupError(process, ErrorCode::kIo,
                           WIFSIGNALED(status)
                               ? fmt::format("was killed by signal {}", WTERMSIG(status))

@@ -13,6 +13,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "cli/dev/ports.h"
 #include "io/file_descriptor.h"
 
 namespace walbd {
@@ -21,6 +22,7 @@ struct ProcessSpec {
   std::string name;
   std::filesystem::path directory;  // The working directory. It holds `pid`, `log` and `lock`.
   std::vector<std::string> arguments;
+  PortRange ports;  // Checked if it fails to start, when its log would not state the cause plainly.
 };
 
 // A process that this program has started. Destroying the object leaves it running.

@@ -112,7 +112,6 @@ void AddTopCommand(CommandLine& command_line) {
       "top", "Show the live rates and latencies of volumes and stores");
   top.add_option("-d,--interval", arguments->interval_seconds, "Seconds between frames")
       ->check(CLI::Range(0.1, 3600.0).description(""))
-      ->type_name("SECONDS")
       ->capture_default_str();
   top.add_option("-n,--count", arguments->frame_count, "Exit after this many frames")
       ->check(CLI::Range(1, INT32_MAX).description(""));

@@ -9,6 +9,7 @@
 
 #include "cli/cluster_command.h"
 #include "cli/files.h"
+#include "cli/volume/commands.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "io/clock.h"
 
@@ -97,7 +98,7 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
   CLI::App& command = *volume.add_subcommand(
       "attach-args", "Print the QEMU arguments or libvirt XML for a volume, on the VM's host");
   SetClusterAction(command_line, command, arguments, RunAttachArguments);
-  command.add_option("NAME", arguments->name, "Volume name")->required();
+  AddVolumeName(command, arguments->name);
   command.add_option("--front-end", arguments->front_end, "Protocol between QEMU and the gateway")
       ->check(CLI::IsMember({"vhost-user", "nbd"}))
       ->capture_default_str();

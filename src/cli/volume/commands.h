@@ -1,10 +1,20 @@
 #pragma once
 
-// Each function adds subcommands to `volume`, which is `walbd volume`.
+// The parts of `walbd volume`, which the parameter `volume` refers to.
 
 #include "cli/command_line.h"
+#include "metadata/records.h"
 
 namespace walbd {
+
+// Adds the required argument NAME. `names` is a string or a vector of them.
+void AddVolumeName(CLI::App& command, auto& names) {
+  const auto validate = [](const std::string& name) {
+    const Status valid = ValidateName("volume", name);
+    return valid ? "" : valid.error().message;
+  };
+  command.add_option("NAME", names, "Volume name")->required()->check(validate);
+}
 
 // `set`, `handover start`, `handover end` and `takeover`.
 void AddSettingsCommands(CommandLine& command_line, CLI::App& volume);

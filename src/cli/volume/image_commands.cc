@@ -114,8 +114,12 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   const Result<uint64_t> data_bytes = CopyVolumeToImage(client, *layout, **image);
   if (!data_bytes) return std::unexpected(data_bytes.error());
   if (Status finished = (*image)->Finish(); !finished) return finished;
-  // The image itself may be on stdout, under any path.
-  fmt::print(stderr, "Exported {}\n", FormatSummary(*layout, *data_bytes, start_time));
+  if (arguments.prints_json) {
+    PrintJson(ToJson(*layout));
+  } else {
+    // The image itself may be on stdout.
+    fmt::print(stderr, "Exported {}\n", FormatSummary(*layout, *data_bytes, start_time));
+  }
   return {};
 }
 
@@ -129,16 +133,22 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
   SetClusterAction(command_line, import_command, arguments, RunImport);
   SetClusterAction(command_line, export_command, arguments, RunExport);
   for (CLI::App* command : {&import_command, &export_command}) {
-    command->add_option("NAME", arguments->name, "Volume name")->required();
+    AddVolumeName(*command, arguments->name);
     command->add_option("IMAGE", arguments->path, "A file, a block device, or - for a pipe")
         ->required();
+    AddJsonFlag(*command, arguments->prints_json);
   }
   AddSizeOption(import_command, "--size", arguments->size_bytes,
                 "The image's exact size. Required for a pipe");
   import_command.add_flag("--raw", arguments->is_raw,
                           "Import a file that starts like a qcow2 or compressed one unchanged");
   arguments->settings.AddTo(import_command);
-  AddJsonFlag(import_command, arguments->prints_json);
+  SetUsageCheck(import_command, [arguments] { return arguments->settings.ValidateForNewVolume(); });
+  SetUsageCheck(export_command, [arguments]() -> Status {
+    if (!arguments->prints_json || !IsStandardOutput(arguments->path)) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "--json and the image '{}' cannot share stdout",
+                     arguments->path);
+  });
   export_command.add_flag("--overwrite", arguments->may_overwrite,
                           "Replace an existing file, or write to a block device");
 }

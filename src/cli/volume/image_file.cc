@@ -54,6 +54,14 @@ Result<uint64_t> MeasureSize(const FileDescriptor& descriptor, const std::string
 
 }  // namespace
 
+bool IsStandardOutput(const std::string& path) {
+  struct stat image{};
+  struct stat output{};
+  return path == kStandardStreamPath ||
+         (stat(path.c_str(), &image) == 0 && fstat(STDOUT_FILENO, &output) == 0 &&
+          image.st_dev == output.st_dev && image.st_ino == output.st_ino);
+}
+
 std::vector<ImageExtent> RemoveZeroBlocks(const ImageExtent& extent) {
   WALBD_CHECK(extent.data.size() % kBlockSize == 0);
   std::vector<ImageExtent> runs;

@@ -18,6 +18,9 @@ namespace walbd {
 
 inline constexpr const char* kStandardStreamPath = "-";
 
+// Whether an image that is written to `path` goes to stdout, under whichever name.
+bool IsStandardOutput(const std::string& path);
+
 struct ImageExtent {
   uint64_t offset = 0;
   Buffer data;

@@ -89,7 +89,7 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
                                const std::string& description, auto action) -> CLI::App& {
     CLI::App& command = *parent.add_subcommand(name, description);
     SetClusterAction(command_line, command, arguments, action);
-    command.add_option("NAME", arguments->name, "Volume name")->required();
+    AddVolumeName(command, arguments->name);
     AddJsonFlag(command, arguments->prints_json);
     return command;
   };
@@ -97,8 +97,8 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
   CLI::App& set =
       add_command(volume, "set", "Change a volume's rate limits or make it read-only", RunSet);
   arguments->settings.AddTo(set);
-  set.parse_complete_callback([arguments] {
-    if (arguments->settings != SettingsOptions()) return;
+  SetUsageCheck(set, [arguments] {
+    if (arguments->settings != SettingsOptions()) return arguments->settings.Validate();
     throw CLI::RequiredError("--iops, --bandwidth, a burst, --read-only or --writable");
   });
   CLI::App& handover =

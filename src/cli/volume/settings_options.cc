@@ -24,8 +24,7 @@ Status ApplyLimit(const SettingsOptions::Limit& option, std::string_view name, R
 void SettingsOptions::AddTo(CLI::App& command) {
   const auto add_count = [&](const char* name, std::optional<uint64_t>& count, const char* text) {
     command.add_option(name, count, text)
-        ->check(CLI::Range(uint64_t{0}, kMaxRequestCount).description(""))
-        ->type_name("COUNT");
+        ->check(CLI::Range(uint64_t{0}, kMaxRequestCount).description(""));
   };
   add_count("--iops", request_limit.per_second, "Limit of requests per second (0: unlimited)");
   add_count("--iops-burst", request_limit.burst, "Requests that an idle volume may use at once");
@@ -40,13 +39,23 @@ void SettingsOptions::AddTo(CLI::App& command) {
       ->excludes(read_only);
 }
 
-Status SettingsOptions::ApplyTo(VolumeSettings& settings) const {
+Status SettingsOptions::Validate() const {
   if (const uint64_t rate = byte_limit.per_second.value_or(0);
       rate != 0 && rate < kMinBytesPerSecond) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "--bandwidth of {} bytes per second is below the minimum of {}", rate,
                      FormatSize(kMinBytesPerSecond));
   }
+  return {};
+}
+
+Status SettingsOptions::ValidateForNewVolume() const {
+  VolumeSettings settings;
+  const Status valid = Validate();
+  return valid ? ApplyTo(settings) : valid;
+}
+
+Status SettingsOptions::ApplyTo(VolumeSettings& settings) const {
   settings.is_read_only = is_read_only.value_or(settings.is_read_only);
   if (Status applied = ApplyLimit(request_limit, "--iops", settings.request_limit); !applied) {
     return applied;

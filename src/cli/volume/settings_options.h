@@ -21,6 +21,9 @@ struct SettingsOptions {
 
   // The object outlives the parsing of `command`.
   void AddTo(CLI::App& command);
+  Status Validate() const;
+  // Also checks that ApplyTo accepts the default settings.
+  Status ValidateForNewVolume() const;
   Status ApplyTo(VolumeSettings& settings) const;
 
   bool operator==(const SettingsOptions&) const = default;

@@ -170,12 +170,15 @@ std::string FormatVerifyReport(const VerifyReport& report) {
     compared +=
         fmt::format(" and repaired a damaged copy of {} of them", report.repaired_block_count);
   }
+  if (report.unsettled_block_count > 0) {
+    compared += fmt::format(", except {} that changed too often", report.unsettled_block_count);
+  }
   if (report.IsIdentical()) return compared + ": the replicas are identical\n";
   return fmt::format(
-      "{}: {} differ, {} are damaged, {} changed too often to compare\n"
+      "{}: {} differ, {} are damaged\n"
       "First affected blocks: {}\n",
       compared, report.differing_block_count, report.damaged_block_count,
-      report.unsettled_block_count, fmt::join(report.bad_blocks, " "));
+      fmt::join(report.bad_blocks, " "));
 }
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
@@ -206,7 +209,7 @@ Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
 Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<RecoveryPlan> plan = client.Run(PlanForcedRecovery, arguments.name);
   if (!plan) return std::unexpected(plan.error());
-  fmt::print("{}\n", plan->description);
+  fmt::print(arguments.prints_json ? stderr : stdout, "{}\n", plan->description);
   std::fflush(stdout);
   Status status = Confirm(arguments.is_confirmed,
                           fmt::format("recover volume '{}' with this loss", arguments.name));
@@ -225,9 +228,9 @@ void AddVolumeCommands(CommandLine& command_line) {
     CLI::App& command = *volume.add_subcommand(name, description);
     SetClusterAction(command_line, command, arguments, action);
     if (action == RunDelete) {
-      command.add_option("NAME", arguments->names, "Volume names")->required();
+      AddVolumeName(command, arguments->names);
     } else if (action != RunList) {
-      command.add_option("NAME", arguments->name, "Volume name")->required();
+      AddVolumeName(command, arguments->name);
     }
     return command;
   };
@@ -250,8 +253,12 @@ void AddVolumeCommands(CommandLine& command_line) {
   for (CLI::App* command : {&create, &resize}) {
     AddSizeOption(*command, "--size", arguments->size_bytes, "Volume size, such as 100G")
         ->required();
+    SetUsageCheck(*command, [arguments] {
+      const Status valid = VolumeSpec{arguments->name, arguments->size_bytes}.Validate();
+      return valid ? arguments->settings.ValidateForNewVolume() : valid;
+    });
   }
-  for (CLI::App* command : {&create, &list, &info, &remove, &resize, &verify}) {
+  for (CLI::App* command : {&create, &list, &info, &remove, &resize, &verify, &recover}) {
     AddJsonFlag(*command, arguments->prints_json);
   }
   for (CLI::App* command : {&remove, &recover}) {
