@@ -81,6 +81,14 @@ bool IsHealthyVoter(const MemberStatus& member, bool is_moving) {
          member.replica->damaged_block_count == 0;
 }
 
+std::string_view DescribeMissingQuorum(const VolumeStatus& volume) {
+  if (CanRegainQuorum(volume)) return "it has no quorum";
+  if (HasMemberOnFailedStore(volume)) {
+    return "it has no quorum: restart the node of the failed store, which may restore it";
+  }
+  return "its quorum is lost: restore a disk, or run force-recover";
+}
+
 void AssessHealth(VolumeStatus& volume) {
   std::vector<std::string> problems;
   if (volume.record.state == VolumeState::kRecovering) {
@@ -88,10 +96,7 @@ void AssessHealth(VolumeStatus& volume) {
   } else if (volume.record.state != VolumeState::kActive) {
     problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
   } else if (!HasQuorum(volume, CanServe)) {
-    const bool can_return =
-        HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); });
-    problems.emplace_back(can_return ? "it has no quorum"
-                                     : "its quorum is lost, and only force-recover restores it");
+    problems.emplace_back(DescribeMissingQuorum(volume));
   }
   const bool is_unavailable = !problems.empty();
   const bool is_moving = volume.record.move.has_value();
@@ -165,6 +170,16 @@ bool AreVotersServing(const VolumeStatus& volume) {
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&)) {
   return volume.record.layout.HasQuorum(
       [&](size_t index) { return includes_member(volume.members[index]); });
+}
+
+bool CanRegainQuorum(const VolumeStatus& volume) {
+  return HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); });
+}
+
+bool HasMemberOnFailedStore(const VolumeStatus& volume) {
+  return std::ranges::any_of(volume.members, [](const MemberStatus& member) {
+    return member.condition == MemberCondition::kStoreFailed;
+  });
 }
 
 bool IsLayoutCommitted(const VolumeStatus& volume) {

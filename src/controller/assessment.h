@@ -27,6 +27,10 @@ bool IsLost(const MemberStatus& member);
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
+// Whether the members that are not lost form a quorum.
+bool CanRegainQuorum(const VolumeStatus& volume);
+// Such a store keeps what it has synced, and may serve again once its node has restarted.
+bool HasMemberOnFailedStore(const VolumeStatus& volume);
 // Whether an epoch has committed under the record's layout. The first layout needs none.
 bool IsLayoutCommitted(const VolumeStatus& volume);
 

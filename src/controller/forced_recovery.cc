@@ -46,6 +46,9 @@ std::string DescribePlan(const VolumeStatus& volume, const MemberStatus& survivo
   for (const MemberStatus& member : volume.members) {
     if (&member != &survivor) text += fmt::format("  {}\n", DescribeMember(member));
   }
+  if (HasMemberOnFailedStore(volume)) {
+    text.insert(0, "Restart the node of the failed store first: that may restore every write.\n");
+  }
   return text + "Stop the volume's client first, and check its file system afterwards.\n";
 }
 

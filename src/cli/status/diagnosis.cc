@@ -46,13 +46,15 @@ constexpr std::string_view kReplacement =
 // Indexed by ProblemKind.
 constexpr std::array<ProblemText, 14> kProblemTexts{{
     {"Volumes that have lost two replicas",
-     "Restore a disk, or run `walbd volume force-recover NAME`, which can lose writes."},
+     "Restart the node of a failed store, or restore a disk. If neither helps, run `walbd volume "
+     "force-recover NAME`, which can lose writes."},
     {"Volumes in a forced recovery",
      "If it was interrupted, run `walbd volume force-recover NAME` again."},
     {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
     {"Volumes with one current replica", "They are repaired first."},
     {"Replicas on failed stores",
-     "The controller replaces them. Replace the disk and restart its node."},
+     "The controller replaces them if their volumes have a quorum. Otherwise restart the node. "
+     "Replace the disk only when no volume is unavailable."},
     {"Replicas on replaced or removed disks", kReplacement},
     {"Replicas on rolled-back or damaged disks", kReplacement},
     {"Replicas missing from their stores", kReplacement},
@@ -124,9 +126,7 @@ class Diagnoser {
     if (volume.record.state == VolumeState::kRecovering) {
       Count(ProblemKind::kInterruptedRecovery, name);
     } else if (!is_available) {
-      const bool can_return =
-          HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); });
-      Count(can_return ? ProblemKind::kNoQuorum : ProblemKind::kLostQuorum, name);
+      Count(CanRegainQuorum(volume) ? ProblemKind::kNoQuorum : ProblemKind::kLostQuorum, name);
     } else if (volume.current_replica_count <= 1) {
       Count(ProblemKind::kSingleCopy, name);
     }

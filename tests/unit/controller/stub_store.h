@@ -33,6 +33,7 @@ class StubStore {
     on_request_ = std::move(on_request);
   }
   void SetRecentBlocksPerSecond(uint64_t rate) { recent_blocks_per_second_ = rate; }
+  void ReportFailure() { agent_.ReportStoreFailure(address_.store_id, {.message = "sync failed"}); }
   // Closes the listener and every connection.
   void Stop();
 

@@ -119,5 +119,15 @@ TEST_F(VolumeStatusTest, ResizeGrowsOnlyAndNeedsSpaceOnEveryMember) {
   EXPECT_EQ(Await(ResizeVolume(cluster_, "vm", 10 * kGiB)).error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(VolumeStatusTest, FailedStorePointsToARestartBeforeForcedRecovery) {
+  AddNodes(1);
+  stores_[0].GetReplicas().clear();
+  stores_[1].ReportFailure();
+  simulation_.RunFor(5s);
+  EXPECT_THAT(FetchStatus().problem, HasSubstr("restart the node"));
+  EXPECT_THAT(Await(PlanForcedRecovery(cluster_, "vm")).value().description,
+              testing::StartsWith("Restart the node"));
+}
+
 }  // namespace
 }  // namespace walbd
