@@ -86,7 +86,7 @@ def test_issued_files_are_private_and_never_replaced(executable, directory):
             (["issue", "admin", "../outside"], "invalid admin name"),
             (["issue", "gateway", "new=a,DNS:b"], "DNS:b"),
             (["issue", "node", "new"], "at least one --store"),
-            (["issue", "node", "new", "--store", "a", "--journal-size", "4K"], "journal_size"),
+            (["issue", "node", "new", "--store", "a", "--journal-size", "4K"], "--journal-size"),
             (["renew", "n1", "absent"], "holds no certificate")]:
         assert_fails(run_cluster(*arguments), expected_text)
         assert read_tree(directory) == files, arguments
