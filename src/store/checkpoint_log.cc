@@ -14,6 +14,7 @@ constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
 // extent, so a compaction then finds about 70 updates for each delta page.
 constexpr uint64_t kMaxSmallLogSize = 16 * kMiB;
 constexpr uint64_t kLogBytesPerSnapshotByte = 4;
+constexpr uint64_t kDiscardSize = kMiB;
 
 uint64_t GetTotalSize(const BufferList& buffers) {
   uint64_t size = 0;
@@ -61,7 +62,6 @@ Task<std::optional<uint64_t>> CheckpointLog::ReadRoot() {
 Task<> CheckpointLog::WriteRoot(uint64_t position) {
   const Buffer root = SealRecord(kRootMagic, superblock_.salt, position);
   co_await device_.UpdateCopies(kRootOffsets, root);
-  root_position_ = position;
 }
 
 Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, Buffer& record) {
@@ -91,7 +91,7 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
   if (!root_position)
     co_return MakeError(ErrorCode::kCorruption, "both checkpoint roots are damaged");
   co_await WriteRoot(*root_position);
-  written_position_ = root_position_;
+  written_position_ = root_position_ = *root_position;
   RingReader first_reader(loop_, device_, superblock_.GetCheckpointLog(0), root_position_);
   RingReader second_reader(loop_, device_, superblock_.GetCheckpointLog(1), root_position_);
   while (true) {
@@ -194,10 +194,29 @@ Task<> CheckpointLog::Write(BufferList record) {
   }
 }
 
+// Only a small part of a large log is in use, but a sparse file would grow to hold all of it.
+Task<> CheckpointLog::DiscardBefore(uint64_t snapshot_position) {
+  for (uint64_t position = root_position_ - root_position_ % kDiscardSize;
+       position + kDiscardSize <= snapshot_position; position += kDiscardSize) {
+    // Write uses half of the log after the snapshot meanwhile.
+    if (snapshot_position - position > superblock_.checkpoint_log_size / 2) continue;
+    for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
+      const RingRegion log = superblock_.GetCheckpointLog(mirror);
+      const uint64_t start = position % log.size;
+      Future<> discarded;
+      device_.Discard(log.offset + start, std::min(kDiscardSize, log.size - start),
+                      discarded.MakeCallback());
+      co_await discarded;
+    }
+  }
+}
+
 Task<> CheckpointLog::Compact(uint64_t snapshot_position) {
   co_await table_.Compact(written_bytes_);
   co_await device_.Sync();
   co_await WriteRoot(snapshot_position);
+  co_await DiscardBefore(snapshot_position);
+  root_position_ = snapshot_position;
   loop_.CountEvent("store.compaction");
   compacted_.NotifyAll();
 }

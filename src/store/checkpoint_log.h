@@ -47,6 +47,7 @@ class CheckpointLog {
   bool StartsCheckpoint(const Buffer& record) const;
   Task<> WriteMirror(size_t mirror, const BufferList& record);
   Task<> WriteRoot(uint64_t position);
+  Task<> DiscardBefore(uint64_t snapshot_position);
   Task<> Compact(uint64_t snapshot_position);
 
   EventLoop& loop_;

@@ -317,5 +317,18 @@ TEST(FlushTest, CopyThatIsCheckpointedBeforeItsGrowthIsRecovered) {
   EXPECT_THAT(harness.Read(harness.GetReplica(1), {4000, 1}), ElementsAre(30));
 }
 
+TEST(FlushTest, CheckpointLogReturnsItsFreedSpace) {
+  StoreHarness harness({.device_size = 64 * kGiB});
+  const WriteLoad load(harness, harness.CreateReplica(1, 4096), {.think_time = 200ms});
+  // Each compaction frees at least 256 KiB.
+  while (harness.simulation.GetEventCount("store.compaction") < 16) harness.simulation.RunFor(1s);
+  for (const size_t mirror : {0, 1}) {
+    const RingRegion log = harness.superblock.GetCheckpointLog(mirror);
+    const std::vector<uint64_t> blocks = harness.disk.GetImage().ListAllocatedBlocks(
+        log.offset / kBlockSize, (log.offset + log.size) / kBlockSize);
+    EXPECT_LT(blocks.size() * kBlockSize, 2 * kMiB);
+  }
+}
+
 }  // namespace
 }  // namespace walbd
