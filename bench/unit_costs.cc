@@ -17,6 +17,7 @@
 #include <random>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/checksum.h"
 #include "base/units.h"
@@ -85,6 +86,24 @@ void MeasureProcessor(Costs& costs) {
          [&] { ComputeBlockChecksum(region.data() + DrawOffset(random, kBlockSize)); });
   record("system_call_us", [] { syscall(SYS_getppid); });
   record("clock_read_us", [] { ReadClockUs(CLOCK_MONOTONIC); });
+}
+
+// Each thread copies between regions that no cache holds, as a large write does at every step.
+// The time is per block of all threads together.
+void MeasureMemoryBandwidth(Costs& costs, const char* name, size_t thread_count) {
+  std::vector<std::vector<uint8_t>> regions(thread_count, std::vector<uint8_t>(kRegionSize));
+  const Timing timing = TimeOperation(1, [&] {
+    std::vector<std::jthread> threads;
+    threads.reserve(thread_count);
+    for (std::vector<uint8_t>& region : regions) {
+      threads.emplace_back([bytes = region.data()] {
+        for (size_t offset = 0; offset < kRegionSize / 2; offset += kBlockSize)
+          std::memcpy(bytes + offset, bytes + kRegionSize / 2 + offset, kBlockSize);
+      });
+    }
+  });
+  const size_t block_count = thread_count * kRegionSize / 2 / kBlockSize;
+  costs[name] = timing.wall_us / static_cast<double>(block_count);
 }
 
 using SocketPair = std::array<FileDescriptor, 2>;
@@ -257,6 +276,8 @@ Status PrintCosts(const char* tmpfs_directory, const char* disk_directory) {
   if (status) status = MeasureInDirectory(costs, disk_directory, O_DIRECT, MeasureDisk);
   if (!status) return status;
   MeasureProcessor(costs);
+  MeasureMemoryBandwidth(costs, "streaming_copy_us", 1);
+  MeasureMemoryBandwidth(costs, "streaming_copy_16_threads_us", 16);
   MeasureSockets(costs, "unix", ConnectUnixSockets());
   MeasureSockets(costs, "tcp", ConnectTcpSockets());
   fmt::print("{}\n", costs.dump(1));
