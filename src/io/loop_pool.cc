@@ -95,12 +95,6 @@ LoopPool::~LoopPool() {
   }
 }
 
-size_t LoopPool::CountActiveThreads() const {
-  const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(runners_,
-                               [](const Runner& runner) { return !runner.loops.empty(); });
-}
-
 void LoopPool::RunThread(Runner& runner) {
   EventWaiter waiter;
   int overloaded_period_count = 0;

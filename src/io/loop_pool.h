@@ -31,9 +31,6 @@ class LoopPool {
   // Joins the threads. The caller's thread may use the loops afterwards.
   ~LoopPool();
 
-  // Thread-safe. Returns the number of threads that have a loop.
-  size_t CountActiveThreads() const;
-
  private:
   struct Runner {
     std::vector<UringLoop*> loops;  // Other runners only append to it.
@@ -55,7 +52,7 @@ class LoopPool {
   // Makes the thread read `loops` and is_stopping_ again.
   static void Interrupt(Runner& runner);
 
-  mutable std::mutex mutex_;  // Guards the members below, except for the threads.
+  std::mutex mutex_;  // Guards the members below, except for the threads.
   std::deque<Runner> runners_;
   bool is_stopping_ = false;
   TimePoint merge_time_;

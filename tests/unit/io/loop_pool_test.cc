@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 #include <memory>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -19,6 +20,7 @@ struct LoadedLoop {
   explicit LoadedLoop(const std::atomic<bool>& is_loaded)
       : loop(UringLoop::Create().value()), timer(*loop, [this, &is_loaded] {
           if (is_running.exchange(true)) has_overlapped = true;
+          thread_id = std::this_thread::get_id();
           if (is_loaded) {
             std::this_thread::sleep_for(500us);
             loop->RecordRequestLatency(100us);
@@ -31,6 +33,7 @@ struct LoadedLoop {
 
   std::unique_ptr<UringLoop> loop;
   Timer timer;
+  std::atomic<std::thread::id> thread_id;
   std::atomic<bool> is_running = false;
   std::atomic<bool> has_overlapped = false;
 };
@@ -45,9 +48,15 @@ class LoopPoolTest : public ::testing::Test {
     pool_ = LoopPool::Start("test", loops).value();
   }
 
+  size_t CountThreads() const {
+    std::set<std::thread::id> thread_ids;
+    for (const LoadedLoop& loaded : loops_) thread_ids.insert(loaded.thread_id);
+    return thread_ids.size();
+  }
+
   bool WaitForThreadCount(size_t count) const {
     const TimePoint deadline = ReadClock() + 120s;
-    while (pool_->CountActiveThreads() != count) {
+    while (CountThreads() != count) {
       if (ReadClock() > deadline) return false;
       std::this_thread::sleep_for(1ms);
     }
