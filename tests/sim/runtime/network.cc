@@ -136,6 +136,15 @@ uint64_t Network::GetBandwidth(const std::string& first_host,
   return entry != bandwidths_.end() ? entry->second : options_.bytes_per_second;
 }
 
+TimePoint Network::ReserveIngress(const std::string& host, uint64_t size) {
+  const auto entry = ingress_links_.find(host);
+  if (entry == ingress_links_.end()) return simulation_.GetTime();
+  IngressLink& link = entry->second;
+  link.busy_until = std::max(link.busy_until, simulation_.GetTime()) +
+                    Duration(size * 1'000'000'000 / link.bytes_per_second);
+  return link.busy_until;
+}
+
 Duration Network::GenerateLatency() {
   Random& random = simulation_.GetRandom();
   const bool is_long = random.GenerateBool(options_.long_delay_probability);

@@ -43,6 +43,10 @@ class Network {
   void SetBandwidth(const std::string& host, uint64_t bytes_per_second) {
     bandwidths_[host] = bytes_per_second;
   }
+  // Also limits the total rate of all connections to `host`, whose segments then share one queue.
+  void SetIngressBandwidth(const std::string& host, uint64_t bytes_per_second) {
+    ingress_links_[host].bytes_per_second = bytes_per_second;
+  }
 
   void Partition(const std::string& first_host, const std::string& second_host);
   // `destination_host` stops receiving from `source_host`.
@@ -74,6 +78,11 @@ class Network {
     std::weak_ptr<EventLoop::AcceptHandler> on_accept;
   };
 
+  struct IngressLink {
+    uint64_t bytes_per_second = 0;
+    TimePoint busy_until;
+  };
+
   std::shared_ptr<Socket> CreateSocket(Process& process);
   void DeliverConnectionRequest(const std::shared_ptr<Socket>& client, const std::string& key);
   // Runs `retry` after the next heal.
@@ -81,6 +90,8 @@ class Network {
   void NotifyHealWaiters();
   Duration GenerateLatency();
   uint64_t GetBandwidth(const std::string& first_host, const std::string& second_host) const;
+  // Queues `size` bytes on the ingress link of `host`, and returns when they have passed it.
+  TimePoint ReserveIngress(const std::string& host, uint64_t size);
 
   Simulation& simulation_;
   NetworkOptions options_;
@@ -89,6 +100,7 @@ class Network {
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;
   std::map<std::string, uint64_t> bandwidths_;
+  std::map<std::string, IngressLink> ingress_links_;
   std::vector<Callback<>> heal_waiters_;
 };
 

@@ -164,7 +164,9 @@ void Socket::AddSegment(ByteQueue bytes) {
   const Duration transmit_time(bytes.size * 1'000'000'000 /
                                network_.GetBandwidth(GetHost(), peer_host_));
   link_busy_until_ = std::max(link_busy_until_, simulation_.GetTime()) + transmit_time;
-  segments_.push_back({link_busy_until_ + network_.GenerateLatency(), std::move(bytes)});
+  const TimePoint sent_time =
+      std::max(link_busy_until_, network_.ReserveIngress(peer_host_, bytes.size));
+  segments_.push_back({sent_time + network_.GenerateLatency(), std::move(bytes)});
   if (segments_.size() == 1) ScheduleDelivery();
 }
 
