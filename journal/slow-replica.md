@@ -59,3 +59,37 @@ In the simulator, a member at 0.6 times its peers' bandwidth left the window 8 t
 never does now. The three changes were measured only together. On the real network they are not enough:
 with 32 volumes a gateway, a prefill of 1,536 replicas still ignored a member 216 times, on paths that
 differ by up to a factor of three. The two versions were not compared there with one workload.
+
+## Links that gateways share
+
+The simulator limited only the bandwidth of a connection, and could not show that failure. With one
+queue for all connections to a node it appeared at once, even with the third node only 1.3 times
+slower. Each volume writes 1 MiB at depth 4, and two nodes have 96 MiB/s. The runs last 6 s.
+
+| Gateways, volumes | Third node | Ignored, left the window, resyncs: before | With only the first change below | With all |
+|---|---|---|---|---|
+| 8, 8 | 74 MiB/s | 21, 3, 1 | 0, 0, 0 | 0, 0, 0 |
+| 4, 8 | 48 MiB/s | 12, 16, 6 | 3, 4, 3 | 0, 0, 0 |
+| 4, 8 | 32 MiB/s | 11, 19, 5 | 2, 9, 3 | 0, 0, 0 |
+
+The first guess was the silence timeout. It was the smallest of seven causes. The last column is the
+worst of six workloads when only that change is undone; with all changes, the same run has the figure
+in parentheses.
+
+| Cause | Change | Without it |
+|---|---|---|
+| Path utilization was per connection. Eight gateways that fill a link each saw an eighth of it. This is the flaw of option 2 again. | One meter for all connections of a store. | See above |
+| A hold halves the rate, so peers with three times the bandwidth are 15% utilized, which is below 20%. | 10% for entries of 32 KiB and more. 13% still failed while the initial lag drained. 10% for all entries lowered the 4 KiB rate beside a tenfold slower link from 71 to 59 MiB/s. | 8 ignored (0) |
+| Peers report only when they get an entry. During a long hold, their last report described the idle time before the writes began. | A sample ends only with a report from 250 ms after its start. | 2 ignored, 2 resyncs (0) |
+| The 2 s for which other volumes' progress counts had elapsed while the volume was idle. | They start with the lag. | Writes at 44 MiB/s over a link of 32 (34) |
+| A replay acknowledges 1 MiB at a time, which takes longer than the silence timeout. | Twice the recent interval, bounded by the size of the held entry, so that a flapping link cannot delay small writes. | 4 resyncs after a pause of 1.5 s (0) |
+| A member rejoined at the edge of the window and left it with the next entry. It then replayed the 4 MiB that were already in flight. | It stays while everything that the window dropped has been sent. | Left the window 41 times after that pause (4) |
+| The start of a resync earned credit for 64 MiB of large entries. | Credit covers at most 1 MiB. | 2 replicas still behind 12 s after that pause (0) |
+
+The stall when a node is killed or paused is the same as before in the simulator, for 4 KiB and 1 MiB
+writes. None of this has run on separate machines. What remains:
+
+- A bulk import now runs at the rate of a node with as little as a fifth of its peers' bandwidth.
+- The floor is 1.3 MiB/s for each bulk volume. A link that cannot carry the floors of its replicas loses them.
+- Stores of one node have separate meters, so each sees only its share of the link.
+- One sender on a slow path keeps a store's meter high, and a far slower peer is then not ignored.

@@ -45,7 +45,9 @@ void Channel::Fail(Error error) {
 StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
   silent_interval_count_ = 0;
   const TimePoint now = loop_.GetTime();
-  partial_frame_time_ += now - partial_frame_start_.value_or(now);
+  if (ingress_meter_ != nullptr && partial_frame_start_) {
+    ingress_meter_->RecordWait(*partial_frame_start_, now);
+  }
   const Consumption consumption = DeliverFrames(data);
   partial_frame_start_ =
       consumption.consumed_bytes < data.size() ? std::optional(now) : std::nullopt;

@@ -5,10 +5,10 @@
 #include <optional>
 #include <type_traits>
 
-#include "base/utilization_meter.h"
 #include "io/event_loop.h"
 #include "io/stream.h"
 #include "protocol/frame.h"
+#include "protocol/ingress_meter.h"
 #include "protocol/messages.h"
 
 namespace walbd {
@@ -47,11 +47,8 @@ class Channel : private StreamHandler {
   void Send(uint64_t tag, const Message& message);
 
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
-  // The recent share of time during which only a part of a frame had arrived. It approaches 100 as
-  // the network path from the peer saturates, whatever its round trip time.
-  uint8_t GetReceiveUtilizationPercent() {
-    return receive_meter_.SamplePercent(loop_.GetTime(), [this] { return partial_frame_time_; });
-  }
+  // `meter` outlives the channel.
+  void SetIngressMeter(IngressMeter& meter) { ingress_meter_ = &meter; }
 
   // Stops sending and delivering messages, and schedules OnFailed.
   void Fail(Error error);
@@ -71,9 +68,8 @@ class Channel : private StreamHandler {
   bool is_client_ = false;
   int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
+  IngressMeter* ingress_meter_ = nullptr;
   std::optional<TimePoint> partial_frame_start_;
-  Duration partial_frame_time_{};
-  UtilizationMeter receive_meter_{loop_.GetTime()};
   Timer heartbeat_timer_;
   Timer failure_timer_;
 };

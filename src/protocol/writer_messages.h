@@ -141,7 +141,7 @@ struct Progress {
   uint64_t confirmation_round = 0;  // It had promised no higher epoch when this round arrived.
   uint32_t window_blocks = 0;       // The cost that the writer may send beyond `durable_seq`.
   uint8_t utilization_percent = 0;  // Of its store.
-  uint8_t path_utilization_percent = 0;  // Of the network path from the writer.
+  uint8_t path_utilization_percent = 0;  // Of the network paths to its store.
   bool is_resyncing = false;
 
   static void VisitFields(auto& self, auto& visit) {

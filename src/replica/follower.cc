@@ -59,7 +59,8 @@ void Follower::SendProgress() {
                .confirmation_round = confirmation_round_,
                .window_blocks = core_.log.GetWindowBlocks(),
                .utilization_percent = core_.context.GetUtilizationPercent(),
-               .path_utilization_percent = writer_.GetReceiveUtilizationPercent(),
+               .path_utilization_percent =
+                   core_.context.GetIngressMeter().SamplePercent(core_.loop.GetTime()),
                .is_resyncing = core_.IsResyncing()});
 }
 

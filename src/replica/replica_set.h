@@ -23,6 +23,7 @@ class ReplicaSet {
   Status Load();
   void OnRequest(Message& message, const ReplyAddress& client);
 
+  IngressMeter& GetIngressMeter() { return context_.GetIngressMeter(); }
   StoreActivity GetActivity() const { return monitor_.GetActivity({}); }
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
 

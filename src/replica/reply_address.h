@@ -31,9 +31,6 @@ struct ReplyAddress {
   bool IsCongested() const {
     return link->channel == nullptr || link->channel->GetQueuedBytes() > 256 * kMiB;
   }
-  uint8_t GetReceiveUtilizationPercent() const {
-    return link->channel != nullptr ? link->channel->GetReceiveUtilizationPercent() : 0;
-  }
   bool operator==(const ReplyAddress&) const = default;
 
   std::shared_ptr<ClientLink> link;

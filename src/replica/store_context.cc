@@ -16,7 +16,8 @@ StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& 
       peers_(loop, store.GetIdentity().cluster_id),
       resync_limiter_(loop, options.resync_bytes_per_second, kMaxResyncInFlightBytes),
       loop_meter_(loop.GetTime()),
-      flusher_meter_(loop.GetTime()) {}
+      flusher_meter_(loop.GetTime()),
+      ingress_meter_(loop.GetTime()) {}
 
 uint8_t StoreContext::GetUtilizationPercent() {
   const TimePoint now = loop_.GetTime();

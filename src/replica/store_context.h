@@ -5,6 +5,7 @@
 #include "base/utilization_meter.h"
 #include "io/event_loop.h"
 #include "protocol/activity_messages.h"
+#include "protocol/ingress_meter.h"
 #include "protocol/store_client.h"
 #include "replica/bandwidth_limiter.h"
 #include "replica/replica_options.h"
@@ -22,6 +23,7 @@ class StoreContext {
   StoreClient& GetPeers() { return peers_; }
   BandwidthLimiter& GetResyncLimiter() { return resync_limiter_; }
   RequestTotals& GetClientReads() { return client_reads_; }
+  IngressMeter& GetIngressMeter() { return ingress_meter_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }
 
   // The recent busy share of the store's thread or of its flusher, whichever is higher.
@@ -36,6 +38,7 @@ class StoreContext {
   RequestTotals client_reads_;
   UtilizationMeter loop_meter_;
   UtilizationMeter flusher_meter_;
+  IngressMeter ingress_meter_;
 };
 
 }  // namespace walbd

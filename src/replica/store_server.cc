@@ -44,6 +44,7 @@ class ClientConnection : private Channel::Handler {
         channel_(loop, std::move(stream), *this),
         client_{.link = std::make_shared<ClientLink>()} {
     client_.link->channel = &channel_;
+    channel_.SetIngressMeter(replicas.GetIngressMeter());
   }
   ClientConnection(const ClientConnection&) = delete;
   ClientConnection& operator=(const ClientConnection&) = delete;

@@ -9,6 +9,9 @@ constexpr uint64_t kCreditPerEntry = 2;
 constexpr uint64_t kMaxCredit = 512;
 // Twice the commit latency is added, since a store with a deep queue answers a volume rarely.
 constexpr Duration kSilenceTimeout = 40ms;
+// A member that receives large entries over a slow path may be silent for twice its usual interval
+// between acknowledgements, but for at most this long per block of the entry that it holds.
+constexpr Duration kMaxSilencePerBlock = 12ms;
 // The longest that progress on other volumes stands in for the member's own.
 constexpr Duration kMaxQueueTime = 2s;
 constexpr Duration kMinHoldTime = 20ms;
@@ -16,6 +19,17 @@ constexpr Duration kHoldTimePerBlock = 3ms;
 constexpr Duration kSamplePeriod = 250ms;
 // A member that is catching up at its peers' speed keeps them at least half utilized.
 constexpr uint8_t kIdlePeerPercent = 40;
+// A hold halves the write rate, and a path's utilization is proportional to that rate.
+constexpr uint8_t kIdlePathPercent = kIdlePeerPercent / 2;
+// A bulk writer saturates any path, so it keeps a member with a fifth of its peers' bandwidth.
+constexpr uint8_t kBulkIdlePathPercent = 10;
+constexpr uint64_t kMinBulkEntryBlocks = 8;
+
+bool ArePeersIdle(const LagLimiter::PeerLoad& peers, uint64_t cost_blocks) {
+  const bool is_bulk = cost_blocks >= kMinBulkEntryBlocks;
+  return peers.utilization_percent < kIdlePeerPercent &&
+         peers.path_utilization_percent < (is_bulk ? kBulkIdlePathPercent : kIdlePathPercent);
+}
 
 }  // namespace
 
@@ -25,26 +39,48 @@ Duration LagLimiter::GetMaxHoldTime(uint64_t cost_blocks) {
 
 void LagLimiter::OnAcknowledged(uint64_t entry_count, TimePoint now) {
   credit_ = std::min(credit_ + entry_count, kMaxCredit);
+  const Duration interval = now - std::max(acknowledgement_time_, lag_start_time_.value_or(now));
+  acknowledgement_interval_ =
+      std::clamp(interval, acknowledgement_interval_ * 7 / 8, kMaxQueueTime);
   acknowledgement_time_ = progress_time_ = now;
 }
 
 void LagLimiter::OnStoreProgress(TimePoint time) {
-  progress_time_ = std::clamp(time, progress_time_, acknowledgement_time_ + kMaxQueueTime);
+  const TimePoint wait_start_time =
+      std::max(acknowledgement_time_, lag_start_time_.value_or(TimePoint()));
+  progress_time_ = std::max(progress_time_, std::min(time, wait_start_time + kMaxQueueTime));
 }
 
-void LagLimiter::OnEntryNumbered() { credit_ -= std::min(credit_, kCreditPerEntry); }
+void LagLimiter::SetLagging(bool is_lagging, TimePoint now) {
+  if (is_lagging) {
+    lag_start_time_ = lag_start_time_.value_or(now);
+    return;
+  }
+  lag_start_time_.reset();
+  credit_ = 0;
+}
 
-bool LagLimiter::ShouldHold(Duration commit_latency, TimePoint now) const {
-  return credit_ < kCreditPerEntry && now - progress_time_ < kSilenceTimeout + 2 * commit_latency &&
+void LagLimiter::OnEntryNumbered(uint64_t cost_blocks) {
+  // The start of a resync acknowledges many entries at once.
+  credit_ = std::min(credit_, kMaxCredit / cost_blocks);
+  credit_ -= std::min(credit_, kCreditPerEntry);
+}
+
+bool LagLimiter::ShouldHold(uint64_t cost_blocks, Duration commit_latency, TimePoint now) const {
+  const Duration transfer_timeout = std::min(
+      2 * acknowledgement_interval_, static_cast<int64_t>(cost_blocks) * kMaxSilencePerBlock);
+  const Duration silence_timeout = std::max(kSilenceTimeout + 2 * commit_latency, transfer_timeout);
+  return credit_ < kCreditPerEntry && now - progress_time_ < silence_timeout &&
          now >= ignored_until_;
 }
 
-bool LagLimiter::RecordHold(Duration duration, uint8_t peer_utilization_percent, TimePoint now) {
+bool LagLimiter::RecordHold(uint64_t cost_blocks, Duration duration, PeerLoad peers,
+                            TimePoint now) {
   sample_hold_time_ += duration;
+  // An earlier report may describe the idle time before the writes began.
+  if (peers.report_time - sample_start_ < kSamplePeriod) return false;
   const Duration elapsed = now - sample_start_;
-  if (elapsed < kSamplePeriod) return false;
-  const bool is_far_slower =
-      sample_hold_time_ > elapsed / 2 && peer_utilization_percent < kIdlePeerPercent;
+  const bool is_far_slower = sample_hold_time_ > elapsed / 2 && ArePeersIdle(peers, cost_blocks);
   sample_hold_time_ = {};
   sample_start_ = now;
   if (!is_far_slower) return false;

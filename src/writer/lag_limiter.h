@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/backoff.h"
 #include "base/units.h"
@@ -20,6 +21,13 @@ class LagLimiter {
   static constexpr Duration kMaxLagTime = 15ms;
   static constexpr uint64_t kMaxLagBlocks = 2048;
 
+  // The maximum of what the other members last reported.
+  struct PeerLoad {
+    uint8_t utilization_percent = 0;
+    uint8_t path_utilization_percent = 0;
+    TimePoint report_time;
+  };
+
   // The floor of the write rate: an entry of `cost_blocks` is numbered after this long, whatever
   // the lag. The floors of all volumes that share a network path must fit in its bandwidth.
   static Duration GetMaxHoldTime(uint64_t cost_blocks);
@@ -27,26 +35,29 @@ class LagLimiter {
   void OnAcknowledged(uint64_t entry_count, TimePoint now);
   // The member's store acknowledged an entry of any volume at `time`, so it was not silent then.
   void OnStoreProgress(TimePoint time);
-  // Requires that the member lags.
-  void OnEntryNumbered();
+  // Requires that the member lags. `cost_blocks` is positive.
+  void OnEntryNumbered(uint64_t cost_blocks);
   // Credit is earned only while lagging. A stock of it would let large entries overrun the window.
-  void OnNotLagging() { credit_ = 0; }
+  void SetLagging(bool is_lagging, TimePoint now);
+  TimePoint GetAcknowledgementTime() const { return acknowledgement_time_; }
 
-  // Returns whether the next entry must wait, given that the member lags. `commit_latency` is
-  // the recent time that a quorum takes for an entry.
-  bool ShouldHold(Duration commit_latency, TimePoint now) const;
+  // Returns whether the next entry, of `cost_blocks`, must wait, given that the member lags.
+  // `commit_latency` is the recent time that a quorum takes for an entry.
+  bool ShouldHold(uint64_t cost_blocks, Duration commit_latency, TimePoint now) const;
 
-  // Accounts for `duration` during which this member held writes. Returns true if that starts a
-  // period of ignoring the member.
-  bool RecordHold(Duration duration, uint8_t peer_utilization_percent, TimePoint now);
+  // Accounts for `duration` during which this member held an entry of `cost_blocks`. Returns true
+  // if that starts a period of ignoring the member.
+  bool RecordHold(uint64_t cost_blocks, Duration duration, PeerLoad peers, TimePoint now);
 
  private:
   static constexpr Duration kMinIgnorePeriod = 1s;
   static constexpr Duration kMaxIgnorePeriod = 16s;
 
   uint64_t credit_ = 0;  // In acknowledged entries.
+  std::optional<TimePoint> lag_start_time_;
   TimePoint acknowledgement_time_;
-  TimePoint progress_time_;  // Of the member or of its store.
+  Duration acknowledgement_interval_{};  // While lagging. A decaying maximum.
+  TimePoint progress_time_;              // Of the member or of its store.
   TimePoint sample_start_;
   Duration sample_hold_time_{};
   TimePoint ignored_until_;

@@ -31,6 +31,8 @@ class LogWindow {
   uint64_t GetCost(uint64_t after_seq, uint64_t through_seq) const {
     return GetCostBefore(through_seq + 1) - GetCostBefore(after_seq + 1);
   }
+  // The cost of the first unnumbered entry, which must exist.
+  uint64_t GetNextCost() const { return GetCost(last_seq_, last_seq_ + 1); }
 
   // Queues an unnumbered write or zero entry. `done` may be empty.
   void Push(LogEntry&& entry, Callback<Status>&& done);

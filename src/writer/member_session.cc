@@ -108,6 +108,8 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
   const uint64_t durable_seq = progress_.durable_seq;
   if (durable_seq + 1 < window.GetFirstSeq()) {
     if (state_ == State::kStreaming) {
+      // The entries that it lacks are in flight. A replay would transfer them a second time.
+      if (sent_seq_ + 1 >= window.GetFirstSeq()) return false;
       client_.GetLoop().CountEvent("writer.member_left_window");
       state_ = State::kCatchingUp;
       is_catch_up_current_ = false;
@@ -129,11 +131,11 @@ bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {
   return false;
 }
 
-bool MemberSession::ShouldHoldEntry(Duration commit_latency, TimePoint now) {
+bool MemberSession::ShouldHoldEntry(uint64_t cost_blocks, Duration commit_latency, TimePoint now) {
   // Its entries wait behind those of the other volumes that share the connection.
   if (state_ == State::kStreaming)
     lag_limiter_.OnStoreProgress(exchange_->GetAcknowledgementTime());
-  return lag_limiter_.ShouldHold(commit_latency, now);
+  return lag_limiter_.ShouldHold(cost_blocks, commit_latency, now);
 }
 
 void MemberSession::SendCatchUp(const CatchUpRequest& request) {

@@ -79,7 +79,7 @@ class MemberSession : private Exchange::Handler {
   // SendCatchUp instead.
   bool SendEntries(LogWindow& window, const LogMarks& marks);
   // Returns whether the next entry must wait, given that the member lags.
-  bool ShouldHoldEntry(Duration commit_latency, TimePoint now);
+  bool ShouldHoldEntry(uint64_t cost_blocks, Duration commit_latency, TimePoint now);
   void SendCatchUp(const CatchUpRequest& request);
   bool HasStaleMarks(const LogMarks& marks) const { return IsFollowing() && sent_marks_ != marks; }
   // Returns when the member was last sent marks.

@@ -207,18 +207,19 @@ void Replicator::NumberEntries() {
   bool was_held = std::exchange(holding_member_, nullptr) != nullptr;
   absl::InlinedVector<MemberSession*, kMaxMemberCount> lagging_members;
   for (const auto& member : members_) {
-    IsLagging(*member, now) ? lagging_members.push_back(member.get())
-                            : member->GetLagLimiter().OnNotLagging();
+    const bool is_lagging = IsLagging(*member, now);
+    member->GetLagLimiter().SetLagging(is_lagging, now);
+    if (is_lagging) lagging_members.push_back(member.get());
   }
   while (window_.CountUnnumbered() > 0 &&
          window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
     const auto holder = std::ranges::find_if(lagging_members, [&](MemberSession* member) {
-      return member->ShouldHoldEntry(window_.GetCommitLatency(), now);
+      return member->ShouldHoldEntry(window_.GetNextCost(), window_.GetCommitLatency(), now);
     });
     if (holder != lagging_members.end()) {
       if (!was_held) hold_start_time_ = now;
-      const uint64_t cost = window_.GetCost(window_.GetLastSeq(), window_.GetLastSeq() + 1);
-      const Duration remaining = hold_start_time_ + LagLimiter::GetMaxHoldTime(cost) - now;
+      const Duration remaining =
+          hold_start_time_ + LagLimiter::GetMaxHoldTime(window_.GetNextCost()) - now;
       if (remaining > Duration::zero()) {
         holding_member_ = *holder;
         hold_recorded_time_ = now;
@@ -227,24 +228,26 @@ void Replicator::NumberEntries() {
       }
     }
     was_held = false;
+    for (MemberSession* member : lagging_members) {
+      member->GetLagLimiter().OnEntryNumbered(window_.GetNextCost());
+    }
     window_.NumberNext(attacher_.GetEpoch().epoch, now);
-    for (MemberSession* member : lagging_members) member->GetLagLimiter().OnEntryNumbered();
   }
 }
 
 void Replicator::RecordHold(TimePoint now) {
-  uint8_t peer_utilization_percent = 0;
+  LagLimiter::PeerLoad peers;
   for (const auto& member : members_) {
     if (member.get() == holding_member_ || !member->IsFollowing()) continue;
-    // A hold halves the write rate, and a path's utilization is proportional to that rate.
     const Progress& progress = member->GetProgress();
-    const auto path_percent =
-        static_cast<uint8_t>(std::min(2 * progress.path_utilization_percent, 100));
-    peer_utilization_percent =
-        std::max({peer_utilization_percent, progress.utilization_percent, path_percent});
+    peers.utilization_percent = std::max(peers.utilization_percent, progress.utilization_percent);
+    peers.path_utilization_percent =
+        std::max(peers.path_utilization_percent, progress.path_utilization_percent);
+    peers.report_time =
+        std::max(peers.report_time, member->GetLagLimiter().GetAcknowledgementTime());
   }
-  if (holding_member_->GetLagLimiter().RecordHold(now - hold_recorded_time_,
-                                                  peer_utilization_percent, now)) {
+  if (holding_member_->GetLagLimiter().RecordHold(window_.GetNextCost(), now - hold_recorded_time_,
+                                                  peers, now)) {
     loop_.CountEvent("writer.slow_member_ignored");
     spdlog::warn("volume {}: the replica at {} is far slower than its peers and is left behind",
                  options_.layout.name, holding_member_->GetMember().store.address);

@@ -1,5 +1,7 @@
 // Large writes on a network that is slower than the stores.
 
+#include <gmock/gmock.h>
+
 #include <vector>
 
 #include "tests/sim/scenarios/scenario.h"
@@ -12,13 +14,22 @@ constexpr uint64_t kWriteBlocks = 256;
 constexpr uint64_t kQueueDepth = 4;
 constexpr uint64_t kFastBytesPerSecond = 24 * kMiB;
 
-// Each volume of one gateway rewrites its 4 MiB with writes of 1 MiB.
-class SlowNetworkTest : public ::testing::Test {
+// Each volume rewrites its 4 MiB with writes of 1 MiB. The volumes are spread over the gateways.
+class BulkWriteTest : public ::testing::Test {
  protected:
-  void StartWrites(uint64_t slow_bytes_per_second) {
-    scenario_.GetNetwork().SetBandwidth("node2", slow_bytes_per_second);
+  BulkWriteTest(size_t gateway_count, uint64_t journal_size, uint64_t bytes_per_second)
+      : scenario_(0, {.gateway_count = gateway_count,
+                      .volume_block_counts = std::vector(kVolumeCount, kQueueDepth * kWriteBlocks),
+                      .node = {.journal_size = journal_size},
+                      .network = {.min_latency = 1ms,
+                                  .max_latency = 1ms,
+                                  .bytes_per_second = bytes_per_second,
+                                  .max_segment_bytes = 32 * kKiB}}) {}
+
+  void StartWrites() {
     for (size_t index = 0; index < kVolumeCount; ++index) {
-      clients_.push_back(&scenario_.Attach(kFirstGateway, AttachMode::kClient, {}, index));
+      const size_t gateway_index = index % scenario_.GetGateways().size();
+      clients_.push_back(&scenario_.Attach(gateway_index, AttachMode::kClient, {}, index));
     }
     for (Client* client : clients_) {
       for (uint64_t slot = 0; slot < kQueueDepth; ++slot) Rewrite(*client, slot * kWriteBlocks);
@@ -45,26 +56,63 @@ class SlowNetworkTest : public ::testing::Test {
   bool is_writing_ = true;
   uint64_t written_bytes_ = 0;
   std::vector<Client*> clients_;
-  Scenario scenario_{0,
-                     {.volume_block_counts = std::vector(kVolumeCount, kQueueDepth* kWriteBlocks),
-                      .node = {.journal_size = 64 * kMiB},
-                      .network = {.min_latency = 1ms,
-                                  .max_latency = 1ms,
-                                  .bytes_per_second = kFastBytesPerSecond,
-                                  .max_segment_bytes = 32 * kKiB}}};
+  Scenario scenario_;
+};
+
+// One gateway, whose connections limit the rate.
+class SlowNetworkTest : public BulkWriteTest {
+ protected:
+  SlowNetworkTest() : BulkWriteTest(1, 64 * kMiB, kFastBytesPerSecond) {}
 };
 
 TEST_F(SlowNetworkTest, ReplicaOnASlightlySlowerPathStaysCurrent) {
   const uint64_t slow_bytes_per_second = kFastBytesPerSecond * 6 / 10;
-  StartWrites(slow_bytes_per_second);
+  scenario_.GetNetwork().SetBandwidth("node2", slow_bytes_per_second);
+  StartWrites();
   EXPECT_GT(MeasureRate(8s), slow_bytes_per_second * 8 / 10);
   EXPECT_EQ(scenario_.GetEventCount("writer.slow_member_ignored"), 0);
   EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), 0);
 }
 
 TEST_F(SlowNetworkTest, R15ReplicaOnATenTimesSlowerPathDoesNotSetTheRate) {
-  StartWrites(kFastBytesPerSecond / 10);
+  scenario_.GetNetwork().SetBandwidth("node2", kFastBytesPerSecond / 10);
+  StartWrites();
   EXPECT_GT(MeasureRate(6s), kFastBytesPerSecond * 7 / 10);
+}
+
+// One gateway per volume. The gateways share each node's link, which limits the rate.
+class SharedLinkTest : public BulkWriteTest {
+ protected:
+  static constexpr uint64_t kLinkBytesPerSecond = 48 * kMiB;
+
+  SharedLinkTest() : BulkWriteTest(kVolumeCount, 192 * kMiB, kLinkBytesPerSecond) {
+    for (const NodeHost& node : scenario_.GetNodes()) {
+      scenario_.GetNetwork().SetIngressBandwidth(node.GetName(), kLinkBytesPerSecond);
+    }
+  }
+};
+
+TEST_F(SharedLinkTest, ReplicaWithAThirdOfTheBandwidthStaysCurrent) {
+  scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond / 3);
+  StartWrites();
+  EXPECT_GT(MeasureRate(6s), kLinkBytesPerSecond / 3 * 8 / 10);
+  EXPECT_EQ(scenario_.GetEventCount("writer.slow_member_ignored"), 0);
+  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), 0);
+}
+
+TEST_F(SharedLinkTest, ReplicaWithHalfTheBandwidthRejoinsAfterAPause) {
+  scenario_.GetNetwork().SetIngressBandwidth("node2", kLinkBytesPerSecond / 2);
+  StartWrites();
+  scenario_.RunFor(200ms);
+  scenario_.GetNode(kC).Pause();
+  scenario_.WaitUntil("the replicas of C leave the window", [&] {
+    return scenario_.GetEventCount("writer.member_left_window") == kVolumeCount;
+  });
+  scenario_.GetNode(kC).Resume();
+  scenario_.RunFor(8s);
+  EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
+  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kVolumeCount);
+  EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
 }
 
 }  // namespace
