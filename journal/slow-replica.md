@@ -86,10 +86,13 @@ in parentheses.
 | A member rejoined at the edge of the window and left it with the next entry. It then replayed the 4 MiB that were already in flight. | It stays while everything that the window dropped has been sent. | Left the window 41 times after that pause (4) |
 | The start of a resync earned credit for 64 MiB of large entries. | Credit covers at most 1 MiB. | 2 replicas still behind 12 s after that pause (0) |
 
-The stall when a node is killed or paused is the same as before in the simulator, for 4 KiB and 1 MiB
-writes. None of this has run on separate machines. What remains:
+With equal nodes at 250 MiB/s, killing, pausing or slowing one stalled 1 MiB writes for 23, 53 and
+85 ms before, and 21, 53 and 85 ms now. A tenfold slower link stalled 4 KiB writes for 20 to 37 ms in
+seven seeds before, and 22 to 35 ms now. None of this has run on separate machines. What remains:
 
-- A bulk import now runs at the rate of a node with as little as a fifth of its peers' bandwidth.
+- A bulk import now runs at the rate of a node with as little as a fifth of its peers' bandwidth. If
+  the floors alone use 10% of the peers' links, even a tenfold slower node is kept: eight volumes then
+  wrote 18 MiB/s instead of 89.
 - The floor is 1.3 MiB/s for each bulk volume. A link that cannot carry the floors of its replicas loses them.
 - Stores of one node have separate meters, so each sees only its share of the link.
 - One sender on a slow path keeps a store's meter high, and a far slower peer is then not ignored.
