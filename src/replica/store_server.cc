@@ -14,14 +14,17 @@
 namespace walbd {
 namespace {
 
+constexpr Duration kRepeatedWarningInterval = 10s;
+
 Status CheckHello(const Message& message, StoreIdentity identity) {
   const auto* hello = std::get_if<Hello>(&message);
   if (hello == nullptr)
     return MakeError(ErrorCode::kCorruption, "the first message is not a hello");
   if (hello->wire_version != kWireVersion) {
     return MakeError(ErrorCode::kUnsupported,
-                     "wire version {} is not supported; the store speaks {}", hello->wire_version,
-                     kWireVersion);
+                     "the client uses wire version {} and the store uses wire version {}: their "
+                     "walbd releases are incompatible",
+                     hello->wire_version, kWireVersion);
   }
   if (hello->cluster_id != identity.cluster_id) {
     return MakeError(ErrorCode::kInvalidArgument, "the store belongs to another cluster");
@@ -55,7 +58,7 @@ class ClientConnection : private Channel::Handler {
   }
 
   // `on_closed` destroys the connection.
-  void SetCloseHandler(Callback<> on_closed) { on_closed_ = std::move(on_closed); }
+  void SetCloseHandler(Callback<const Error&> on_closed) { on_closed_ = std::move(on_closed); }
 
  private:
   void OnMessage(uint64_t tag, Message& message) override {
@@ -77,13 +80,7 @@ class ClientConnection : private Channel::Handler {
     channel_.Fail(error);
   }
 
-  void OnFailed(const Error& error) override {
-    const bool is_peer_faulty =
-        error.code == ErrorCode::kCorruption || error.code == ErrorCode::kPermissionDenied;
-    spdlog::log(is_peer_faulty ? spdlog::level::warn : spdlog::level::debug,
-                "store {:016x} closes a connection: {}", identity_.store_id, error.message);
-    std::exchange(on_closed_, nullptr)();
-  }
+  void OnFailed(const Error& error) override { std::exchange(on_closed_, nullptr)(error); }
 
   const StoreIdentity identity_;
   ReplicaSet& replicas_;
@@ -91,7 +88,7 @@ class ClientConnection : private Channel::Handler {
   Channel channel_;
   ReplyAddress client_;
   std::optional<Role> role_;  // Set by the first message, which is a hello.
-  Callback<> on_closed_;
+  Callback<const Error&> on_closed_;
 };
 
 class ListeningServer final : public StoreServer {
@@ -118,12 +115,33 @@ class ListeningServer final : public StoreServer {
     stream->Authenticate(kStoreServerAuthentication);
     const auto connection =
         connections_.emplace(connections_.end(), loop_, std::move(stream), identity_, replicas_);
-    connection->SetCloseHandler([this, connection] { connections_.erase(connection); });
+    connection->SetCloseHandler([this, connection](const Error& error) {
+      LogClosedConnection(error);
+      connections_.erase(connection);
+    });
+  }
+
+  // A refused client connects again at once, so a warning is not repeated within an interval.
+  void LogClosedConnection(const Error& error) {
+    const bool is_peer_faulty = error.code == ErrorCode::kCorruption ||
+                                error.code == ErrorCode::kPermissionDenied ||
+                                error.code == ErrorCode::kUnsupported;
+    const bool is_warning =
+        is_peer_faulty && (error.message != last_warning_ ||
+                           loop_.GetTime() - last_warning_time_ >= kRepeatedWarningInterval);
+    if (is_warning) {
+      last_warning_ = error.message;
+      last_warning_time_ = loop_.GetTime();
+    }
+    spdlog::log(is_warning ? spdlog::level::warn : spdlog::level::debug,
+                "store {:016x} closes a connection: {}", identity_.store_id, error.message);
   }
 
   EventLoop& loop_;
   const StoreIdentity identity_;
   ReplicaSet replicas_;
+  std::string last_warning_;
+  TimePoint last_warning_time_;
   std::list<ClientConnection> connections_;
   std::unique_ptr<Listener> listener_;
 };

@@ -1,12 +1,9 @@
 // What a store logs about a request that waits.
 
 #include <gmock/gmock.h>
-#include <spdlog/sinks/ostream_sink.h>
-#include <spdlog/spdlog.h>
-
-#include <sstream>
 
 #include "tests/sim/scenarios/scenario.h"
+#include "tests/sim/scenarios/warning_log.h"
 
 namespace walbd::sim {
 namespace {
@@ -15,13 +12,7 @@ using testing::HasSubstr;
 
 class SlowRequestTest : public testing::Test {
  public:
-  SlowRequestTest() {
-    spdlog::set_default_logger(std::make_shared<spdlog::logger>(
-        "test", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
-    spdlog::default_logger()->set_level(spdlog::level::warn);
-    scenario.RunFor(1s);
-  }
-  ~SlowRequestTest() override { spdlog::set_default_logger(previous_logger); }
+  SlowRequestTest() { scenario.RunFor(1s); }
 
  protected:
   void DelayOperations(DiskOperation delayed_type) {
@@ -32,10 +23,9 @@ class SlowRequestTest : public testing::Test {
     }
   }
 
-  std::ostringstream log;
-  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
   Scenario scenario{0, {.volume_block_counts = {2 * kJournalBlocks}}};
   Client& client = scenario.Attach(kFirstGateway);
+  WarningLog log;
 };
 
 TEST_F(SlowRequestTest, QuickRequestsAreNotLogged) {
@@ -49,7 +39,7 @@ TEST_F(SlowRequestTest, QuickRequestsAreNotLogged) {
 TEST_F(SlowRequestTest, WriteWaitsForTheDevice) {
   DelayOperations(DiskOperation::kWrite);
   scenario.WriteBlock(client, 0);
-  EXPECT_THAT(log.str(), HasSubstr("waits for the device to complete a journal write"));
+  EXPECT_THAT(log.GetText(), HasSubstr("waits for the device to complete a journal write"));
 }
 
 TEST_F(SlowRequestTest, ReadWaitsForTheDevice) {
@@ -57,7 +47,7 @@ TEST_F(SlowRequestTest, ReadWaitsForTheDevice) {
   scenario.RunFor(10s);
   DelayOperations(DiskOperation::kRead);
   scenario.ReadBlock(client, 0);
-  EXPECT_THAT(log.str(), HasSubstr("a read waits for the device"));
+  EXPECT_THAT(log.GetText(), HasSubstr("a read waits for the device"));
 }
 
 TEST_F(SlowRequestTest, WriteWaitsForTheFlusher) {
@@ -66,7 +56,7 @@ TEST_F(SlowRequestTest, WriteWaitsForTheFlusher) {
     client.session.Submit({RequestKind::kWrite, CellRange::FromBlocks(block, kMaxEntryBlocks)});
   }
   scenario.RunFor(4s);
-  EXPECT_THAT(log.str(), HasSubstr("waits for admission to the journal"));
+  EXPECT_THAT(log.GetText(), HasSubstr("waits for admission to the journal"));
 }
 
 }  // namespace
