@@ -41,7 +41,6 @@ struct Member {
 };
 
 inline constexpr size_t kReplicaCount = 3;
-inline constexpr size_t kQuorumSize = 2;
 inline constexpr size_t kMaxMemberCount = 6;
 
 // See protocol/layout_signature.h.

@@ -73,8 +73,6 @@ class Exchange {
   void Send(const auto& message) {
     if (channel_ != nullptr) channel_->Send(tag_, message);
   }
-  // The bytes that the connection has queued, for all its exchanges.
-  size_t GetQueuedBytes() const { return channel_ != nullptr ? channel_->GetQueuedBytes() : 0; }
 
   // The connection keeps the time at which the store last acknowledged an entry in any exchange.
   void RecordAcknowledgement(TimePoint now);

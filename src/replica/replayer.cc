@@ -9,9 +9,6 @@ namespace walbd {
 namespace {
 
 constexpr Duration kRetryDelay = 10ms;
-// A replica that cannot keep up with the log would otherwise restart its resync continuously.
-constexpr Duration kMinResyncInterval = 250ms;
-constexpr Duration kMaxResyncInterval = 8s;
 
 }  // namespace
 
@@ -83,9 +80,8 @@ Task<bool> Replayer::StartResync(uint64_t source_id) {
   Result<FetchEntriesReply> offer = co_await Fetch(source_id, fetch_timeout_.GetDelay());
   if (queue_.GetLastPosition().seq != after_seq) co_return true;
   if (!offer || !IsValidResyncOffer(*offer) || !queue_.IsEmpty()) co_return false;
-  resync_interval_ = std::clamp(core_.IsResyncing() ? 2 * resync_interval_ : Duration::zero(),
-                                kMinResyncInterval, kMaxResyncInterval);
-  next_resync_time_ = core_.loop.GetTime() + resync_interval_;
+  if (!core_.IsResyncing()) resync_interval_.Reset();
+  next_resync_time_ = core_.loop.GetTime() + resync_interval_.TakeDelay();
   resyncer_.Start(offer->commit_seq, std::move(offer->epochs), source_id);
   co_return true;
 }

@@ -25,6 +25,9 @@ class Replayer {
  private:
   static constexpr Duration kFetchTimeout = 500ms;
   static constexpr Duration kMaxFetchTimeout = 8s;
+  // A replica that cannot keep up with the log would otherwise restart its resync continuously.
+  static constexpr Duration kMinResyncInterval = 250ms;
+  static constexpr Duration kMaxResyncInterval = 8s;
 
   Task<> Replay();
   // Asks for the entries after the last one in the queue.
@@ -44,7 +47,7 @@ class Replayer {
   uint64_t working_source_id_ = 0;  // Supplied the last entries.
   Backoff fetch_timeout_{kFetchTimeout, kMaxFetchTimeout};
   TimePoint next_resync_time_;
-  Duration resync_interval_{};
+  Backoff resync_interval_{kMinResyncInterval, kMaxResyncInterval};
   TaskGroup tasks_;
 };
 

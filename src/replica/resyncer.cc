@@ -88,7 +88,8 @@ Task<bool> Resyncer::IsExhausted(Member source, ErrorCode code) {
   request.replica_ids.emplace(1, source.replica_id);
   const Result<GetStatusReply> reply =
       co_await core_.context.GetPeers().Call(source.store, std::move(request), kStatusTimeout);
-  co_return reply&& std::ranges::all_of(reply->replicas, [](const ReplicaStatus& replica) {
+  if (!reply) co_return false;
+  co_return std::ranges::all_of(reply->replicas, [](const ReplicaStatus& replica) {
     return replica.state == ReplicaState::kSuspect ||
            (replica.state == ReplicaState::kResyncing && replica.last_position.seq == 0);
   });

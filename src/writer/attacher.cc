@@ -170,8 +170,7 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
   // if an attach takes longer than a retry.
   if (is_owned) StopForcing();
   if (rejection.layout && rejection.layout->Validate() &&
-      rejection.layout->volume_id == options_.layout.volume_id &&
-      rejection.layout->generation > options_.layout.generation) {
+      rejection.layout->IsNewerThan(options_.layout)) {
     const VolumeLayout layout = *rejection.layout;  // The change may destroy `rejection`.
     handler_.OnNewerLayout(layout);
     return true;
