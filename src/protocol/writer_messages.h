@@ -34,10 +34,11 @@ struct AttachRequest {
   // The last epoch that this replica promised to this writer, and the seq that it acknowledged in
   // that epoch. A replica that is behind them was restored from an old copy.
   LogPosition acknowledged;
+  uint64_t acknowledged_run_id = 0;  // The `run_id` of the last AttachReply, or 0 if none.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,
-          self.layout, self.acknowledged);
+          self.layout, self.acknowledged, self.acknowledged_run_id);
   }
 };
 
@@ -54,9 +55,11 @@ struct AttachReply {
   // The store restarted uncleanly, and no writer has confirmed this replica's log since. Also false
   // once sessions that ended before they attached have waited kUnconfirmedPromiseGrace in total.
   bool is_unconfirmed = false;
+  uint64_t run_id = 0;  // Nonzero. The store draws it at random each time it starts.
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed);
+    visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
+          self.run_id);
   }
 };
 

@@ -183,7 +183,8 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .last_position = core_.GetVotingPosition(),
                           .epochs = core_.log.GetEpochs(),
                           .is_resyncing = core_.IsResyncing(),
-                          .is_unconfirmed = unconfirmed_grace_ > Duration::zero()});
+                          .is_unconfirmed = unconfirmed_grace_ > Duration::zero(),
+                          .run_id = core_.context.GetRunId()});
 }
 
 // Messages that were sent before the writer learned of a rejection are dropped.

@@ -105,15 +105,27 @@ void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
         Rejection{.request_id = request.request_id, .reason = RejectionReason::kUnknownReplica});
     return;
   }
-  if (replica->IsRolledBack(request)) {
-    context_.GetLoop().CountEvent("replica.rollback_detected");
-    spdlog::error(
-        "replica {:016x} lacks writes that it acknowledged: the disk is an old copy, and "
-        "every replica on it will be replaced",
-        request.replica_id);
-    for (const auto& [id, other] : replicas_) other->MarkSuspect();
-  }
+  if (replica->IsRolledBack(request)) HandleRollback(*replica, request);
   replica->OnAttach(request, client);
+}
+
+// A disk can be replaced by an old copy only between two runs of its store. A report that rests on
+// no earlier run is therefore no evidence against the other replicas.
+void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request) {
+  context_.GetLoop().CountEvent("replica.rollback_detected");
+  if (request.acknowledged_run_id == 0 || request.acknowledged_run_id == context_.GetRunId()) {
+    spdlog::error(
+        "replica {:016x} will be replaced: its writer reports that it acknowledged ({}, {}), which "
+        "it lacks. The store has not restarted since, so the report may be false",
+        request.replica_id, request.acknowledged.epoch, request.acknowledged.seq);
+    replica.MarkSuspect();
+    return;
+  }
+  spdlog::error(
+      "replica {:016x} lacks writes that it acknowledged: the disk is an old copy, and "
+      "every replica on it will be replaced",
+      request.replica_id);
+  for (const auto& [id, other] : replicas_) other->MarkSuspect();
 }
 
 void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& client) {

@@ -38,6 +38,7 @@ class ReplicaSet {
     client.Send(monitor_.GetActivity(request));
   }
 
+  void HandleRollback(Replica& replica, const AttachRequest& request);
   Replica* FindReplica(uint64_t replica_id);
   // Sends an error to `client` if the replica does not exist.
   Replica* RequireReplica(uint64_t replica_id, const ReplyAddress& client);

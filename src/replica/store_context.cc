@@ -13,6 +13,7 @@ StoreContext::StoreContext(EventLoop& loop, Store& store, const ReplicaOptions& 
     : loop_(loop),
       store_(store),
       layout_key_(options.layout_key),
+      run_id_(loop.GenerateRandom() | 1),
       peers_(loop, store.GetIdentity().cluster_id),
       resync_limiter_(loop, options.resync_bytes_per_second, kMaxResyncInFlightBytes),
       loop_meter_(loop.GetTime()),

@@ -25,6 +25,8 @@ class StoreContext {
   RequestTotals& GetClientReads() { return client_reads_; }
   IngressMeter& GetIngressMeter() { return ingress_meter_; }
   const LayoutKey& GetLayoutKey() const { return layout_key_; }
+  // See AttachReply.
+  uint64_t GetRunId() const { return run_id_; }
 
   // The recent busy share of the store's thread or of its flusher, whichever is higher.
   uint8_t GetUtilizationPercent();
@@ -33,6 +35,7 @@ class StoreContext {
   EventLoop& loop_;
   Store& store_;
   const LayoutKey layout_key_;
+  const uint64_t run_id_;
   StoreClient peers_;
   BandwidthLimiter resync_limiter_;
   RequestTotals client_reads_;

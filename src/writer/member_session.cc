@@ -77,6 +77,7 @@ void MemberSession::SendAttach() {
   }
   ++request_.request_id;
   request_.acknowledged = acknowledged_;
+  request_.acknowledged_run_id = promise_.run_id;
   state_ = State::kRequested;
   exchange_->Send(request_);
 }

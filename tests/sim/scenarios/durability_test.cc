@@ -48,26 +48,55 @@ TEST_P(DurabilityTest, R1SingleReplicaRefusesToServe) {
   ExpectServiceOnlyAfterStarting(scenario, {kA}, write_id);
 }
 
-// Large batches make a flush round so large that freeing it early lets the journal overwrite it.
-TEST_P(DurabilityTest, P1PowerFailsWhileFullJournalsWaitForASync) {
-  constexpr uint64_t kVolumeBlocks = 2 * kJournalBlocks;
-  Scenario scenario(GetParam(), {.volume_block_counts = {kVolumeBlocks}});
-  Client& client = scenario.Attach(kFirstGateway);
-  scenario.RunFor(1s);
+constexpr uint64_t kLargeVolumeBlocks = 2 * kJournalBlocks;
+
+// From now on no sync completes, and every other disk operation takes `delay` longer.
+void StallSyncs(Scenario& scenario, Duration delay) {
   for (NodeHost& node : scenario.GetNodes()) {
-    node.GetDisk().GetOptions().get_extra_delay = [](DiskOperation type, uint64_t, uint64_t) {
-      return type == DiskOperation::kSync ? 1h : 0h;
+    node.GetDisk().GetOptions().get_extra_delay = [delay](DiskOperation type, uint64_t, uint64_t) {
+      return type == DiskOperation::kSync ? Duration(1h) : delay;
     };
   }
   scenario.GetNetwork().GetOptions() = {
       .bytes_per_second = 100 * kGiB, .socket_buffer_bytes = 4 * kMiB, .split_probability = 0};
-  for (uint64_t block = 0; block < kVolumeBlocks; block += kMaxEntryBlocks) {
+}
+
+void FillJournalsAndCutPower(Scenario& scenario, Client& client) {
+  const uint64_t completed_count = client.session.GetCompletedCount();
+  for (uint64_t block = kJournalBlocks / 2; block < kLargeVolumeBlocks; block += kMaxEntryBlocks) {
     client.session.Submit({RequestKind::kWrite, CellRange::FromBlocks(block, kMaxEntryBlocks)});
   }
   scenario.RunFor(10s);
-  EXPECT_GT(client.session.GetCompletedCount(), 0);
+  EXPECT_GT(client.session.GetCompletedCount(), completed_count);
   EXPECT_GE(scenario.FetchStatistics(kA).journal_unflushed_bytes, kMinJournalSize / 8 * 7);
   scenario.CutAllPower();
+}
+
+TEST_P(DurabilityTest, P1PowerFailsWhileFullJournalsWaitForASync) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeVolumeBlocks}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunFor(1s);
+  StallSyncs(scenario, 0ms);
+  FillJournalsAndCutPower(scenario, client);
+}
+
+// The throttle leaves an eighth of the journal free, so a flush round that is freed before its sync
+// is overwritten only if it is larger than that. A round is at least one batch.
+TEST_P(DurabilityTest, S3PowerFailsWhileALargeFlushRoundWaitsForItsSync) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeVolumeBlocks}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunFor(1s);
+  StallSyncs(scenario, 5ms);
+  // These use up the journal writes in flight, so the next 1 MiB becomes one batch.
+  constexpr uint64_t kSmallWriteCount = 4;
+  for (uint64_t block = 0; block < kSmallWriteCount; ++block) {
+    scenario.BeginWrite(client, block);
+    scenario.RunFor(200us);
+  }
+  client.session.Submit(
+      {RequestKind::kWrite, CellRange::FromBlocks(kSmallWriteCount, kMiB / kBlockSize)});
+  scenario.RunFor(1s);
+  FillJournalsAndCutPower(scenario, client);
 }
 
 TEST_P(DurabilityTest, R2EveryOrderOfStopAndRejoin) {
@@ -133,6 +162,62 @@ TEST_P(DurabilityTest, R9UnpublishedRollbackIsCaughtByTheWriterOrTheOtherCopy) {
     scenario.StartNodes({kB});
     scenario.WaitUntilIdle(reader);
     EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
+  }
+}
+
+ReplicaState FetchState(Scenario& scenario, size_t node_index, size_t volume_index) {
+  return scenario.FetchReplicaStatus(node_index, volume_index).value().state;
+}
+
+TEST_P(DurabilityTest, R9RollbackThatOneWriterCatchesMakesTheWholeStoreSuspect) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {64, 64}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunFor(5s);
+  scenario.GetControllers().front().Kill();
+  NodeHost& node = scenario.GetNode(kA);
+  node.SetMetadataFaults({.is_partitioned = true});
+  const DiskImage old_copy = node.GetDisk().TakeSnapshot();
+  scenario.WriteBlock(client, 0);
+  scenario.RunFor(100ms);
+  node.Kill(KillMode::kCrash);
+  node.GetDisk().RestoreSnapshot(old_copy);
+  node.SetMetadataFaults({});
+  scenario.StartNodes({kA});
+  scenario.WaitUntil("the writer reports the rollback",
+                     [&] { return scenario.GetEventCount("replica.rollback_detected") > 0; });
+  EXPECT_EQ(FetchState(scenario, kA, 1), ReplicaState::kSuspect);
+}
+
+struct ReplyRecorder final : Exchange::Handler {
+  void OnMessage(Message& message) override { last_reply = message; }
+  void OnBroken(const Error& error) override { ADD_FAILURE() << error.message; }
+
+  Message last_reply;
+};
+
+TEST_P(DurabilityTest, FalseRollbackReportAffectsNoOtherVolume) {
+  for (const bool has_promise : {true, false}) {
+    Scenario scenario(GetParam(), {.volume_block_counts = {64, 64}});
+    scenario.GetControllers().front().Kill();
+    const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume(0));
+    const StoreAddress store = scenario.GetNode(kA).GetReport().record.store;
+    AttachRequest request{
+        .replica_id = std::ranges::find(layout.members, store, &Member::store)->replica_id,
+        .epoch = 100,
+        .session_id = 1,
+        .layout = layout};
+    ReplyRecorder recorder;
+    Exchange exchange(scenario.GetAdmin().GetStoreClient(), store, recorder);
+    if (has_promise) {
+      exchange.Send(request);
+      scenario.RunFor(100ms);
+      request.acknowledged_run_id = std::get<AttachReply>(recorder.last_reply).run_id;
+    }
+    request.acknowledged = {.epoch = request.epoch, .seq = 1000};
+    exchange.Send(request);
+    scenario.RunFor(100ms);
+    EXPECT_EQ(FetchState(scenario, kA, 0), ReplicaState::kSuspect);
+    EXPECT_NE(FetchState(scenario, kA, 1), ReplicaState::kSuspect);
   }
 }
 
