@@ -6,6 +6,7 @@
 
 #include "protocol/validation.h"
 #include "replica/block_data.h"
+#include "store/block_set.h"
 
 namespace walbd {
 namespace {
@@ -15,10 +16,6 @@ constexpr uint64_t kBatchBlocks = 128;
 constexpr size_t kMaxPendingBatches = 64;
 constexpr uint64_t kMaxScannedBlocks = 16384;  // For one batch, including the skipped ones.
 constexpr Duration kCursorSaveInterval = 100ms;
-
-void AddRanges(Roaring& blocks, const BlockList& list) {
-  for (const BlockRange& range : list.ranges) blocks.addRange(range.first, range.GetEnd());
-}
 
 }  // namespace
 
@@ -61,7 +58,7 @@ Task<Status> BlockCopy::ListBlocks() {
       co_return MakeError(ErrorCode::kCorruption, "block list from {} is out of range",
                           source_.store.address);
     }
-    AddRanges(blocks_to_copy_, reply->blocks);
+    for (const BlockRange& range : reply->blocks.ranges) AddRange(blocks_to_copy_, range);
     is_incremental = is_incremental && reply->is_incremental;
     block = reply->blocks.end_block;
   }
@@ -71,7 +68,7 @@ Task<Status> BlockCopy::ListBlocks() {
   for (uint64_t block = record_.cursor_block;
        lists_own_blocks && block < core_.log.GetBlockCount();) {
     const BlockList list = co_await core_.ListAllocatedBlocks(block);
-    AddRanges(own_blocks_, list);
+    for (const BlockRange& range : list.ranges) AddRange(own_blocks_, range);
     block = list.end_block;
   }
   blocks_to_copy_ |= own_blocks_;
