@@ -12,18 +12,23 @@ run_ctest() {
 }
 
 # The extra worker uses the time that the others spend waiting for timeouts.
-run_pytest() {
-  /usr/bin/python3 -m pytest tests/cluster --numprocesses $(($(get_job_count 3 4096) + 1)) "$@"
+run_cluster_tests() {
+  local pytest=(/usr/bin/python3 -B -m pytest tests/cluster
+    --numprocesses $(($(get_job_count 3 4096) + 1)))
+  "${pytest[@]}" --walbd=build-sanitize/walbd -m sanitize || return
+  if ((EUID == 0)); then
+    "${pytest[@]}"
+  else
+    "${pytest[@]}" -m 'not root' &&
+      sudo --preserve-env=WALBD_TEST_TIMEOUT_SECONDS "${pytest[@]}" -m root
+  fi
 }
 
 run_stage() {
   case $1 in
     unit) run_ctest release ;;
     sanitize) run_ctest sanitize ;;
-    cluster)
-      build_preset release && build_preset sanitize &&
-        run_pytest --walbd=build-sanitize/walbd -m sanitize && run_pytest --walbd=build/walbd
-      ;;
+    cluster) build_preset release && build_preset sanitize && run_cluster_tests ;;
     fuzz) scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)
