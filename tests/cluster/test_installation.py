@@ -34,6 +34,12 @@ def prefix(request, executable, directory):
     return root / "usr"
 
 
+def test_changelogs_start_with_the_version_of_the_executable(executable):
+    version = run_command(executable, "--version").stdout.split()[1]
+    assert (REPOSITORY / "debian/changelog").read_text().startswith(f"walbd ({version}) ")
+    assert re.search(r"^## (.*)", (REPOSITORY / "CHANGELOG.md").read_text(), re.M)[1] == version
+
+
 @pytest.mark.root
 def test_installation_runs_as_normal_user_and_stops_on_sigterm(prefix, new_cluster, executable,
                                                                create_volume, directory):
