@@ -16,6 +16,24 @@ behind, or at another generation. During three drains of 150 to 180 replicas, a 
 It takes at most five rounds, with 250 ms of backoff in all, so a lasting fault is still reported. A
 volume with an unreachable member is not sampled again, because each round would wait for a timeout.
 
+## A detach that looked like a fault, and sometimes was one
+
+The `overload` row of `bench/run` sometimes failed `replicas_current` on its last sample. The first guess
+was that the harness alone was wrong. Printing nine more samples after the load showed three causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The gateway ended the session once two replicas had every write, and the third discarded its queue. | 2 of 4 runs stayed `degraded` for over 0.5 s, until the controller's next survey. | The session lasts while the lag shrinks, for at most 0.5 s. 0 of 6 runs stayed `degraded`. |
+| `status` asked only a lagging follower again, found it idle, and compared it with its peers' earlier replies. It looked for a detach only in its first two rounds. | In 3 of those 6 runs, the replica with the highest commit seq was called `behind`. | The two rounds for a detach count from when it is first seen. |
+| The harness counted a sample that began before the end of the measurement and was answered after it. | One began 36 ms before the end. | A sample counts only if it ends in time. |
+
+## A silent store
+
+`status` gave a store whose node holds a lease the controller's 2 s. It now gives it 0.7 s from the opening
+of the connection, or 0.4 s after the last reply of any store if that is later. With one of five nodes
+paused on a busy machine, three alternating runs took 2.09 to 2.12 s before and 0.81 to 0.99 s after. The
+cost is that a store that stalls for that long is shown as unreachable. The controller keeps 2 s.
+
 ## When a rebuild starts
 
 Only the leading controller times outages, on its monotonic clock, and it has no listener for commands.

@@ -187,9 +187,13 @@ Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& s
     uint64_t& commit_seq = commit_seqs[replica.volume_id];
     commit_seq = std::max(commit_seq, replica.commit_seq);
   });
+  int transition_round_count = 0;  // A detach may first show in any round.
   for (int round = 0; round < kMaxConfirmationRounds; ++round) {
     absl::flat_hash_set<uint64_t> volumes_in_transition;
-    if (round < kMaxTransitionRounds) volumes_in_transition = FindVolumesInTransition(survey);
+    if (transition_round_count < kMaxTransitionRounds) {
+      volumes_in_transition = FindVolumesInTransition(survey);
+      transition_round_count += volumes_in_transition.empty() ? 0 : 1;
+    }
     SurveyRequests requests;
     VisitReplicas(survey, [&](uint64_t store_id, const ReplicaStatus& replica) {
       if (IsLaggingFollower(replica, commit_seqs) ||

@@ -129,5 +129,18 @@ TEST_F(VolumeStatusTest, FailedStorePointsToARestartBeforeForcedRecovery) {
               testing::StartsWith("Restart the node"));
 }
 
+TEST_F(VolumeStatusTest, DetachWhileALaggingFollowerIsSampledAgainIsNotAFault) {
+  FollowWriter(0, 9);
+  FollowWriter(1, 9);
+  FollowWriter(2, 5);
+  simulation_.Schedule(100ms, [this] {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      FollowWriter(index, 9);
+      GetReplicaStatus(index).state = ReplicaState::kIdle;
+    }
+  });
+  EXPECT_EQ(FetchStatus().health, Health::kOk);
+}
+
 }  // namespace
 }  // namespace walbd
