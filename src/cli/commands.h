@@ -11,6 +11,8 @@ void AddStatusCommands(CommandLine& command_line);
 // `walbd node drain`, `undrain`, `remove`, `maintenance` and `safe-to-stop`. It follows
 // AddServerCommands.
 void AddNodeCommands(CommandLine& command_line);
+// `walbd gateway remove`. It follows AddServerCommands.
+void AddGatewayCommands(CommandLine& command_line);
 // `walbd catalog rebuild`.
 void AddCatalogCommands(CommandLine& command_line);
 // `walbd completion`, and the hidden commands that complete a word and print the man page.

@@ -35,6 +35,7 @@ int main(int argument_count, char** arguments) {
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
   walbd::AddNodeCommands(command_line);
+  walbd::AddGatewayCommands(command_line);
   walbd::AddCatalogCommands(command_line);
   walbd::AddTopCommand(command_line);
   walbd::AddBenchCommand(command_line);

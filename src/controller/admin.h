@@ -66,6 +66,9 @@ Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions
 Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
                                         uint64_t size_bytes);
 
+// Deletes a gateway's record. Fails with kConflict while it holds its lease.
+Task<Status> RemoveGateway(ClusterAccess cluster, std::string name);
+
 Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name);
 Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster);
 
