@@ -7,7 +7,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from ..cluster import Cluster
-from ..main import BUILD_DIRECTORY, create_scratch_directory, describe_machine, save_logs
+from ..machine import BUILD_DIRECTORY, create_scratch_directory, describe_machine, save_logs
 from ..model import BenchmarkError, Context, Json, Measurement, Target, Topology
 from ..processes import run_cleanup, run_program
 from .scenario import FleetScenario, FleetSize
