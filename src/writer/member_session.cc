@@ -56,9 +56,9 @@ std::string MemberSession::Describe() const {
 }
 
 void MemberSession::ChangeLayout(const Member& member, size_t index) {
+  if (member.store != member_.store) Detach(sent_marks_);
   member_ = member;
   index_ = index;
-  acknowledged_ = {};  // Forced recovery may have accepted this replica's older state.
 }
 
 void MemberSession::Attach(AttachRequest request) {

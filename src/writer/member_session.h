@@ -61,8 +61,10 @@ class MemberSession : private Exchange::Handler {
   LagLimiter& GetLagLimiter() { return lag_limiter_; }
   std::string Describe() const;
 
-  // Applies a new layout in which this replica has the same store address.
+  // Applies a new layout that lists this replica. Attach follows.
   void ChangeLayout(const Member& member, size_t index);
+  // The writer then accepts the replica in any state, even an older one.
+  void ForgetAcknowledgements() { acknowledged_ = {}; }
 
   // Sends `request`, completed for this member, now and after every failure. A claim that the
   // session already has stays in place meanwhile.

@@ -53,12 +53,16 @@ Replicator::~Replicator() {
 
 void Replicator::CreateSessions() {
   MemberSessions previous = std::exchange(members_, {});
+  const auto kept_count = std::ranges::count_if(previous, [this](const auto& session) {
+    return options_.layout.FindMember(session->GetMember().replica_id) != nullptr;
+  });
   for (const Member& member : options_.layout.members) {
     const auto kept = std::ranges::find_if(previous, [&member](const auto& session) {
-      return session && session->GetMember().replica_id == member.replica_id &&
-             session->GetMember().store == member.store;
+      return session && session->GetMember().replica_id == member.replica_id;
     });
     if (kept != previous.end()) {
+      // A forced recovery keeps one member, and may have accepted an older state of it.
+      if (kept_count == 1) (*kept)->ForgetAcknowledgements();
       (*kept)->ChangeLayout(member, members_.size());
       members_.push_back(std::move(*kept));
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/settings_update.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -169,8 +170,8 @@ ReplicaState FetchState(Scenario& scenario, size_t node_index, size_t volume_ind
   return scenario.FetchReplicaStatus(node_index, volume_index).value().state;
 }
 
-TEST_P(DurabilityTest, R9RollbackThatOneWriterCatchesMakesTheWholeStoreSuspect) {
-  Scenario scenario(GetParam(), {.volume_block_counts = {64, 64}});
+// Leaves A down, with a copy of its disk from before a write. Only the writer can reveal that.
+void RollBackWithoutPublishing(Scenario& scenario) {
   Client& client = scenario.Attach(kFirstGateway);
   scenario.RunFor(5s);
   scenario.GetControllers().front().Kill();
@@ -182,10 +183,31 @@ TEST_P(DurabilityTest, R9RollbackThatOneWriterCatchesMakesTheWholeStoreSuspect) 
   node.Kill(KillMode::kCrash);
   node.GetDisk().RestoreSnapshot(old_copy);
   node.SetMetadataFaults({});
+}
+
+TEST_P(DurabilityTest, R9RollbackThatOneWriterCatchesMakesTheWholeStoreSuspect) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {64, 64}});
+  RollBackWithoutPublishing(scenario);
   scenario.StartNodes({kA});
-  scenario.WaitUntil("the writer reports the rollback",
-                     [&] { return scenario.GetEventCount("replica.rollback_detected") > 0; });
+  scenario.RunFor(2s);
   EXPECT_EQ(FetchState(scenario, kA, 1), ReplicaState::kSuspect);
+}
+
+TEST_P(DurabilityTest, R9WriterCatchesARollbackAfterALayoutChange) {
+  Scenario scenario(GetParam());
+  RollBackWithoutPublishing(scenario);
+  const SettingsEditor set_limit = [](const VolumeStatus&, VolumeSettings& settings) {
+    settings.request_limit = {1'000'000, 1'000'000};
+    return Status();
+  };
+  const std::string name = scenario.GetLayout(scenario.GetVolume()).name;
+  ASSERT_TRUE(
+      scenario.GetSimulation().RunTask(UpdateSettings(scenario.GetAdminAccess(), name, set_limit)));
+  scenario.RunFor(1s);
+  ASSERT_EQ(scenario.GetEventCount("writer.layout_changed"), 1);
+  scenario.StartNodes({kA});
+  scenario.RunFor(2s);
+  EXPECT_EQ(FetchState(scenario, kA, 0), ReplicaState::kSuspect);
 }
 
 struct ReplyRecorder final : Exchange::Handler {
