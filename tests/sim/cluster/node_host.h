@@ -28,7 +28,9 @@ class NodeHost final : public Host {
 
   const NodeHostOptions& GetOptions() const { return options_; }
   Disk& GetDisk() { return disk_; }
-  std::string GetAddress() const { return GetName() + ":1"; }
+  std::string GetAddress() const { return fmt::format("{}:{}", GetName(), port_); }
+  // The node must be down.
+  void SetPort(uint16_t port) { port_ = port; }
   // The last report of the running or the previous process.
   const StoreReport& GetReport() const { return report_; }
   bool IsServing() const { return IsRunning() && report_.phase == StorePhase::kServing; }
@@ -48,6 +50,7 @@ class NodeHost final : public Host {
 
   NodeHostOptions options_;
   Disk disk_;
+  uint16_t port_ = 1;
   StoreReport report_;
   bool is_stopping_ = false;
   std::unique_ptr<NodeCoordinator> coordinator_;

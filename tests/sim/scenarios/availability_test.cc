@@ -84,6 +84,20 @@ TEST_P(AvailabilityTest, R14MembershipChangeIsInterruptedAtEachStep) {
   }
 }
 
+TEST_P(AvailabilityTest, WriterFollowsAStoreToANewAddress) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunWorkload(client, 50);
+  scenario.GetNode(kC).Kill();
+  scenario.GetNode(kC).SetPort(2);
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("the writer learns the address",
+                     [&] { return scenario.GetEventCount("writer.layout_changed") > 0; });
+  scenario.GetNode(kA).Kill();
+  scenario.RunWorkload(client, 50);
+  EXPECT_LT(client.session.GetMaxLatency(), 2s);  // The old connection times out after 5 s.
+}
+
 TEST_P(AvailabilityTest, R15TenTimesSlowerReplica) {
   Scenario scenario(GetParam());
   Client& client = scenario.Attach(kFirstGateway);
