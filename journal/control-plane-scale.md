@@ -65,6 +65,7 @@ creation took 63 s, and etcd used about 1 ms of CPU time for each of its 120,000
 | `status` opens its store connections before it lists the volumes, so that the handshakes overlap the listing. | Not timed by itself. |
 | Its handshakes run on four threads. | `status` in 0.64 to 0.83 s instead of 1.11 to 1.36 s, three alternating runs each. |
 | A survey gives a node without a lease 0.4 s after the last reply, instead of 2 s. | A paused node delays `status` by 2 s only until its lease ends. |
+| `status --json` formats its volumes on several threads. | 0.87 to 0.97 s instead of 0.87 to 1.09 s, four alternating runs each, with 600 nodes and 40,000 detached volumes on 10 cores. With one node paused, `status` took 1.05 to 1.23 s there. |
 
 A binary record format would decode faster still, but could not be read with `etcdctl` or gain fields.
 [scale.md](../docs/scale.md) has the current figures.

@@ -24,7 +24,7 @@ was that the harness alone was wrong. Printing nine more samples after the load 
 | Cause | Evidence | Change |
 |---|---|---|
 | The gateway ended the session once two replicas had every write, and the third discarded its queue. | 2 of 4 runs stayed `degraded` for over 0.5 s, until the controller's next survey. | The session lasts while the lag shrinks, for at most 0.5 s. 0 of 6 runs stayed `degraded`. |
-| `status` asked only a lagging follower again, found it idle, and compared it with its peers' earlier replies. It looked for a detach only in its first two rounds. | In 3 of those 6 runs, the replica with the highest commit seq was called `behind`. | The two rounds for a detach count from when it is first seen. |
+| `status` asked only a lagging follower again, found it idle, and compared it with its peers' earlier replies. It looked for a detach only in its first two rounds. | In 3 of those 6 runs, the replica with the highest commit seq was called `behind`. | The two rounds for a detach count from when it is first seen. 0 of 6 runs had a `degraded` sample. |
 | The harness counted a sample that began before the end of the measurement and was answered after it. | One began 36 ms before the end. | A sample counts only if it ends in time. |
 
 ## A silent store
