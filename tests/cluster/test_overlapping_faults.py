@@ -77,6 +77,10 @@ class FaultInjector:
             return self._disks[node].backing_directory / "store.img"
         return self._cluster.get_store_path(node)
 
+    def _is_formatted(self, node):
+        return (self._get_backing_path(node).stat().st_size > 0
+                and "is ready" in self._cluster.read_log(node).rpartition("formatting store")[2])
+
     def _inject_faults(self, faults, deadline):
         durations = random.choice([SHORT_FAULT_SECONDS, SHORT_FAULT_SECONDS + LONG_FAULT_SECONDS])
         while time.monotonic() < deadline:
@@ -202,6 +206,8 @@ class FaultInjector:
         nodes = self.nodes[len(FUSE_NODES):]
         nodes = random.sample(nodes, random.randint(1, len(nodes)))
         yield nodes
+        # A node exits if its only disk has no room to be formatted.
+        nodes = [node for node in nodes if self._is_formatted(node)]
         for node in nodes:
             fill_file_system(self._directory / node / "filler")
         yield
