@@ -133,8 +133,9 @@ void Export::CreateWriter() {
   options.on_layout_changed = [this] { UpdateLayout(writer_->GetLayout()); };
   options.has_abandoned_request = [this] {
     return std::ranges::any_of(connections_, [](const Connection& entry) {
-      entry.connection->CloseIfPeerClosed();
-      return entry.connection->IsClosed() && entry.connection->GetOutstandingCount() > 0;
+      // After NBD_CMD_DISC, a connection stays open although its client has closed it.
+      return entry.connection->GetOutstandingCount() > 0 &&
+             (entry.connection->IsClosed() || entry.connection->HasPeerClosed());
     });
   };
   writer_ = create_writer_(std::move(options));

@@ -45,6 +45,8 @@ class ExportConnection {
 
   // Begins to read requests. It is called at most once, on an open connection.
   virtual void Start() = 0;
+  // Whether its client has closed it. It is called on an open connection.
+  virtual bool HasPeerClosed() const = 0;
   // Closes the connection if its client has closed it, even if requests are still unread.
   virtual void CloseIfPeerClosed() = 0;
   // Another connection to the volume has arrived, and may be this client's replacement.

@@ -97,7 +97,9 @@ def test_gateway_in_minority_acknowledges_nothing(network, volume):
     volume.check_promises()
 
 
-def test_r11_closed_connection_of_handover_destination_replaces_no_write(cluster, network, volume):
+@pytest.mark.parametrize("sends_disconnect", [False, True])
+def test_r11_closed_connection_of_handover_destination_replaces_no_write(
+        cluster, network, volume, sends_disconnect):
     cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
     destination = nbd.NBD()
     destination.connect_uri(volume.get_uri("gateway1"))
@@ -105,6 +107,8 @@ def test_r11_closed_connection_of_handover_destination_replaces_no_write(cluster
     destination.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"a" * BLOCK_SIZE)), 0)
     cluster.wait_until(lambda: "taking the volume over" in cluster.read_log("gateway1"),
                        "the write waits in the destination")
+    if sends_disconnect:
+        destination.aio_disconnect()
     del destination  # Closes the connection.
     with connect(volume.get_uri()) as source:
         source.pwrite(b"b" * BLOCK_SIZE, 0)

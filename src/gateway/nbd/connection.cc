@@ -54,7 +54,7 @@ void Connection::Start() { stream_->SetReceivePaused(false); }
 
 void Connection::CloseIfPeerClosed() {
   // After NBD_CMD_DISC no request is unread, and the client may have closed only its sending side.
-  if (IsClosed() || state_ == State::kDisconnecting || !stream_->HasPeerClosed()) return;
+  if (IsClosed() || state_ == State::kDisconnecting || !HasPeerClosed()) return;
   GetLoop().CountEvent("nbd.unread_requests_dropped");
   Close();
 }
@@ -333,7 +333,7 @@ void Connection::OnPauseTimer() {
   // A paused stream need not report a close, so poll for a client that no longer reads replies.
   const size_t queued_bytes = stream_->GetQueuedBytes();
   const bool is_send_stalled = std::exchange(last_queued_bytes_, queued_bytes) == queued_bytes;
-  if (queued_bytes == 0 || (is_send_stalled && stream_->HasPeerClosed())) {
+  if (queued_bytes == 0 || (is_send_stalled && HasPeerClosed())) {
     Close();
   } else {
     pause_timer_.Start(kPausedPollInterval);

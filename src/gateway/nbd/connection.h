@@ -21,6 +21,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   Connection(const Context& context, std::unique_ptr<Stream> stream, Features features);
 
   void Start() override;
+  bool HasPeerClosed() const override { return stream_->HasPeerClosed(); }
   void CloseIfPeerClosed() override;
   void OnConnectionAdded() override;
   bool IsDraining() const override;

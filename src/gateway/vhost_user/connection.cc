@@ -39,7 +39,7 @@ void Connection::Start() {
 }
 
 void Connection::CloseIfPeerClosed() {
-  if (!IsClosed() && GetDevice().GetSocket().HasPeerClosed()) Close();
+  if (!IsClosed() && HasPeerClosed()) Close();
 }
 
 void Connection::OnSizeChanged() { GetDevice().UpdateSize(GetVolume().GetSize()); }

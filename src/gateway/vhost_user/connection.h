@@ -35,6 +35,7 @@ class Connection final : public ExportConnection, private PolledSource {
   ~Connection() override { CloseTransport(); }
 
   void Start() override;
+  bool HasPeerClosed() const override { return GetDevice().GetSocket().HasPeerClosed(); }
   void CloseIfPeerClosed() override;
   void OnConnectionAdded() override {}  // CloseIfPeerClosed is exact on a Unix socket.
   void OnSizeChanged() override;

@@ -81,6 +81,16 @@ TEST_F(ExportTest, ReconnectSucceedsAtEveryStageOfTheRelease) {
   EXPECT_LT(disk.created_writer_count, 300);
 }
 
+TEST_F(ExportTest, WriteIsAbandonedWhenItsClientClosesAfterDisconnect) {
+  auto client = AttachWithBlockedWrite("old");
+  client->SendRequest({Command::kDisconnect});
+  simulation.RunFor(10ms);
+  EXPECT_FALSE(disk.writer->HasAbandonedRequest());
+  client.reset();
+  simulation.RunFor(10ms);
+  EXPECT_TRUE(disk.writer->HasAbandonedRequest());
+}
+
 TEST_F(ExportTest, GoWaitsForAQuorumBeyondTheNegotiationTimeout) {
   disk.has_quorum = false;
   const auto client = BeginAttach();
