@@ -2,13 +2,13 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <linux/virtio_blk.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "base/units.h"
 #include "cli/shell_quoting.h"
+#include "gateway/disk_serial.h"
 #include "gateway/export_provider.h"
 
 namespace walbd {
@@ -30,10 +30,6 @@ std::string EscapeXmlAttribute(const std::string& text) {
                                     {"\t", "&#9;"},
                                     {"\n", "&#10;"},
                                     {"\r", "&#13;"}});
-}
-
-std::string GetSerial(const DiskAttachment& disk) {
-  return disk.volume_name.substr(0, VIRTIO_BLK_ID_BYTES);
 }
 
 std::vector<std::string> MakeVhostUserArguments(const DiskAttachment& disk) {
@@ -60,7 +56,7 @@ std::vector<std::string> MakeNbdArguments(const DiskAttachment& disk) {
           "-device",
           fmt::format("virtio-blk-pci,id=walbd-{},drive={},serial={},physical_block_size={},"
                       "write-cache=off",
-                      disk.volume_name, node_name, GetSerial(disk), kBlockSize)};
+                      disk.volume_name, node_name, MakeDiskSerial(disk.volume_name), kBlockSize)};
 }
 
 }  // namespace
@@ -113,7 +109,8 @@ std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& tar
 </disk>
 )",
                      disk.GetExportName(), host, kNbdReconnectDelaySeconds, kBlockSize,
-                     GetSerial(disk), target, disk.is_read_only ? "\n  <readonly/>" : "");
+                     MakeDiskSerial(disk.volume_name), target,
+                     disk.is_read_only ? "\n  <readonly/>" : "");
 }
 
 }  // namespace walbd

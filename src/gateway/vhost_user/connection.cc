@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "gateway/disk_serial.h"
+
 namespace walbd::vhost_user {
 namespace {
 
@@ -17,8 +19,9 @@ bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->Can
 
 Buffer MakeId(std::string export_name, size_t size) {
   RemoveReadOnlySuffix(export_name);
-  export_name.resize(size);
-  return Buffer::CopyFrom({reinterpret_cast<const uint8_t*>(export_name.data()), size});
+  std::string serial = MakeDiskSerial(export_name);
+  serial.resize(size);
+  return Buffer::CopyFrom({reinterpret_cast<const uint8_t*>(serial.data()), size});
 }
 
 }  // namespace

@@ -27,11 +27,16 @@ TEST(AttachArgumentsTest, ValuesAreEscapedForXml) {
   }
 }
 
+TEST(AttachArgumentsTest, SerialOfALongNameHasItsHash) {
+  const DiskAttachment disk = MakeDisk(FrontEnd::kNbd, {.unix_path = "/nbd.sock"});
+  EXPECT_THAT(FormatQemuArguments(disk, 0), HasSubstr(",serial=a-name-+b8f7c5ac4430,"));
+  EXPECT_THAT(FormatLibvirtDisk(disk, "vdb"), HasSubstr("<serial>a-name-+b8f7c5ac4430</serial>"));
+}
+
 TEST(AttachArgumentsTest, NbdMayUseTcp) {
   const DiskAttachment disk = MakeDisk(FrontEnd::kNbd, {.host = "::1", .port = 10809});
   EXPECT_THAT(FormatQemuArguments(disk, 0),
               HasSubstr("server.type=inet,server.host=::1,server.port=10809,"));
-  EXPECT_THAT(FormatQemuArguments(disk, 0), HasSubstr(",serial=a-name-of-more-than-,"));
   EXPECT_THAT(FormatLibvirtDisk(disk, "vdb"), HasSubstr("<host name='::1' port='10809'/>"));
 }
 

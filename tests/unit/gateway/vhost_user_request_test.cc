@@ -78,6 +78,18 @@ TEST_F(VhostUserRequestTest, ReadOnlyExportHasTheVolumesIdAndRefusesWrites) {
   EXPECT_EQ(ReadVolume(0, kSectorSize), kZeroSector);
 }
 
+TEST_F(VhostUserRequestTest, IdOfALongNameHasItsHash) {
+  VolumeRecord record = loop->RunTask(catalog.GetVolume("disk")).value();
+  record.layout.name = "a-name-of-more-than-20-bytes";
+  record.revision = 0;
+  ASSERT_TRUE(loop->RunTask(catalog.UpdateVolume(record)));
+  const auto guest = CreateGuest();
+  Attach(*guest, record.layout.name + "@ro");
+  const TestRequest id = guest->Build(VIRTIO_BLK_T_GET_ID, 0, std::string(20, 'x'));
+  EXPECT_EQ(Execute(*guest, id), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(std::string(id.data.begin(), id.data.end()), "a-name-+b8f7c5ac4430");
+}
+
 TEST_F(VhostUserRequestTest, InvalidRequestsFailAndChangeNothing) {
   constexpr uint64_t kSectorCount = kVolumeSize / kSectorSize;
   struct Case {
