@@ -4,15 +4,21 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB
 
-# In the order in which the gateway uses them. The name "gateway0" selects the first.
-ETCD_MEMBERS = ("etcd2", "etcd0", "etcd1")
+ETCD_MEMBERS = ("etcd0", "etcd1", "etcd2")
+# The index in `etcd_endpoints` that each name selects (config_test.cc). Controllers start at 0.
+FIRST_ENDPOINT_INDEXES = {"gateway0": 2, "node0": 1, "node1": 0, "node2": 1, "node3": 0}
 
 
 @pytest.fixture
 def cluster(new_cluster):
+    """Every process uses the members in the order of ETCD_MEMBERS, so all fail over together."""
     new_cluster.run_dev("up", "--no-start", "--etcd-members", 3, "--controllers", 2, "--nodes", 4,
                         "--base-port", new_cluster.base_port, "--journal-size", JOURNAL_SIZE,
                         "--store-size", "8G")
+    endpoints = new_cluster.read_config()["cluster"]["etcd_endpoints"]
+    for name, index in FIRST_ENDPOINT_INDEXES.items():
+        with new_cluster.edit_config(name) as config:
+            config["cluster"]["etcd_endpoints"] = endpoints[-index:] + endpoints[:-index]
     new_cluster.start_all()
     return new_cluster
 

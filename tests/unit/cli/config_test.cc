@@ -115,6 +115,19 @@ TEST_F(ConfigTest, UnreadableFileNamesTheCause) {
   EXPECT_THAT(GetErrorMessage(LoadText(std::string(2 * kMiB, '#'))), HasSubstr("larger than"));
 }
 
+// test_control_plane_failover.py depends on these values.
+TEST_F(ConfigTest, NameSelectsTheFirstOfThreeEtcdMembers) {
+  const auto select_member = [&](const char* name) {
+    const Result<Config> config = LoadText(absl::StrReplaceAll(kValidConfig, {{"node0", name}}));
+    return config.value().etcd.first_endpoint_index % 3;
+  };
+  EXPECT_EQ(select_member("gateway0"), 2);
+  EXPECT_EQ(select_member("node0"), 1);
+  EXPECT_EQ(select_member("node1"), 0);
+  EXPECT_EQ(select_member("node2"), 1);
+  EXPECT_EQ(select_member("node3"), 0);
+}
+
 TEST_F(ConfigTest, NodesAreSpreadOverEtcdMembers) {
   std::vector<int> node_counts(3);
   for (int index = 0; index < 60; ++index) {
