@@ -4,7 +4,7 @@ import re
 import ssl
 import time
 import urllib.request
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import tomllib
@@ -13,10 +13,11 @@ from ..cluster import Cluster
 from ..model import KIB, MIB
 from ..processes import sample_cpu
 
-ETCD_COUNTERS = {
-    "requests": "grpc_server_msg_received_total",
-    "transactions": "etcd_server_proposals_committed_total",
-    "bytes": "etcd_network_client_grpc_(?:sent|received)_bytes_total",
+# Each counter's metric, and how the members' values combine. Every member commits every proposal.
+ETCD_COUNTERS: dict[str, tuple[str, Callable[[list[float]], float]]] = {
+    "requests": ("grpc_server_msg_received_total", sum),
+    "transactions": ("etcd_server_proposals_committed_total", max),
+    "bytes": ("etcd_network_client_grpc_(?:sent|received)_bytes_total", sum),
 }
 
 
@@ -35,16 +36,22 @@ def read_cpu_seconds(cluster: Cluster) -> dict[str, float]:
     return sample_cpu({f"{name}/{pid}": pid for name, pid in process_ids.items()}).cpu_seconds
 
 
+def sum_samples(page: str, metric: str) -> float:
+    return sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", page, re.MULTILINE)))
+
+
 def read_etcd_counters(cluster: Cluster) -> dict[str, float]:
     config = tomllib.loads(cluster.config_path.read_text())["cluster"]
     context = ssl.create_default_context(cafile=cluster.directory / "ca-cert.pem")
     context.load_cert_chain(cluster.directory / "cert.pem", cluster.directory / "key.pem")
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                          urllib.request.HTTPSHandler(context=context))
-    with opener.open(f"{config['etcd_endpoints'][0]}/metrics", timeout=60) as response:
-        text = response.read().decode()
-    return {name: sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", text, re.MULTILINE)))
-            for name, metric in ETCD_COUNTERS.items()}
+    pages = []
+    for endpoint in config["etcd_endpoints"]:
+        with opener.open(f"{endpoint}/metrics", timeout=60) as response:
+            pages.append(response.read().decode())
+    return {name: combine([sum_samples(page, metric) for page in pages])
+            for name, (metric, combine) in ETCD_COUNTERS.items()}
 
 
 def measure_rates(cluster: Cluster, prefix: str, duration_seconds: float) -> dict[str, float]:
