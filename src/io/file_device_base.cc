@@ -75,8 +75,7 @@ void FileDeviceBase::ValidateAndExecute(FileOperation operation) {
 }
 
 bool FileDeviceBase::ApplyResult(FileOperation& operation, int64_t result) {
-  // io_uring cancels an operation, before it starts, if a limit on threads denies it a worker.
-  if (result == -EINTR || result == -EAGAIN || result == -ECANCELED) return false;
+  if (result == -EINTR) return false;
   if (operation.type == Type::kDiscard && result == -EOPNOTSUPP) result = 0;
   if (!operation.buffers.empty() && result >= 0) {
     operation.transferred_size += result;

@@ -2,17 +2,23 @@
 
 #include <cerrno>
 #include <string_view>
+#include <thread>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "io/system_error.h"
 
 namespace walbd {
 namespace {
 
 constexpr unsigned kSubmissionQueueSize = 256;
+constexpr Duration kSubmitRetryDelay = 1ms;
 
-bool IsTransientError(int result) {
-  return result == -EINTR || result == -EAGAIN || result == -EBUSY || result == -ENOMEM;
+// Sleeps if `result` of io_uring_enter means that the kernel lacks memory for a request.
+void BackOffIfFailed(int result) {
+  if (result >= 0 || result == -EINTR) return;
+  WALBD_CHECK(result == -EAGAIN || result == -EBUSY || result == -ENOMEM);
+  std::this_thread::sleep_for(kSubmitRetryDelay);
 }
 
 std::string_view GetSetupHint(int error_number) {
@@ -52,10 +58,7 @@ void Ring::Enqueue(const io_uring_sqe& submission, Request& request) {
 }
 
 void Ring::Submit() {
-  while (io_uring_sq_ready(&ring_) != 0) {
-    const int result = io_uring_submit(&ring_);
-    WALBD_CHECK(result >= 0 || IsTransientError(result));
-  }
+  while (HasSubmissions()) BackOffIfFailed(io_uring_submit(&ring_));
 }
 
 void Ring::DispatchCompletions() {
@@ -69,8 +72,7 @@ void Ring::DispatchCompletions() {
 }
 
 void Ring::WaitForCompletion() {
-  const int result = io_uring_submit_and_wait(&ring_, 1);
-  WALBD_CHECK(result >= 0 || IsTransientError(result));
+  BackOffIfFailed(io_uring_submit_and_wait(&ring_, 1));
   DispatchCompletions();
 }
 

@@ -2,13 +2,27 @@
 
 #include <fcntl.h>
 
+#include <cerrno>
 #include <utility>
 
 namespace walbd {
+namespace {
+
+constexpr Duration kRetryDelay = 10ms;
+
+}  // namespace
+
+RingDevice::RingDevice(EventLoop& loop, Ring& ring, DeviceFile file)
+    : FileDeviceBase(loop, std::move(file)), ring_(ring), retry_timer_(loop, [this, &loop] {
+        loop.CountEvent("io.device_retry");
+        for (Request* request : std::exchange(delayed_requests_, {})) Submit(*request);
+      }) {}
 
 RingDevice::~RingDevice() {
   waiting_operations_.clear();
-  while (free_requests_.size() < requests_.size()) ring_.WaitForCompletion();
+  while (free_requests_.size() + delayed_requests_.size() < requests_.size()) {
+    ring_.WaitForCompletion();
+  }
 }
 
 // It fails on a block device or a full file system, and the writes then find that out themselves.
@@ -65,7 +79,11 @@ void RingDevice::Submit(Request& request) {
 }
 
 void RingDevice::OnCompletion(Request& request, int result) {
-  if (!ApplyResult(request.operation, result)) {
+  // io_uring cancels an operation, before it starts, if a limit on threads denies it a worker.
+  if (result == -ECANCELED || result == -EAGAIN) {
+    delayed_requests_.push_back(&request);
+    retry_timer_.StartOrKeepEarlier(kRetryDelay);
+  } else if (!ApplyResult(request.operation, result)) {
     Submit(request);
   } else if (waiting_operations_.empty()) {
     free_requests_.push_back(&request);

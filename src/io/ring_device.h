@@ -12,8 +12,7 @@ namespace walbd {
 // A file or block device, opened with O_DIRECT, whose operations go through io_uring.
 class RingDevice final : public FileDeviceBase {
  public:
-  RingDevice(EventLoop& loop, Ring& ring, DeviceFile file)
-      : FileDeviceBase(loop, std::move(file)), ring_(ring) {}
+  RingDevice(EventLoop& loop, Ring& ring, DeviceFile file);
   // Blocks until the kernel has released the buffers of the submitted operations.
   ~RingDevice() override;
 
@@ -40,6 +39,8 @@ class RingDevice final : public FileDeviceBase {
   std::vector<std::unique_ptr<Request>> requests_;
   std::vector<Request*> free_requests_;
   std::deque<FileOperation> waiting_operations_;
+  std::vector<Request*> delayed_requests_;  // They wait for `retry_timer_`, outside the kernel.
+  Timer retry_timer_;
 };
 
 }  // namespace walbd

@@ -12,9 +12,42 @@
 #include <array>
 #include <cstdlib>
 
+#include "io/clock.h"
 #include "io/file_device.h"
 #include "tests/unit/io/device_operations.h"
 #include "tests/unit/io/loop_fixture.h"
+
+namespace {
+
+// The failures that the next calls of io_uring_submit produce.
+struct InjectedFailures {
+  int refused_submission_count = 0;
+  int canceled_operation_count = 0;
+};
+
+InjectedFailures& GetInjectedFailures() {
+  thread_local InjectedFailures failures;
+  return failures;
+}
+
+}  // namespace
+
+// Replaces liburing's function in this executable.
+extern "C" int io_uring_submit(io_uring* ring) {
+  InjectedFailures& failures = GetInjectedFailures();
+  if (failures.refused_submission_count > 0) {
+    --failures.refused_submission_count;
+    return -EAGAIN;
+  }
+  const int result = io_uring_submit_and_wait(ring, 0);
+  if (failures.canceled_operation_count > 0) {
+    --failures.canceled_operation_count;
+    io_uring_cqe* completion = nullptr;
+    WALBD_CHECK(io_uring_wait_cqe(ring, &completion) == 0);
+    completion->res = -ECANCELED;
+  }
+  return result;
+}
 
 namespace walbd {
 namespace {
@@ -50,6 +83,16 @@ Status SyncWhileThreadLimitIsReached(const std::string& path) {
   return loop->RunTask(SyncDevice(*device));
 }
 
+Duration MeasureSyncDuration(InjectedFailures failures) {
+  const TemporaryDirectory directory("/var/tmp");
+  const auto loop = UringLoop::Create().value();
+  const auto device = OpenFileDevice(*loop, directory.GetPath("device"), kMiB).value();
+  GetInjectedFailures() = failures;
+  const TimePoint start_time = ReadClock();
+  EXPECT_TRUE(loop->RunTask(SyncDevice(*device)));
+  return ReadClock() - start_time;
+}
+
 TEST(RingTest, ForbiddenSetupNamesTheCause) {
   EXPECT_EXIT(ExitWithResult(CreateRingUnderSeccompFilter()), testing::ExitedWithCode(1),
               "io_uring_disabled, a seccomp filter");
@@ -59,6 +102,26 @@ TEST(RingTest, SyncWaitsUntilAWorkerThreadCanStart) {
   const TemporaryDirectory directory("/var/tmp");
   EXPECT_EXIT(ExitWithResult(SyncWhileThreadLimitIsReached(directory.GetPath("device"))),
               testing::ExitedWithCode(0), "");
+}
+
+TEST(RingTest, RefusedSubmissionIsRetriedAfterADelay) {
+  EXPECT_GE(MeasureSyncDuration({.refused_submission_count = 100}), 100ms);
+}
+
+TEST(RingTest, CanceledOperationIsRetriedAfterADelay) {
+  EXPECT_GE(MeasureSyncDuration({.canceled_operation_count = 10}), 100ms);
+}
+
+TEST(RingTest, DeviceIsDestroyedWithoutWaitingForARetry) {
+  const TemporaryDirectory directory("/var/tmp");
+  const auto loop = UringLoop::Create().value();
+  auto device = OpenFileDevice(*loop, directory.GetPath("device"), kMiB).value();
+  GetInjectedFailures() = {.canceled_operation_count = 1};
+  device->Sync([](const Status&) { ADD_FAILURE() << "the sync completed"; });
+  loop->GetRing().value()->Submit();
+  EXPECT_EQ(GetInjectedFailures().canceled_operation_count, 0);
+  device.reset();
+  loop->RunTask(Sleep(*loop, 20ms));
 }
 
 TEST(RingTest, CompletionQueueOverflowLosesNothing) {
