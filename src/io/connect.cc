@@ -1,48 +1,38 @@
 #include "io/connect.h"
 
-#include <sys/eventfd.h>
+#include <netinet/in.h>
 
 #include <cerrno>
-#include <future>
-#include <memory>
-#include <thread>
+#include <cstddef>
 #include <utility>
 #include <vector>
 
 #include "io/address.h"
 #include "io/endpoint.h"
+#include "io/name_lookup.h"
 #include "io/system_error.h"
-#include "io/thread.h"
 
 namespace walbd {
 namespace {
 
 using Endpoints = Result<std::vector<Endpoint>>;
 
-// getaddrinfo cannot be canceled, so its thread is detached and shares only `event` and the future.
-Result<std::future<Endpoints>> StartNameLookup(const Address& address,
-                                               const std::shared_ptr<FileDescriptor>& event) {
-  if (!event->IsValid()) return MakeSystemError(errno, "cannot create an eventfd");
-  std::promise<Endpoints> promise;
-  std::future<Endpoints> endpoints = promise.get_future();
-  Result<std::thread> thread =
-      StartThread("name-lookup", [address, event, promise = std::move(promise)]() mutable {
-        promise.set_value(ResolveAddress(address, NameLookup::kAllowed));
-        ::eventfd_write(event->Get(), 1);
-      });
-  if (!thread) return std::unexpected(std::move(thread.error()));
-  thread->detach();
-  return endpoints;
-}
+// Several attempts must start within the shortest timeout of a caller, which is 500 ms.
+constexpr Duration kConnectionAttemptDelay = 100ms;
 
 Task<Endpoints> ResolveWithoutBlocking(Poller& poller, const Address& address) {
   if (Endpoints numeric = ResolveAddress(address, NameLookup::kForbidden)) co_return numeric;
-  const auto event = std::make_shared<FileDescriptor>(::eventfd(0, EFD_CLOEXEC));
-  Result<std::future<Endpoints>> endpoints = StartNameLookup(address, event);
-  if (!endpoints) co_return std::unexpected(endpoints.error());
-  const Status ready = co_await WaitForEvents(poller, event->Get(), EPOLLIN);
+  const Result<PendingNameLookup> lookup = StartNameLookup(address.host);
+  if (!lookup) co_return std::unexpected(lookup.error());
+  const Status ready = co_await WaitForEvents(poller, lookup->completion_event.Get(), EPOLLIN);
   if (!ready) co_return std::unexpected(ready.error());
-  co_return endpoints->get();
+  Endpoints endpoints = lookup->endpoints.get();
+  if (!endpoints) co_return endpoints;
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  for (Endpoint& endpoint : *endpoints) {
+    reinterpret_cast<sockaddr_in&>(endpoint.storage).sin_port = htons(address.port);
+  }
+  co_return endpoints;
 }
 
 Task<Result<FileDescriptor>> ConnectEndpoint(Poller& poller, const Endpoint& endpoint,
@@ -60,6 +50,14 @@ Task<Result<FileDescriptor>> ConnectEndpoint(Poller& poller, const Endpoint& end
   co_return socket;
 }
 
+// `socket` keeps the first success, or else the latest error.
+Task<> RunAttempt(Task<Result<FileDescriptor>> attempt, Result<FileDescriptor>& socket,
+                  Condition& finished) {
+  Result<FileDescriptor> result = co_await attempt;
+  if (!socket) socket = std::move(result);
+  finished.NotifyAll();
+}
+
 }  // namespace
 
 Task<Status> WaitForEvents(Poller& poller, int descriptor, uint32_t events) {
@@ -70,20 +68,25 @@ Task<Status> WaitForEvents(Poller& poller, int descriptor, uint32_t events) {
   co_return Status();
 }
 
-Task<Result<FileDescriptor>> ConnectSocket(Poller& poller, std::string address) {
+Task<Result<FileDescriptor>> ConnectSocket(EventLoop& loop, Poller& poller, std::string address) {
   const Result<Address> parsed = ParseAddress(address);
   if (!parsed) co_return std::unexpected(parsed.error());
   const Endpoints endpoints = co_await ResolveWithoutBlocking(poller, *parsed);
   if (!endpoints) co_return MakeError(ErrorCode::kUnavailable, "{}", endpoints.error().message);
 
   const std::string action = "cannot connect to " + address;
-  std::string last_message;
+  Result<FileDescriptor> socket = std::unexpected(Error{});
+  Condition finished(loop);
+  TaskGroup attempts;
+  const auto is_connecting = [&] { return !socket && attempts.GetTaskCount() > 0; };
   for (const Endpoint& endpoint : *endpoints) {
-    Result<FileDescriptor> socket = co_await ConnectEndpoint(poller, endpoint, action);
-    if (socket) co_return socket;
-    last_message = socket.error().message;
+    attempts.Spawn(RunAttempt(ConnectEndpoint(poller, endpoint, action), socket, finished));
+    if (is_connecting()) co_await finished.Wait(kConnectionAttemptDelay);
+    if (socket) break;
   }
-  co_return MakeError(ErrorCode::kUnavailable, "{}", last_message);
+  while (is_connecting()) co_await finished.Wait();
+  if (!socket) socket.error().code = ErrorCode::kUnavailable;
+  co_return socket;
 }
 
 }  // namespace walbd

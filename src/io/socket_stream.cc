@@ -53,7 +53,8 @@ void SocketStream::Adopt(DetachedStream detached) {
 void SocketStream::Connect(const std::string& address) { connect_task_.Spawn(RunConnect(address)); }
 
 Task<> SocketStream::RunConnect(std::string address) {
-  Result<FileDescriptor> socket = co_await ConnectSocket(context_.poller, std::move(address));
+  Result<FileDescriptor> socket =
+      co_await ConnectSocket(context_.loop, context_.poller, std::move(address));
   if (socket) {
     co_await Establish(std::move(*socket));
   } else {
