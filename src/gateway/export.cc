@@ -39,6 +39,13 @@ Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout
 
 void Export::AddHandle(uint64_t handle_id, bool is_read_only,
                        Callback<Result<ExportInfo>> on_attached) {
+  if (CountClients() >= kMaxConnectionCount) {
+    loop_.CountEvent("gateway.connection_limit");
+    on_attached(MakeError(ErrorCode::kConflict,
+                          "volume {} already has the maximum of {} connections", layout_.name,
+                          kMaxConnectionCount));
+    return;
+  }
   handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
                                      is_read_only});
   if (!writer_) CreateWriter();
@@ -93,6 +100,11 @@ ExportSample Export::GetSample() const {
     sample.outstanding_count += entry.connection->GetOutstandingCount();
   }
   return sample;
+}
+
+size_t Export::CountClients() const {
+  const auto is_open = [](const Connection& entry) { return !entry.connection->IsClosed(); };
+  return handles_.size() + std::ranges::count_if(connections_, is_open);
 }
 
 void Export::ReportActivity(VolumeActivity& activity) {
@@ -183,8 +195,7 @@ void Export::Update() {
   });
   StartConnections();
 
-  const auto is_open = [](const Connection& entry) { return !entry.connection->IsClosed(); };
-  if (!handles_.empty() || std::ranges::any_of(connections_, is_open)) return;
+  if (CountClients() > 0) return;
   if (!connections_.empty()) {
     if (!drain_timer_.IsPending()) drain_timer_.Start(kDrainTimeout);
     return;

@@ -46,12 +46,16 @@ class Export : private ExportConnection::Owner {
   // How long a refused attach is retried: the previous owner's release may still be in transit.
   static constexpr Duration kAttachRetryTimeout = 2s;
   static constexpr Duration kDrainTimeout = 10s;
+  // Of handles and open connections. Closed connections do not count, so that a client can replace
+  // its own: by the invariant, the replacements buffer no requests until those have drained.
+  static constexpr size_t kMaxConnectionCount = 256;
 
   // `create_writer` outlives the export. The caller adds a handle next.
   Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
          Callbacks callbacks);
 
   // `on_attached` runs from the event loop. If it reports an error, the handle has been removed.
+  // At kMaxConnectionCount it runs inside this call, with kConflict.
   void AddHandle(uint64_t handle_id, bool is_read_only, Callback<Result<ExportInfo>> on_attached);
   // Both ignore an unknown `handle_id`. AddConnection also removes the handle.
   void RemoveHandle(uint64_t handle_id);
@@ -98,6 +102,8 @@ class Export : private ExportConnection::Owner {
   void OnConnectionStateChanged() override { update_timer_.Defer(); }
   void OnSlowRequest(const std::string& description) override;
 
+  // Returns the number of handles and open connections.
+  size_t CountClients() const;
   void ReportActivity(VolumeActivity& activity);
   void CreateWriter();
   void OnAttachRefused(const Error& error);

@@ -66,6 +66,28 @@ TEST_F(ExportTest, SessionLastsFromTheFirstConnectionToTheLast) {
   EXPECT_EQ(disk.writer, nullptr);
 }
 
+TEST_F(ExportTest, ConnectionBeyondTheLimitIsRefusedUntilOneCloses) {
+  std::vector<std::unique_ptr<TestClient>> clients;
+  while (clients.size() < Export::kMaxConnectionCount) clients.push_back(Attach());
+  const auto refused_client = ConnectAndGreet();
+  const OptionReplyMessage expected_reply{OptionReply::kErrorPolicy,
+                                          "volume disk already has the maximum of 256 connections"};
+  ASSERT_EQ(refused_client->Go("disk"), expected_reply);
+  ASSERT_EQ(refused_client->Go("disk@ro"), expected_reply);
+  EXPECT_EQ(clients.back()->Write(0, "data"), ReplyError::kNone);
+  CreateVolume("other");
+  EXPECT_EQ(Attach("other")->Write(0, "data"), ReplyError::kNone);
+
+  disk.has_quorum = false;
+  clients.back()->SendWrite(0, "old");
+  simulation.RunFor(10ms);
+  clients.pop_back();
+  simulation.RunFor(10ms);
+  ASSERT_EQ(refused_client->Go("disk").type, OptionReply::kAck);
+  refused_client->SendWrite(0, "new");
+  ExpectNewWriteSurvives(*refused_client);
+}
+
 TEST_F(ExportTest, ReconnectSucceedsAtEveryStageOfTheRelease) {
   key_value_store.SetFaults({.max_delay = 1us});
   auto client = Attach();
