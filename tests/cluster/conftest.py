@@ -22,9 +22,11 @@ PARENT_DIRECTORIES = {"tmpfs": "/dev/shm", "ext4": "/var/tmp"}
 LOG_TAIL_LINES = 40
 
 
-def pytest_configure():
+def pytest_configure(config):
     # A shell's background job ignores SIGINT, and the commands under test would inherit that.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
+    # An xdist worker inherits the change. It cannot make it, as it may run outside the main thread.
+    if not hasattr(config, "workerinput"):
+        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_addoption(parser):
