@@ -98,6 +98,7 @@ def test_pipe_must_have_the_stated_size(cluster, image):
     assert process.returncode == 0
 
 
+@pytest.mark.root
 def test_block_device_round_trip(cluster, directory, image):
     backing_file = directory / "device.raw"
     backing_file.write_bytes(b"\xff" * (IMAGE_SIZE + len(PADDING)))
