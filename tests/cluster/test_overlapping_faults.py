@@ -18,7 +18,7 @@ import pytest
 from harness.cluster import MIB
 from harness.disks import copy_store, fill_file_system, find_blocks, flip_bits, mount_tmpfs
 from harness.network import Network
-from harness.processes import start_child, stop_child
+from harness.processes import run_command, start_child, stop_child
 
 pytestmark = pytest.mark.root
 
@@ -117,6 +117,8 @@ class FaultInjector:
         self._kill(names)
         if change_disk:
             change_disk(self._get_backing_path(*names))
+            # The kernel caches the size of a FUSE file.
+            run_command("stat", "--cached=never", self._cluster.get_store_path(*names))
         yield
         self._cluster.start(*names, wait=False)
 
