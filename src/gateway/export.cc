@@ -150,6 +150,14 @@ void Export::CreateWriter() {
              (entry.connection->IsClosed() || entry.connection->HasPeerClosed());
     });
   };
+  options.start_client_probes = [this] {
+    for (const Connection& entry : connections_) entry.connection->OnConnectionAdded();
+  };
+  options.poll_client_probes = [this] {
+    return std::ranges::all_of(connections_, [](const Connection& entry) {
+      return entry.connection->GetOutstandingCount() == 0 || entry.connection->PollPeerProbe();
+    });
+  };
   writer_ = create_writer_(std::move(options));
 }
 

@@ -49,8 +49,11 @@ class ExportConnection {
   virtual bool HasPeerClosed() const = 0;
   // Closes the connection if its client has closed it, even if requests are still unread.
   virtual void CloseIfPeerClosed() = 0;
-  // Another connection to the volume has arrived, and may be this client's replacement.
+  // Another connection to the volume, here or at a handover's source, may be this client's
+  // replacement.
   virtual void OnConnectionAdded() = 0;
+  // Returns true once HasPeerClosed is exact as of the last OnConnectionAdded.
+  virtual bool PollPeerProbe() { return true; }
   // Whether its client may have closed it, so that later connections must wait for its outstanding
   // requests. It submits no more meanwhile.
   virtual bool IsDraining() const { return false; }

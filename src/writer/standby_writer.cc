@@ -15,6 +15,7 @@ namespace {
 
 // No replica pushes layouts to a session without a claim.
 constexpr Duration kLayoutPollInterval = 1s;
+constexpr Duration kProbePollInterval = 5ms;
 
 class StandbyWriter final : public Writer {
  public:
@@ -202,6 +203,14 @@ class StandbyWriter final : public Writer {
 
   void OnWriterAttached() {
     if (!is_standby_ && HasHandoverEnded() && !is_plain_client_) return LeaveStandby();
+    if (!is_standby_ && options_.start_client_probes) options_.start_client_probes();
+    FinishAttach();
+  }
+
+  void FinishAttach() {
+    if (!is_standby_ && options_.poll_client_probes && !options_.poll_client_probes()) {
+      return probe_timer_.Start(kProbePollInterval);
+    }
     if (StopIfWriteWasAbandoned()) return;
     is_writer_attached_ = true;
     RestartReads();
@@ -222,6 +231,7 @@ class StandbyWriter final : public Writer {
     is_standby_ = false;
     is_writer_attached_ = false;
     writer_.reset();
+    probe_timer_.Stop();
     standby_tasks_.CancelAll();
     read_tasks_.CancelAll();
     if (options_.on_stopped) std::exchange(options_.on_stopped, nullptr)(std::move(error));
@@ -242,6 +252,7 @@ class StandbyWriter final : public Writer {
   Timer attached_timer_;
   Timer layout_timer_;
   Timer takeover_timer_{loop_, [this] { LeaveStandby(); }};
+  Timer probe_timer_{loop_, [this] { FinishAttach(); }};
   TaskGroup standby_tasks_;
   TaskGroup read_tasks_;
   TaskGroup allocation_tasks_;

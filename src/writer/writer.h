@@ -32,6 +32,10 @@ struct WriterOptions {
   std::move_only_function<void()> on_layout_changed;
   // Optional. Whether an outstanding request is from a connection that its client has closed.
   std::move_only_function<bool()> has_abandoned_request;
+  // Optional, as a pair. The network can delay a close. Once poll_client_probes returns true,
+  // has_abandoned_request and all later writes reflect every close before start_client_probes.
+  std::move_only_function<void()> start_client_probes;
+  std::move_only_function<bool()> poll_client_probes;
 };
 
 // One session of a volume: orders its writes, replicates them and serves its reads. It attaches

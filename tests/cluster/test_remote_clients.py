@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -9,8 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from harness.cluster import MIB
+from harness.cluster import MIB, NODES
 from harness.processes import run_command, wait_until
+from harness.volume import connect as connect_locally
 
 pytestmark = pytest.mark.root
 
@@ -71,6 +73,33 @@ def test_r11_retransmitted_write_of_a_closed_connection(cluster, network, connec
         *cluster.process_prefixes["gateway1"], "ss", "-Htn", f"dport = :{old_port}").stdout,
         "the gateway has closed the old connection")
     assert new.pread(BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE
+
+
+def test_r11_close_reaches_handover_destination_after_the_takeover(cluster, network, volume,
+                                                                   connect):
+    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
+    destination = connect()
+    port = get_local_port(destination)
+    cluster.pause(*NODES)
+    destination.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"a" * BLOCK_SIZE)), 0)
+    wait_until(lambda: "taking the volume over" in cluster.read_log("gateway1"),
+               "the write waits in the destination")
+    cluster.pause("gateway1")
+    cluster.resume(*NODES)
+    network.drop_connection(port, "gateway1")
+    del destination
+    with connect_locally(volume.get_uri()) as source:
+        source.pwrite(b"b" * BLOCK_SIZE, 0)
+    cluster.resume("gateway1")
+    wait_until(lambda: volume.get_info()["owner"] == "gateway1", "the destination has attached")
+    network.heal()
+    wait_until(lambda: re.search("detached|ending the session", cluster.read_log("gateway1")),
+               "the destination's session has ended")
+    destination = connect()
+    assert destination.pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
+    destination.pwrite(b"c" * BLOCK_SIZE, 0)
+    destination.pwrite(b"d" * BLOCK_SIZE, BLOCK_SIZE)
+    assert destination.pread(2 * BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE + b"d" * BLOCK_SIZE
 
 
 @pytest.mark.sanitize

@@ -24,6 +24,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   bool HasPeerClosed() const override { return stream_->HasPeerClosed(); }
   void CloseIfPeerClosed() override;
   void OnConnectionAdded() override;
+  bool PollPeerProbe() override { return IsClosed() || !is_probe_needed_ || stream_->PollProbe(); }
   bool IsDraining() const override;
 
  private:
