@@ -24,6 +24,11 @@ bool EventLoop::RunTimers() {
     timer->callback_();
     has_run = true;
   }
+  return RunDeferredTimers() || has_run;
+}
+
+bool EventLoop::RunDeferredTimers() {
+  bool has_run = false;
   // NOLINTNEXTLINE(modernize-loop-convert): callbacks append to deferred_timers_.
   for (size_t index = 0; index < deferred_timers_.size(); ++index) {
     Timer* timer = deferred_timers_[index];

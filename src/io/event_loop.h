@@ -58,7 +58,9 @@ class EventLoop {
  protected:
   // Returns when RunTimers next has work. It is in the past if a timer is already due.
   std::optional<TimePoint> GetNextDeadline() const;
-  // Runs the timers that are due, then deferred timers until none remains. Returns whether any ran.
+  // Runs deferred timers until none remains. Returns whether any ran.
+  bool RunDeferredTimers();
+  // Runs the timers that are due, then the deferred timers. Returns whether any ran.
   bool RunTimers();
 
  private:

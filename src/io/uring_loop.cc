@@ -102,11 +102,16 @@ void UringLoop::HandleEvents() {
   poller_->DispatchEvents();
   if (ring_) ring_->DispatchCompletions();
   polled_sources_.DoWork(*iteration_time_);
-  RunTimers();
-  if (ring_) ring_->Submit();
-  socket_context_->FlushStreams();
+  RunDeferredTimers();
+  SubmitOutput();
+  if (RunTimers()) SubmitOutput();
   busy_time_.store(GetBusyTime() + (ReadClock() - *iteration_time_), std::memory_order_relaxed);
   iteration_time_.reset();
+}
+
+void UringLoop::SubmitOutput() {
+  if (ring_) ring_->Submit();
+  socket_context_->FlushStreams();
 }
 
 std::map<std::string, uint64_t> UringLoop::GetEventCounts() const {

@@ -46,8 +46,9 @@ class Watch {
 // Ring. Only the methods marked thread-safe may be called from another.
 //
 // Disk I/O goes through io_uring. Sockets use epoll and non-blocking system calls
-// (journal/socket-io.md). An iteration handles ready descriptors, disk completions and timers, then
-// submits disk I/O and sends, with one clock reading for all of it.
+// (journal/socket-io.md). An iteration handles ready descriptors and disk completions, and submits
+// the disk I/O and sends that they cause. Only then does it run the timers that are due, so a reply
+// does not wait for the background work that they resume. All of it has one clock reading.
 class UringLoop final : public EventLoop {
  public:
   static Result<std::unique_ptr<UringLoop>> Create();
@@ -112,6 +113,7 @@ class UringLoop final : public EventLoop {
 
   void RunIteration();
   void RunPostedFunctions();
+  void SubmitOutput();
 
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<SocketContext> socket_context_;

@@ -60,6 +60,17 @@ TEST_P(SocketStreamTest, SendsOneIterationsBytesTogether) {
   EXPECT_EQ(client_.stream->GetQueuedBytes(), 0);
 }
 
+TEST_P(SocketStreamTest, SendsBeforeItRunsATimerThatIsDue) {
+  std::optional<size_t> queued_bytes;
+  Timer timer(*loop_, [&] { queued_bytes = client_.stream->GetQueuedBytes(); });
+  client_.stream->Send(MakePattern(10, 0));
+  ASSERT_TRUE(WaitForBytes(server_, 10));
+  loop_->Post([&] { client_.stream->Send(MakePattern(10, 0)); });
+  timer.Start(Duration::zero());
+  ASSERT_TRUE(WaitForBytes(server_, 20));
+  EXPECT_EQ(queued_bytes, 0);
+}
+
 // Messages have a 4-byte size. Receivers keep their slices until all streams have finished.
 TEST_P(SocketStreamTest, InterleavedStreamsKeepRetainedSlicesIntact) {
   struct Connection {
