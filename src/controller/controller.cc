@@ -66,9 +66,15 @@ class ElectedController final : public Controller {
     const Result<KeyValue> leader = co_await store.Get(keys::kLeader);
     if (!leader) co_return std::unexpected(leader.error());
     if (leader->revision != 0) {
-      // A key with this controller's name at another revision is from before its restart.
-      if (leader->value != options_.name) co_return false;
+      if (leader->value != options_.name || leader->revision == yielded_revision_) co_return false;
       if (leader->revision == elected_revision_) co_return true;
+      // Before its election, a key with this controller's name is from before its restart.
+      if (elected_revision_ != 0) {
+        spdlog::warn("another controller is also named {}", options_.name);
+        yielded_revision_ = leader->revision;
+        lease_id_ = 0;  // The key expires if it is this controller's after all.
+        co_return false;
+      }
     }
     Transaction transaction;
     transaction.comparisons.push_back({keys::kLeader, leader->revision});
@@ -109,6 +115,7 @@ class ElectedController final : public Controller {
   const ControllerOptions options_;
   LeaseId lease_id_ = 0;
   Revision elected_revision_ = 0;
+  Revision yielded_revision_ = 0;  // Of the key of another controller with the same name.
   std::optional<ReplacementDelays> published_delays_;  // Absent while the outcome is unknown.
   std::unique_ptr<RepairScheduler> scheduler_;
   Timer confirmation_timer_;

@@ -56,6 +56,19 @@ TEST_F(ControllerTest, RestartedControllerDoesNotWaitForItsOldLease) {
   EXPECT_TRUE(controller_->IsLeader());
 }
 
+TEST_F(ControllerTest, OnlyOneOfTwoControllersWithTheSameNameLeads) {
+  StartController();
+  simulation_.RunFor(1s);
+  const std::unique_ptr<Controller> first = std::move(controller_);
+  StartController();
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(first->IsLeader());
+  EXPECT_TRUE(controller_->IsLeader());
+  controller_.reset();
+  simulation_.RunFor(10s);
+  EXPECT_TRUE(first->IsLeader());
+}
+
 TEST_F(ControllerTest, NodeIsReplacedOnlyAfterTheTimeoutAndWithinTheLimits) {
   AddNodes(12, 3);
   CreateMany(200);
