@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <map>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <system_error>
 #include <utility>
@@ -38,7 +39,16 @@ std::string RejectEmptyValue(const std::string& text) {
   return text.empty() ? "must not be empty" : "";
 }
 
-void AddCommonValidators(CLI::App& command) {
+// CLI11 expands the positional "[a,b]" into two values, which would select other volumes.
+CLI::Validator RequireWholeWord(const std::vector<const char*>& words) {
+  const auto check =
+      [whole_words = std::set<std::string>(words.begin(), words.end())](const std::string& text) {
+        return std::string(whole_words.contains(text) ? "" : "must not be enclosed in brackets");
+      };
+  return {check, ""};
+}
+
+void AddCommonValidators(CLI::App& command, const std::vector<const char*>& words) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_items_expected_max() == 0) continue;
     const std::string type_name = option->get_type_name();
@@ -46,8 +56,10 @@ void AddCommonValidators(CLI::App& command) {
       option->transform(CLI::Validator(NormalizeNumber, ""));
     }
     if (!option->get_positional()) option->transform(CLI::Validator(RejectEmptyValue, ""));
+    if (option->get_positional() && option->get_allow_extra_args())
+      option->transform(RequireWholeWord(words));
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) AddCommonValidators(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands({})) AddCommonValidators(*subcommand, words);
 }
 
 }  // namespace
@@ -139,7 +151,7 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     words.erase(words.begin() + 1);
     words.push_back("--help");
   }
-  AddCommonValidators(root_);
+  AddCommonValidators(root_, words);
   try {
     root_.parse(argument_count, words.data());
   } catch (const CLI::ParseError& error) {

@@ -23,6 +23,7 @@ def list_volume_names(cluster):
     ("volume set vm1", "--writable is required"),
     ("volume attach-args vm1 --memory 4096", "add a unit"),
     ("volume delete vm1 --yes --config ''", "--config: must not be empty"),
+    ("volume delete '[vm1,vm2]' --yes", "must not be enclosed in brackets"),
     ("volume info 'a b'", "invalid volume name"),
     ("volume create vm1 --size 100", "multiple of 4 KiB"),
     ("volume set vm1 --bandwidth 100", "below the minimum"),
