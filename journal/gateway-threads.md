@@ -68,6 +68,12 @@ connections and so smaller batches; the stores pay for that too, about 10% at de
 several loops adds about 5 µs to a depth-1 write. The pool is kept because one default now serves
 every row: reads went from 842,000/s with the old default to 1,337,000.
 
+The ratio had a blind spot, which no row of the suite showed. With 64 MiB of reads in flight, the
+latency is 100 ms, mostly in the socket buffers of the saturated gateway thread itself, so no wait
+reached an eighth of it. 1 MiB sequential reads of 8 volumes ran on one thread, at 529, 675 and
+882 MiB/s. A thread now also splits when the wait exceeds 500 µs, and the same runs gave 3,171, 3,188
+and 2,928 MiB/s. `sequential-read` is now a row.
+
 ## Cost per request
 
 With a stream and a volume that do nothing, batches of 32 requests of 4 KiB, and a busy machine, the

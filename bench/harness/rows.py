@@ -1,5 +1,6 @@
 """The rows of the suite. Sizes are those of --full-size."""
 
+from dataclasses import replace
 from functools import partial
 
 from . import ceph, faults, scenarios
@@ -84,6 +85,9 @@ ROWS = (
     Row("sequential-4-stores", "1 MiB sequential writes, four stores a node",
         scenarios.measure_steady_load, SEQUENTIAL_TARGETS, SEQUENTIAL,
         Topology(journal_mib=1024, stores_per_node=4)),
+    Row("sequential-read", "1 MiB sequential reads", scenarios.measure_steady_load,
+        (Target("read_mib_per_second"), Target("server_cores")),
+        replace(SEQUENTIAL, read_percent=100)),
 
     Row("disk-write", "Random writes", scenarios.measure_steady_load,
         (Target("writes_per_second", minimum=26_000), Target("write_p99_ms"),
@@ -128,6 +132,8 @@ ROWS = (
     Row("connections-processes", "The same from 200 gateway processes",
         scenarios.measure_many_connections, (*RATE_AND_LATENCY, Target("store_connections")),
         MANY_VOLUMES, Topology(gateway_count=200, gateway_threads=1)),
+    Row("depth-16", "One volume at depth 16, as QEMU's NBD client has",
+        scenarios.measure_steady_load, RATE_AND_LATENCY, replace(ONE_VOLUME, depth=16)),
     Row("pages-8k", "Random 8 KiB writes", scenarios.measure_steady_load, RATE_AND_LATENCY,
         Load(block_size=8 * KIB)),
     Row("pages-16k", "Random 16 KiB writes", scenarios.measure_steady_load, RATE_AND_LATENCY,

@@ -9,6 +9,8 @@ namespace {
 
 // A thread of their own would not serve the waiting events sooner than this.
 constexpr Duration kMinSplitWait = 20us;
+// A longer wait means that the thread is saturated, however deep its clients' queues are.
+constexpr Duration kMaxSplitWait = 500us;
 constexpr int kLatencyPerWait = 8;
 // One thread makes larger batches than two, so it needs less than their sum.
 constexpr double kMaxMergedUtilization = 1.3;
@@ -18,7 +20,7 @@ constexpr Duration kMinCoalescingDelay = 50us;
 constexpr Duration kMaxCoalescingDelay = 200us;
 
 Duration GetWaitLimit(Duration request_latency) {
-  return std::max(kMinSplitWait, request_latency / kLatencyPerWait);
+  return std::clamp(request_latency / kLatencyPerWait, kMinSplitWait, kMaxSplitWait);
 }
 
 }  // namespace

@@ -16,6 +16,10 @@ TEST(LoadBalancingTest, SameWaitSplitsOnlyWhenRequestsAreFast) {
   EXPECT_FALSE(ShouldSplit({.utilization = 0.9, .mean_wait = 80us, .request_latency = 1500us}));
 }
 
+TEST(LoadBalancingTest, LongWaitSplitsHoweverSlowTheRequestsAre) {
+  EXPECT_TRUE(ShouldSplit({.utilization = 1, .mean_wait = 2ms, .request_latency = 100ms}));
+}
+
 TEST(LoadBalancingTest, WaitBelowAWakeupNeverSplits) {
   EXPECT_FALSE(ShouldSplit({.utilization = 0.6, .mean_wait = 8us, .request_latency = 40us}));
 }
