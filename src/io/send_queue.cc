@@ -12,7 +12,7 @@ constexpr size_t kChunkSize = 16 * kKiB;
 constexpr size_t kMaxFreeChunkCount = 256;
 constexpr size_t kMaxIdleBufferCapacity = 256;
 // Bounds the time that one stream takes from an iteration.
-constexpr size_t kMaxSendSize = 2 * kMiB;
+constexpr size_t kMaxSendSize = kMiB;
 
 }  // namespace
 

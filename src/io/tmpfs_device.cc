@@ -15,10 +15,9 @@ using Type = FileOperation::Type;
 
 // Ends a chain of completions that start further operations, so that sockets get their turn.
 constexpr uint64_t kForegroundBytesPerIteration = 2 * kMiB;
-// About 30 us of 4 KiB writes. The budget grows with the durable writes, so that a flusher can
-// always keep up with its journal.
+// About 30 us of 4 KiB writes. The budget grows to twice an iteration's durable writes, so that a
+// flusher can always keep up with its journal.
 constexpr uint64_t kMinBackgroundBytesPerIteration = 64 * kKiB;
-constexpr uint64_t kBackgroundBytesPerDurableByte = 3;
 
 }  // namespace
 
@@ -51,7 +50,7 @@ void TmpfsDevice::UpdateIteration() {
 }
 
 uint64_t TmpfsDevice::GetBackgroundBudget() const {
-  return kMinBackgroundBytesPerIteration + kBackgroundBytesPerDurableByte * recent_durable_bytes_;
+  return kMinBackgroundBytesPerIteration + recent_durable_bytes_;
 }
 
 void TmpfsDevice::RunForegroundOperations() {

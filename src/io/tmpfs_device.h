@@ -10,7 +10,7 @@ namespace walbd {
 // hardware, and io_uring would hand each one to a worker thread (journal/device-io.md).
 //
 // Reads and durable writes, which clients wait for, run in the iteration that starts them. Other
-// operations run in later iterations, after the replies have left, in bounded portions.
+// operations run in bounded portions, each after a later iteration's replies have left.
 class TmpfsDevice final : public FileDeviceBase {
  public:
   TmpfsDevice(EventLoop& loop, DeviceFile file);
