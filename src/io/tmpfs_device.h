@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "io/file_device_base.h"
+#include "io/ring_device.h"
 
 namespace walbd {
 
@@ -11,9 +11,10 @@ namespace walbd {
 //
 // Reads and durable writes, which clients wait for, run in the iteration that starts them. Other
 // operations run in bounded portions, each after a later iteration's replies have left.
-class TmpfsDevice final : public FileDeviceBase {
+class TmpfsDevice final : public RingDevice {
  public:
-  TmpfsDevice(EventLoop& loop, DeviceFile file);
+  TmpfsDevice(EventLoop& loop, Ring& ring, DeviceFile file);
+  void Preallocate(uint64_t, uint64_t) override {}
 
  private:
   void Execute(FileOperation operation) override;
