@@ -121,7 +121,7 @@ Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::strin
 
   // The nodes of block devices are on a tmpfs too. Before Linux 6.6, tmpfs refuses O_DIRECT.
   if (S_ISREG(status.st_mode) && file_system.f_type == TMPFS_MAGIC) {
-    return std::make_unique<TmpfsDevice>(loop, **loop.GetRing(), std::move(file));
+    return std::make_unique<TmpfsDevice>(loop, std::move(file));
   }
   if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
     return MakeSystemError(errno, "cannot enable direct I/O (O_DIRECT) on " + path);

@@ -10,16 +10,13 @@
 namespace walbd {
 
 // A file or block device, opened with O_DIRECT, whose operations go through io_uring.
-class RingDevice : public FileDeviceBase {
+class RingDevice final : public FileDeviceBase {
  public:
   RingDevice(EventLoop& loop, Ring& ring, DeviceFile file);
   // Blocks until the kernel has released the buffers of the submitted operations.
   ~RingDevice() override;
 
   void Preallocate(uint64_t offset, uint64_t size) override;
-
- protected:
-  void Execute(FileOperation operation) override;
 
  private:
   // Operations beyond this wait in submission order.
@@ -34,6 +31,7 @@ class RingDevice : public FileDeviceBase {
     FileOperation::Vectors vectors;
   };
 
+  void Execute(FileOperation operation) override;
   void Submit(Request& request);
   void OnCompletion(Request& request, int result);
 

@@ -2,9 +2,6 @@
 
 #include <fcntl.h>
 #include <unistd.h>
-#include <sys/mman.h>
-#include <emmintrin.h>
-#include <unordered_map>
 
 #include <cerrno>
 #include <utility>
@@ -24,18 +21,13 @@ constexpr uint64_t kMinBackgroundBytesPerIteration = 64 * kKiB;
 
 }  // namespace
 
-TmpfsDevice::TmpfsDevice(EventLoop& loop, Ring& ring, DeviceFile file)
-    : RingDevice(loop, ring, std::move(file)),
+TmpfsDevice::TmpfsDevice(EventLoop& loop, DeviceFile file)
+    : FileDeviceBase(loop, std::move(file)),
       loop_(loop),
       foreground_timer_(loop, [this] { RunForegroundOperations(); }),
       background_timer_(loop, [this] { RunBackgroundOperations(); }) {}
 
 void TmpfsDevice::Execute(FileOperation operation) {
-  static const uint64_t bg = getenv("X_BG") ? atoi(getenv("X_BG")) * kKiB : UINT64_MAX;
-  static const uint64_t fg = getenv("X_FG") ? atoi(getenv("X_FG")) * kKiB : UINT64_MAX;
-  if ((operation.type == Type::kWrite && operation.size >= bg) ||
-      (operation.type == Type::kDurableWrite && operation.size >= fg))
-    return RingDevice::Execute(std::move(operation));
   // A sync has nothing to wait for on tmpfs.
   if (operation.type != Type::kWrite && operation.type != Type::kDiscard) {
     foreground_queue_.push_back(std::move(operation));
@@ -101,30 +93,6 @@ int64_t TmpfsDevice::MakeSystemCall(const FileOperation& operation) const {
   }
   const FileOperation::Vectors vectors = operation.GetVectors();
   const auto vector_count = static_cast<int>(vectors.size());
-  static const bool use_map = getenv("X_MAP"), use_huge = getenv("X_HUGE");
-  if ((use_map || use_huge) && operation.type != Type::kRead) {
-    thread_local uint8_t* map = [&] {
-      auto* base = ::mmap(nullptr, GetSize() + 2 * kMiB, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-      return (uint8_t*)::mmap((void*)RoundUp((uint64_t)base, 2 * kMiB), GetSize(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, GetDescriptor(), 0); }();
-    if (use_huge) {
-      thread_local std::unordered_map<uint64_t, uint64_t> written;
-      uint64_t& count = written[offset / (2 * kMiB)];
-      if (count < 2 * kMiB && (count += operation.size) >= 2 * kMiB) {
-        uint8_t* start = map + offset / (2 * kMiB) * (2 * kMiB);
-        auto t = std::chrono::steady_clock::now();
-        int r = ::madvise(start, 2 * kMiB, 25);
-        if (getenv("X_LOG")) { thread_local FILE* f = fopen("/tmp/lead/collapse.log", "a"); fprintf(f, "%d %ld\n", r ? errno : 0, (std::chrono::steady_clock::now() - t) / 1us); fflush(f); }
-        ::madvise(start, 2 * kMiB, MADV_DONTNEED);
-      }
-    }
-    if (use_map) {
-      auto* out = (__m128i*)(map + offset);
-      for (const iovec& v : vectors)
-        for (size_t i = 0; i < v.iov_len / 16; ++i) _mm_stream_si128(out++, ((__m128i*)v.iov_base)[i]);
-      _mm_sfence();
-      return (uint8_t*)out - (map + offset);
-    }
-  }
   // The scalar calls are cheaper, and RWF_DSYNC has no effect on tmpfs.
   if (vector_count == 1) {
     const auto [bytes, size] = vectors.front();

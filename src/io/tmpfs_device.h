@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "io/ring_device.h"
+#include "io/file_device_base.h"
 
 namespace walbd {
 
@@ -11,10 +11,9 @@ namespace walbd {
 //
 // Reads and durable writes, which clients wait for, run in the iteration that starts them. Other
 // operations run in bounded portions, each after a later iteration's replies have left.
-class TmpfsDevice final : public RingDevice {
+class TmpfsDevice final : public FileDeviceBase {
  public:
-  TmpfsDevice(EventLoop& loop, Ring& ring, DeviceFile file);
-  void Preallocate(uint64_t, uint64_t) override {}
+  TmpfsDevice(EventLoop& loop, DeviceFile file);
 
  private:
   void Execute(FileOperation operation) override;

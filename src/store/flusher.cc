@@ -41,7 +41,7 @@ bool HasUnstableEntry(const Batch& batch) {
 
 Flusher::Flusher(StoreCore& core, uint32_t flusher_count)
     : core_(core),
-      flusher_count_(std::max<uint32_t>(flusher_count, getenv("X_FC") ? atoi(getenv("X_FC")) : 1)),
+      flusher_count_(std::max<uint32_t>(flusher_count, 1)),
       checkpointer_(core, [this] { check_timer_.Defer(); }),
       check_timer_(core.loop, [this] { StartRoundIfDue(); }) {}
 
