@@ -15,11 +15,12 @@ also compiling. CPU is that of the whole process, workers included.
 | 128 KiB durable write | 127 (101) | 27 (35) | 22 | 6.7 |
 
 Every tmpfs operation goes to a worker, so `TmpfsDevice` makes the system calls itself. Reads and durable writes run before the
-iteration's replies are sent. Flusher writes run in later iterations, in portions of 64 KiB plus a multiple of the journal bytes written
-meanwhile, so that a flush round neither delays replies for long nor falls behind.
+iteration's replies are sent. Flusher writes run after them, in portions of 64 KiB plus twice the journal bytes written
+meanwhile, so that a flush round neither delays replies for long nor falls behind ([iteration-order.md](iteration-order.md)).
 
 A shared mapping is three times faster still, and was rejected. A full tmpfs or a truncated file would raise SIGBUS instead of an
 error, SIGKILL could tear a 512-byte sector, and it would improve only a medium that is not durable.
+[copy-limit.md](copy-limit.md) measures it in a cluster.
 
 ## ext4 with O_DIRECT
 

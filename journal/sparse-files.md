@@ -27,3 +27,14 @@ after the checkpoint, as before, and one queue orders that after the early disca
 
 A discard of part of an extent returns nothing. Punching those blocks would have to be ordered against
 later rounds' writes of them, and would fragment the file again.
+
+## The checkpoint log
+
+A profile of steady overwrites on tmpfs showed 4.7% of a store's time in clearing new pages, although
+every block was prefilled. They were the checkpoint logs. A 1 TiB store has two rings of 2 GiB, sized for
+the largest change records, and normally uses a few MiB of each. So every sparse store grew by 4 GiB.
+
+A compaction now discards the whole MiB that it has freed. Restarting the ring early would have avoided
+writes into holes too, but needs a rule for the space of the next snapshot, and a change to recovery. The
+cost of discarding is that a checkpoint always needs new space, so it waits on a full file system, as it
+already did during the ring's first lap.

@@ -49,8 +49,8 @@ not much larger than the journal.
 - 60 µs of polling is cheaper, but leaves no margin: a client that sleeps between requests adds a
   40 µs wake-up to a 45 µs round trip, and all four threads would then sleep. That was not measured.
 - [device-io.md](device-io.md) compares synchronous writes with a write plus a sync.
-- A gateway on a storage node has not been compared with one on the client's host. That needs NBD
-  across hosts.
+- [who-orders-the-log.md](who-orders-the-log.md) compares a gateway on a storage node with one on the
+  client's host.
 
 ## Gateway threads decide the rate per core
 
@@ -70,14 +70,6 @@ the page lookups for them. No function of walbd is above 1.1%.
 
 ## What is left
 
-On one gateway thread, 84% of the time is in `sendmsg` and `recv`. In a store, about 70% is in the
-kernel, and no function of walbd is above 2%. A write is copied 13 times by the kernel, and its CPU
-time is about 21 µs, so 50,000 writes/s per core needs a copy to go. Three ways were considered and not built:
-
-| Way | Estimated gain | Why not |
-|---|--:|---|
-| Map the tmpfs file | 1.8 µs per store | It helps only a medium that is not durable ([device-io.md](device-io.md)). |
-| `vmsplice` the payload to the three sockets | 1.5 µs in the gateway | Between hosts, each copy is encrypted separately. |
-| Flush on a second thread | A third more writes per store, and fewer per core | A second store on the node does the same. |
-
-Huge pages for the heap were tried again, on three rows, with no effect outside the noise.
+On one gateway thread, 84% of the time is in `sendmsg` and `recv`. In a store, two thirds are in the
+kernel, and no function of walbd is above 3%. The kernel copies a write 13 times.
+[copy-limit.md](copy-limit.md) has the attempts to make those copies cheaper.
