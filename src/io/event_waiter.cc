@@ -22,8 +22,8 @@ std::span<UringLoop* const> EventWaiter::Wait(std::span<UringLoop* const> loops)
     CollectEvents(loops, Duration::zero());
     // The wait would have been at most this long.
     now = start + coalescing_delay_;
-  } else if (spin_policy_.ShouldSpin(start)) {
-    while (ready_loops_.empty() && now - start <= SpinPolicy::kSpinLimit) {
+  } else if (const Duration limit = spin_policy_.GetSpinLimit(start); limit > Duration::zero()) {
+    while (ready_loops_.empty() && now - start <= limit) {
       ::sched_yield();  // The thread that will produce the event may be waiting for this core.
       CollectEvents(loops, Duration::zero());
       now = ReadClock();

@@ -22,6 +22,9 @@ class EventWaiter {
   // With a nonzero `delay`, the thread sleeps for that long instead of polling, whatever arrives.
   // Nobody pays for waking it, and it then finds a larger batch.
   void SetCoalescingDelay(Duration delay) { coalescing_delay_ = delay; }
+  void RecordRequestLatency(Duration latency, TimePoint now) {
+    spin_policy_.RecordRequestLatency(latency, now);
+  }
 
  private:
   // Waits for at most `timeout`, or without limit, and fills ready_loops_.

@@ -123,6 +123,7 @@ void LoopPool::RunThread(Runner& runner) {
     runner.load = load;
     runner.load_time = now;
     waiter.SetCoalescingDelay(GetCoalescingDelay(load));
+    waiter.RecordRequestLatency(load.request_latency, now);
     overloaded_period_count = ShouldSplit(load) ? overloaded_period_count + 1 : 0;
     if (overloaded_period_count >= kSplitPeriodCount) {
       overloaded_period_count = 0;

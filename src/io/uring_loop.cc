@@ -81,6 +81,8 @@ void UringLoop::RunPostedFunctions() {
 void UringLoop::RunIteration() {
   UringLoop* const self = this;
   if (!waiter_.Wait({&self, 1}).empty()) HandleEvents();
+  if (const std::optional<Duration> latency = TakeMeanRequestLatency())
+    waiter_.RecordRequestLatency(*latency, ReadClock());
 }
 
 int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }

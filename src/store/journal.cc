@@ -189,7 +189,9 @@ void Journal::SubmitBatch(Batch& batch) {
 
 void Journal::OnBatchWritten(Batch& written_batch) {
   written_batch.is_written = true;
-  write_latency_.Record(loop_.GetTime() - written_batch.submit_time);
+  const Duration latency = loop_.GetTime() - written_batch.submit_time;
+  write_latency_.Record(latency);
+  loop_.RecordRequestLatency(latency);
   if (!batches_[durable_count_].is_written) return;
   for (; durable_count_ < submitted_count_ && batches_[durable_count_].is_written;
        ++durable_count_) {
