@@ -16,12 +16,6 @@ constexpr uint64_t kMaxSmallLogSize = 16 * kMiB;
 constexpr uint64_t kLogBytesPerSnapshotByte = 4;
 constexpr uint64_t kDiscardSize = kMiB;
 
-uint64_t GetTotalSize(const BufferList& buffers) {
-  uint64_t size = 0;
-  for (const Buffer& buffer : buffers) size += buffer.size();
-  return size;
-}
-
 }  // namespace
 
 Task<Status> FormatCheckpointLog(Device& device, Superblock superblock) {

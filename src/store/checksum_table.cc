@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/concurrency.h"
+
 namespace walbd {
 namespace {
 
@@ -16,11 +18,6 @@ constexpr size_t kPrefetchCount = 64;
 
 void Fill(ExtentChecksums& checksums, const ChecksumUpdate& update) {
   std::fill_n(checksums.begin() + update.index, update.count, update.checksum);
-}
-
-Task<> RunAndNotify(Task<> task, Callback<> done) {
-  co_await std::move(task);
-  done();
 }
 
 }  // namespace
@@ -209,11 +206,9 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
     if (group.is_removed[extent - first_extent]) continue;
     co_await Load(extent);
-    Future<> written;
-    device_.Write(superblock_.GetChecksumPageOffset(extent),
-                  {EncodeHomePage(superblock_, extent, *Find(extent))},
-                  Device::Durability::kAfterSync, written.MakeCallback());
-    co_await written;
+    co_await device_.WriteAndWait(superblock_.GetChecksumPageOffset(extent),
+                                  EncodeHomePage(superblock_, extent, *Find(extent)),
+                                  Device::Durability::kAfterSync);
     ++write.home_page_count;
   }
 }
@@ -222,10 +217,8 @@ Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
   Group& group = *groups_[write.group_index];
   group.is_writing = true;
   ++group.write_count;
-  Future<> written;
-  device_.Write(superblock_.GetDeltaPageOffset(write.group_index), {write.delta_page},
-                Device::Durability::kAfterSync, written.MakeCallback());
-  co_await written;
+  co_await device_.WriteAndWait(superblock_.GetDeltaPageOffset(write.group_index), write.delta_page,
+                                Device::Durability::kAfterSync);
   group.is_writing = false;
   group.compacting_updates = std::vector<ChecksumUpdate>();
   delta_page_written_.NotifyAll();
@@ -233,13 +226,11 @@ Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
 
 Task<> ChecksumTable::RunForEach(std::vector<GroupWrite>& writes,
                                  Task<> (ChecksumTable::*step)(GroupWrite&)) {
-  OperationCounter running;
-  for (GroupWrite& write : writes) {
-    co_await running.WaitUntilAtMost(kMaxConcurrentGroups - 1);
+  const IndexedTask run_step = [&](size_t index) -> Task<> {
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
-    tasks_.Spawn(RunAndNotify((this->*step)(write), running.Start()));
-  }
-  co_await running.WaitUntilAtMost(0);
+    co_await (this->*step)(writes[index]);
+  };
+  co_await RunConcurrently(loop_, writes.size(), kMaxConcurrentGroups, run_step);
 }
 
 Task<> ChecksumTable::Compact(uint64_t& written_bytes) {

@@ -106,7 +106,6 @@ class ChecksumTable {
   uint64_t dirty_group_count_ = 0;
   WorkPacer pacer_;
   Condition delta_page_written_;
-  TaskGroup tasks_;
 };
 
 }  // namespace walbd

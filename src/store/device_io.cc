@@ -12,6 +12,12 @@ constexpr Duration kNoSpaceRetryDelay = 200ms;
 
 }  // namespace
 
+uint64_t GetTotalSize(const BufferList& buffers) {
+  uint64_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
 Task<Result<Buffer>> ReadDevice(Device& device, uint64_t offset, uint64_t size) {
   Buffer buffer = Buffer::Allocate(size);
   Future<Status> read;
@@ -110,13 +116,17 @@ Task<Buffer> StoreDevice::ReadOrZero(uint64_t offset, uint64_t size) {
   co_return buffer;
 }
 
+Task<> StoreDevice::WriteAndWait(uint64_t offset, Buffer data, Device::Durability durability) {
+  Future<> written;
+  Write(offset, {std::move(data)}, durability, written.MakeCallback());
+  co_await written;
+}
+
 Task<> StoreDevice::UpdateCopies(std::array<uint64_t, 2> offsets, Buffer record) {
   for (const uint64_t offset : offsets) {
     const Buffer copy = co_await ReadOrZero(offset, record.size());
     if (std::ranges::equal(copy.span(), record.span())) continue;
-    Future<> written;
-    Write(offset, {record}, Device::Durability::kOnCompletion, written.MakeCallback());
-    co_await written;
+    co_await WriteAndWait(offset, record, Device::Durability::kOnCompletion);
   }
 }
 
@@ -135,9 +145,7 @@ void StoreDevice::WriteRing(RingRegion region, uint64_t position, BufferList dat
   constexpr auto kDurability = Device::Durability::kOnCompletion;
   const uint64_t start = position % region.size;
   uint64_t space = region.size - start;
-  uint64_t size = 0;
-  for (const Buffer& buffer : data) size += buffer.size();
-  if (size <= space)
+  if (GetTotalSize(data) <= space)
     return Write(region.offset + start, std::move(data), kDurability, std::move(done));
   BufferList before_wrap;
   BufferList after_wrap;

@@ -14,6 +14,8 @@
 
 namespace walbd {
 
+uint64_t GetTotalSize(const BufferList& buffers);
+
 Task<Result<Buffer>> ReadDevice(Device& device, uint64_t offset, uint64_t size);
 Task<Status> WriteDevice(Device& device, uint64_t offset, Buffer data,
                          Device::Durability durability);
@@ -34,6 +36,7 @@ class StoreDevice {
   Task<> Sync();
 
   Task<Buffer> ReadOrZero(uint64_t offset, uint64_t size);
+  Task<> WriteAndWait(uint64_t offset, Buffer data, Device::Durability durability);
   // Writes `record` durably, in turn, at each of `offsets` that holds anything else.
   Task<> UpdateCopies(std::array<uint64_t, 2> offsets, Buffer record);
   void ReadRing(RingRegion region, uint64_t position, const Buffer& destination,

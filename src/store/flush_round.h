@@ -30,7 +30,6 @@ class FlushRound {
   void AddBatch(const Batch& batch);
   // Serves the replica's copy and flush requests too.
   void AddReplica(ReplicaRecord& replica);
-  void AddCallback(Callback<> done) { result_.callbacks.push_back(std::move(done)); }
   size_t GetReplicaCount() const { return work_.size(); }
 
   // Ends by handing the round to the checkpointer.
@@ -62,6 +61,7 @@ class FlushRound {
   Task<> RetireEntries();
   Task<> FreeEmptyExtents(ReplicaRecord& replica);
   Task<> FreeIdleEntries();
+  void AddCallback(Callback<> done) { result_.callbacks.push_back(std::move(done)); }
   void CollectCallbacks(ReplicaWork& work);
   // Tells the throttle that `fraction` of the round is complete.
   void ReportProgress(double fraction);

@@ -133,12 +133,7 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
                                      Callback<Result<std::vector<LogEntry>>> done) {
   co_await Sleep(core_.loop, Duration::zero());
   bool is_freed = !replica_.IsReadable(after_seq + 1, core_.journal.GetIntactPosition());
-  struct Run {
-    uint64_t position = 0;
-    Buffer data;
-  };
   std::vector<LogEntry> entries;
-  std::vector<Run> runs;
   std::vector<std::pair<size_t, uint64_t>> flushed_entries;  // Index and journal position.
   uint64_t cost = 0;
   for (uint64_t seq = after_seq + 1; !is_freed && seq <= replica_.durable_seq; ++seq) {
