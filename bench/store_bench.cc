@@ -9,6 +9,7 @@
 #include <ctime>
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <random>
@@ -43,6 +44,13 @@ double GetPeakMemoryMib() {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   return static_cast<double>(usage.ru_maxrss) / 1024;
+}
+
+uint64_t ReadResidentPageCount() {
+  uint64_t total_count = 0;
+  uint64_t resident_count = 0;
+  std::ifstream("/proc/self/statm") >> total_count >> resident_count;
+  return resident_count;
 }
 
 // Controls the writes to the block region. Everything else goes to the file.
@@ -236,6 +244,11 @@ Task<Status> Benchmark::MeasureRestart() {
       static_cast<double>(store_->GetStatistics().journal_unflushed_bytes) / kGiB;
   report_["peak_memory_with_full_journal_mib"] = GetPeakMemoryMib();
   store_.reset();
+  // A new process has no memory to reuse, so the allocator first returns that of the old store.
+  for (uint64_t page_count = UINT64_MAX; ReadResidentPageCount() < page_count;) {
+    page_count = ReadResidentPageCount();
+    co_await Sleep(loop_, 2s);
+  }
   read_bytes_ = 0;
   const double start_time = ReadClockSeconds(CLOCK_MONOTONIC);
   Status status = co_await Open();
