@@ -34,25 +34,57 @@ with `sched_yield` gives a whole time slice to any unrelated busy process, which
 - **No preemption.** A poll that took over 600 µs lost its core. Polling is then suspended for 32 times that long, at most 200 ms.
 
 **Cost.** From somewhere between 2,000 and 20,000 requests/s, a loop occupies a whole core. Writes per core were the same with
-and without polling (about 100,000). Waits for a disk with a latency above 200 µs are not polled.
+and without polling (about 100,000).
 
 ## Depth 1 on a disk
 
-The target is 1.3 times the mean of fio's three parallel synchronous writers, and walbd takes 2.0 to
-2.7 times as long. To divide the difference, a single-threaded program submitted three synchronous
-8 KiB writes at once and waited for the second, with and without a flusher's random writes every
-100 ms. The three files share one virtio disk, and the load average was 5 to 19.
+The target is 1.3 times the mean of fio's three parallel synchronous writers. The kernel's block, io_uring and socket
+tracepoints showed what one write consists of:
 
-| What | Mean, µs |
-|---|--:|
-| fio, three independent writers | 249 to 326 |
-| The program | 287 to 344 |
-| The program, with the flusher's writes | 322 to 374 |
-| walbd, polling for 1 ms | 510, 551 |
-| walbd | 496 to 714 |
+- Five wake-ups of about 50 µs: the gateway and a store twice each, and the client. The device takes longer than 200 µs.
+- One write and **two** cache flushes. The shared virtio disk has no FUA, and the kernel issues one flush at a time. The first
+  usually serves only the first store, so the quorum waits for the second.
+- No write for the commit mark, and no io_uring worker for the journal. Both were wrong guesses.
 
-With no network and no engine, the shared device already takes about 1.2 times fio's figure, because
-the three writes arrive together. The polling path adds 50 µs, so the target is below this machine's
-floor. Polling through the device's latency saves about 130 µs of wake-ups, but would hold four cores
-for 2,000 writes/s, and is not done. About 130 µs remain, which include the flushers' syncs and
-checkpoints; they were not measured separately.
+The limit is therefore 1 ms while the loop's requests take 0.1 to 1 ms. It has a credit of its own, in which a failed poll
+costs 1 ms, and it expires 10 ms after the last request.
+
+Three alternating runs of 1.2 s on a 32-core VM, with a 256 MiB journal on ext4 without a file system journal. The only other
+load was one store benchmark thread on tmpfs.
+
+| Each walbd row adds to the one above | Mean, µs | Server cores |
+|---|--:|--:|
+| Limit of 200 µs | 580, 575, 605 | 1.0 |
+| 1 ms in the stores | 438, 466, 456 | 3.4 |
+| 1 ms in the gateway (built) | 440, 370, 391 | 4.0 |
+| The client polls for 1 ms | 369, 346, 332 | 4.0 |
+| No flusher | 336, 308, 327 | 4.0 |
+| No walbd: one polling thread awaits the second of three 8 KiB writes, then pauses 50 µs | 254, 292, 330 | |
+| The same with 4 KiB | 265, 260, 322 | |
+| fio, three independent writers | 233, 232, 225 | |
+
+The shared device alone takes 1.27 times fio's mean, and the request path adds about 50 µs, so the target is below this
+machine's floor. The header block costs at most 10 µs. Two changes gained nothing over the fourth row: zeroing the checkpoint
+log ahead of its writes (371, 376, 331), and a flush delay of 1 s (355, 328, 359). The former may matter on a journaling file
+system.
+
+**Cost.** Poisson writes to one volume, one 2-second run each:
+
+| Writes/s | Limit of 200 µs: mean, µs (server cores) | Limit of 1 ms |
+|--:|--:|--:|
+| 100 | 771 (0.08) | 876 (0.09) |
+| 500 | 747 (0.28) | 763 (0.28) |
+| 1,500 | 557 (0.66) | 483 (1.81) |
+| 5,000 | 604 (3.07) | 472 (3.89) |
+
+## CPU per write on a saturated disk
+
+Under the `disk-write` load, a profile gave 38% of a store's time to `io_uring_enter`, and 52% of the gateway's to `sendmsg`,
+a third of which wakes the receiver. Two runs each; no variant was adopted.
+
+| Variant | Writes/s | Gateway, µs per write | Each store, µs per write |
+|---|--:|--:|--:|
+| Limit of 200 µs | 42,500, 39,900 | 11.2, 11.7 | 16.4, 16.7 |
+| Never poll | 38,200, 32,700 | 12.9, 14.4 | 12.1, 13.7 |
+| The gateway always coalesces, for up to 1 ms | 40,500, 39,200 | 11.3, 12.3 | 16.2, 17.2 |
+| One journal write in flight | 32,800, 34,100 | 12.0, 13.2 | 13.9, 14.1 |

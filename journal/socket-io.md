@@ -54,6 +54,6 @@ A chain of one client, one relay and three receivers, with 1 MiB messages at dep
 | jemalloc, TCP with Reno | 1,186, 826, 1,293 |
 | jemalloc, TCP with Reno and fixed 2 MiB socket buffers | 955, 941, 870 |
 
-The executable links jemalloc, which needs no tuning and still returns unused memory. BBR paces with timers even on loopback,
+The executable links jemalloc, which needs no tuning for this and still returns unused memory. BBR paces with timers even on loopback,
 so loopback connections select Reno. Socket buffers stay auto-tuned. With 4 KiB messages none of these changes was
 distinguishable from noise.

@@ -26,6 +26,22 @@ in chunks of 256 KiB. The new compaction raised the longest iteration at 0.8 TiB
 5 ms (quiet). By reading, its eight tasks each took a full step in the same iteration. They now share one, but the longest iteration at 20 TiB on the
 loaded machine only went from 11 to 8 ms, so that was not the whole cause.
 
+The pacer's maximum of 8,192 units was a wrong guess too: the benchmark's steps have 1,536. Profile samples
+inside the long iterations showed three causes:
+
+- Each extent, dirty map and checksum lookup missed the cache in turn. They are now prefetched in groups.
+- jemalloc returned memory to the kernel on the store's thread, in iterations of up to 9 ms. A background
+  thread now does that.
+- The hypervisor faults in memory at its first use. The store cannot avoid that.
+
+The two changes were measured only together, in one run each on an idle VM with touched memory:
+
+| 20 TiB | CPU per block, µs | Iterations over 1 ms | 99.99th percentile, ms | Longest, ms |
+|---|--:|--:|--:|--:|
+| Before | 3.56 | 1,704 | 2.74 | 5.9 |
+| After | 2.69 | 19 | 0.95 | 2.2 |
+| After, with a minimum step of 256 units (not adopted) | 2.99 | 13 | 0.92 | 1.3 |
+
 ## Restart
 
 Recovery read the journal through a coroutine per entry, into fresh 4 KiB pages, and read each checkpoint
@@ -38,11 +54,34 @@ reads so that the next ones are submitted.
 | The same, seconds for 1.1 GiB, including the start of the process | 1.17, 1.02, 1.23 | 0.89, 0.78, 0.86 |
 | tmpfs, 1.75 GiB of journal and 0.8 TiB allocated, seconds | 3.8, 3.4, 3.2 | 1.2, 1.1, 1.3 |
 
+Recovery also applies the checkpoint log's checksum updates one range of extents at a time, prefetches table
+slots and reuses its read buffers. At 20 TiB those together took it from 3.2 s to 2.7 and 2.5 s on the idle VM.
+Prefetching the updates in log order still cost about 3 s on the loaded machine. The earlier 7 to 13 s were mostly
+the hypervisor's page faults, and a long checkpoint log that the benchmark's own fill had left.
+
+Three restarts each with 1.1 GiB of journal on ext4. Neither variant is adopted: with the first, the `restart`
+row still gave 1.52 and 1.44.
+
+| Variant | Seconds |
+|---|--:|
+| 16 MiB of reads in flight | 0.82, 0.81, 0.79 |
+| 64 MiB | 0.73, 0.65, 0.71 |
+| 16 MiB, with io_uring workers taking the page faults | 0.78, 0.75, 0.71 |
+
+## Peak memory on a disk
+
+In `disk-write`, the prefill's large writes outrun the flusher, and the backlog stays in memory. With one journal
+write in flight the peak is 102 to 126 MiB. A large payload keeps its receive buffer, which jemalloc rounds up by
+a computed 25%, and freed buffers stay resident for up to 10 s. Three alternating runs with a 256 MiB journal:
+
+| Each row adds to the one above | Peak node memory, MiB |
+|---|--:|
+| jemalloc's defaults | 346, 323, 341 |
+| Purging in the background | 411, 430, 430 |
+| Copying large payloads into the pool once the journal is a quarter full (an experiment) | 234, 238, 245 |
+
+A decay time of 1 s, with the background thread, gave 355 and 335 MiB.
+
 ## Depth 1 on a disk
 
-This is not fixed. A write is one synchronous 8 KiB write on each store, with no commit mark of its own.
-The device takes longer than the polling limit of 200 µs, so the store, the gateway and the client all
-sleep. With a limit of 1 ms the mean fell from 570, 487 and 463 µs to 409, 423 and 410 µs (quiet), against
-230 to 268 µs for fio. That is still 1.5 to 1.8 times fio's, and keeps the threads spinning, so it was not
-adopted. The other 160 µs have not been attributed. The candidates are the header block, the flusher's
-writes and syncs, and checkpoint writes into holes, which take the file's lock.
+See [polling before sleeping](adaptive-polling.md#depth-1-on-a-disk).
