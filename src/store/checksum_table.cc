@@ -187,6 +187,7 @@ Task<> ChecksumTable::Load(uint32_t extent) {
 }
 
 Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
+  if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
   const uint32_t first_extent = write.group_index * kGroupExtents;
   Group& group = GetGroup(first_extent);
   const Buffer old_page =
@@ -214,6 +215,7 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
 }
 
 Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
+  if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
   Group& group = *groups_[write.group_index];
   group.is_writing = true;
   ++group.write_count;
@@ -226,10 +228,7 @@ Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
 
 Task<> ChecksumTable::RunForEach(std::vector<GroupWrite>& writes,
                                  Task<> (ChecksumTable::*step)(GroupWrite&)) {
-  const IndexedTask run_step = [&](size_t index) -> Task<> {
-    if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
-    co_await (this->*step)(writes[index]);
-  };
+  const IndexedTask run_step = [&](size_t index) { return (this->*step)(writes[index]); };
   co_await RunConcurrently(loop_, writes.size(), kMaxConcurrentGroups, run_step);
 }
 
