@@ -96,7 +96,9 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
                      .payload_offset = static_cast<uint32_t>(batch.end_position - batch.position)};
   if (size == 0) return stored;
   Buffer& payload = stored.entry.payload;
-  if (size < kMinRetainedPayloadSize || !payload.IsAlignedForDirectIo()) {
+  // The allocator rounds a received payload up by a quarter, which a large backlog cannot afford.
+  const bool is_backlog_large = batch.position - tail_ > superblock_.journal_size / 4;
+  if (size < kMinRetainedPayloadSize || is_backlog_large || !payload.IsAlignedForDirectIo()) {
     payload = payload_pool_.Allocate(size);
     std::copy_n(entry.payload.data(), size, payload.data());
   }
