@@ -63,3 +63,22 @@ it stops and drops the write.
 - A guest kernel then panicked after a migration, and we suspected our dirty-page log. An emulated
   guest without any disk also crashed: 4 of 4 guests with 512 MiB failed within ten migrations, and
   4 guests with 512 MiB plus 8 KiB survived all 40. The test uses the odd size.
+
+## Resent writes took a block back
+
+Simulator seed 421400 broke P3. The owner attached again after a layout change, adopted a log that
+held its unacknowledged writes A and B of one block, and committed them with its epoch start. It then
+resent both. It holds its own reads meanwhile, but the destination's reads do not pass through it, and
+they returned B, A and B.
+
+| Option | Outcome |
+|---|---|
+| Resend only the newest version of each block | Built first. 81 of 1,000 seeds failed: A was acknowledged without ever being in two journals, which P1 forbids. |
+| Do not resend what the adopted log holds | After a maintenance writer, the log's epoch history may no longer tell which entries those are. |
+| A replica serves the destination only after the resent entries have committed | Chosen. `FollowRequest` names the last of them. |
+
+That leaves the maintenance writer, which commits and serves whatever prefix it finds. One such read is
+harmless, because A and B are concurrent and either order is legal. But if a second maintenance writer
+interrupts the resend, the reads may be B and A, and another resend would add B. The owner ends its
+session instead. That takes a handover, overlapping writes in flight, and two losses of the quorum
+within one resend.

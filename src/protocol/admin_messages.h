@@ -141,9 +141,11 @@ struct ReadBlocksRequest {
   uint64_t replica_id = 0;
   uint64_t min_commit_seq = 0;
   std::vector<BlockRange> ranges;
+  // The replica must also follow a writer, and have committed its `last_resent_seq`.
+  bool is_for_client = false;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.replica_id, self.min_commit_seq, self.ranges);
+    visit(self.replica_id, self.min_commit_seq, self.ranges, self.is_for_client);
   }
 };
 

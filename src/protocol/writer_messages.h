@@ -104,8 +104,13 @@ struct LogMarks {
 struct FollowRequest {
   LogMarks marks;
   EpochHistory epochs;  // It ends with the writer's epoch.
+  // The last entry that the writer resends, or the epoch start. An earlier one may give a block an
+  // older version than the adopted log did.
+  uint64_t last_resent_seq = 0;
 
-  static void VisitFields(auto& self, auto& visit) { visit(self.marks, self.epochs); }
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.marks, self.epochs, self.last_resent_seq);
+  }
 };
 
 // Entries arrive in order. The replica ignores one that it already fetched from a peer.

@@ -5,15 +5,16 @@
 namespace walbd {
 
 Follower::Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer,
-                   const LogMarks& marks)
+                   const FollowRequest& request)
     : core_(core),
       writer_(std::move(writer)),
       queue_(core, core.metadata.promised_epoch),
       replayer_(core, queue_, resyncer, core.metadata.promised_epoch),
       progress_timer_(core.loop, [this] { SendProgress(); }) {
-  core_.log.Release(
-      released_seq_);  // What an earlier writer released may not hold for new members.
-  ApplyMarks(marks);
+  core_.last_resent_seq = request.last_resent_seq;
+  // What an earlier writer released may not hold for new members.
+  core_.log.Release(released_seq_);
+  ApplyMarks(request.marks);
   ScheduleProgress();
 }
 

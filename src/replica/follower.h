@@ -13,7 +13,9 @@ namespace walbd {
 // promises again or loses the writer. Destroying it drops the entries that were not yet appended.
 class Follower {
  public:
-  Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer, const LogMarks& marks);
+  Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer,
+           const FollowRequest& request);
+  ~Follower() { core_.last_resent_seq.reset(); }
 
   void OnAppend(AppendRequest& request);
   void OnCatchUp(CatchUpRequest& request);

@@ -239,7 +239,7 @@ void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
     core_.SaveMetadata();
   }
   claim.is_established = true;
-  follower_.emplace(core_, resyncer_, claim.writer, request.marks);
+  follower_.emplace(core_, resyncer_, claim.writer, request);
   core_.changed.NotifyAll();
 }
 

@@ -44,6 +44,8 @@ struct ReplicaCore {
   ReplicaMetadata metadata;
   // The base of `metadata.resync`, kept until the end of the resync is durable.
   std::optional<LogPosition> resync_base;
+  // That of the FollowRequest, while the replica follows a writer.
+  std::optional<uint64_t> last_resent_seq;
   // A resync is about to restart the log. Nothing is appended meanwhile.
   bool is_resetting = false;
   // Notified when the log advances or the state above changes.

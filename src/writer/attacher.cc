@@ -157,6 +157,23 @@ bool Attacher::StopIfHandedOver(const EpochRecord& last_epoch) {
   return true;
 }
 
+bool Attacher::StopIfResendIsUnsafe(const EpochRecord& last_epoch) {
+  const LogWindow& window = handler_.GetWindow();
+  if (window.GetCompletedSeq() >= window.GetLastResentSeq()) is_resend_exposed_ = false;
+  const bool follows_maintenance = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
+  if (!follows_maintenance) return false;
+  if (!is_resend_exposed_) {
+    is_resend_exposed_ = options_.layout.settings.handover && window.HasOverlappingPendingEntries();
+    return false;
+  }
+  loop_.CountEvent("writer.resend_abandoned");
+  Stop({ErrorCode::kConflict,
+        fmt::format(
+            "volume {} lost its quorum twice during a handover, with overlapping writes in flight",
+            options_.layout.name)});
+  return true;
+}
+
 bool Attacher::HandleRejection(const Rejection& rejection) {
   highest_epoch_ = std::max(highest_epoch_, rejection.promised_epoch);
   const bool is_owned = rejection.reason == RejectionReason::kOwned;
@@ -274,6 +291,7 @@ void Attacher::AdoptHighestLog() {
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
     return;
   }
+  if (StopIfResendIsUnsafe(last_epoch)) return;
   const bool is_client = options_.mode != AttachMode::kMaintenance;
   source_replica_id_ = source->GetMember().replica_id;
   epochs_ = promise.epochs;
@@ -289,7 +307,8 @@ void Attacher::AdoptHighestLog() {
 
 void Attacher::FollowPromisedMembers() {
   for (const auto& member : members_) {
-    if (member->GetState() == State::kPromised) member->Follow(epochs_, handler_.GetMarks());
+    if (member->GetState() != State::kPromised) continue;
+    member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq()});
   }
 }
 

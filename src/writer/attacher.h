@@ -32,6 +32,7 @@ class Attacher {
     virtual void OnLogAdopted(const EpochHistory& epochs) = 0;
     virtual void OnNewerLayout(const VolumeLayout& layout) = 0;
     virtual const LogMarks& GetMarks() const = 0;
+    virtual const LogWindow& GetWindow() const = 0;
   };
 
   // `options` and `members` belong to the writer, which calls Restart after it changes the layout.
@@ -69,6 +70,9 @@ class Attacher {
   // Returns true, after stopping, if the open handover's destination has taken the volume and this
   // is not a session of that handover.
   bool StopIfHandedOver(const EpochRecord& last_epoch);
+  // Returns true, after stopping, if resending could show a handover's destination a version of a
+  // block for the second time, after another one (journal/handover.md).
+  bool StopIfResendIsUnsafe(const EpochRecord& last_epoch);
   bool HasQuorum(auto includes_member) const {
     return options_.layout.HasQuorum(
         [&](size_t index) { return includes_member(*members_[index]); });
@@ -85,6 +89,8 @@ class Attacher {
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
   EpochHistory epochs_;
+  // The entries that it resends overlap, and a maintenance writer may have served reads of them.
+  bool is_resend_exposed_ = false;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
   std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.

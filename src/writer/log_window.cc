@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace walbd {
 
@@ -48,6 +49,20 @@ void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now) {
   completed_seq_ = start.seq - 1;
   last_seq_ = start.seq;
   for (; resend_count > 0; --resend_count) NumberNext(start.epoch, now);
+  last_resent_seq_ = last_seq_;
+}
+
+bool LogWindow::HasOverlappingPendingEntries() const {
+  std::vector<BlockRange> ranges;
+  for (uint64_t seq = completed_seq_ + 1; seq <= last_seq_; ++seq) {
+    const BlockRange blocks = slots_[seq - first_seq_].request.entry.blocks;
+    if (blocks.count > 0) ranges.push_back(blocks);
+  }
+  std::ranges::sort(ranges, {}, &BlockRange::first);
+  const auto is_overlap = [](BlockRange left, BlockRange right) {
+    return left.Contains(right.first);
+  };
+  return std::ranges::adjacent_find(ranges, is_overlap) != ranges.end();
 }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {

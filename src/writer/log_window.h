@@ -21,6 +21,8 @@ class LogWindow {
   uint64_t GetCompletedSeq() const { return completed_seq_; }
   // The highest seq that has been assigned.
   uint64_t GetLastSeq() const { return last_seq_; }
+  // The last seq that StartEpoch assigned.
+  uint64_t GetLastResentSeq() const { return last_resent_seq_; }
   size_t CountUnnumbered() const { return slots_.size() - (last_seq_ + 1 - first_seq_); }
 
   AppendRequest& GetRequest(uint64_t seq) { return GetSlot(seq).request; }
@@ -47,6 +49,8 @@ class LogWindow {
 
   // Returns the content that the newest entry for `block` gives it, if there is such an entry.
   std::optional<Buffer> FindBlock(uint64_t block) const;
+  // Whether two of the entries that wait for a quorum cover one block.
+  bool HasOverlappingPendingEntries() const;
 
  private:
   struct Slot {
@@ -69,6 +73,7 @@ class LogWindow {
   uint64_t first_seq_ = 1;
   uint64_t completed_seq_ = 0;
   uint64_t last_seq_ = 0;
+  uint64_t last_resent_seq_ = 0;
   uint64_t total_cost_ = 0;
   Duration commit_latency_{};
 };

@@ -97,11 +97,11 @@ void MemberSession::Detach(const LogMarks& marks) {
   state_ = State::kIdle;
 }
 
-void MemberSession::Follow(const EpochHistory& epochs, const LogMarks& marks) {
+void MemberSession::Follow(const FollowRequest& request) {
   WALBD_CHECK(state_ == State::kPromised);
   state_ = State::kMatching;
-  RecordSentMarks(marks);
-  exchange_->Send(FollowRequest{.marks = marks, .epochs = epochs});
+  RecordSentMarks(request.marks);
+  exchange_->Send(request);
 }
 
 bool MemberSession::SendEntries(LogWindow& window, const LogMarks& marks) {

@@ -57,7 +57,8 @@ void CopyBlocks(const BlockData& data, const Buffer& output) {
 
 Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRange blocks,
                        Buffer output) {
-  ReadBlocksRequest request{.min_commit_seq = sample.barrier_seq.value_or(0), .ranges = {blocks}};
+  ReadBlocksRequest request{
+      .min_commit_seq = sample.barrier_seq.value_or(0), .ranges = {blocks}, .is_for_client = true};
   std::vector<size_t> damaged_copy_counts(blocks.count);
   for (const Member& source : sample.sources) {
     request.replica_id = source.replica_id;

@@ -124,8 +124,7 @@ void Replicator::OnLogAdopted(const EpochHistory& epochs) {
                       .session_id = epoch.session_id,
                       .generation = epoch.generation},
                      loop_.GetTime());
-  last_resent_seq_ = window_.GetLastSeq();
-  if (last_resent_seq_ > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
+  if (window_.GetLastResentSeq() > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
   holding_member_ = nullptr;
 }
 
@@ -161,7 +160,7 @@ void Replicator::AdvanceCommit() {
     // The adopted entries may fill the members' spill reserves.
     for (const auto& member : members_) member->ExpediteMarks();
   }
-  if (quorum_seq >= last_resent_seq_) reads_.SetEnabled(true);
+  if (quorum_seq >= window_.GetLastResentSeq()) reads_.SetEnabled(true);
   window_.CompleteThrough(quorum_seq, loop_.GetTime());
 }
 

@@ -49,6 +49,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnLogAdopted(const EpochHistory& epochs) override;
   void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
   const LogMarks& GetMarks() const override { return marks_; }
+  const LogWindow& GetWindow() const override { return window_; }
 
   void CreateSessions();
   void AdvanceCommit();
@@ -65,7 +66,6 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   WriterOptions options_;
   LogWindow window_;
   LogMarks marks_;
-  uint64_t last_resent_seq_ = 0;
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;

@@ -39,6 +39,18 @@ class HandoverTest : public ScenarioTest {
     EXPECT_EQ(scenario.GetEventCount("client.session_refused"), refused_count + 1);
   }
 
+  // The source's writes become durable, but it does not learn that until its connections return.
+  void CutOffSourceUntilMaintenance(Client& destination) {
+    const std::string& name = scenario.GetGateway(kSource).GetName();
+    for (const NodeHost& node : scenario.GetNodes())
+      scenario.GetNetwork().PartitionOneWay(node.GetName(), name);
+    scenario.RunFor(100ms);
+    scenario.GetNetwork().Isolate(name);
+    scenario.RunFor(10s);
+    scenario.ReadBlock(destination, 0);
+    scenario.GetNetwork().HealAll();
+  }
+
   Scenario scenario{GetParam(), {.volume_block_counts = {8}}};
   CheckedVolume& volume = scenario.GetVolume();
   Client& source = scenario.Attach(kSource);
@@ -70,6 +82,48 @@ TEST_P(HandoverTest, DestinationReadsNoStaleDataFromAReplicaThatIsBehind) {
   scenario.Partition(kDestination, {kA});
   const uint64_t write_id = scenario.WriteBlock(source, 0);
   EXPECT_EQ(scenario.ReadBlock(destination, 0), write_id);
+  End();
+}
+
+TEST_P(HandoverTest, P3DestinationReadsNoOlderVersionWhileTheSourceResends) {
+  Start();
+  Client& destination = scenario.Attach(kDestination);
+  scenario.WriteBlock(source, 0);
+  // The journals admit only a part of these at a time, so they commit in steps.
+  uint64_t last_write_id = 0;
+  for (uint64_t index = 0; index < kJournalBlocks / 2; ++index)
+    last_write_id = scenario.BeginWrite(source, 0);
+  CutOffSourceUntilMaintenance(destination);
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().max_latency = 20ms;
+  uint64_t write_id = destination.session.GetLastReadContent();
+  for (int read_count = 0; source.session.GetPendingCount() > 0; ++read_count) {
+    ASSERT_LT(read_count, 10'000);
+    const uint64_t previous_write_id = std::exchange(write_id, scenario.ReadBlock(destination, 0));
+    ASSERT_GE(write_id, previous_write_id);
+  }
+  EXPECT_EQ(scenario.ReadBlock(destination, 0), last_write_id);
+  EXPECT_GT(scenario.GetEventCount("writer.entries_resent"), 0);
+  End();
+}
+
+TEST_P(HandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend) {
+  Start();
+  Client& destination = scenario.Attach(kDestination);
+  for (const uint64_t second_block : {1, 0}) {
+    scenario.WriteBlock(source, 0);
+    scenario.BeginWrite(source, 0);
+    scenario.BeginWrite(source, second_block);
+    CutOffSourceUntilMaintenance(destination);
+    const uint64_t resend_count = scenario.GetEventCount("writer.entries_resent");
+    scenario.WaitUntil("the source resends", [&] {
+      return scenario.GetEventCount("writer.entries_resent") > resend_count;
+    });
+    CutOffSourceUntilMaintenance(destination);
+    scenario.WaitUntil("the writes or the session end",
+                       [this] { return source.workload.IsIdle() || source.session.HasEnded(); });
+    EXPECT_EQ(source.session.HasEnded(), second_block == 0);
+  }
+  EXPECT_EQ(scenario.GetEventCount("writer.resend_abandoned"), 1);
   End();
 }
 

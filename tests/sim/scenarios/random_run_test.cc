@@ -117,7 +117,8 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       14695, 15792, 18623, 19340, 28112,  // Recovery went back to a checkpoint before a damaged
                                           // one.
       76433,                              // Two probing sessions each kept one claim.
-      79239,  // The last good copy of a block was replaced while its node was down.
+      79239,   // The last good copy of a block was replaced while its node was down.
+      421400,  // A handover's destination read an older version from a resent write.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }
