@@ -252,6 +252,8 @@ class RandomRun {
     spdlog::info("stopping the faults");
     injector_.CancelRecoveries();
     cluster_.ClearFaults();
+    // A node that was paused may have yet to handle a failed write, and then needs a restart.
+    cluster_.GetSimulation().RunFor(Duration::zero());
     int restart_count = 0;
     const bool has_recovered = cluster_.PollUntil(
         [&] {
