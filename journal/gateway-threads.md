@@ -68,6 +68,16 @@ connections and so smaller batches; the stores pay for that too, about 10% at de
 several loops adds about 5 µs to a depth-1 write. The pool is kept because one default now serves
 every row: reads went from 842,000/s with the old default to 1,337,000.
 
+That polling made a depth-1 write 11 µs slower than [the baseline](baseline.md). While one loop has all
+the work, a thread now polls the others only every 50 µs. Median latency in six alternating runs of 1 s on
+a noisy VM, in µs:
+
+| Baseline | Poll every loop | Poll the busy loop |
+|--:|--:|--:|
+| 44, 52, 37, 44, 58, 56 | 56, 64, 57, 65, 68, 58 | 55, 48, 57, 47, 59, 49 |
+
+Five earlier runs had compared means, and their noise hid the difference: 50 to 87, 59 to 91, and 51 to 74.
+
 The ratio had a blind spot, which no row of the suite showed. With 64 MiB of reads in flight, the
 latency is 100 ms, mostly in the socket buffers of the saturated gateway thread itself, so no wait
 reached an eighth of it. 1 MiB sequential reads of 8 volumes ran on one thread, at 529, 675 and

@@ -5,17 +5,26 @@
 #include <algorithm>
 #include <cerrno>
 #include <thread>
+#include <utility>
 
 #include "base/check.h"
 #include "io/clock.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
+namespace {
+
+// Polling several loops takes microseconds. While only one of them has work, the others are polled
+// at an interval that is about the time of a wake-up.
+constexpr uint64_t kMinRepeatCount = 8;
+constexpr Duration kFullPollInterval = 50us;
+
+}  // namespace
 
 std::span<UringLoop* const> EventWaiter::Wait(std::span<UringLoop* const> loops) {
-  CollectEvents(loops, Duration::zero());
-  if (!ready_loops_.empty()) return ready_loops_;
   const TimePoint start = ReadClock();
+  PollEvents(loops, start);
+  if (!ready_loops_.empty()) return ready_loops_;
   TimePoint now = start;
   if (spin_policy_.AreWaitsShort() && coalescing_delay_ > Duration::zero()) {
     std::this_thread::sleep_for(coalescing_delay_);
@@ -25,7 +34,7 @@ std::span<UringLoop* const> EventWaiter::Wait(std::span<UringLoop* const> loops)
   } else if (const Duration limit = spin_policy_.GetSpinLimit(start); limit > Duration::zero()) {
     while (ready_loops_.empty() && now - start <= limit) {
       ::sched_yield();  // The thread that will produce the event may be waiting for this core.
-      CollectEvents(loops, Duration::zero());
+      PollEvents(loops, now);
       now = ReadClock();
     }
     spin_policy_.RecordSpin(start, now);
@@ -43,6 +52,16 @@ std::span<UringLoop* const> EventWaiter::Wait(std::span<UringLoop* const> loops)
   }
   spin_policy_.RecordWait(now - start);
   return ready_loops_;
+}
+
+void EventWaiter::PollEvents(std::span<UringLoop* const> loops, TimePoint now) {
+  const auto busy_loop = std::ranges::find(loops, last_ready_loop_);
+  if (busy_loop != loops.end() && repeat_count_ >= kMinRepeatCount && now < next_full_poll_time_) {
+    CollectEvents({busy_loop, 1}, Duration::zero());
+    return;
+  }
+  next_full_poll_time_ = now + kFullPollInterval;
+  CollectEvents(loops, Duration::zero());
 }
 
 void EventWaiter::CollectEvents(std::span<UringLoop* const> loops,
@@ -64,7 +83,9 @@ void EventWaiter::CollectEvents(std::span<UringLoop* const> loops,
     UringLoop* loop = loops[index];
     const bool has_events =
         (!is_shared || descriptors_[index].revents != 0) && loop->CollectEvents(timeout);
-    if (has_events || loop->GetWorkDeadline() <= ReadClock()) ready_loops_.push_back(loop);
+    if (!has_events && loop->GetWorkDeadline() > ReadClock()) continue;
+    ready_loops_.push_back(loop);
+    repeat_count_ = std::exchange(last_ready_loop_, loop) == loop ? repeat_count_ + 1 : 0;
   }
 }
 

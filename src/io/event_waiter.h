@@ -27,6 +27,8 @@ class EventWaiter {
   }
 
  private:
+  // Fills ready_loops_ without waiting.
+  void PollEvents(std::span<UringLoop* const> loops, TimePoint now);
   // Waits for at most `timeout`, or without limit, and fills ready_loops_.
   void CollectEvents(std::span<UringLoop* const> loops, std::optional<Duration> timeout);
 
@@ -34,6 +36,9 @@ class EventWaiter {
   Duration coalescing_delay_{};
   std::vector<pollfd> descriptors_;
   std::vector<UringLoop*> ready_loops_;
+  const UringLoop* last_ready_loop_ = nullptr;
+  uint64_t repeat_count_ = 0;  // How often it has been ready again, with no other loop in between.
+  TimePoint next_full_poll_time_;
 };
 
 }  // namespace walbd
