@@ -107,8 +107,10 @@ class FaultInjector:
 
     def _kill(self, names):
         self._cluster.pause(*names)
+        self._cluster.allow_exit(*names)
         for node in self._disks.keys() & names:
-            self._disks[node].send_command("cut", "now", random.choice(["discard", "tear"]))
+            self._disks[node].send_command("cut", "now", random.choice(["discard", "tear"]),
+                                           self._cluster.get_pid(node))
         self._cluster.kill(*names)
 
     def _cut_power(self, names=None, change_disk=None):
