@@ -4,7 +4,7 @@ The baseline is commit 944c651 (tag `baseline`), the first that does the whole j
 against it. At that commit the executable is not a default target:
 `cmake --preset release && cmake --build build --target walbd`.
 
-It ran alternately with commit cf9559a, three runs each, under the later commit's suite and load
+It ran alternately with each later commit below, three runs each, under the later commit's suite and load
 generator. The machine is an idle VM with 32 AMD EPYC vCPUs and ext4 on a virtio disk, as described in
 [docs/performance.md](../docs/performance.md). Every run met the suite's conditions. The equivalent
 commands are:
@@ -17,25 +17,38 @@ bench/run --repeats 3 --duration 5 --warmup 1 "${builds[@]}" depth-1 disk-write
 
 Cells hold the median and the range.
 
-| Row | Metric | 944c651 | cf9559a | Change |
+| Row | Metric | 944c651 | 85409b2 | Change |
 |---|---|--:|--:|--:|
-| `write`, tmpfs | writes/s | 164,400 (154,300 to 172,300) | 182,600 (177,400 to 188,900) | +11%, about the baseline's range |
-| | writes/s per core | 28,200 (27,100 to 29,300) | 40,100 (38,600 to 40,500) | +42% |
-| | p99, ms | 4.49 (4.18 to 4.72) | 3.00 (2.82 to 3.10) | -33% |
-| | device bytes per replica byte | 1.92 (1.91 to 1.93) | 2.04 | +6%, worse |
-| | peak node memory, MiB | 1,401 (1,397 to 1,404) | 96 (95 to 97) | -93% |
-| `depth-1`, tmpfs | mean, µs | 51.3 (49.6 to 54.1) | 57.9 (52.1 to 58.3) | +13%, worse; the ranges overlap |
-| `disk-write`, ext4 | writes/s | 28,500 (28,300 to 30,100) | 36,800 (34,300 to 38,700) | +29% |
-| | writes/s per core | 19,100 (18,700 to 19,300) | 17,500 (16,900 to 17,700) | -8%, worse |
-| | p99, ms | 38.5 (38.3 to 40.1) | 14.8 (13.1 to 16.3) | -62% |
-| | device bytes per replica byte | 2.03 | 1.74 (1.72 to 1.74) | -14% |
-| | peak node memory, MiB | 88 (86 to 89) | 396 (392 to 404) | 4.5 times, worse |
+| `write`, tmpfs | writes/s | 158,400 (136,800 to 171,100) | 177,000 (166,000 to 187,300) | +12%, less than the baseline's range |
+| | writes/s per core | 27,600 (24,800 to 29,000) | 37,300 (36,900 to 37,500) | +35% |
+| | p99, ms | 4.56 (4.33 to 5.83) | 3.39 (2.56 to 3.72) | -26% |
+| | device bytes per replica byte | 1.89 | 2.02 | +7%, worse |
+| | peak node memory, MiB | 1,395 (1,391 to 1,422) | 242 (224 to 358) | -83% |
+| `disk-write`, ext4 | writes/s | 27,100 (24,400 to 30,300) | 37,300 (34,300 to 39,400) | +38% |
+| | writes/s per core | 17,900 (16,000 to 20,200) | 17,400 (16,400 to 17,600) | -3%, within the range |
+| | p99, ms | 50.6 (36.4 to 58.5) | 14.0 (11.4 to 14.4) | -72% |
+| | device bytes per replica byte | 2.02 | 1.73 | -15% |
+| | peak node memory, MiB | 90 (88 to 96) | 258 (256 to 265) | 2.9 times, worse |
+
+Four commits earlier, on another VM of the same type:
+
+| Row | Metric | 944c651 | 8740c92 | Change |
+|---|---|--:|--:|--:|
+| `write`, tmpfs | writes/s | 152,000 (151,300 to 164,600) | 172,100 (169,200 to 187,700) | +13% |
+| | writes/s per core | 27,400 (27,100 to 29,100) | 37,800 (36,800 to 39,800) | +38% |
+| `depth-1`, tmpfs | mean, µs | 47.9 (45.1 to 49.5) | 58.7 (55.1 to 63.4) | +23%, worse |
+| `disk-write`, ext4 | writes/s | 27,700 (27,600 to 28,900) | 39,000 (34,500 to 39,000) | +41% |
+| | writes/s per core | 19,700 (17,700 to 20,900) | 17,300 (15,600 to 18,600) | -12%, worse |
+| | peak node memory, MiB | 88 (86 to 90) | 456 (444 to 462) | 5.2 times, worse |
 
 [write-path-tuning.md](write-path-tuning.md) and [gateway-threads.md](gateway-threads.md) describe the
 changes in between. Prompt flush rounds on tmpfs hold few payloads in memory, and absorb no overwrites.
 On ext4, fewer flushers allow a backlog, which absorbs overwrites and stays in memory. They came with
 smaller journal batches (36 blocks against 42) and more CPU per write. Polling several gateway loops
-adds about 5 µs at depth 1.
+slowed depth 1, and commit 979493d then reduced that polling.
+
+In the same comparison on a third VM, commit cf9559a had 40,100 writes/s per core against the baseline's
+28,200, and a peak of 96 MiB in `write`. Why both have since become worse is not analysed.
 
 A first attempt measured 86,000 writes/s, on a VM whose memory had never been touched. These runs
 touched it first.
