@@ -35,8 +35,8 @@ void ApplyRecord(const WatchEvent& event, const std::string& name, Records& reco
 Status CheckNodeRecordVersions(const RangePage& page) {
   for (const KeyValue& entry : page.entries) {
     if (!entry.key.starts_with(keys::kNodePrefix)) continue;
-    const Result<NodeRecord> node = DecodeRecord<NodeRecord>(entry);
-    if (!node && node.error().code == ErrorCode::kUnsupported) return std::unexpected(node.error());
+    Status supported = CheckRecordVersion(DecodeRecord<NodeRecord>(entry));
+    if (!supported) return supported;
   }
   return {};
 }

@@ -24,9 +24,7 @@ bool HaveCommonAddress(const NodeRecord& first, const NodeRecord& second) {
 
 Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue entry) {
   const Result<NodeRecord> holder = DecodeRecord<NodeRecord>(entry);
-  if (!holder && holder.error().code == ErrorCode::kUnsupported) {
-    co_return std::unexpected(holder.error());
-  }
+  if (Status supported = CheckRecordVersion(holder); !supported) co_return supported;
   if (!holder || holder->stores.empty() || HaveCommonAddress(record, *holder)) co_return Status{};
   const Result<KeyValue> live_entry = co_await store.Get(keys::kLiveNodePrefix + record.name);
   if (!live_entry) co_return std::unexpected(live_entry.error());

@@ -103,4 +103,12 @@ std::string EncodeRecord(const Record& record);
 template <typename Record>
 Result<Record> DecodeRecord(const KeyValue& entry);
 
+// Fails only if DecodeRecord found a newer version. Unlike a malformed record, such a record must
+// be neither overwritten nor skipped.
+template <typename Record>
+Status CheckRecordVersion(const Result<Record>& decoded) {
+  if (decoded || decoded.error().code != ErrorCode::kUnsupported) return {};
+  return std::unexpected(decoded.error());
+}
+
 }  // namespace walbd

@@ -95,10 +95,8 @@ Task<Status> Registration::WriteRecord() {
     const Status is_free = co_await CheckNodeName(store_, *node_, *entry);
     if (!is_free) co_return is_free;
   } else if (entry->revision != 0) {
-    const Result<GatewayRecord> previous = DecodeRecord<GatewayRecord>(*entry);
-    if (!previous && previous.error().code == ErrorCode::kUnsupported) {
-      co_return std::unexpected(previous.error());
-    }
+    const Status supported = CheckRecordVersion(DecodeRecord<GatewayRecord>(*entry));
+    if (!supported) co_return supported;
   }
   const std::string value = value_;
   Transaction transaction;
