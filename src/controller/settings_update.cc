@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "controller/assessment.h"
+#include "controller/current_record.h"
 #include "controller/member_requests.h"
 #include "writer/writer.h"
 
@@ -18,13 +18,9 @@ constexpr Duration kFenceTimeout = 30s;
 Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
                                           const SettingsEditor& edit, VolumeLayout& resolved) {
   for (int attempt = 1;; ++attempt) {
-    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
     if (!inspection) co_return std::unexpected(inspection.error());
     VolumeRecord record = inspection->status.record;
-    if (record.state != VolumeState::kActive) {
-      co_return MakeError(ErrorCode::kConflict, "cannot change volume {} in state \"{}\"", name,
-                          GetVolumeStateName(record.state));
-    }
     const Status edited = edit(inspection->status, record.layout.settings);
     if (!edited) co_return std::unexpected(edited.error());
     resolved = inspection->topology.ResolveAddresses(record.layout);

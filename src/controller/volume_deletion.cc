@@ -32,10 +32,14 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
     return MakeError(ErrorCode::kConflict, "volume {} is attached by {}; detach it first", name,
                      *volume.owner_name);
   }
-  if (const auto& handover = volume.record.layout.settings.handover) {
+  const auto& handover = volume.record.layout.settings.handover;
+  const bool can_end_handover = HasQuorum(volume, CanVote);
+  if (handover && (can_end_handover || !ignore_unreachable)) {
     // The destination's clients hold no claim on the replicas until they write.
-    return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
-                     name, handover->destination_name);
+    return MakeError(
+        ErrorCode::kConflict, "volume {} has an open handover to {}; {}", name,
+        handover->destination_name,
+        can_end_handover ? "end it first" : "without a quorum, pass --ignore-unreachable");
   }
   if (!ignore_unreachable && HasQuorum(volume, IsUnreachable)) {
     return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}", name,

@@ -2,6 +2,7 @@
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
+#include "controller/current_record.h"
 #include "controller/member_requests.h"
 
 namespace walbd {
@@ -41,13 +42,9 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
 
 Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
                                         uint64_t size_bytes) {
-  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+  const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
   if (!inspection) co_return std::unexpected(inspection.error());
   VolumeRecord record = inspection->status.record;
-  if (record.state != VolumeState::kActive) {
-    co_return MakeError(ErrorCode::kConflict, "cannot grow volume {} in state \"{}\"", name,
-                        GetVolumeStateName(record.state));
-  }
   VolumeLayout& layout = record.layout;
   const uint64_t old_size_bytes = std::exchange(layout.size_bytes, size_bytes);
   if (Status valid = layout.Validate(); !valid) co_return std::unexpected(valid.error());

@@ -1,5 +1,6 @@
 // etcd was restored from a backup, so a volume's record is older than its replicas.
 
+#include "controller/settings_update.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {
@@ -18,6 +19,15 @@ class RestoredBackupTest : public StubClusterTest {
     VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
     record.state = VolumeState::kCreating;
     ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
+  }
+
+  // The backup has an open handover. The replicas' layout, one generation later, has none.
+  void RestoreOpenHandover() {
+    ASSERT_TRUE(Await(StartHandover(cluster_, "vm", "gateway1")));
+    VolumeRecord backup = Await(catalog_.GetVolume("vm")).value();
+    ASSERT_TRUE(Await(EndHandover(cluster_, "vm")));
+    backup.revision = Await(catalog_.GetVolume("vm")).value().revision;
+    layout_ = Await(catalog_.UpdateVolume(backup)).value().layout;
   }
 
   VolumeLayout layout_;
@@ -65,6 +75,34 @@ TEST_F(RestoredBackupTest, LayoutIsAdoptedAlthoughEveryMemberWasReplaced) {
   const VolumeStatus volume = Await(GetVolumeStatus(cluster_, "vm")).value();
   EXPECT_EQ(volume.record.layout.members, newer.members);
   EXPECT_EQ(volume.health, Health::kOk);
+}
+
+TEST_F(RestoredBackupTest, ResizeChangesTheAdoptedLayout) {
+  RestoreOpenHandover();
+  Timer controller_timer(loop_, [this] { StartController(); });
+  controller_timer.Start(2s);
+  const VolumeLayout resized = Await(ResizeVolume(cluster_, "vm", 2 * kGiB)).value();
+  EXPECT_FALSE(resized.settings.handover);
+  EXPECT_EQ(resized.generation, layout_.generation + 2);
+}
+
+TEST_F(RestoredBackupTest, OutdatedRecordIsNeitherChangedNorConfirmed) {
+  RestoreOpenHandover();
+  EXPECT_FALSE(Await(StartHandover(cluster_, "vm", "gateway1")));
+  EXPECT_FALSE(Await(ResizeVolume(cluster_, "vm", layout_.size_bytes)));
+  EXPECT_FALSE(Await(EndHandover(cluster_, "vm")));
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
+}
+
+TEST_F(RestoredBackupTest, VolumeWithoutAQuorumCanBeDeletedButNotChanged) {
+  RestoreOpenHandover();
+  GetReplica(layout_.members[0]).status.generation = layout_.generation;
+  GetStore(layout_.members[1]).Stop();
+  GetStore(layout_.members[2]).Stop();
+  EXPECT_FALSE(Await(EndHandover(cluster_, "vm")));
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
+  EXPECT_FALSE(Await(DeleteVolume(cluster_, "vm")));
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", {.ignores_unreachable = true})));
 }
 
 }  // namespace

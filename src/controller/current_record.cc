@@ -1,0 +1,43 @@
+#include "controller/current_record.h"
+
+#include "base/backoff.h"
+#include "controller/member_requests.h"
+
+namespace walbd {
+namespace {
+
+constexpr Backoff kInspectionBackoff(10ms, 500ms);
+
+Status CheckRecordIsCurrent(const VolumeStatus& volume) {
+  const VolumeLayout& layout = volume.record.layout;
+  for (const MemberStatus& member : volume.members) {
+    if (!member.replica || member.replica->generation <= layout.generation) continue;
+    return MakeError(ErrorCode::kConflict,
+                     "cannot change volume {} until a controller has updated its record: etcd has "
+                     "layout generation {}, and the replica on {} has {}",
+                     layout.name, layout.generation, member.node_name, member.replica->generation);
+  }
+  if (HasQuorum(volume, CanVote)) return {};
+  return MakeError(ErrorCode::kUnavailable, "cannot change volume {}: {}", layout.name,
+                   volume.problem);
+}
+
+}  // namespace
+
+Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::string name) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kMutationTimeout;
+  for (Backoff backoff = kInspectionBackoff;; co_await Sleep(loop, backoff.TakeDelay())) {
+    Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    if (!inspection) co_return inspection;
+    if (const VolumeState state = inspection->status.record.state; state != VolumeState::kActive) {
+      co_return MakeError(ErrorCode::kConflict, "cannot change volume {} in state \"{}\"", name,
+                          GetVolumeStateName(state));
+    }
+    const Status is_current = CheckRecordIsCurrent(inspection->status);
+    if (is_current) co_return inspection;
+    if (loop.GetTime() >= deadline) co_return std::unexpected(is_current.error());
+  }
+}
+
+}  // namespace walbd
