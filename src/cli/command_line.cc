@@ -7,7 +7,6 @@
 #include <cstdlib>
 #include <map>
 #include <memory>
-#include <set>
 #include <string_view>
 #include <system_error>
 #include <utility>
@@ -39,13 +38,14 @@ std::string RejectEmptyValue(const std::string& text) {
   return text.empty() ? "must not be empty" : "";
 }
 
-// CLI11 expands the positional "[a,b]" into two values, which would select other volumes.
-CLI::Validator RequireWholeWord(const std::vector<const char*>& words) {
-  const auto check =
-      [whole_words = std::set<std::string>(words.begin(), words.end())](const std::string& text) {
-        return std::string(whole_words.contains(text) ? "" : "must not be enclosed in brackets");
-      };
-  return {check, ""};
+// In a list of positionals, CLI11 expands "[a,b]" into two values and "[]" into none, before any
+// validator runs. Either would select other volumes.
+void RejectBracketedWords(const std::vector<const char*>& words) {
+  for (const std::string word : words) {
+    if (word.starts_with('[') && word.ends_with(']')) {
+      throw CLI::ValidationError(word, "must not be enclosed in brackets");
+    }
+  }
 }
 
 void AddCommonValidators(CLI::App& command, const std::vector<const char*>& words) {
@@ -56,8 +56,9 @@ void AddCommonValidators(CLI::App& command, const std::vector<const char*>& word
       option->transform(CLI::Validator(NormalizeNumber, ""));
     }
     if (!option->get_positional()) option->transform(CLI::Validator(RejectEmptyValue, ""));
-    if (option->get_positional() && option->get_allow_extra_args())
-      option->transform(RequireWholeWord(words));
+    if (option->get_positional() && option->get_allow_extra_args()) {
+      command.preparse_callback([&words](size_t /*word_count*/) { RejectBracketedWords(words); });
+    }
   }
   for (CLI::App* subcommand : command.get_subcommands({})) AddCommonValidators(*subcommand, words);
 }
@@ -131,7 +132,16 @@ void CommandLine::SetConfiguredAction(CLI::App& command,
 }
 
 void CommandLine::AddConfigOption(CLI::App& command) {
-  command.add_option("-c,--config", config_path_, "Configuration file (default: $WALBD_CONFIG)")
+  const auto select_path = [this](const std::string& path) {
+    if (!config_path_.empty() && config_path_ != path) {
+      throw CLI::ValidationError("--config",
+                                 fmt::format("names two files, '{}' and '{}'", config_path_, path));
+    }
+    config_path_ = path;
+  };
+  command
+      .add_option_function<std::string>("-c,--config", select_path,
+                                        "Configuration file (default: $WALBD_CONFIG)")
       ->type_name("FILE");
 }
 

@@ -176,10 +176,9 @@ CLI::App& AddNodeCommand(CommandLine& command_line, CLI::App& parent,
   CLI::App& command = *parent.add_subcommand(name, description);
   CLI::Option* nodes = command.add_option("NODE", arguments->node_names, "Names of nodes");
   CLI::Option* rack = command.add_option("--rack", arguments->rack, "All nodes of this rack");
-  command.parse_complete_callback([nodes, rack] {
-    if (nodes->empty() && rack->empty()) {
-      throw CLI::RequiredError("NODE or --rack");
-    }
+  SetUsageCheck(command, [nodes, rack]() -> Status {
+    if (!nodes->empty() || !rack->empty()) return {};
+    return MakeError(ErrorCode::kInvalidArgument, "NODE or --rack is required");
   });
   AddJsonFlag(command, arguments->prints_json);
   SetClusterAction(command_line, command, arguments, RunOnSelectedNodes<kAction>);

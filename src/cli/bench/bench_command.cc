@@ -7,6 +7,7 @@
 #include <random>
 
 #include "cli/bench/benchmark.h"
+#include "cli/bench/nbd_uri.h"
 #include "cli/bench/report.h"
 #include "cli/bench/target_set.h"
 
@@ -123,6 +124,11 @@ Status ValidateOptions(const BenchOptions& options) {
   if (!has_existing_targets && targets.create_count == 0) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "no target: pass --create COUNT, volume names or --uri URI");
+  }
+  for (const std::string& uri : targets.uris) {
+    if (const Result<NbdUri> parsed = ParseNbdUri(uri); !parsed) {
+      return std::unexpected(parsed.error());
+    }
   }
   const bool has_writes =
       options.workload.read_percent < 100 || options.workload.prefill_passes > 0;

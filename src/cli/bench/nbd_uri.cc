@@ -42,7 +42,7 @@ std::string AddDefaultPort(const std::string& authority) {
 
 }  // namespace
 
-Result<NbdExport> ResolveNbdUri(std::string_view uri) {
+Result<NbdUri> ParseNbdUri(std::string_view uri) {
   const bool is_unix = uri.starts_with(kUnixPrefix);
   const size_t prefix_size = std::min(uri.size(), (is_unix ? kUnixPrefix : kTcpPrefix).size());
   const auto [location, query] = SplitOnce(uri.substr(prefix_size), '?');
@@ -59,9 +59,16 @@ Result<NbdExport> ResolveNbdUri(std::string_view uri) {
       ParseAddress(is_unix ? "unix:" + DecodePercentEscapes(query.substr(kSocketParameter.size()))
                            : AddDefaultPort(authority));
   if (!address) return std::unexpected(address.error());
-  const Result<std::vector<Endpoint>> endpoints = ResolveAddress(*address, NameLookup::kAllowed);
+  return NbdUri{.export_name = DecodePercentEscapes(export_name), .server = *address};
+}
+
+Result<NbdExport> ResolveNbdUri(std::string_view uri) {
+  const Result<NbdUri> parsed = ParseNbdUri(uri);
+  if (!parsed) return std::unexpected(parsed.error());
+  const Result<std::vector<Endpoint>> endpoints =
+      ResolveAddress(parsed->server, NameLookup::kAllowed);
   if (!endpoints) return std::unexpected(endpoints.error());
-  return NbdExport{.name = DecodePercentEscapes(export_name), .server = endpoints->front()};
+  return NbdExport{.name = parsed->export_name, .server = endpoints->front()};
 }
 
 }  // namespace walbd::bench

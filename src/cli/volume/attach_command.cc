@@ -110,11 +110,11 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
   command.add_flag("--read-only", arguments->is_read_only, "Attach the read-only export");
   AddSizeOption(command, "--memory", arguments->memory_bytes,
                 "For qemu: also give the guest this much shared memory, such as 4G");
-  command.parse_complete_callback([arguments] {
-    if (arguments->memory_bytes == 0 || arguments->memory_bytes >= kMinMemoryBytes) return;
-    throw CLI::ValidationError(
-        "--memory",
-        fmt::format("{} bytes is too little; add a unit, as in 4G", arguments->memory_bytes));
+  SetUsageCheck(command, [arguments]() -> Status {
+    if (arguments->memory_bytes == 0 || arguments->memory_bytes >= kMinMemoryBytes) return {};
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--memory: {} bytes is too little; add a unit, as in 4G",
+                     arguments->memory_bytes);
   });
   command.add_option("--target", arguments->target_device, "For libvirt: the disk's device name")
       ->capture_default_str();
