@@ -1,9 +1,6 @@
 #include "io/connect.h"
 
-#include <netinet/in.h>
-
 #include <cerrno>
-#include <cstddef>
 #include <utility>
 #include <vector>
 
@@ -28,10 +25,7 @@ Task<Endpoints> ResolveWithoutBlocking(Poller& poller, const Address& address) {
   if (!ready) co_return std::unexpected(ready.error());
   Endpoints endpoints = lookup->endpoints.get();
   if (!endpoints) co_return endpoints;
-  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
-  for (Endpoint& endpoint : *endpoints) {
-    reinterpret_cast<sockaddr_in&>(endpoint.storage).sin_port = htons(address.port);
-  }
+  for (Endpoint& endpoint : *endpoints) endpoint.SetPort(address.port);
   co_return endpoints;
 }
 

@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <sys/un.h>
 
+#include <cstddef>
 #include <cstring>
 #include <string>
 #include <string_view>
@@ -35,6 +36,11 @@ Endpoint MakeEndpoint(const void* address, socklen_t size) {
 }
 
 }  // namespace
+
+void Endpoint::SetPort(uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in&>(storage).sin_port = htons(port);
+}
 
 FileDescriptor Endpoint::CreateSocket() const {
   FileDescriptor socket(::socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

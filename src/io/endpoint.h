@@ -17,6 +17,8 @@ struct Endpoint {
   bool is_loopback = false;
 
   const sockaddr* GetAddress() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  // Requires an IPv4 or IPv6 address.
+  void SetPort(uint16_t port);
   // Returns a configured, non-blocking stream socket, or an invalid one with errno set.
   FileDescriptor CreateSocket() const;
   // Sets the options of a connection. An accepted socket does not inherit all of them.
