@@ -71,25 +71,34 @@ Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "the ranges are empty, out of range or above {} blocks", kMaxReadBlocks);
   }
-  Status status = co_await WaitForCommit(request.min_commit_seq);
-  if (status && request.is_for_client)
-    status = co_await WaitForCommit(core_.last_resent_seq.value_or(0));
-  const uint64_t epoch = core_.metadata.promised_epoch;
-  const bool is_resend_committed =
-      core_.log.GetCommitSeq() >= core_.last_resent_seq.value_or(UINT64_MAX);
+  const Status status = co_await WaitForCommit(request.min_commit_seq);
+  if (!status) co_return std::unexpected(status.error());
+  if (request.is_for_client) co_return co_await ReadBlocksForClient(request);
+  co_return co_await ReadBlocks(request);
+}
+
+Task<Result<ReadBlocksReply>> PeerService::ReadBlocks(const ReadBlocksRequest& request) {
   ReadBlocksReply reply;
-  if (status) {
-    reply.data = co_await core_.ReadBlocks(request.ranges);
-    status = CheckCanServeData();  // A resync may have started to overwrite the blocks.
-  }
-  if (!status) co_return std::unexpected(std::move(status.error()));
-  if (request.is_for_client && (!is_resend_committed || core_.metadata.promised_epoch != epoch)) {
-    co_return MakeError(ErrorCode::kUnavailable, "the writer of replica {:016x} is changing",
-                        core_.GetReplicaId());
-  }
+  reply.data = co_await core_.ReadBlocks(request.ranges);
+  const Status status = CheckCanServeData();  // A resync may have started to overwrite the blocks.
+  if (!status) co_return std::unexpected(status.error());
   repairer_.AddDamagedBlocks(request.ranges, reply.data);
   reply.commit_seq = core_.log.GetCommitSeq();
   reply.commit_epoch = FindEpoch(core_.log.GetEpochs(), reply.commit_seq).epoch;
+  co_return reply;
+}
+
+Task<Result<ReadBlocksReply>> PeerService::ReadBlocksForClient(const ReadBlocksRequest& request) {
+  const Status status = co_await WaitForCommit(core_.last_resent_seq.value_or(0));
+  if (!status) co_return std::unexpected(status.error());
+  const uint64_t epoch = core_.metadata.promised_epoch;
+  const bool is_resend_committed =
+      core_.log.GetCommitSeq() >= core_.last_resent_seq.value_or(UINT64_MAX);
+  Result<ReadBlocksReply> reply = co_await ReadBlocks(request);
+  if (reply && (!is_resend_committed || core_.metadata.promised_epoch != epoch)) {
+    co_return MakeError(ErrorCode::kUnavailable, "the writer of replica {:016x} is changing",
+                        core_.GetReplicaId());
+  }
   co_return reply;
 }
 

@@ -37,6 +37,9 @@ class PeerService {
   Task<Result<ReadBlocksReply>> Answer(ReadBlocksRequest request);
   Task<Result<HashBlocksReply>> Answer(HashBlocksRequest request);
   Task<Result<FetchEntriesReply>> Answer(FetchEntriesRequest request);
+  Task<Result<ReadBlocksReply>> ReadBlocks(const ReadBlocksRequest& request);
+  // Fails unless the replica follows one writer throughout, and has committed what it resent.
+  Task<Result<ReadBlocksReply>> ReadBlocksForClient(const ReadBlocksRequest& request);
   Task<Status> WaitForCommit(uint64_t seq);
   Status CheckCanServeData() const;
 
