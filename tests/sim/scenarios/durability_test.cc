@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "controller/settings_update.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -196,13 +195,7 @@ TEST_P(DurabilityTest, R9RollbackThatOneWriterCatchesMakesTheWholeStoreSuspect) 
 TEST_P(DurabilityTest, R9WriterCatchesARollbackAfterALayoutChange) {
   Scenario scenario(GetParam());
   RollBackWithoutPublishing(scenario);
-  const SettingsEditor set_limit = [](const VolumeStatus&, VolumeSettings& settings) {
-    settings.request_limit = {1'000'000, 1'000'000};
-    return Status();
-  };
-  const std::string name = scenario.GetLayout(scenario.GetVolume()).name;
-  ASSERT_TRUE(
-      scenario.GetSimulation().RunTask(UpdateSettings(scenario.GetAdminAccess(), name, set_limit)));
+  scenario.ChangeLayout();
   scenario.RunFor(1s);
   ASSERT_EQ(scenario.GetEventCount("writer.layout_changed"), 1);
   scenario.StartNodes({kA});

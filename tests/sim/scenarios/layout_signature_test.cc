@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/settings_update.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -54,13 +53,7 @@ TEST_P(LayoutSignatureTest, ReturningReplicaAdoptsASignedLayoutWithoutAControlle
   Client& client = scenario.Attach(kFirstGateway);
   scenario.GetControllers().front().Kill();
   scenario.GetNode(kC).Kill();
-  const SettingsEditor set_limit = [](const VolumeStatus&, VolumeSettings& settings) {
-    settings.request_limit = {1'000'000, 1'000'000};
-    return Status();
-  };
-  const std::string name = scenario.GetLayout(scenario.GetVolume()).name;
-  ASSERT_TRUE(
-      scenario.GetSimulation().RunTask(UpdateSettings(scenario.GetAdminAccess(), name, set_limit)));
+  scenario.ChangeLayout();
   scenario.StartNodes({kC});
   scenario.GetNode(kA).Kill();
   scenario.WriteBlock(client, 0);

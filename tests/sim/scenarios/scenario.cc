@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "controller/settings_update.h"
+
 namespace walbd::sim {
 namespace {
 
@@ -93,6 +95,15 @@ void Scenario::Partition(size_t gateway_index, std::initializer_list<size_t> nod
   for (const size_t index : node_indexes) {
     GetNetwork().Partition(GetGateway(gateway_index).GetName(), GetNode(index).GetName());
   }
+}
+
+void Scenario::ChangeLayout() {
+  const SettingsEditor set_limit = [](const VolumeStatus&, VolumeSettings& settings) {
+    settings.request_limit = {1'000'000, 1'000'000};
+    return Status();
+  };
+  const std::string name = GetLayout(GetVolume()).name;
+  ASSERT_TRUE(GetSimulation().RunTask(UpdateSettings(GetAdminAccess(), name, set_limit)));
 }
 
 void Scenario::CutAllPower() {

@@ -63,6 +63,8 @@ class Scenario : public Cluster {
   void WaitUntilIdle(Client& client);
 
   void Partition(size_t gateway_index, std::initializer_list<size_t> node_indexes);
+  // Raises the first volume's layout generation, through a rate limit that no scenario reaches.
+  void ChangeLayout();
   void CutAllPower();
   void StartNodes(std::initializer_list<size_t> node_indexes);
   // Keeps the node down until its peers have freed entries that it lacks, and leaves it down.
