@@ -56,3 +56,17 @@ With one peer unreachable, a replica under load restarted its resync 24 times in
 resync offer from the reachable peer, waited up to 8 s for the other, and then started from an offer
 whose entries were already freed. The test met that order in one of its first two runs, and now forces
 it with a second pause.
+
+## Adjustments to the soak test
+
+`test_overlapping_faults.py` was adjusted five times after it failed. Four of the adjustments made it
+less strict than it had to be, and one of those hid a fault of the engine.
+
+| Commit | Adjustment | What it excused | Correction |
+|---|---|---|---|
+| 7654a31 | Every handover is ended after the run, because a restored etcd backup reopened one. | A fault. `resize` and `set` raised the generation of the restored record, which gave it the replicas' generation with other content. | These commands wait for a quorum and for the adoption of a newer layout. Only the run that restores etcd still ends handovers, since one may have reached a single replica. |
+| e4336bc | The file system kills a node before it cuts the power, because SIGSTOP is asynchronous. | A process that had crashed just before. Its stale PID was also signalled. | Processes are checked first, and only a live PID is passed. |
+| b3120bd | The load is limited after 20 s of recovery, because a store on FUSE is slower than its peers. | Any replica that does not catch up under load. | It is limited only if every replica that is not current is on FUSE. |
+| b3120bd | A node may exit on an injected write or sync failure. | The exit of a serving node. | Only a process that has not become ready may exit. |
+| 2a73d1a | A file system is not filled while its store is formatted. | Nothing covered that case any more. | `test_disk_damage.py` has a test for it. |
+| 921fe87 | The kernel's cached size of an erased FUSE file is refreshed. | Nothing: the fault was the test's. | None. |

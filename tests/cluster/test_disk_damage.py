@@ -256,3 +256,20 @@ def test_s7_full_file_systems_delay_writes(new_cluster, create_volume, directory
     load.wait_for_writes(2 * JOURNAL_SIZE)
     assert load.get_counter("session_count") == 1
     volume.check_promises()
+
+
+@pytest.mark.root
+def test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free(cluster, volume,
+                                                                           directory, resources):
+    load = volume.start_load()
+    load.wait_for_writes(MIB)
+    cluster.stop("node0")
+    mount_point = resources.enter_context(mount_tmpfs(directory / "node0", 256 * MIB))
+    cluster.set_store_path("node0", mount_point / "store.img")
+    fill_file_system(mount_point / "filler")
+    result = cluster.run("node", "--config", cluster.get_config_path("node0"), check=False)
+    assert result.returncode == 1 and "No space left on device" in result.stderr
+    (mount_point / "filler").unlink()
+    cluster.start("node0")
+    volume.wait_until_healthy()
+    volume.check_promises(disk_was_damaged=True)

@@ -107,10 +107,11 @@ class FaultInjector:
 
     def _kill(self, names):
         self._cluster.pause(*names)
+        self._cluster.check_processes()
         self._cluster.allow_exit(*names)
         for node in self._disks.keys() & names:
-            self._disks[node].send_command("cut", "now", random.choice(["discard", "tear"]),
-                                           self._cluster.get_pid(node))
+            pids = [self._cluster.get_pid(node)] if self._cluster.is_alive(node) else []
+            self._disks[node].send_command("cut", "now", random.choice(["discard", "tear"]), *pids)
         self._cluster.kill(*names)
 
     def _cut_power(self, names=None, change_disk=None):
@@ -160,9 +161,12 @@ class FaultInjector:
     def _fail_sync(self):
         node = random.choice(FUSE_NODES)
         yield [node]
-        self._cluster.allow_exit(node)  # A node exits if its only disk fails while it starts.
+        if not self._cluster.has_become_ready(node):
+            self._cluster.allow_exit(node)  # A node exits if its only disk fails while it starts.
         self._disks[node].send_command("fail", random.choice(["write", "sync"]))
         yield
+        assert self._cluster.is_alive(node) or not self._cluster.has_become_ready(node), (
+            f"{node} exited after it had become ready")
         self._kill([node])
         self._cluster.start(node, wait=False)
 
@@ -250,21 +254,46 @@ def injector(soak_seconds, new_cluster, directory, resources, mount_power_cut_fs
                          [("none", 5), ("disks", 5), ("disks", 3), ("etcd", 5)])
 def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory, soak_seconds,
                                                 request, damage):
-    def is_healthy():
+    def get_status():
         assert check.poll() is None, "check_deployment.py exited"
         result = cluster.run("status", "--json", check=False)
-        if result.returncode != 0:
-            return False
-        status = json.loads(result.stdout)
+        return json.loads(result.stdout) if result.returncode == 0 else {"nodes": [], "volumes": []}
+
+    def is_healthy():
+        status = get_status()
         store_states = [store["state"] for node in status["nodes"] for store in node["stores"]]
         volume_states = [volume["health"] for volume in status["volumes"]
                          if not volume["name"].endswith("scratch")]
         return (store_states == ["up"] * len(injector.nodes)
                 and volume_states == ["ok"] * VOLUME_COUNT)
 
-    def limit_volumes(iops):
-        return all(cluster.run("volume", "set", f"check-{index}", "--iops", iops,
-                               check=False).returncode == 0 for index in range(VOLUME_COUNT))
+    def are_only_fuse_replicas_behind():
+        nodes = {replica["node"] for volume in get_status()["volumes"]
+                 for replica in volume["replicas"] if not replica["current"]}
+        return bool(nodes) and nodes.issubset(FUSE_NODES)
+
+    def run_on_volumes(*arguments):
+        return all(cluster.run("volume", *arguments, f"check-{index}", check=False).returncode == 0
+                   for index in range(VOLUME_COUNT))
+
+    def wait_for_recovery():
+        limit_time = time.monotonic() + ROUND_SECONDS
+        needs_limit = False
+
+        def is_healthy_or_needs_limit():
+            nonlocal needs_limit
+            needs_limit = time.monotonic() > limit_time and are_only_fuse_replicas_behind()
+            return needs_limit or is_healthy()
+
+        cluster.wait_until(is_healthy_or_needs_limit, "the cluster has recovered under full load")
+        if needs_limit:
+            # A disk that is far slower than its peers stays behind while the load exceeds its rate.
+            print(time.strftime("%T"), "limiting the load")
+            cluster.wait_until(
+                lambda: run_on_volumes("set", "--iops", FUSE_VOLUME_IOPS) and is_healthy(),
+                "every volume has three current replicas")
+            cluster.wait_until(lambda: run_on_volumes("set", "--iops", 0),
+                               "the rate limits are removed")
 
     cluster = new_cluster
     print("directory:", directory)
@@ -285,16 +314,13 @@ def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory
         time.sleep(3)  # Nodes publish progress beyond the saved disks.
         injector.run_round(damage)
         start_time = time.monotonic()
-        cluster.wait_until(lambda: is_healthy() or time.monotonic() > start_time + ROUND_SECONDS,
-                           "the cluster has had time to recover under full load")
-        if time.monotonic() > start_time + ROUND_SECONDS:
-            # A disk that is far slower than its peers stays behind while the load exceeds its rate.
-            cluster.wait_until(lambda: limit_volumes(FUSE_VOLUME_IOPS) and is_healthy(),
-                               "every volume has three current replicas")
-            cluster.wait_until(lambda: limit_volumes(0), "the rate limits are removed")
+        wait_for_recovery()
         print(time.strftime("%T"), f"healthy after {time.monotonic() - start_time:.1f} s")
         injector.save_disk(random.choice(injector.nodes))
     print(json.dumps({"fault_counts": injector.fault_counts}), flush=True)
+    if damage == "etcd":
+        # A handover that reached only one replica before a restore reopens when that one answers.
+        cluster.wait_until(lambda: run_on_volumes("handover", "end"), "every handover has ended")
     check.send_signal(signal.SIGUSR1)
     assert check.wait() == 0
     if damage != "disks":

@@ -34,6 +34,7 @@ class Cluster:
         self.process_prefixes: dict[str, list[str]] = {}
         self.command_prefix: list[str] = []
         self._processes: dict[str, DetachedProcess] = {}
+        self._log_start_offsets: dict[str, int] = {}
         # Runs `dev down` at the end of its input, which also comes if the test runner is killed.
         self._cleanup = subprocess.Popen(
             ["sh", "-c", 'read -r _; exec "$0" dev down --dir "$1"', executable, directory],
@@ -92,6 +93,7 @@ class Cluster:
 
     def start(self, *names: str, wait: bool = True) -> None:
         for name in names:
+            self._log_start_offsets[name] = len(self.read_log(name))
             run_command(*self.process_prefixes.get(name, self.command_prefix), self.executable,
                         "dev", "start", name, "--dir", self.directory,
                         *([] if wait else ["--no-wait"]))
@@ -130,6 +132,13 @@ class Cluster:
 
     def get_pid(self, name: str) -> int:
         return self._processes[name].pid
+
+    def is_alive(self, name: str) -> bool:
+        return not self._processes[name].has_exited()
+
+    def has_become_ready(self, name: str) -> bool:
+        """Returns whether the server has logged its readiness since the last `start`."""
+        return "is ready" in self.read_log(name)[self._log_start_offsets.get(name, 0):]
 
     def check_processes(self) -> None:
         exited = [name for name, process in list(self._processes.items())

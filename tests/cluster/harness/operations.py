@@ -34,8 +34,6 @@ class RandomOperator:
             operation = random.choice([self._grow_volume, self._limit_volume, self._pass_volume,
                                        self._pass_volume, self._drain_node, self._reuse_space])
             operation(random.choice(list(self._sizes)))
-        for name in self._sizes:  # A restored backup of etcd may have reopened a handover.
-            self._undo_later(0, "volume", "handover", "end", name)
 
     def _grow_volume(self, name: str) -> None:
         self._sizes[name] += random.randint(1, 256) * BLOCK_SIZE
