@@ -7,9 +7,10 @@
 
 namespace walbd {
 
+inline constexpr size_t kHugePageSize = 2 * kMiB;
+
 // Like Buffer::Allocate. It asks the kernel for huge pages, which it may refuse.
 inline Buffer AllocateHugePages(size_t size) {
-  constexpr size_t kHugePageSize = 2 * kMiB;
   if (size < kHugePageSize) return Buffer::Allocate(size);
   const Buffer buffer = Buffer::Allocate(size + kHugePageSize);
   const auto address = reinterpret_cast<uintptr_t>(buffer.data());

@@ -5,6 +5,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "io/huge_pages.h"
+
 namespace walbd {
 namespace {
 
@@ -58,6 +60,8 @@ void RingDevice::Submit(Request& request) {
   switch (operation.type) {
     case Type::kRead:
       io_uring_prep_readv(&submission, GetDescriptor(), vectors, vector_count, offset);
+      // A worker thread then faults in and clears the destination, beside the loop's thread.
+      if (operation.size >= kHugePageSize) submission.flags |= IOSQE_ASYNC;
       break;
     case Type::kWrite:
     case Type::kDurableWrite:

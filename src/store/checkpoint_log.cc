@@ -197,10 +197,7 @@ Task<> CheckpointLog::DiscardBefore(uint64_t snapshot_position) {
     for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
       const RingRegion log = superblock_.GetCheckpointLog(mirror);
       const uint64_t start = position % log.size;
-      Future<> discarded;
-      device_.Discard(log.offset + start, std::min(kDiscardSize, log.size - start),
-                      discarded.MakeCallback());
-      co_await discarded;
+      co_await device_.Discard(log.offset + start, std::min(kDiscardSize, log.size - start));
     }
   }
 }

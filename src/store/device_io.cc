@@ -95,11 +95,11 @@ void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
                  });
 }
 
-void StoreDevice::Discard(uint64_t offset, uint64_t size, Callback<> done) {
-  // A device that cannot discard only keeps the space.
-  device_->Discard(offset, size, [this, done = std::move(done)](const Status&) mutable {
-    if (!error_) done();
-  });
+Task<> StoreDevice::Discard(uint64_t offset, uint64_t size) {
+  Future<Status> discarded;
+  device_->Discard(offset, size, discarded.MakeCallback());
+  std::ignore = co_await discarded;  // A device that cannot discard only keeps the space.
+  if (error_) co_await std::suspend_always();
 }
 
 Task<> StoreDevice::Sync() {

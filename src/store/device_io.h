@@ -31,8 +31,8 @@ class StoreDevice {
   // Blocks that cannot be read are returned as zeros, which fail their checksums.
   void Read(uint64_t offset, const Buffer& destination, Callback<> done);
   void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
-  void Discard(uint64_t offset, uint64_t size, Callback<> done);
   void Preallocate(uint64_t offset, uint64_t size) { device_->Preallocate(offset, size); }
+  Task<> Discard(uint64_t offset, uint64_t size);
   Task<> Sync();
 
   Task<Buffer> ReadOrZero(uint64_t offset, uint64_t size);

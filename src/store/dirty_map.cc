@@ -96,7 +96,8 @@ void DirtyMap::RemoveZero(const LogEntry& entry) {
   }
 }
 
-void DirtyMap::PrefetchSlot(uint64_t block) const {
+// Without the attribute, g++ deletes the call of prefetch as free of side effects.
+[[gnu::flatten]] void DirtyMap::PrefetchSlot(uint64_t block) const {
   const uint64_t key = GetKey(block);
   table_.shards_[table_.GetShardIndex(key)].prefetch(key);
 }

@@ -19,10 +19,7 @@ void ExtentReclaimer::DiscardDeletedReplicas() {
 
 // A discard holds the file's lock, and on tmpfs the thread, so it covers only one extent.
 Task<> ExtentReclaimer::Discard(uint32_t extent) {
-  Future<> discarded;
-  core_.device.Discard(core_.superblock.GetExtentOffset(extent), kExtentSize,
-                       discarded.MakeCallback());
-  co_await discarded;
+  return core_.device.Discard(core_.superblock.GetExtentOffset(extent), kExtentSize);
 }
 
 Task<> ExtentReclaimer::Free(const Roaring& extents) {

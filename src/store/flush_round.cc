@@ -23,9 +23,8 @@ class FlushRound::Prefetcher {
 
   // The pass calls it before each entry.
   void Advance() {
-    constexpr size_t kPrefetchCount = 32;
-    if (entry_count_++ % kPrefetchCount != 0) return;
-    for (size_t count = 0; count < kPrefetchCount && !work_.empty();) {
+    if (entry_count_++ % kPrefetchEntryCount != 0) return;
+    for (size_t count = 0; count < kPrefetchEntryCount && !work_.empty();) {
       ReplicaRecord& replica = *work_.front().replica;
       seq_ = std::max(seq_, replica.flushed_seq) + 1;
       if (seq_ <= work_.front().flush_through_seq) {

@@ -43,7 +43,10 @@ std::optional<ScannedBatch> JournalScanner::DecodeBatch(const SealedHeader& seal
     if (!decoder.IsValid() || size > batch.size - offset) return std::nullopt;
     record.stored.batch_position = batch.header.position;
     record.stored.payload_offset = static_cast<uint32_t>(offset);
-    if (size > 0) entry.payload = reader_.GetBytes(batch.header.position + offset, size);
+    if (size > 0) {
+      entry.payload = reader_.GetBytes(batch.header.position + offset, size);
+      reader_.PrefetchBlock(batch.header.position + offset + size);
+    }
     record.stored.has_damage = !HasIntactPayload(entry);
     batch.has_damaged_payload |= record.stored.has_damage;
     offset += size;

@@ -52,7 +52,12 @@ void ReplicaRecord::Commit(uint64_t seq) {
   const auto mark_superseded = [this](uint64_t older_seq) {
     GetEntry(older_seq).is_superseded = true;
   };
-  while (commit_seq < seq) dirty_map.Add(GetEntry(++commit_seq).entry, mark_superseded);
+  while (commit_seq < seq) {
+    const uint64_t end_seq = std::min(seq, commit_seq + kPrefetchEntryCount);
+    for (uint64_t next_seq = commit_seq + 1; next_seq <= end_seq; ++next_seq)
+      dirty_map.PrefetchSlot(GetEntry(next_seq).entry.blocks.first);
+    while (commit_seq < end_seq) dirty_map.Add(GetEntry(++commit_seq).entry, mark_superseded);
+  }
 }
 
 void ReplicaRecord::MarkStable(uint64_t seq) {

@@ -20,6 +20,9 @@ namespace walbd {
 inline constexpr uint32_t kSpillExtentCount =
     2 * DivideRoundingUp(kMaxUnstableBlocks, kExtentBlocks);
 
+// A pass over entries prefetches the table slots of this many together.
+inline constexpr uint64_t kPrefetchEntryCount = 32;
+
 inline uint64_t CountReservedExtents(uint64_t block_count) {
   return DivideRoundingUp(block_count, kExtentBlocks) + kSpillExtentCount;
 }

@@ -9,8 +9,9 @@ namespace {
 
 constexpr uint64_t kMinSlabSize = 64 * kKiB;
 constexpr uint64_t kMaxSlabSize = 32 * kMiB;
-constexpr uint64_t kMaxReadSize = kMiB;
+constexpr uint64_t kMaxReadSize = kHugePageSize;
 constexpr uint64_t kMaxReadAheadSize = 16 * kMiB;
+constexpr size_t kCacheLineSize = 64;
 
 }  // namespace
 
@@ -43,9 +44,21 @@ Task<> RingReader::WaitUntilReady(uint64_t end_position) {
   }
 }
 
+std::deque<RingReader::Slab>::const_iterator RingReader::FindSlab(uint64_t position) const {
+  return std::prev(std::ranges::upper_bound(slabs_, position, {}, &Slab::position));
+}
+
+void RingReader::PrefetchBlock(uint64_t position) const {
+  if (!IsReady(position + kBlockSize)) return;
+  const auto slab = FindSlab(position);
+  const uint8_t* block = slab->bytes.data() + (position - slab->position);
+  for (size_t offset = 0; offset < kBlockSize; offset += kCacheLineSize)
+    __builtin_prefetch(block + offset);
+}
+
 Buffer RingReader::GetBytes(uint64_t position, uint64_t size) const {
   WALBD_CHECK(IsReady(position + size) && position >= slabs_.front().position);
-  auto slab = std::prev(std::ranges::upper_bound(slabs_, position, {}, &Slab::position));
+  auto slab = FindSlab(position);
   uint64_t offset = position - slab->position;
   if (offset + size <= slab->bytes.size()) return slab->bytes.Slice(offset, size);
   Buffer joined = Buffer::Allocate(size);

@@ -24,6 +24,8 @@ class RingReader {
   Task<> WaitUntilReady(uint64_t end_position);
   // The bytes are ready and not dropped. The result shares the reader's memory where it can.
   Buffer GetBytes(uint64_t position, uint64_t size) const;
+  // Starts to load the block at `position`, which is not dropped, into the processor's cache.
+  void PrefetchBlock(uint64_t position) const;
   // The bytes below `position` are no longer needed.
   void Drop(uint64_t position);
 
@@ -39,6 +41,7 @@ class RingReader {
   };
 
   void StartRead();
+  std::deque<Slab>::const_iterator FindSlab(uint64_t position) const;
 
   EventLoop& loop_;
   StoreDevice& device_;

@@ -39,7 +39,7 @@ class WorkPacer {
 
  private:
   static constexpr uint64_t kMinStepUnits = 1024;
-  static constexpr uint64_t kUnitsPerAppendedBlock = 8;
+  static constexpr uint64_t kUnitsPerAppendedBlock = 32;
   static constexpr uint64_t kMaxStepUnits = 8192;
 
   EventLoop& loop_;
