@@ -73,3 +73,27 @@ the rate, so that many idle replicas cannot cause a halt by waking at once.
 What remains is queueing in the device, which the throttle does not control: the simulated disk moves
 2 GiB/s through one queue, and the flusher submits a 1 MiB round at once. With transfer time removed the
 p99 is 198 µs in both cases, and that is what the test asserts.
+
+## One flusher slower than its peers
+
+The `overload` row sometimes gave 0.4 to 0.5 on a VM with a busy host. The first guess was device stalls.
+A probe that wrote synchronously every 5 ms confirmed that for some runs, and fio alone, with the flusher's
+I/O, had worst windows of 0.64, 0.73 and 0.47 of its median there. But one run alternated between 2,800
+and 10,600 writes/s while the probe took 1 ms.
+
+Every test above has one store. In a cluster, the slowest store sets the rate through
+[the writer's lag limit](slow-replica.md), which was an on-off control: half of that member's rate while it
+lagged, and no limit otherwise. Each burst let its peers' journals drain further, so the next one was larger.
+The halved rate also made the peers look idle, and a member that was only 1.5 times slower was left behind.
+
+`SlowFlusherTest` reproduces it. Cells are the fewest and most writes in 100 ms, from 1 s to 5 s.
+
+| Entries admitted per acknowledged entry | 1.2 times slower | 1.5 times | 2 times |
+|---|--:|--:|--:|
+| 1/2 while lagging (before) | 287 to 1,639 | 231 to 3,600, left behind | 176 to 4,514, left behind |
+| 4/5 while lagging | 452 to 1,401 | 370 to 1,653 | 283 to 4,409, left behind |
+| 1/2, and 4/3 for 200 ms afterwards (chosen) | 531 to 647 | 433 to 529 | 325 to 411 |
+| 1/2, and 10/9 for 500 ms afterwards | 555 to 624 | 443 to 509 | 349 to 384 |
+| 4/5, and 4/3 for 200 ms afterwards | 537 to 637 | 447 to 512 | 339 to 397 |
+
+The gentler factors add little, and would slow both a catch-up and the return to full speed after one delay.

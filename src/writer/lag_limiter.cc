@@ -5,8 +5,11 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kCreditPerEntry = 2;
-constexpr uint64_t kMaxCredit = 512;
+// The credit that a new entry needs, while the member lags and for kPacingPeriod afterwards.
+constexpr double kLaggingCreditPerEntry = 2;
+constexpr double kPacingCreditPerEntry = 0.75;
+constexpr double kMaxCredit = 512;
+constexpr Duration kPacingPeriod = 200ms;
 // Twice the commit latency is added, since a store with a deep queue answers a volume rarely.
 constexpr Duration kSilenceTimeout = 40ms;
 // A member that receives large entries over a slow path may be silent for twice its usual interval
@@ -38,7 +41,7 @@ Duration LagLimiter::GetMaxHoldTime(uint64_t cost_blocks) {
 }
 
 void LagLimiter::OnAcknowledged(uint64_t entry_count, TimePoint now) {
-  credit_ = std::min(credit_ + entry_count, kMaxCredit);
+  credit_ = std::min(credit_ + static_cast<double>(entry_count), kMaxCredit);
   const Duration interval = now - std::max(acknowledgement_time_, lag_start_time_.value_or(now));
   acknowledgement_interval_ =
       std::clamp(interval, acknowledgement_interval_ * 7 / 8, kMaxQueueTime);
@@ -54,23 +57,28 @@ void LagLimiter::OnStoreProgress(TimePoint time) {
 void LagLimiter::SetLagging(bool is_lagging, TimePoint now) {
   if (is_lagging) {
     lag_start_time_ = lag_start_time_.value_or(now);
+    paced_until_ = now + kPacingPeriod;
     return;
   }
   lag_start_time_.reset();
-  credit_ = 0;
+  if (!IsPacing(now)) credit_ = 0;
+}
+
+double LagLimiter::GetCreditPerEntry() const {
+  return lag_start_time_ ? kLaggingCreditPerEntry : kPacingCreditPerEntry;
 }
 
 void LagLimiter::OnEntryNumbered(uint64_t cost_blocks) {
   // The start of a resync acknowledges many entries at once.
-  credit_ = std::min(credit_, kMaxCredit / cost_blocks);
-  credit_ -= std::min(credit_, kCreditPerEntry);
+  credit_ = std::min(credit_, kMaxCredit / static_cast<double>(cost_blocks));
+  credit_ -= std::min(credit_, GetCreditPerEntry());
 }
 
 bool LagLimiter::ShouldHold(uint64_t cost_blocks, Duration commit_latency, TimePoint now) const {
   const Duration transfer_timeout = std::min(
       2 * acknowledgement_interval_, static_cast<int64_t>(cost_blocks) * kMaxSilencePerBlock);
   const Duration silence_timeout = std::max(kSilenceTimeout + 2 * commit_latency, transfer_timeout);
-  return credit_ < kCreditPerEntry && now - progress_time_ < silence_timeout &&
+  return credit_ < GetCreditPerEntry() && now - progress_time_ < silence_timeout &&
          now >= ignored_until_;
 }
 

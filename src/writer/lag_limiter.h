@@ -12,8 +12,11 @@ namespace walbd {
 // slowest replica of a saturated cluster drifts until it needs a resync.
 //
 // While the member lags and makes progress, the writer numbers one entry for every two that the
-// member acknowledges. A silent member holds nothing. One that keeps the writer waiting while its
-// peers are mostly idle is far slower than they are, and is ignored for a period that doubles.
+// member acknowledges. It then keeps pacing for a period, a little above the member's rate: a burst
+// at the quorum's rate would renew the lag, and the write rate would oscillate.
+//
+// A silent member holds nothing. One that keeps the writer waiting while its peers are mostly idle
+// is far slower than they are, and is ignored for a period that doubles.
 class LagLimiter {
  public:
   // A streaming member lags when a committed entry has waited this long for it, or when this much
@@ -35,13 +38,15 @@ class LagLimiter {
   void OnAcknowledged(uint64_t entry_count, TimePoint now);
   // The member's store acknowledged an entry of any volume at `time`, so it was not silent then.
   void OnStoreProgress(TimePoint time);
-  // Requires that the member lags. `cost_blocks` is positive.
+  // Requires IsPacing. `cost_blocks` is positive.
   void OnEntryNumbered(uint64_t cost_blocks);
-  // Credit is earned only while lagging. A stock of it would let large entries overrun the window.
+  // Credit is earned only while pacing. A stock of it would let large entries overrun the window.
   void SetLagging(bool is_lagging, TimePoint now);
+  // Whether the member lags, or did recently.
+  bool IsPacing(TimePoint now) const { return now <= paced_until_; }
   TimePoint GetAcknowledgementTime() const { return acknowledgement_time_; }
 
-  // Returns whether the next entry, of `cost_blocks`, must wait, given that the member lags.
+  // Returns whether the next entry, of `cost_blocks`, must wait. Requires IsPacing.
   // `commit_latency` is the recent time that a quorum takes for an entry.
   bool ShouldHold(uint64_t cost_blocks, Duration commit_latency, TimePoint now) const;
 
@@ -53,7 +58,10 @@ class LagLimiter {
   static constexpr Duration kMinIgnorePeriod = 1s;
   static constexpr Duration kMaxIgnorePeriod = 16s;
 
-  uint64_t credit_ = 0;  // In acknowledged entries.
+  double GetCreditPerEntry() const;
+
+  double credit_ = 0;  // In acknowledged entries.
+  TimePoint paced_until_ = TimePoint::min();
   std::optional<TimePoint> lag_start_time_;
   TimePoint acknowledgement_time_;
   Duration acknowledgement_interval_{};  // While lagging. A decaying maximum.

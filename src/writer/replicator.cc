@@ -195,9 +195,13 @@ void Replicator::TrimWindow() {
   }
 }
 
+bool Replicator::IsBehindQuorum(const MemberSession& member) const {
+  return member.IsFollowing() && member.GetProgress().durable_seq < window_.GetCompletedSeq();
+}
+
 bool Replicator::IsLagging(const MemberSession& member, TimePoint now) {
+  if (!IsBehindQuorum(member)) return false;
   const uint64_t durable_seq = member.GetProgress().durable_seq;
-  if (!member.IsFollowing() || durable_seq >= window_.GetCompletedSeq()) return false;
   return durable_seq + 1 < window_.GetFirstSeq() ||
          now - window_.GetCompletionTime(durable_seq + 1) > LagLimiter::kMaxLagTime ||
          window_.GetCost(durable_seq, window_.GetCompletedSeq()) > LagLimiter::kMaxLagBlocks;
@@ -208,18 +212,18 @@ void Replicator::NumberEntries() {
   const TimePoint now = loop_.GetTime();
   if (holding_member_ != nullptr) RecordHold(now);
   bool was_held = std::exchange(holding_member_, nullptr) != nullptr;
-  absl::InlinedVector<MemberSession*, kMaxMemberCount> lagging_members;
+  absl::InlinedVector<MemberSession*, kMaxMemberCount> pacing_members;
   for (const auto& member : members_) {
-    const bool is_lagging = IsLagging(*member, now);
-    member->GetLagLimiter().SetLagging(is_lagging, now);
-    if (is_lagging) lagging_members.push_back(member.get());
+    member->GetLagLimiter().SetLagging(IsLagging(*member, now), now);
+    if (IsBehindQuorum(*member) && member->GetLagLimiter().IsPacing(now))
+      pacing_members.push_back(member.get());
   }
   while (window_.CountUnnumbered() > 0 &&
          window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
-    const auto holder = std::ranges::find_if(lagging_members, [&](MemberSession* member) {
+    const auto holder = std::ranges::find_if(pacing_members, [&](MemberSession* member) {
       return member->ShouldHoldEntry(window_.GetNextCost(), window_.GetCommitLatency(), now);
     });
-    if (holder != lagging_members.end()) {
+    if (holder != pacing_members.end()) {
       if (!was_held) hold_start_time_ = now;
       const Duration remaining =
           hold_start_time_ + LagLimiter::GetMaxHoldTime(window_.GetNextCost()) - now;
@@ -231,7 +235,7 @@ void Replicator::NumberEntries() {
       }
     }
     was_held = false;
-    for (MemberSession* member : lagging_members) {
+    for (MemberSession* member : pacing_members) {
       member->GetLagLimiter().OnEntryNumbered(window_.GetNextCost());
     }
     window_.NumberNext(attacher_.GetEpoch().epoch, now);

@@ -55,6 +55,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void AdvanceCommit();
   void SendEntries();
   void NumberEntries();
+  bool IsBehindQuorum(const MemberSession& member) const;
   bool IsLagging(const MemberSession& member, TimePoint now);
   void RecordHold(TimePoint now);
   void TrimWindow();

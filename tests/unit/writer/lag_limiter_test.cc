@@ -15,16 +15,33 @@ bool HoldContinuously(LagLimiter& limiter, Duration duration, uint8_t peer_utili
   return false;
 }
 
+int CountAdmittedEntries(LagLimiter& limiter, uint64_t cost_blocks) {
+  int entry_count = 0;
+  for (; !limiter.ShouldHold(cost_blocks, {}, kStart); ++entry_count)
+    limiter.OnEntryNumbered(cost_blocks);
+  return entry_count;
+}
+
 TEST(LagLimiterTest, AdmitsOneEntryForTwoAcknowledged) {
   LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
   limiter.OnAcknowledged(6, kStart);
-  int entry_count = 0;
-  for (; !limiter.ShouldHold(1, {}, kStart); ++entry_count) limiter.OnEntryNumbered(1);
-  EXPECT_EQ(entry_count, 3);
+  EXPECT_EQ(CountAdmittedEntries(limiter, 1), 3);
+}
+
+TEST(LagLimiterTest, PacesAboveTheMembersRateForAPeriodAfterTheLag) {
+  LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
+  limiter.SetLagging(false, kStart);
+  limiter.OnAcknowledged(6, kStart);
+  EXPECT_EQ(CountAdmittedEntries(limiter, 1), 8);
+  EXPECT_TRUE(limiter.IsPacing(kStart + 100ms));
+  EXPECT_FALSE(limiter.IsPacing(kStart + 300ms));
 }
 
 TEST(LagLimiterTest, SilentMemberHoldsNothing) {
   LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
   limiter.OnAcknowledged(1, kStart);
   EXPECT_TRUE(limiter.ShouldHold(1, {}, kStart + 10ms));
   EXPECT_FALSE(limiter.ShouldHold(1, {}, kStart + 50ms));
@@ -32,6 +49,7 @@ TEST(LagLimiterTest, SilentMemberHoldsNothing) {
 
 TEST(LagLimiterTest, MemberWithADeepQueueIsNotTakenForSilent) {
   LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
   limiter.OnAcknowledged(1, kStart + 60ms);
   EXPECT_TRUE(limiter.ShouldHold(1, 60ms, kStart + 180ms));
   EXPECT_FALSE(limiter.ShouldHold(1, 60ms, kStart + 230ms));
@@ -39,6 +57,7 @@ TEST(LagLimiterTest, MemberWithADeepQueueIsNotTakenForSilent) {
 
 TEST(LagLimiterTest, ProgressOnOtherVolumesDelaysSilenceForTwoSeconds) {
   LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
   limiter.OnAcknowledged(1, kStart);
   limiter.OnStoreProgress(kStart + 1s);
   EXPECT_TRUE(limiter.ShouldHold(1, {}, kStart + 1s));
@@ -61,6 +80,7 @@ TEST(LagLimiterTest, SlowMemberOfASaturatedClusterIsKept) {
 
 TEST(LagLimiterTest, MemberThatKeepsIdlePeersWaitingIsIgnoredForAWhile) {
   LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
   ASSERT_TRUE(HoldContinuously(limiter, 1s, 10));
   limiter.OnAcknowledged(1, kStart + 1s);
   EXPECT_FALSE(limiter.ShouldHold(1, {}, kStart + 1s));
@@ -95,10 +115,9 @@ TEST(LagLimiterTest, SlowAcknowledgementsExtendTheSilenceTimeoutOnlyForLargeEntr
 
 TEST(LagLimiterTest, StartOfAResyncAdmitsFewLargeEntries) {
   LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
   limiter.OnAcknowledged(1000, kStart);
-  int entry_count = 0;
-  for (; !limiter.ShouldHold(64, {}, kStart); ++entry_count) limiter.OnEntryNumbered(64);
-  EXPECT_EQ(entry_count, 4);
+  EXPECT_EQ(CountAdmittedEntries(limiter, 64), 4);
 }
 
 }  // namespace
