@@ -96,3 +96,51 @@ seven seeds before, and 22 to 35 ms now. None of this has run on separate machin
 - The floor is 1.3 MiB/s for each bulk volume. A link that cannot carry the floors of its replicas loses them.
 - Stores of one node have separate meters, so each sees only its share of the link.
 - One sender on a slow path keeps a store's meter high, and a far slower peer is then not ignored.
+
+## A replica that never catches up
+
+Ignoring a far slower member protects the clients, but left the volume on two copies for as long as
+the load lasted. All figures below are single simulator runs of seed 0, with the disks of
+`tests/sim/scenarios/slow_replica_test.cc`: one is ten times slower and sustains about 350 writes/s.
+The client writes 4 KiB at depth 16. Unless stated, the volume has 16 MiB and the journal 4 MiB.
+
+The documentation said that the replica falls behind after each resync. That was true only just above
+its rate: at 500 writes/s, 25 resyncs ended in 600 s. At 1,000 writes/s **none ended**. The one resync
+restarted 60 times, each time from block 0. With a 128 MiB volume and a 64 MiB journal, 20 to 80 s of
+replay came first. Nothing reset the replacement timeout: it never started, because it timed only stores
+that do not answer. The documented remedy did not work either. A move starts from three current
+replicas, so a drain had moved nothing after 170 s.
+
+| Option for detection | Result |
+|---|---|
+| The controller times how long a replica is not current. | Not built. A 20 TiB node resyncs for hours, and surveys of 40,000 volumes are 40 s apart. |
+| The writer reports the members that it ignores. | Not built. It also ignored, five times in 120 s, a member that never left the window at 300 writes/s. |
+| The replica counts every repeated resync, and each 10 s of replay in which its lag grew. | It replaced a healthy replica whose only fault was a 1 MiB/s path from the gateway. |
+| The same, but a resync after one that ended counts only if the store was throttling. | Chosen. That path now causes no replacement, with 1 or 12 volumes. |
+
+The replica reports the time from its first overrun to its last, so a new leader can continue a
+replacement, and the etcd record needs no new reason for a move. With a fourth node and the default
+timeout, the replica was replaced about 625 s after the disk slowed down. A drain ended after
+11 s. With 16 volumes on six nodes, neither ten times slower disks everywhere nor a 2 MiB/s limit on all
+of the gateway's connections made any replica leave the window: back-pressure covers a uniform overload.
+Without the record of slow nodes, balancing moves replicas back to the node.
+
+Without a spare node, a longer backoff between resyncs would delay recovery by that backoff. The copy
+waits for the log instead. Three nodes, 600 s, before → after:
+
+| Writes/s, volume, journal | Blocks read from peers, MiB | All reads of their disks, MiB | Longest write, ms | Recovery after the load stops, s |
+|---|--:|--:|--:|--:|
+| 500, 16 MiB, 4 MiB | 431 → 427 | 434 → 429 | 486 → 483 | 6 → 12 |
+| 1,000, 16 MiB, 4 MiB | 1,006 → 267 | 1,011 → 276 | 482 → 445 | 14 → 6 |
+| 500, 128 MiB, 4 MiB | 1,737 → 1,401 | 1,739 → 1,403 | 971 → 990 | 66 → 39 |
+| 1,000, 128 MiB, 4 MiB | 1,868 → 530 | 1,872 → 536 | 989 → 923 | 60 → 45 |
+| 1,000, 128 MiB, 64 MiB | 1,130 → 252 | 1,847 → 1,295 | 989 → 942 | 53 → 49 |
+
+Recovery depends on the phase of the cycle in which the load stops: after 120 s, the first row took
+12 s in both versions. A replica with fewer than three overruns copies as before. What remains:
+
+- The log still restarts, up to four times as often, and the replay still reads the peers' journals at
+  the slow replica's rate. Just above that rate, little is saved.
+- A replica behind a slow path whose resyncs end is not replaced, even if the slow link is its node's own.
+- Whenever an ignore period ends, the writer runs at its floor until the next sample. That is the
+  probable cause of the writes of 0.5 s.

@@ -161,6 +161,10 @@ bool IsUnreachable(const MemberStatus& member) {
 
 bool IsLost(const MemberStatus& member) { return !CanVote(member) && !IsUnreachable(member); }
 
+bool IsTooSlow(const MemberStatus& member) {
+  return CanVote(member) && member.replica && member.replica->overrun_duration_ms > 0;
+}
+
 bool AreVotersServing(const VolumeStatus& volume) {
   return std::ranges::all_of(volume.members, [](const MemberStatus& member) {
     return member.member.role == MemberRole::kLearner || CanServe(member);
@@ -202,6 +206,7 @@ std::string DescribeMember(const MemberStatus& member) {
     text += fmt::format(" ({} of {} blocks remain)", replica.resync_remaining_blocks,
                         replica.resync_total_blocks);
   }
+  if (IsTooSlow(member)) text += " and is too slow for the write rate";
   if (replica.damaged_block_count > 0) {
     text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);
   }

@@ -23,6 +23,8 @@ bool CanVote(const MemberStatus& member);
 bool IsUnreachable(const MemberStatus& member);
 // It will never vote again, or not without an operator.
 bool IsLost(const MemberStatus& member);
+// It repeatedly fails to catch up with its writer, although it may be current at the moment.
+bool IsTooSlow(const MemberStatus& member);
 
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);

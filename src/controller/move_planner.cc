@@ -29,7 +29,9 @@ PlannedMove MakeMove(const VolumeRecord& record, size_t member_index, MoveReason
   const uint64_t replica_id = record.layout.members[member_index].replica_id;
   return {&record,
           {replica_id, reason},
-          MakeReplacementRequest(record.layout, replica_id, PlacementPurpose::kMove)};
+          MakeReplacementRequest(record.layout, replica_id,
+                                 reason == MoveReason::kDrain ? PlacementPurpose::kMove
+                                                              : PlacementPurpose::kAutomaticMove)};
 }
 
 }  // namespace
@@ -52,7 +54,8 @@ MovePlanner::MovePlanner(const Topology& topology, const Placer& placer) : topol
   std::set<size_t> rack_indexes;
   for (const auto& [store_id, location] : topology.GetStores()) {
     const std::optional<uint64_t> free_bytes = placer.GetFreeBytes(store_id);
-    if (!free_bytes || location.node_mode != NodeMode() || location.record.reservable_bytes == 0) {
+    if (!free_bytes || location.node_mode != NodeMode() || location.record.reservable_bytes == 0 ||
+        placer.IsOnSlowNode(store_id)) {
       continue;
     }
     stores_.push_back({.location = &location, .free_bytes = *free_bytes});

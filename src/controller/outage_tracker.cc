@@ -4,6 +4,10 @@
 
 namespace walbd {
 
+bool IsMassFault(size_t affected_node_count, size_t node_count) {
+  return affected_node_count > std::max<size_t>(2, node_count / 5);
+}
+
 void OutageTracker::Update(TimePoint now, const std::set<uint64_t>& down_store_ids,
                            size_t down_node_count, size_t node_count) {
   if (is_mass_outage_ && down_node_count < down_node_count_) outages_.clear();
@@ -12,7 +16,7 @@ void OutageTracker::Update(TimePoint now, const std::set<uint64_t>& down_store_i
   for (const uint64_t store_id : down_store_ids) outages_.try_emplace(store_id, Outage{now, now});
   update_time_ = now;
   down_node_count_ = down_node_count;
-  is_mass_outage_ = down_node_count > std::max<size_t>(2, node_count / 5);
+  is_mass_outage_ = IsMassFault(down_node_count, node_count);
 }
 
 void OutageTracker::RestartTimeouts(const std::set<uint64_t>& store_ids) {

@@ -8,6 +8,9 @@
 
 namespace walbd {
 
+// Whether so many of `node_count` nodes have a fault that it probably has a common cause.
+bool IsMassFault(size_t affected_node_count, size_t node_count);
+
 // Times the outages of stores, and decides when one has lasted long enough to replace its replicas.
 //
 // When many nodes are down together, the likely cause is power or the network, and they will return

@@ -80,6 +80,10 @@ void Placer::ExcludeStore(uint64_t store_id) {
   if (Store* store = FindStore(store_id)) store->is_candidate = false;
 }
 
+void Placer::MarkSlowNodes(const std::set<std::string>& node_names) {
+  for (Store& store : stores_) store.is_on_slow_node = node_names.contains(store.node_name);
+}
+
 std::optional<uint64_t> Placer::GetFreeBytes(uint64_t store_id) const {
   const Store* store = FindStore(store_id);
   if (store == nullptr || !store->is_candidate) return std::nullopt;
@@ -110,7 +114,7 @@ Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
   std::minstd_rand random(static_cast<uint32_t>(seed));
   Store* best_store = nullptr;
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
-  std::tuple<bool, size_t, bool, bool, uint32_t, double> best_cost;
+  std::tuple<bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
   for (Store& store : stores_) {
     if (!store.IsEligible(request.purpose) ||
         request.size_bytes > (request.reuses_space ? store.max_size_bytes : store.GetFreeBytes()) ||
@@ -131,7 +135,7 @@ Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
                                   (static_cast<double>(request.size_bytes) * (1 + noise));
     const std::tuple cost(
         store.node_mode.is_draining, shared_rack_count, store.node_mode.is_in_maintenance,
-        replaced != nullptr && replaced->node_index == store.node_index,
+        store.is_on_slow_node, replaced != nullptr && replaced->node_index == store.node_index,
         request.get_node_activity ? request.get_node_activity(store.node_name) : 0U,
         reserved_bytes * store.load_factor / static_cast<double>(store.reservable_bytes));
     if (best_store == nullptr || cost < best_cost) {
@@ -165,7 +169,8 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
   const std::string note =
       excluded_nodes.empty()
           ? ""
-          : fmt::format(" (excluding {} draining or in maintenance)", excluded_nodes.size());
+          : fmt::format(" (excluding {} {}draining or in maintenance)", excluded_nodes.size(),
+                        request.purpose == PlacementPurpose::kAutomaticMove ? "slow, " : "");
   if (free_sizes.size() < request.replica_count) {
     return {ErrorCode::kUnavailable,
             fmt::format("too few nodes have a working store: {} needed, {} available{}",

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -17,9 +18,10 @@ namespace walbd {
 
 // Decides which nodes are eligible. Each purpose avoids the nodes that another one excludes.
 enum class PlacementPurpose : uint8_t {
-  kCreation,  // Excludes draining nodes.
-  kRepair,    // Excludes none: a third replica anywhere is better than two.
-  kMove,      // Excludes draining nodes and nodes in maintenance.
+  kCreation,       // Excludes draining nodes.
+  kRepair,         // Excludes none: a third replica anywhere is better than two.
+  kMove,           // Excludes draining nodes and nodes in maintenance.
+  kAutomaticMove,  // One that no operator asked for. Also excludes slow nodes.
 };
 
 struct PlacementRequest {
@@ -53,6 +55,9 @@ class Placer {
   // Gives back the space of `members`, which PlaceReplicas returned.
   void ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes);
   void ExcludeStore(uint64_t store_id);
+  void MarkSlowNodes(const std::set<std::string>& node_names);
+  // Requires a store of the topology.
+  bool IsOnSlowNode(uint64_t store_id) const { return FindStore(store_id)->is_on_slow_node; }
   // Returns the largest size that a store is offered, or nothing if it is not a candidate.
   std::optional<uint64_t> GetFreeBytes(uint64_t store_id) const;
 
@@ -70,6 +75,7 @@ class Placer {
     size_t rack_index = 0;
     NodeMode node_mode;
     bool is_candidate = false;
+    bool is_on_slow_node = false;
     uint64_t reservable_bytes = 0;
     uint64_t reserved_bytes = 0;
     uint64_t surveyed_reserved_bytes = 0;
@@ -83,7 +89,8 @@ class Placer {
     }
     bool IsEligible(PlacementPurpose purpose) const {
       return is_candidate && (purpose == PlacementPurpose::kRepair || !node_mode.is_draining) &&
-             (purpose != PlacementPurpose::kMove || !node_mode.is_in_maintenance);
+             (purpose < PlacementPurpose::kMove || !node_mode.is_in_maintenance) &&
+             (purpose != PlacementPurpose::kAutomaticMove || !is_on_slow_node);
     }
   };
 

@@ -35,6 +35,7 @@ RepairPlan ChangeRoles(RepairAction action, const VolumeStatus& volume, const Me
 struct ClusterState {
   const Topology& topology;
   const OutageTracker& outages;
+  const SlowNodeTracker& slow_nodes;
   bool is_rebuilding = false;
 
   NodeMode GetNodeMode(const MemberStatus& member) const {
@@ -53,6 +54,17 @@ bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
   const NodeMode mode = cluster.GetNodeMode(member);
   return mode.is_draining && !mode.is_in_maintenance ? cluster.outages.IsDown(store_id)
                                                      : cluster.outages.HasTimedOut(store_id);
+}
+
+// Whether `member` is too slow, and another node may do better.
+bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
+                     const ClusterState& cluster) {
+  if (!IsTooSlow(member) || member.condition == MemberCondition::kCurrent) return false;
+  const SlowNodeTracker& slow_nodes = cluster.slow_nodes;
+  const NodeMode mode = cluster.GetNodeMode(member);
+  if (mode.is_in_maintenance || !slow_nodes.HasSpareNode(volume)) return false;
+  return mode.is_draining ||
+         (slow_nodes.HasTimedOut(*member.replica) && !slow_nodes.IsClusterOverloaded());
 }
 
 RepairPlan PlanJointStep(const VolumeStatus& volume, const MemberStatus& leaving,
@@ -84,7 +96,7 @@ const MemberStatus* FindMovedVoter(const VolumeStatus& volume, const ReplicaMove
 
 // Returns the voter whose role the learner should take, or null if none needs it. A voter that
 // needs replacement takes precedence over a move. Without a move, one that is merely unreachable
-// qualifies, because a new leader has not yet timed its outage.
+// qualifies, because a new leader has not yet timed its outage. One that is too slow comes last.
 const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberStatus& learner,
                                       const ClusterState& cluster) {
   const auto find_voter = [&](auto predicate) {
@@ -105,13 +117,19 @@ const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberSt
                 ? FindMovedVoter(volume, *volume.record.move, learner, cluster)
                 : find_voter([](const MemberStatus& member) { return !CanVote(member); });
   }
+  if (voter == nullptr && !volume.record.move) {
+    voter = find_voter([&](const MemberStatus& member) {
+      return IsTooSlow(member) && cluster.slow_nodes.HasTimedOut(*member.replica);
+    });
+  }
   return neighbor == nullptr || neighbor == voter ? voter : nullptr;
 }
 
 RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learner,
                            const ClusterState& cluster) {
   const MemberStatus* voter = FindReplacedVoter(volume, learner, cluster);
-  if (voter == nullptr || NeedsReplacement(learner, cluster)) {
+  if (voter == nullptr || NeedsReplacement(learner, cluster) ||
+      NeedsFasterNode(volume, learner, cluster)) {
     return ChangeRoles(RepairAction::kDropLearner, volume, learner, std::nullopt);
   }
   if (!HasQuorum(volume, CanVote) || !CanVote(learner)) return {};
@@ -124,6 +142,16 @@ RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learn
                      MemberRole::kLeaving);
 }
 
+RepairPlan PlanSlowVoterReplacement(const VolumeStatus& volume, const ClusterState& cluster) {
+  if (volume.current_replica_count != kReplicaCount - 1) return {};
+  const MemberStatus* slow = FindMember(
+      volume, [&](const MemberStatus& member) { return NeedsFasterNode(volume, member, cluster); });
+  if (slow == nullptr) return {};
+  return {.action = RepairAction::kAddLearner,
+          .member = slow->member,
+          .purpose = PlacementPurpose::kAutomaticMove};
+}
+
 RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cluster) {
   if (const MemberStatus* joining = FindRole(volume, MemberRole::kJoining)) {
     return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining, cluster);
@@ -133,7 +161,8 @@ RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cl
   }
   const MemberStatus* lost = FindMember(
       volume, [&](const MemberStatus& member) { return NeedsReplacement(member, cluster); });
-  if (lost == nullptr || !HasQuorum(volume, CanVote)) return {};
+  if (lost == nullptr) return PlanSlowVoterReplacement(volume, cluster);
+  if (!HasQuorum(volume, CanVote)) return {};
   return {.action = RepairAction::kAddLearner, .member = lost->member};
 }
 
@@ -191,9 +220,10 @@ bool NeedsWriter(const VolumeStatus& volume) {
 }  // namespace
 
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
-                      const OutageTracker& outages, bool is_cluster_rebuilding) {
+                      const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
+                      bool is_cluster_rebuilding) {
   WALBD_CHECK(volume.record.state == VolumeState::kActive);
-  RepairPlan plan = PlanAction(volume, {topology, outages, is_cluster_rebuilding});
+  RepairPlan plan = PlanAction(volume, {topology, outages, slow_nodes, is_cluster_rebuilding});
   plan.needs_writer = NeedsWriter(volume);
   return plan;
 }

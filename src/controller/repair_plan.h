@@ -10,12 +10,16 @@
 //
 // A move takes the same steps for an intact voter, which the record names. That voter leaves only
 // while its successor is current, so a move never lowers the number of current replicas.
+//
+// A voter that is too slow is replaced without a move in the record: its own status identifies it.
 
 #include <cstdint>
 #include <vector>
 
 #include "controller/cluster_status.h"
 #include "controller/outage_tracker.h"
+#include "controller/placement.h"
+#include "controller/slow_node_tracker.h"
 #include "controller/topology.h"
 
 namespace walbd {
@@ -37,6 +41,7 @@ struct RepairPlan {
   RepairAction action = RepairAction::kNone;
   Member member;
   std::vector<Member> members;
+  PlacementPurpose purpose = PlacementPurpose::kRepair;  // Of kAddLearner.
   // The volume is detached, and a maintenance writer would bring its reachable members up to date.
   bool needs_writer = false;
   // A replacement advances by itself, and has further steps.
@@ -48,7 +53,8 @@ struct RepairPlan {
 // `volume` is in state kActive, and was assessed with `topology`. While `is_cluster_rebuilding`, a
 // balancing move that is still copying is abandoned.
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
-                      const OutageTracker& outages, bool is_cluster_rebuilding = false);
+                      const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
+                      bool is_cluster_rebuilding = false);
 
 // Whether `plan` works on a successor for a voter that cannot serve.
 bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan);

@@ -34,9 +34,10 @@ RepairScheduler::RepairScheduler(ClusterAccess cluster, const ControllerOptions&
       interval_changed_(loop_),
       cache_(loop_, cluster.metadata, [this] { OnNodesChanged(); }),
       outages_(options.node_down_timeout),
+      slow_nodes_(options.node_down_timeout),
       repair_slots_(options.max_repairs_per_node),
       move_slots_(options.max_moves_per_node),
-      context_{cluster, options.name, cache_, outages_, placer_},
+      context_{cluster, options.name, cache_, outages_, slow_nodes_, placer_},
       garbage_collector_(cluster, cache_, options),
       start_timer_(loop_, [this] { StartRepairs(); }) {
   tasks_.Spawn(RunSurveys());
@@ -77,6 +78,7 @@ Task<> RepairScheduler::RunSurveys() {
       const Placer previous_placer = std::exchange(placer_, Placer(cache_.GetTopology(), survey));
       placer_.InheritRefusals(previous_placer, loop_.GetTime());
       TrackOutages(survey);
+      TrackSlowNodes(survey);
       QueueWork(survey);
       garbage_collector_.Collect(survey);
     }
@@ -136,6 +138,16 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   }
 }
 
+void RepairScheduler::TrackSlowNodes(const Survey& survey) {
+  const bool was_overloaded = slow_nodes_.IsClusterOverloaded();
+  slow_nodes_.Update(loop_.GetTime(), cache_.GetTopology(), survey);
+  placer_.MarkSlowNodes(slow_nodes_.GetSlowNodeNames());
+  if (was_overloaded || !slow_nodes_.IsClusterOverloaded()) return;
+  loop_.CountEvent("controller.cluster_overloaded");
+  spdlog::warn(
+      "many nodes have replicas that are too slow for their write rate; not replacing them");
+}
+
 void RepairScheduler::UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids) {
   replacement_delays_.clear();
   for (const uint64_t store_id : down_store_ids) {
@@ -161,7 +173,8 @@ void RepairScheduler::QueueWork(const Survey& survey) {
     if (record.state == VolumeState::kActive) {
       const VolumeStatus volume = AssessVolume(record, topology, survey);
       health.AddVolume(volume);
-      const RepairPlan plan = PlanRepair(volume, topology, outages_, context_.is_rebuilding);
+      const RepairPlan plan =
+          PlanRepair(volume, topology, outages_, slow_nodes_, context_.is_rebuilding);
       if (plan.HasWork()) {
         QueueRepair(volume, plan);
       } else if (volume.health == Health::kUnavailable) {
@@ -195,8 +208,7 @@ void RepairScheduler::QueueRepair(const VolumeStatus& volume, const RepairPlan& 
   }
   if (plan.action == RepairAction::kAddLearner) {
     repair.replacement.replica_id = plan.member.replica_id;
-    repair.placement =
-        MakeReplacementRequest(layout, plan.member.replica_id, PlacementPurpose::kRepair);
+    repair.placement = MakeReplacementRequest(layout, plan.member.replica_id, plan.purpose);
   }
   Enqueue(std::move(repair));
 }

@@ -57,6 +57,7 @@ class RepairScheduler {
   Task<> RunSurveys();
   TimePoint GetNextSurveyTime(TimePoint last_start_time) const;
   void TrackOutages(const Survey& survey);
+  void TrackSlowNodes(const Survey& survey);
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
   void QueueWork(const Survey& survey);
   void QueueRepair(const VolumeStatus& volume, const RepairPlan& plan);
@@ -83,6 +84,7 @@ class RepairScheduler {
   Condition interval_changed_;
   CatalogCache cache_;
   OutageTracker outages_;
+  SlowNodeTracker slow_nodes_;
   ReplacementDelays replacement_delays_;
   Placer placer_;
   RepairSlots repair_slots_;

@@ -87,7 +87,8 @@ Task<Status> VolumeRepair::Run() {
         member.condition = MemberCondition::kStoreFailed;
       }
     }
-    RepairPlan plan = PlanRepair(volume, topology, context_.outages, context_.is_rebuilding);
+    RepairPlan plan =
+        PlanRepair(volume, topology, context_.outages, context_.slow_nodes, context_.is_rebuilding);
     if (replacement_.move_reason && IsMovable(volume, plan)) {
       plan = {.action = RepairAction::kAddLearner,
               .member = *record_.layout.FindMember(replacement_.replica_id)};
@@ -153,7 +154,8 @@ void VolumeRepair::UpdateWriter(bool needs_writer) {
 Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume) {
   if (plan.action == RepairAction::kNone) co_return Status{};
   if (plan.action == RepairAction::kAdoptLayout) co_return co_await AdoptLayout(plan.member);
-  if (plan.action == RepairAction::kAddLearner) co_return co_await AddLearner(plan.member, volume);
+  if (plan.action == RepairAction::kAddLearner)
+    co_return co_await AddLearner(plan.member, plan.purpose, volume);
   if (plan.action == RepairAction::kSendLayout) co_return co_await ResendLayout(plan.members);
   const Status changed = co_await ChangeMembers(std::move(plan.members), record_.move);
   if (!changed) co_return changed;
@@ -177,12 +179,12 @@ Task<Status> VolumeRepair::ResendLayout(std::vector<Member> members) {
   co_return GetFirstError(results);
 }
 
-Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id, bool may_reuse_blocks) {
+Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id, PlacementPurpose purpose,
+                                          bool may_reuse_blocks) {
   if (replacement_.learner && replacement_.replica_id == replaced_replica_id) {
     return *replacement_.learner;
   }
-  PlacementRequest request =
-      MakeReplacementRequest(record_.layout, replaced_replica_id, PlacementPurpose::kRepair);
+  PlacementRequest request = MakeReplacementRequest(record_.layout, replaced_replica_id, purpose);
   request.get_node_activity = [this](const std::string& name) -> uint32_t {
     return claim_.CanAddNode(name) ? 0 : 1;
   };
@@ -204,11 +206,12 @@ Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id, bool may
   return learners->front();
 }
 
-Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volume) {
+Task<Status> VolumeRepair::AddLearner(Member replaced, PlacementPurpose purpose,
+                                      const VolumeStatus& volume) {
   const MemberStatus& status = *std::ranges::find(volume.members, replaced, &MemberStatus::member);
   const std::string reason = DescribeMember(status);
   const bool may_reuse_blocks = MayReuseBlocks(volume, status);
-  Result<Member> placed = PlaceLearner(replaced.replica_id, may_reuse_blocks);
+  Result<Member> placed = PlaceLearner(replaced.replica_id, purpose, may_reuse_blocks);
   if (!placed) {
     co_return MakeError(placed.error().code, "{}, and no store can replace it: {}", reason,
                         placed.error().message);
@@ -219,7 +222,7 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, const VolumeStatus& volum
   std::optional<ReplicaMove> move;
   const StoreLocation* location = context_.cache.GetTopology().FindStore(replaced.store.store_id);
   if (!IsLost(status) &&
-      (CanVote(status) || (location != nullptr && location->node_mode.is_draining))) {
+      (replacement_.move_reason || (location != nullptr && location->node_mode.is_draining))) {
     move = {replaced.replica_id, replacement_.move_reason.value_or(MoveReason::kDrain)};
   }
 

@@ -21,6 +21,7 @@ struct RepairContext {
   std::string controller_name;
   CatalogCache& cache;
   const OutageTracker& outages;
+  const SlowNodeTracker& slow_nodes;
   Placer& placer;
   bool is_rebuilding = false;  // As of the last survey, a lost replica is being replaced.
 };
@@ -52,8 +53,9 @@ class VolumeRepair {
   void UpdateWriter(bool needs_writer);
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
   Task<Status> ResendLayout(std::vector<Member> members);
-  Result<Member> PlaceLearner(uint64_t replaced_replica_id, bool may_reuse_blocks);
-  Task<Status> AddLearner(Member replaced, const VolumeStatus& volume);
+  Result<Member> PlaceLearner(uint64_t replaced_replica_id, PlacementPurpose purpose,
+                              bool may_reuse_blocks);
+  Task<Status> AddLearner(Member replaced, PlacementPurpose purpose, const VolumeStatus& volume);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
   // `move` is recorded if there is a fourth member.
   Task<Status> ChangeMembers(std::vector<Member> members, std::optional<ReplicaMove> move);

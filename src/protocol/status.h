@@ -83,13 +83,15 @@ struct ReplicaStatus {
   uint64_t resync_blocks_per_second = 0;  // The mean of the current attempt.
   uint64_t damaged_block_count = 0;       // Known checksum failures that are not yet repaired.
   uint64_t repaired_block_count = 0;
+  // For how long it has repeatedly failed to catch up with its writer. 0 unless it is too slow.
+  uint64_t overrun_duration_ms = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.volume_id, self.state, self.generation, self.committed_generation,
           self.promised_epoch, self.last_position, self.commit_seq, self.owner_session_id,
           self.has_client_owner, self.owner_name, self.resync_total_blocks,
           self.resync_remaining_blocks, self.resync_blocks_per_second, self.damaged_block_count,
-          self.repaired_block_count);
+          self.repaired_block_count, self.overrun_duration_ms);
   }
 };
 

@@ -40,7 +40,7 @@ Status AppendQueue::Push(LogEntry&& entry) {
 bool AppendQueue::TryAppend(const LogEntry& entry) {
   if (core_.is_resetting || !core_.log.TryAdmit(entry)) return false;
   core_.log.Append(entry);
-  if (entry.position.seq <= known_commit_seq_) ApplyCommit();
+  if (entry.position.seq <= core_.known_commit_seq) ApplyCommit();
   return true;
 }
 
@@ -54,13 +54,13 @@ void AppendQueue::AppendAdmittedEntries() {
 }
 
 void AppendQueue::Commit(uint64_t seq) {
-  if (seq <= known_commit_seq_) return;
-  known_commit_seq_ = seq;
+  if (seq <= core_.known_commit_seq) return;
+  core_.known_commit_seq = seq;
   ApplyCommit();
 }
 
 void AppendQueue::ApplyCommit() {
-  const uint64_t seq = std::min(known_commit_seq_, core_.log.GetLastPosition().seq);
+  const uint64_t seq = std::min(core_.known_commit_seq, core_.log.GetLastPosition().seq);
   if (seq > core_.log.GetCommitSeq()) core_.log.Commit(seq);
 }
 

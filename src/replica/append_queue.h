@@ -20,7 +20,6 @@ class AppendQueue {
   LogPosition GetLastPosition() const;
   uint64_t GetQueuedCost() const { return queued_cost_; }
   bool IsEmpty() const { return entries_.empty(); }
-  uint64_t GetKnownCommitSeq() const { return known_commit_seq_; }
 
   // Ignores an entry that it already has. An error means that the sender broke the protocol.
   Status Push(LogEntry&& entry);
@@ -36,7 +35,6 @@ class AppendQueue {
   const uint64_t writer_epoch_;
   std::deque<LogEntry> entries_;
   uint64_t queued_cost_ = 0;
-  uint64_t known_commit_seq_ = 0;
 };
 
 }  // namespace walbd

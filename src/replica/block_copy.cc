@@ -16,6 +16,7 @@ constexpr uint64_t kBatchBlocks = 128;
 constexpr size_t kMaxPendingBatches = 64;
 constexpr uint64_t kMaxScannedBlocks = 16384;  // For one batch, including the skipped ones.
 constexpr Duration kCursorSaveInterval = 100ms;
+constexpr Duration kMaxBatchDelay = 10s;
 
 }  // namespace
 
@@ -100,6 +101,7 @@ Task<Status> BlockCopy::CopyBlocks() {
       pending.pop_front();
       continue;
     }
+    if (core_.overruns.IsTooSlow(core_.loop.GetTime())) co_await WaitForCommittedEntries();
     PendingBatch& batch = pending.emplace_back();
     std::vector<BlockRange> ranges;
     uint64_t block_count = 0;
@@ -115,6 +117,15 @@ Task<Status> BlockCopy::CopyBlocks() {
     batches.Spawn(CopyBatch(std::move(ranges), std::move(permit), batch.result.MakeCallback()));
   }
   co_return Status();
+}
+
+// Gives the log priority over the copy: a log that falls too far behind restarts the resync, which
+// discards the copy's progress. The seq is fixed, so a constant lag only slows the copy down.
+Task<> BlockCopy::WaitForCommittedEntries() {
+  auto has_entries = [this, seq = core_.known_commit_seq] {
+    return core_.log.GetLastPosition().seq >= std::min(seq, core_.known_commit_seq);
+  };
+  co_await core_.WaitUntil(has_entries, kMaxBatchDelay);
 }
 
 Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit /*permit*/,

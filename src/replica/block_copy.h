@@ -39,6 +39,7 @@ class BlockCopy {
  private:
   Task<Status> ListBlocks();
   Task<Status> CopyBlocks();
+  Task<> WaitForCommittedEntries();
   Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
                    Callback<Status> done);
   // Returns the blocks of `ranges` whose hashes differ between this replica and the source.

@@ -49,7 +49,7 @@ void Follower::OnMark(const MarkRequest& request) {
 bool Follower::IsCurrent() const {
   const LogPosition last_position = queue_.GetLastPosition();
   return last_position.epoch == core_.metadata.promised_epoch &&
-         (is_streaming_ || last_position.seq >= queue_.GetKnownCommitSeq());
+         (is_streaming_ || last_position.seq >= core_.known_commit_seq);
 }
 
 void Follower::SendProgress() {

@@ -15,7 +15,10 @@ class Follower {
  public:
   Follower(ReplicaCore& core, Resyncer& resyncer, ReplyAddress writer,
            const FollowRequest& request);
-  ~Follower() { core_.last_resent_seq.reset(); }
+  ~Follower() {
+    core_.last_resent_seq.reset();
+    core_.known_commit_seq = 0;
+  }
 
   void OnAppend(AppendRequest& request);
   void OnCatchUp(CatchUpRequest& request);

@@ -13,6 +13,7 @@ constexpr Duration kRetryDelay = 10ms;
 }  // namespace
 
 void Replayer::CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replica_ids) {
+  core_.overruns.RecordLag(core_.loop.GetTime());
   through_seq_ = through_seq;
   source_replica_ids_ = std::move(source_replica_ids);
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Replay());
@@ -20,6 +21,8 @@ void Replayer::CatchUp(uint64_t through_seq, std::vector<uint64_t> source_replic
 
 Task<> Replayer::Replay() {
   fetch_timeout_.Reset();
+  was_throttled_ = !queue_.IsEmpty();
+  lag_sample_ = SampleLag();
   Backoff retry_delay(kRetryDelay, kFetchTimeout);
   while (queue_.GetLastPosition().seq < through_seq_) {
     if (core_.is_resetting || queue_.GetQueuedCost() > kMaxReadBlocks) {
@@ -28,11 +31,29 @@ Task<> Replayer::Replay() {
     }
     const bool has_advanced = co_await FetchFromAnySource();
     if (has_advanced) {
+      CheckLagGrowth();
       retry_delay.Reset();
       continue;
     }
     co_await Sleep(core_.loop, retry_delay.TakeDelay());
   }
+}
+
+Replayer::LagSample Replayer::SampleLag() const {
+  return {core_.loop.GetTime(),
+          core_.known_commit_seq - std::min(core_.known_commit_seq, queue_.GetLastPosition().seq)};
+}
+
+void Replayer::CheckLagGrowth() {
+  const LagSample sample = SampleLag();
+  if (sample.time - lag_sample_.time < kLagSamplePeriod) return;
+  if (sample.entry_count > lag_sample_.entry_count) RecordOverrun();
+  lag_sample_ = sample;
+}
+
+void Replayer::RecordOverrun() {
+  core_.loop.CountEvent("replica.overrun");
+  core_.overruns.RecordOverrun(core_.loop.GetTime());
 }
 
 Task<Result<FetchEntriesReply>> Replayer::Fetch(uint64_t source_id, Duration timeout) {
@@ -82,6 +103,12 @@ Task<bool> Replayer::StartResync(uint64_t source_id) {
   if (!offer || !IsValidResyncOffer(*offer) || !queue_.IsEmpty()) co_return false;
   if (!core_.IsResyncing()) resync_interval_.Reset();
   next_resync_time_ = core_.loop.GetTime() + resync_interval_.TakeDelay();
+  // The first resync of an epoch or connection may be the result of an outage. If the previous one
+  // ended and the store was not throttled, the bottleneck is the path from the writer.
+  if (std::exchange(has_started_resync_, true) && (core_.IsResyncing() || was_throttled_)) {
+    RecordOverrun();
+  }
+  lag_sample_ = SampleLag();
   resyncer_.Start(offer->commit_seq, std::move(offer->epochs), source_id);
   co_return true;
 }

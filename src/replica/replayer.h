@@ -28,8 +28,18 @@ class Replayer {
   // A replica that cannot keep up with the log would otherwise restart its resync continuously.
   static constexpr Duration kMinResyncInterval = 250ms;
   static constexpr Duration kMaxResyncInterval = 8s;
+  // A replay whose lag grows over this period counts as an overrun.
+  static constexpr Duration kLagSamplePeriod = 10s;
+
+  struct LagSample {
+    TimePoint time;
+    uint64_t entry_count = 0;
+  };
 
   Task<> Replay();
+  LagSample SampleLag() const;
+  void CheckLagGrowth();
+  void RecordOverrun();
   // Asks for the entries after the last one in the queue.
   Task<Result<FetchEntriesReply>> Fetch(uint64_t source_id, Duration timeout);
   // These return whether the replica got further.
@@ -46,6 +56,9 @@ class Replayer {
   std::vector<uint64_t> source_replica_ids_;
   uint64_t working_source_id_ = 0;  // Supplied the last entries.
   Backoff fetch_timeout_{kFetchTimeout, kMaxFetchTimeout};
+  LagSample lag_sample_;
+  bool was_throttled_ = false;  // Entries awaited admission when the replay began.
+  bool has_started_resync_ = false;
   TimePoint next_resync_time_;
   Backoff resync_interval_{kMinResyncInterval, kMaxResyncInterval};
   TaskGroup tasks_;

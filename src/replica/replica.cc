@@ -49,7 +49,9 @@ ReplicaStatus Replica::GetStatus() const {
       .resync_remaining_blocks = resyncer_.GetProgress().remaining_blocks,
       .resync_blocks_per_second = resyncer_.GetProgress().GetBlocksPerSecond(core_.loop.GetTime()),
       .damaged_block_count = repairer_.CountDamagedBlocks(),
-      .repaired_block_count = repairer_.GetRepairedBlockCount()};
+      .repaired_block_count = repairer_.GetRepairedBlockCount(),
+      .overrun_duration_ms =
+          static_cast<uint64_t>(core_.overruns.GetDuration(core_.loop.GetTime()) / 1ms)};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {

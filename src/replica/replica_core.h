@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "replica/overrun_history.h"
 #include "replica/replica_metadata.h"
 #include "replica/store_context.h"
 #include "store/replica_log.h"
@@ -46,6 +47,9 @@ struct ReplicaCore {
   std::optional<LogPosition> resync_base;
   // That of the FollowRequest, while the replica follows a writer.
   std::optional<uint64_t> last_resent_seq;
+  // The highest commit mark received while following a writer, otherwise 0. The log may be shorter.
+  uint64_t known_commit_seq = 0;
+  OverrunHistory overruns;
   // A resync is about to restart the log. Nothing is appended meanwhile.
   bool is_resetting = false;
   // Notified when the log advances or the state above changes.

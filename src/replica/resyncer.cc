@@ -21,6 +21,7 @@ Resyncer::Resyncer(ReplicaCore& core, Repairer& repairer,
                    std::move_only_function<void()> on_transition)
     : core_(core), repairer_(repairer), on_transition_(std::move(on_transition)) {
   if (!core_.IsResyncing()) return;
+  core_.overruns.RecordResyncStart(core_.loop.GetTime());
   if (GetRecord().cursor_block > 0) core_.loop.CountEvent("replica.resync_resumed");
   tasks_.Spawn(Complete(0));
 }
@@ -37,6 +38,7 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
                                             : "replica.resync_started");
   spdlog::info("volume {}: replica {:016x} cannot replay from seq {} and resyncs from seq {}",
                core_.metadata.layout.name, core_.GetReplicaId(), last_position.seq, start_seq);
+  core_.overruns.RecordResyncStart(core_.loop.GetTime());
   tasks_.CancelAll();
   repairer_.Suspend();
   core_.log.Commit(last_position.seq);
@@ -127,6 +129,7 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   core_.SaveMetadata();
   co_await core_.WaitUntilDurable();
   core_.resync_base.reset();
+  core_.overruns.RecordResyncEnd(core_.loop.GetTime());
   core_.loop.CountEvent("replica.resync_ended");
   spdlog::info("volume {}: replica {:016x} finished its resync of {} blocks",
                core_.metadata.layout.name, core_.GetReplicaId(), progress_.total_blocks);

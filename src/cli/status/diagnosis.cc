@@ -30,6 +30,7 @@ enum class ProblemKind : uint8_t {
   kReplaced,
   kUnreachable,
   kInMaintenance,
+  kTooSlow,
   kDamaged,
   kResyncing,
   kBehind,
@@ -44,7 +45,7 @@ constexpr std::string_view kReplacement =
     "The controller replaces them, which needs space on a node without a replica of the volume.";
 
 // Indexed by ProblemKind.
-constexpr std::array<ProblemText, 14> kProblemTexts{{
+constexpr std::array<ProblemText, 15> kProblemTexts{{
     {"Volumes that have lost two replicas",
      "Restart the node of a failed store, or restore a disk. If neither helps, run `walbd volume "
      "force-recover NAME`, which can lose writes."},
@@ -62,6 +63,9 @@ constexpr std::array<ProblemText, 14> kProblemTexts{{
     {"Unreachable replicas", "They catch up when the node returns."},
     {"Replicas stopped for maintenance",
      "They catch up when the node returns, and are not replaced."},
+    {"Replicas that are too slow for the write rate",
+     "Check the node's disk and network, or limit the volumes' rate. They are replaced after "
+     "node_down_timeout_seconds if another node can take them and few nodes are affected."},
     {"Replicas with damaged blocks", "The blocks are being fetched from other replicas."},
     {"Resyncing replicas", "They are copying blocks from their peers."},
     {"Lagging replicas", "They are replaying the entries that they missed."},
@@ -152,6 +156,9 @@ class Diagnoser {
   }
 
   std::optional<ProblemKind> ClassifyMember(const MemberStatus& member) const {
+    if (IsTooSlow(member) && member.condition != MemberCondition::kCurrent) {
+      return ProblemKind::kTooSlow;
+    }
     switch (member.condition) {
       case MemberCondition::kCurrent:
         if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;

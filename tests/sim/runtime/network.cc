@@ -131,6 +131,8 @@ void Network::NotifyHealWaiters() {
 
 uint64_t Network::GetBandwidth(const std::string& first_host,
                                const std::string& second_host) const {
+  const auto path = path_bandwidths_.find(std::minmax(first_host, second_host));
+  if (path != path_bandwidths_.end()) return path->second;
   auto entry = bandwidths_.find(first_host);
   if (entry == bandwidths_.end()) entry = bandwidths_.find(second_host);
   return entry != bandwidths_.end() ? entry->second : options_.bytes_per_second;

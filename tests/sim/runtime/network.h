@@ -43,6 +43,11 @@ class Network {
   void SetBandwidth(const std::string& host, uint64_t bytes_per_second) {
     bandwidths_[host] = bytes_per_second;
   }
+  // Replaces both for the connections between two hosts.
+  void SetPathBandwidth(const std::string& first_host, const std::string& second_host,
+                        uint64_t bytes_per_second) {
+    path_bandwidths_[std::minmax(first_host, second_host)] = bytes_per_second;
+  }
   // Also limits the total rate of all connections to `host`, whose segments then share one queue.
   void SetIngressBandwidth(const std::string& host, uint64_t bytes_per_second) {
     ingress_links_[host].bytes_per_second = bytes_per_second;
@@ -100,6 +105,7 @@ class Network {
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;
   std::map<std::string, uint64_t> bandwidths_;
+  std::map<std::pair<std::string, std::string>, uint64_t> path_bandwidths_;
   std::map<std::string, IngressLink> ingress_links_;
   std::vector<Callback<>> heal_waiters_;
 };

@@ -73,6 +73,15 @@ TEST(DiagnosisTest, UnreachableNodeSaysWhenItsReplacementStarts) {
   EXPECT_THAT(get_action(), HasSubstr("timeout has passed"));
 }
 
+TEST(DiagnosisTest, ReplicaThatIsTooSlowIsNotListedAsResyncing) {
+  ClusterStatus cluster;
+  AddVolume(cluster, "slow", MemberCondition::kResyncing).members[0].replica =
+      ReplicaStatus{.overrun_duration_ms = 1};
+  EXPECT_THAT(
+      DiagnoseCluster(cluster).problems,
+      ElementsAre(HasDescription("Replicas that are too slow for the write rate: 1 (on slow)")));
+}
+
 TEST(DiagnosisTest, DrainIsProgressAndNoProblem) {
   ClusterStatus cluster = {.nodes = {{.name = "old", .mode = {.is_draining = true}}}};
   AddVolume(cluster, "old", MemberCondition::kCurrent);

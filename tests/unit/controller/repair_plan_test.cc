@@ -13,7 +13,8 @@ constexpr Duration kTimeout = 600s;
 constexpr std::string_view kRoleLetters = "VLOJ";  // In the order of MemberRole.
 
 // `members` has one word per member: its role (Voter, Learner, Outgoing, Joining), its node, and
-// its state (current, behind, resyncing, suspect, missing, unreachable, timed out).
+// its state (current, behind, resyncing, suspect, missing, unreachable, timed out, overrun for
+// longer than the timeout).
 struct PlanCase {
   const char* name;
   const char* members;
@@ -37,8 +38,19 @@ class PlanBuilder {
     OutageTracker outages(kTimeout);
     outages.Update(TimePoint(), timed_out_store_ids, 1, 10);
     outages.Update(TimePoint(kTimeout), timed_out_store_ids, 1, 10);
-    return PlanRepair(AssessVolume(record, topology, survey), topology, outages,
+    SlowNodeTracker slow_nodes(kTimeout);
+    slow_nodes.Update(TimePoint(), topology, survey);
+    return PlanRepair(AssessVolume(record, topology, survey), topology, outages, slow_nodes,
                       is_cluster_rebuilding);
+  }
+
+  // Adds a node with a replica of another volume.
+  NodeRecord& AddNode(Duration overrun_duration = {}) {
+    const StoreAddress store{nodes.size() + 1, std::to_string(nodes.size())};
+    survey.replies[store.store_id]->replicas.emplace_back().overrun_duration_ms =
+        overrun_duration / 1ms;
+    nodes.push_back({{.name = store.address, .stores = {{store}}}, true});
+    return nodes.back().record;
   }
 
   ReplicaStatus& GetReplica(uint64_t store_id) { return survey.replies.at(store_id)->replicas[0]; }
@@ -67,7 +79,8 @@ class PlanBuilder {
                                                   .committed_generation = is_committed ? 5U : 4U,
                                                   .last_position = {1, seq},
                                                   .commit_seq = seq});
-    if (state == 'r') replica.state = ReplicaState::kResyncing;
+    if (state == 'o') replica.overrun_duration_ms = (kTimeout / 1ms) + 1;
+    if (state == 'r' || state == 'o') replica.state = ReplicaState::kResyncing;
     if (state == 's') replica.state = ReplicaState::kSuspect;
   }
 };
@@ -149,6 +162,74 @@ TEST_P(MovePlanTableTest, ChoosesTheExpectedStep) {
 
 INSTANTIATE_TEST_SUITE_P(Cases, MovePlanTableTest, testing::ValuesIn(kMoveCases),
                          [](const auto& parameter) { return parameter.param.name; });
+
+// One more node is available.
+constexpr auto kSlowReplicaCases = std::to_array<PlanCase>({
+    {"VoterTooSlow", "V0c V1c V2o", true, kAddLearner, "", true},
+    {"VoterResyncing", "V0c V1c V2r", true, kNone, "", true},
+    {"PeerDown", "V0c V1u V2o", true, kNone, "", true},
+    {"Copying", "V0c V1c V2o L3r", true, kNone, "", true},
+    {"Copied", "V0c V1c V2o L3c", true, kEnterJoint, "V0 V1 O2 J3 ", true},
+    {"PeerLost", "V0c V1s V2o L3c", true, kEnterJoint, "V0 O1 V2 J3 ", true},
+    {"JointCommitted", "V0c V1c O2o J3c", true, kLeaveJoint, "V0 V1 V3 ", true},
+    {"LearnerTooSlow", "V0c V1c V2s L3o", true, kDropLearner, "V0 V1 V2 ", true},
+});
+
+class SlowReplicaPlanTableTest : public testing::TestWithParam<PlanCase> {};
+
+TEST_P(SlowReplicaPlanTableTest, ChoosesTheExpectedStep) {
+  PlanBuilder builder(GetParam().members, GetParam().is_committed);
+  builder.AddNode();
+  ExpectPlan(builder.Plan(), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, SlowReplicaPlanTableTest, testing::ValuesIn(kSlowReplicaCases),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+TEST(RepairPlan, SlowVoterStaysWithoutAnEligibleNode) {
+  PlanBuilder builder("V0c V1c V2o", true);
+  builder.AddNode(2 * kTimeout);
+  builder.AddNode().mode.is_draining = true;
+  builder.AddNode().mode.is_in_maintenance = true;
+  EXPECT_EQ(builder.Plan().action, kNone);
+  builder.AddNode();
+  EXPECT_EQ(builder.Plan().action, kAddLearner);
+  EXPECT_EQ(builder.Plan().purpose, PlacementPurpose::kAutomaticMove);
+}
+
+TEST(RepairPlan, SlowVoterStaysWhileManyNodesAreTooSlow) {
+  PlanBuilder builder("V0c V1c V2o", true);
+  builder.AddNode();
+  builder.AddNode(1s);
+  EXPECT_EQ(builder.Plan().action, kAddLearner);
+  builder.AddNode(1s);
+  EXPECT_EQ(builder.Plan().action, kNone);
+}
+
+TEST(RepairPlan, SlowVoterWaitsForTheTimeoutUnlessItsNodeIsDraining) {
+  PlanBuilder builder("V0c V1c V2r", true);
+  builder.AddNode();
+  builder.GetReplica(3).overrun_duration_ms = 1'000;
+  EXPECT_EQ(builder.Plan().action, kNone);
+  builder.nodes[2].record.mode.is_draining = true;
+  EXPECT_EQ(builder.Plan().action, kAddLearner);
+  builder.nodes[2].record.mode.is_in_maintenance = true;
+  EXPECT_EQ(builder.Plan().action, kNone);
+}
+
+TEST(SlowNodeTracker, SlowNodesAndOverloadExpireAfterTheLastReport) {
+  PlanBuilder builder("V0o V1o V2o", true);
+  const Topology topology(builder.nodes);
+  SlowNodeTracker tracker(kTimeout);
+  tracker.Update(TimePoint(), topology, builder.survey);
+  tracker.Update(TimePoint(1s), topology, Survey());
+  EXPECT_TRUE(tracker.IsClusterOverloaded());
+  tracker.Update(TimePoint(SlowNodeTracker::kOverloadRetention), topology, Survey());
+  EXPECT_FALSE(tracker.IsClusterOverloaded());
+  EXPECT_EQ(tracker.GetSlowNodeNames().size(), 3);
+  tracker.Update(TimePoint(SlowNodeTracker::kRetention), topology, Survey());
+  EXPECT_TRUE(tracker.GetSlowNodeNames().empty());
+}
 
 TEST(RepairPlan, MoveIsAbandonedWhenItsReasonIsGoneOrARebuildNeedsTheBandwidth) {
   PlanBuilder builder("V0c V1c V2c L3r", true);
