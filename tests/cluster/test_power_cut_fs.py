@@ -66,7 +66,13 @@ def test_s12_power_cut_during_recovery_from_process_crash(cluster, disks, volume
 
 @pytest.mark.cluster_options(journal_size=SMALL_JOURNAL_SIZE)
 def test_p5_s3_journal_fills_behind_stalled_checkpoint(cluster, disks, volume, create_volume):
+    def is_detached():
+        log = cluster.read_log("gateway0")
+        return log.rfind("volume idle: detached") >= log.rfind("volume idle: attached")
+
     def is_attach_blocked():
+        # A session outlives its client while a replica lags. Reusing it would append no record.
+        cluster.wait_until(is_detached, "the idle volume is detached", 0.005)
         command = ["timeout", BLOCKED_SECONDS, "nbdinfo", "--size", idle_volume.get_uri()]
         return run_command(*command, check=False).returncode != 0
 
