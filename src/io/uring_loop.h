@@ -109,6 +109,7 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<Stream> Connect(const std::string& address) override;
 
  private:
+  friend class ThreadedTmpfsDevice;
   UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event);
 
   void RunIteration();
