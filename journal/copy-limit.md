@@ -52,6 +52,24 @@ all three replicas on one machine, its memory bandwidth is below the target of 2
 Writing large requests straight to the block region would save three of the 14 copies. It was not built,
 because replay, truncation and the repair of torn blocks all rely on every write being in the journal.
 
+## A thread for the copies
+
+A disk copies by DMA, beside the store's thread. io_uring's workers had gained nothing as a substitute, so
+commit 27def42 tries one dedicated thread with batched hand-offs. One is enough: writes to a tmpfs file hold its
+inode lock. Two alternating runs of 2 s on a slower VM, with the rate per server core in parentheses:
+
+| Variant | 4 KiB, thousands of writes/s | 200 volumes at depth 1, thousands | 1 MiB sequential, MiB/s |
+|---|--:|--:|--:|
+| The store's thread (kept) | 105, 111 (25, 28) | 65, 68 (12, 11) | 706, 600 (160, 139) |
+| A second thread | 126, 132 (20, 21) | 94, 92 (12, 11) | 926, 978 (123, 131) |
+| The same, and the store sleeps 50 µs instead of polling | 131, 111 (24, 20) | 92, 85 (12, 11) | 1,045, 950 (136, 125) |
+
+A first version gave journal writes strict priority, and 152,000 to 175,000 writes/s. That was not a steady
+state: the flusher starved, and the journals filled to 60% within the run.
+
+So these copies are what limits one store in the last two columns, by about 40%. A second store on the node
+gains as much with no new code, and a disk would not use the thread. It is not kept.
+
 ## Reads per core
 
 Less polling does not help either. With four stores a node:
@@ -68,5 +86,5 @@ small batches or pays for a wake-up per batch. The same code passes 100,000 per 
 
 ## Decision
 
-None of the variants is kept. The mapping is the only one with a gain, and a disk would get none of it.
-It also turns a full tmpfs into SIGBUS, and counts the whole file in the process's resident memory.
+None of the variants is kept. Only the mapping and the second thread gain, and a disk would get none of that.
+The mapping also turns a full tmpfs into SIGBUS, and counts the whole file in the process's resident memory.

@@ -59,14 +59,41 @@ slots and reuses its read buffers. At 20 TiB those together took it from 3.2 s t
 Prefetching the updates in log order still cost about 3 s on the loaded machine. The earlier 7 to 13 s were mostly
 the hypervisor's page faults, and a long checkpoint log that the benchmark's own fill had left.
 
-Three restarts each with 1.1 GiB of journal on ext4. Neither variant is adopted: with the first, the `restart`
-row still gave 1.52 and 1.44.
+Three restarts each with 1.1 GiB of journal on ext4. With the first, the `restart` row still gave 1.52 and
+1.44.
 
 | Variant | Seconds |
 |---|--:|
 | 16 MiB of reads in flight | 0.82, 0.81, 0.79 |
 | 64 MiB | 0.73, 0.65, 0.71 |
 | 16 MiB, with io_uring workers taking the page faults | 0.78, 0.75, 0.71 |
+
+The time did not follow the disk's speed, because the store's thread needed 0.6 s of CPU time. In a profile:
+
+| Cost | Seconds | Change | Seconds after |
+|---|--:|---|--:|
+| Checksums of data that is in no cache | 0.25 | Prefetch the next entry's block | 0.09 |
+| `DirtyMap::Add` | 0.11 | Its prefetch had compiled to an empty function, because g++ 12 deletes a call that only prefetches. It is now inlined, and repeated just before a commit. | 0.05 |
+| Clearing and pinning fresh pages (all system time) | 0.22 | Reads of one huge page, on io_uring's workers | 0.09 |
+
+On a loop device in memory, whose read took 0.41 to 0.47 s, the medians of five alternating restarts were 0.58 s
+before, 0.56 s with the two prefetches, and 0.50 s with all three. 64 MiB in flight then added nothing. About
+0.07 s of that is the start of two processes.
+
+## A flusher that fell behind its own thread
+
+After [smaller flush portions](iteration-order.md), peak node memory in `write` rose from 96 to 242 MiB. A
+round's other passes (planning, sorting, checksums and retiring) took about as many iterations as its writes, and
+the sum barely kept up. One run of 4 s each on a slower VM:
+
+| Units of work in a step, per appended block | Largest backlog at the end, MiB | Peak memory, MiB |
+|--:|--:|--:|
+| 8 | 135 | 174 |
+| 8, with the earlier portions | 4 | 91 |
+| 32 (chosen) | 7 | 105 |
+
+The rates differed by less than the noise. Prefetching a flushed block's data or its `Buffer` only moved the
+cache misses.
 
 ## Peak memory on a disk
 

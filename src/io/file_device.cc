@@ -16,7 +16,6 @@
 #include "base/units.h"
 #include "io/ring_device.h"
 #include "io/system_error.h"
-#include "io/threaded_tmpfs_device.h"
 #include "io/tmpfs_device.h"
 
 namespace walbd {
@@ -122,7 +121,6 @@ Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::strin
 
   // The nodes of block devices are on a tmpfs too. Before Linux 6.6, tmpfs refuses O_DIRECT.
   if (S_ISREG(status.st_mode) && file_system.f_type == TMPFS_MAGIC) {
-    if (getenv("X_THREAD")) return std::make_unique<ThreadedTmpfsDevice>(loop, std::move(file));
     return std::make_unique<TmpfsDevice>(loop, std::move(file));
   }
   if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {

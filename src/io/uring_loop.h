@@ -109,7 +109,6 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<Stream> Connect(const std::string& address) override;
 
  private:
-  friend class ThreadedTmpfsDevice;
   UringLoop(FileDescriptor epoll, FileDescriptor wakeup_event);
 
   void RunIteration();

@@ -22,7 +22,7 @@ class DiskStore final : public Store {
   DiskStore(EventLoop& loop, std::unique_ptr<Device> device, const Superblock& superblock,
             const StoreOptions& options)
       : core_(loop, std::move(device), superblock, [this] { OnDurable(); }),
-        flusher_(core_, getenv("X_THREAD") ? 1024 : options.flusher_count) {
+        flusher_(core_, options.flusher_count) {
     core_.overcommit_ratio = options.overcommit_ratio;
   }
 
