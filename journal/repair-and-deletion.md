@@ -38,6 +38,14 @@ replicas. The request carries the record's generation, so a store refuses a cont
 cache. A member that knows a newer generation than etcd does proves a restored backup, and the
 record is rewritten from it.
 
+That proof needs the member to answer. The controller used to revert a joint layout, drop a learner and update
+an address without a quorum, because each is safe from a current record. From a restored one it is not: if A, B
+and D had left the joint layout and only C answered, the revert made {A, B, C} with the same generation, and
+A with D and B with C were disjoint quorums. Every change now waits for a quorum, and a replica refuses its
+own generation with other members. The cost is that a volume stays unavailable if the joining member and one
+other fail during a joint layout. Reverting had kept it available. The fault was found by
+reading; the tests cover the two rules, and not the whole sequence.
+
 ## Outages
 
 A node counts as down when its store does not answer, not when its lease ends, so a partition from

@@ -165,6 +165,17 @@ bool IsTooSlow(const MemberStatus& member) {
   return CanVote(member) && member.replica && member.replica->overrun_duration_ms > 0;
 }
 
+bool IsFallingBehind(const MemberStatus& member) {
+  return IsTooSlow(member) && member.condition != MemberCondition::kCurrent;
+}
+
+const MemberStatus* FindMemberAheadOfRecord(const VolumeStatus& volume) {
+  const auto ahead = std::ranges::find_if(volume.members, [&](const MemberStatus& member) {
+    return member.replica && member.replica->generation > volume.record.layout.generation;
+  });
+  return ahead == volume.members.end() ? nullptr : &*ahead;
+}
+
 bool AreVotersServing(const VolumeStatus& volume) {
   return std::ranges::all_of(volume.members, [](const MemberStatus& member) {
     return member.member.role == MemberRole::kLearner || CanServe(member);

@@ -25,6 +25,11 @@ bool IsUnreachable(const MemberStatus& member);
 bool IsLost(const MemberStatus& member);
 // It repeatedly fails to catch up with its writer, although it may be current at the moment.
 bool IsTooSlow(const MemberStatus& member);
+// It is too slow and not current.
+bool IsFallingBehind(const MemberStatus& member);
+
+// Returns a member whose layout is newer than the record's, or null.
+const MemberStatus* FindMemberAheadOfRecord(const VolumeStatus& volume);
 
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);

@@ -10,12 +10,11 @@ constexpr Backoff kInspectionBackoff(10ms, 500ms);
 
 Status CheckRecordIsCurrent(const VolumeStatus& volume) {
   const VolumeLayout& layout = volume.record.layout;
-  for (const MemberStatus& member : volume.members) {
-    if (!member.replica || member.replica->generation <= layout.generation) continue;
+  if (const MemberStatus* ahead = FindMemberAheadOfRecord(volume)) {
     return MakeError(ErrorCode::kConflict,
                      "cannot change volume {} until a controller has updated its record: etcd has "
                      "layout generation {}, and the replica on {} has {}",
-                     layout.name, layout.generation, member.node_name, member.replica->generation);
+                     layout.name, layout.generation, ahead->node_name, ahead->replica->generation);
   }
   if (HasQuorum(volume, CanVote)) return {};
   return MakeError(ErrorCode::kUnavailable, "cannot change volume {}: {}", layout.name,

@@ -56,10 +56,10 @@ bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
                                                      : cluster.outages.HasTimedOut(store_id);
 }
 
-// Whether `member` is too slow, and another node may do better.
+// Whether `member` is too slow, its copy is not needed, and another node may do better.
 bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
                      const ClusterState& cluster) {
-  if (!IsTooSlow(member) || member.condition == MemberCondition::kCurrent) return false;
+  if (!IsFallingBehind(member) || volume.current_replica_count < kReplicaCount - 1) return false;
   const SlowNodeTracker& slow_nodes = cluster.slow_nodes;
   const NodeMode mode = cluster.GetNodeMode(member);
   if (mode.is_in_maintenance || !slow_nodes.HasSpareNode(volume)) return false;
@@ -143,7 +143,6 @@ RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learn
 }
 
 RepairPlan PlanSlowVoterReplacement(const VolumeStatus& volume, const ClusterState& cluster) {
-  if (volume.current_replica_count != kReplicaCount - 1) return {};
   const MemberStatus* slow = FindMember(
       volume, [&](const MemberStatus& member) { return NeedsFasterNode(volume, member, cluster); });
   if (slow == nullptr) return {};
@@ -183,19 +182,24 @@ RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topolog
   return plan;
 }
 
+// After a restore of etcd, the members that do not answer may have committed a later layout.
+// Another successor of the record could then have a disjoint quorum.
+RepairPlan PlanLayoutChange(const VolumeStatus& volume, const ClusterState& cluster) {
+  if (!HasQuorum(volume, CanVote) && std::ranges::any_of(volume.members, IsUnreachable)) return {};
+  RepairPlan plan = PlanAddressUpdate(volume, cluster.topology);
+  if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, cluster);
+  return plan;
+}
+
 RepairPlan PlanAction(const VolumeStatus& volume, const ClusterState& cluster) {
   const Topology& topology = cluster.topology;
   const uint64_t generation = volume.record.layout.generation;
-  const MemberStatus* ahead = FindMember(volume, [&](const MemberStatus& member) {
-    return member.replica && member.replica->generation > generation;
-  });
-  if (ahead != nullptr) {
+  if (const MemberStatus* ahead = FindMemberAheadOfRecord(volume)) {
     RepairPlan plan{.action = RepairAction::kAdoptLayout, .member = ahead->member};
     plan.member.store = topology.FindStore(ahead->member.store.store_id)->record.store;
     return plan;
   }
-  RepairPlan plan = PlanAddressUpdate(volume, topology);
-  if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, cluster);
+  RepairPlan plan = PlanLayoutChange(volume, cluster);
   // A lost voter may wait long for a store, and must not hold back a layout meanwhile.
   if (plan.action != RepairAction::kNone && plan.action != RepairAction::kAddLearner) return plan;
   for (const MemberStatus& member : volume.members) {

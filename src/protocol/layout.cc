@@ -9,6 +9,14 @@ const Member* VolumeLayout::FindMember(uint64_t replica_id) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+bool VolumeLayout::ConflictsWith(const VolumeLayout& other) const {
+  const auto is_same_member = [](const Member& left, const Member& right) {
+    return left.replica_id == right.replica_id && left.role == right.role;
+  };
+  return generation == other.generation &&
+         !std::ranges::is_permutation(members, other.members, is_same_member);
+}
+
 Status VolumeLayout::Validate() const {
   if (size_bytes == 0 || size_bytes % kBlockSize != 0 || size_bytes > kMaxVolumeSize) {
     return MakeError(ErrorCode::kInvalidArgument,

@@ -70,6 +70,9 @@ struct VolumeLayout {
            size_bytes >= other.size_bytes;
   }
 
+  // True for the same generation with other members or roles, which a restore of etcd can cause.
+  bool ConflictsWith(const VolumeLayout& other) const;
+
   // Requires three voters in each set, distinct replica ids and a legal size.
   Status Validate() const;
 

@@ -85,7 +85,10 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
   if (request.layout.volume_id != metadata.layout.volume_id) {
     return RejectionReason::kUnknownReplica;
   }
-  if (request.layout.generation < metadata.layout.generation) return RejectionReason::kStaleLayout;
+  if (request.layout.generation < metadata.layout.generation ||
+      request.layout.ConflictsWith(metadata.layout)) {
+    return RejectionReason::kStaleLayout;
+  }
   if (request.layout.generation > metadata.layout.generation &&
       !HasValidSignature(request.layout, core_.context.GetLayoutKey())) {
     return RejectionReason::kInvalidSignature;

@@ -156,9 +156,7 @@ class Diagnoser {
   }
 
   std::optional<ProblemKind> ClassifyMember(const MemberStatus& member) const {
-    if (IsTooSlow(member) && member.condition != MemberCondition::kCurrent) {
-      return ProblemKind::kTooSlow;
-    }
+    if (IsFallingBehind(member)) return ProblemKind::kTooSlow;
     switch (member.condition) {
       case MemberCondition::kCurrent:
         if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;

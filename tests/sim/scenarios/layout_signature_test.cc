@@ -47,6 +47,22 @@ TEST_P(LayoutSignatureTest, UnauthorizedLayoutChangesNothingAndKeepsTheOwner) {
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
+// After a restore of etcd, a controller can sign a generation twice.
+TEST_P(LayoutSignatureTest, SameGenerationWithOtherMembersDoesNotAttach) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t epoch = scenario.FetchReplicaStatus(kA).value().promised_epoch;
+  VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  ++layout.members.back().replica_id;
+  layout.signature = ComputeSignature(layout, kLayoutKey);
+  const auto writer = Writer::Create(scenario.GetGateway(kSecondGateway).GetStoreClient(),
+                                     {.layout = layout, .mode = AttachMode::kForced});
+  scenario.RunFor(3s);
+  EXPECT_THAT(writer->DescribeState(), HasSubstr("stale layout"));
+  EXPECT_EQ(scenario.FetchReplicaStatus(kA).value().promised_epoch, epoch);
+  scenario.WriteBlock(client, 0);
+}
+
 // The writer learns the layout from the other replicas, so theirs must be signed too.
 TEST_P(LayoutSignatureTest, ReturningReplicaAdoptsASignedLayoutWithoutAController) {
   Scenario scenario(GetParam());

@@ -111,7 +111,11 @@ constexpr auto kCases = std::to_array<PlanCase>({
     {"JointAwaitsCommit", "V0c V1c O2s J3c", false, kNone, "", true},
     {"JointCommitted", "V0c V1c O2s J3c", true, kLeaveJoint, "V0 V1 V3 ", false},
     {"JoiningLost", "V0c V1c O2t J3s", true, kRevertJoint, "V0 V1 V2 ", false},
-    {"OnlyOldSetHasQuorum", "V0c V1u O2c J3u", false, kRevertJoint, "V0 V1 V2 ", false},
+    // If etcd was restored, the unreachable members may have left the joint layout.
+    {"OnlyOldSetHasQuorum", "V0c V1u O2c J3u", false, kNone, "", false},
+    {"OnlyLeavingAnswers", "V0t V1t O2c J3t", true, kNone, "", false},
+    {"LearnerLostWithoutQuorum", "V0u V1u V2c L3m", true, kNone, "", false},
+    {"NewSetLost", "V0c V1m O2c J3m", false, kRevertJoint, "V0 V1 V2 ", false},
     {"OnlyNewSetHasQuorum", "V0c V1u O2m J3c", false, kNone, "", false},
 });
 
@@ -261,7 +265,7 @@ TEST(RepairPlan, OlderLayoutIsResentAndNewerLayoutIsAdopted) {
 }
 
 TEST(RepairPlan, AddressChangesOnlyForAStoreThatAnswers) {
-  PlanBuilder builder("V0c V1u V2u", false);
+  PlanBuilder builder("V0c V1u V2c", false);
   builder.nodes[1].record.stores[0].store.address = "silent";
   EXPECT_EQ(builder.Plan().action, kNone);
   builder.nodes[0].record.stores[0].store.address = "moved";
@@ -269,6 +273,8 @@ TEST(RepairPlan, AddressChangesOnlyForAStoreThatAnswers) {
   ASSERT_EQ(plan.action, kUpdateAddresses);
   EXPECT_EQ(plan.members[0].store.address, "moved");
   EXPECT_EQ(plan.members[1].store.address, "1");
+  builder.survey.replies.erase(3);
+  EXPECT_EQ(builder.Plan().action, kNone) << "without a quorum";
 }
 
 TEST(RepairPlan, FailedOrUnlistedStoreIsReplacedWithoutATimeout) {

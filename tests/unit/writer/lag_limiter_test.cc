@@ -70,6 +70,7 @@ TEST(LagLimiterTest, CreditFromBeforeTheLagIsNotKept) {
   LagLimiter limiter;
   limiter.OnAcknowledged(100, kStart);
   limiter.SetLagging(false, kStart);
+  limiter.SetLagging(true, kStart);
   EXPECT_TRUE(limiter.ShouldHold(1, {}, kStart));
 }
 
