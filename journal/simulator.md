@@ -65,3 +65,20 @@ that g++ 12 compiles `std::ranges::copy` from a span to a pointer into a loop ov
 was 14% of its time and was on the engine's data path too. Two scenarios found that a resync copied
 blocks that had been released long before, and that a store more than half full could not replace its own
 suspect replica.
+
+## A checkpoint log that rejoined its stale tail
+
+Seed 717796 of commit 14dd0e2 left one replica with a block that had been discarded. Damage to both copies of a
+checkpoint looked like the end of the log, and a damaged journal header ended recovery before the batches that
+would have shown otherwise. The store marked itself suspect, but its flusher first wrote a new checkpoint of the
+same size in place of the lost one. After a power cut, recovery ran through that into the 17 stale blocks behind it,
+and so skipped both the lost updates and the suspect mark. Journal batches are chained by checksum, and checkpoints
+only by position.
+
+| Option | Result |
+|---|---|
+| Chain the checkpoints too | Changes the format |
+| Search the rest of the log at every start | Reads up to 4 GiB. A shorter search misses what follows a large checkpoint. |
+| Before a checkpoint is written, erase a stale one that would follow it | Chosen: two reads of 4 KiB per checkpoint |
+
+After a lost header, the flusher now also waits until the suspect mark is durable.

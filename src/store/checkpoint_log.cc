@@ -64,7 +64,7 @@ Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, 
   record = reader.GetBytes(written_position_, kBlockSize);
   const std::optional<Envelope> envelope =
       PeekEnvelope(record.span(), kCheckpointMagic, superblock_.checkpoint_log_size / 2);
-  if (!envelope || !StartsCheckpoint(record)) co_return std::nullopt;
+  if (!envelope || !StartsCheckpoint(record, written_position_)) co_return std::nullopt;
   co_await reader.WaitUntilReady(written_position_ + envelope->GetPaddedSize());
   record = reader.GetBytes(written_position_, envelope->GetPaddedSize());
   const std::optional<ByteSpan> body = UnsealRecord(record.span(), kCheckpointMagic);
@@ -73,11 +73,11 @@ Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, 
   co_return body->subspan(kPrefixSize);
 }
 
-bool CheckpointLog::StartsCheckpoint(const Buffer& record) const {
+bool CheckpointLog::StartsCheckpoint(const Buffer& record, uint64_t expected_position) const {
   uint64_t salt = 0;
   uint64_t position = 0;
   Decoder(record.span().subspan(sizeof(Envelope)))(salt, position);
-  return salt == superblock_.salt && position == written_position_;
+  return salt == superblock_.salt && position == expected_position;
 }
 
 Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, ByteSpan)> apply) {
@@ -93,7 +93,7 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     const std::optional<ByteSpan> first = co_await ReadCheckpoint(first_reader, records[0]);
     const std::optional<ByteSpan> second = co_await ReadCheckpoint(second_reader, records[1]);
     const bool is_at_root = written_position_ == root_position_;
-    if (!first && !second && !is_at_root && !StartsCheckpoint(records[1])) break;
+    if (!first && !second && !is_at_root && !StartsCheckpoint(records[1], written_position_)) break;
     Decoder decoder(first.value_or(second.value_or(ByteSpan())));
     Checkpoint checkpoint;
     decoder(checkpoint);
@@ -165,6 +165,20 @@ Task<> CheckpointLog::WriteMirror(size_t mirror, const BufferList& record) {
   }
 }
 
+// If both copies of a checkpoint are damaged, recovery can end before intact later ones. A new
+// checkpoint that ends where one of them starts would make it part of the log again.
+Task<> CheckpointLog::EraseStaleCheckpoint(uint64_t position) {
+  for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
+    const RingRegion log = superblock_.GetCheckpointLog(mirror);
+    const uint64_t offset = log.offset + position % log.size;
+    const Buffer block = co_await device_.ReadOrZero(offset, kBlockSize);
+    if (!StartsCheckpoint(block, position)) continue;
+    loop_.CountEvent("store.stale_checkpoint_erased");
+    const Buffer zeros = Buffer::AllocateZeroed(kBlockSize);
+    co_await device_.WriteAndWait(offset, zeros, Device::Durability::kOnCompletion);
+  }
+}
+
 Task<> CheckpointLog::Write(BufferList record) {
   const uint64_t log_size = superblock_.checkpoint_log_size;
   const uint64_t size = GetTotalSize(record);
@@ -179,6 +193,7 @@ Task<> CheckpointLog::Write(BufferList record) {
     device_.Fail(
         {ErrorCode::kNoSpace, fmt::format("a checkpoint of {} bytes does not fit its log", size)});
   }
+  co_await EraseStaleCheckpoint(end_position);
   // One mirror at a time: if the second has any part of the record, the first has all of it.
   for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
     co_await WriteMirror(mirror, record);

@@ -43,8 +43,9 @@ class CheckpointLog {
   Task<std::optional<uint64_t>> ReadRoot();
   // Returns the body, after the salt and position, if `record` is a valid checkpoint.
   Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, Buffer& record);
-  // Whether `record`, which may be damaged, was written at the position that recovery has reached.
-  bool StartsCheckpoint(const Buffer& record) const;
+  // Whether `record`, which may be damaged, was written at `expected_position`.
+  bool StartsCheckpoint(const Buffer& record, uint64_t expected_position) const;
+  Task<> EraseStaleCheckpoint(uint64_t position);
   Task<> WriteMirror(size_t mirror, const BufferList& record);
   Task<> WriteRoot(uint64_t position);
   Task<> DiscardBefore(uint64_t snapshot_position);

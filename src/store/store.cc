@@ -61,6 +61,10 @@ class DiskStore final : public Store {
   StoredReplica& AddLog(ReplicaRecord& record) {
     return *(logs_[record.id] = std::make_unique<StoredReplica>(core_, flusher_, record));
   }
+  void StartFlushing() {
+    core_.checkpoints.ResumeCompaction();
+    flusher_.Start();
+  }
   Task<Status> JournalStoreRecord(RecordKind kind, uint64_t value);
 
   StoreCore core_;
@@ -129,10 +133,13 @@ Task<Status> DiskStore::Boot(std::optional<StoreProgress> published) {
     if (!record->is_deleted) AddLog(*record);
   }
   core_.journal.SetBootCount(boot_count_);
-  core_.checkpoints.ResumeCompaction();
-  flusher_.Start();
-  co_return co_await JournalStoreRecord(is_suspect ? RecordKind::kSuspectBoot : RecordKind::kBoot,
-                                        progress_offset_);
+  // The boot record may need the flusher to free space. In place of a lost header it does not, and
+  // an earlier checkpoint could hide the damage from the next recovery.
+  if (!recovered->has_lost_header) StartFlushing();
+  Status status = co_await JournalStoreRecord(
+      is_suspect ? RecordKind::kSuspectBoot : RecordKind::kBoot, progress_offset_);
+  if (recovered->has_lost_header) StartFlushing();
+  co_return status;
 }
 
 StoreStatistics DiskStore::GetStatistics() const {
