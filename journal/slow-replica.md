@@ -144,3 +144,11 @@ Recovery depends on the phase of the cycle in which the load stops: after 120 s,
 - A replica behind a slow path whose resyncs end is not replaced, even if the slow link is its node's own.
 - Whenever an ignore period ends, the writer runs at its floor until the next sample. That is the
   probable cause of the writes of 0.5 s.
+
+## Disks with a rate cap
+
+On separate machines with disks capped at 3,000 operations a second, one run lowered one node's cap in steps. At
+2,500 and 2,000 its replicas stayed current, although at 2,000 they were ignored 17 times. At 1,500 they fell
+behind within 17 s, and one was reported as too slow and replaced. Two peers were at their cap, but reported
+flushers that were 40% busy. Utilization omits journal writes, and a capped disk answers quickly until it reaches
+its cap, so such peers look as if they had more headroom than they do. This is not fixed.

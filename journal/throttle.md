@@ -97,3 +97,7 @@ The halved rate also made the peers look idle, and a member that was only 1.5 ti
 | 4/5, and 4/3 for 200 ms afterwards | 537 to 637 | 447 to 512 | 339 to 397 |
 
 The gentler factors add little, and would slow both a catch-up and the return to full speed after one delay.
+
+Pacing large entries too cost 1 MiB sequential writes a tenth of their rate: 836 to 1,000 MiB/s against 921 to
+1,090 in six alternating runs. Their credit is limited to eight entries. With them exempt, the rate was 900 to 1,088
+against 920 to 1,015 before any pacing. So a bulk writer's rate can still oscillate.

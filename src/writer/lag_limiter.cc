@@ -57,7 +57,7 @@ void LagLimiter::OnStoreProgress(TimePoint time) {
 void LagLimiter::SetLagging(bool is_lagging, TimePoint now) {
   if (is_lagging) {
     lag_start_time_ = lag_start_time_.value_or(now);
-    paced_until_ = now + kPacingPeriod;
+    paced_until_ = was_last_entry_bulk_ ? now : now + kPacingPeriod;
     return;
   }
   lag_start_time_.reset();
@@ -69,6 +69,7 @@ double LagLimiter::GetCreditPerEntry() const {
 }
 
 void LagLimiter::OnEntryNumbered(uint64_t cost_blocks) {
+  was_last_entry_bulk_ = cost_blocks >= kMinBulkEntryBlocks;
   // The start of a resync acknowledges many entries at once.
   credit_ = std::min(credit_, kMaxCredit / static_cast<double>(cost_blocks));
   credit_ -= std::min(credit_, GetCreditPerEntry());

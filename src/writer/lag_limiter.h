@@ -62,6 +62,8 @@ class LagLimiter {
 
   double credit_ = 0;  // In acknowledged entries.
   TimePoint paced_until_ = TimePoint::min();
+  // Bulk entries are paced only during a lag. Their credit limit would otherwise lower the rate.
+  bool was_last_entry_bulk_ = false;
   std::optional<TimePoint> lag_start_time_;
   TimePoint acknowledgement_time_;
   Duration acknowledgement_interval_{};  // While lagging. A decaying maximum.

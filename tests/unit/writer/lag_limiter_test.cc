@@ -39,6 +39,16 @@ TEST(LagLimiterTest, PacesAboveTheMembersRateForAPeriodAfterTheLag) {
   EXPECT_FALSE(limiter.IsPacing(kStart + 300ms));
 }
 
+TEST(LagLimiterTest, BulkEntriesAreNotPacedAfterTheLag) {
+  LagLimiter limiter;
+  limiter.SetLagging(true, kStart);
+  limiter.OnEntryNumbered(64);
+  limiter.SetLagging(true, kStart + 1ms);
+  EXPECT_TRUE(limiter.IsPacing(kStart + 1ms));
+  limiter.SetLagging(false, kStart + 2ms);
+  EXPECT_FALSE(limiter.IsPacing(kStart + 2ms));
+}
+
 TEST(LagLimiterTest, SilentMemberHoldsNothing) {
   LagLimiter limiter;
   limiter.SetLagging(true, kStart);
