@@ -44,7 +44,12 @@ and D had left the joint layout and only C answered, the revert made {A, B, C} w
 A with D and B with C were disjoint quorums. Every change now waits for a quorum, and a replica refuses its
 own generation with other members. The cost is that a volume stays unavailable if the joining member and one
 other fail during a joint layout. Reverting had kept it available. The fault was found by
-reading; the tests cover the two rules, and not the whole sequence.
+reading; the tests cover the rules, and not the whole sequence.
+
+That left a race if only D held the new set: a gateway could install it on A while the revert reached B. So a
+revert now swaps the two roles, and leaves that joint layout once it is committed. Both possible successors of a
+joint layout then have intersecting quorums. A lost D is still dropped directly, since the new set's only quorum
+is then A with B. A failed store counts as lost, so the race remains if that store is restarted at that moment.
 
 ## Outages
 
