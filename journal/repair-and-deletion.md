@@ -44,12 +44,14 @@ and D had left the joint layout and only C answered, the revert made {A, B, C} w
 A with D and B with C were disjoint quorums. Every change now waits for a quorum, and a replica refuses its
 own generation with other members. The cost is that a volume stays unavailable if the joining member and one
 other fail during a joint layout. Reverting had kept it available. The fault was found by
-reading; the tests cover the rules, and not the whole sequence.
+reading; the tests cover the two rules, and not the whole sequence.
 
-That left a race if only D held the new set: a gateway could install it on A while the revert reached B. So a
-revert now swaps the two roles, and leaves that joint layout once it is committed. Both possible successors of a
-joint layout then have intersecting quorums. A lost D is still dropped directly, since the new set's only quorum
-is then A with B. A failed store counts as lost, so the race remains if that store is restarted at that moment.
+A race remains if only D holds the new set: a gateway can install it on A while the revert reaches B. Commit d20f02d
+closed it by reverting through the reverse joint layout, and was itself reverted. After the swap, the roles no
+longer showed which set was the original. If C then lost its disk, the controller dropped it and so moved to
+{A, B, D} with no joint layout committed, which lost a write that only A and C had. 200,000 seeds passed with that
+fault; a directed test with real processes showed it at once. A correct version has to record the original set, or
+wait for a commit before it drops any member.
 
 ## Outages
 

@@ -68,15 +68,10 @@ bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
 }
 
 RepairPlan PlanJointStep(const VolumeStatus& volume, const MemberStatus& leaving,
-                         const MemberStatus& joining) {
-  if (IsLost(joining)) {
+                         const MemberStatus& joining, const ClusterState& cluster) {
+  if (NeedsReplacement(joining, cluster) || (!CanVote(joining) && CanVote(leaving)) ||
+      (!CanServe(joining) && CanServe(leaving))) {
     return ChangeRoles(RepairAction::kRevertJoint, volume, joining, std::nullopt, &leaving);
-  }
-  // After a restore of etcd, a writer may hold a layout of only the new set, whose quorums need not
-  // intersect the old set's. Committing the reverse joint layout first fences that writer.
-  if ((!CanVote(joining) && CanVote(leaving)) || (!CanServe(joining) && CanServe(leaving))) {
-    return ChangeRoles(RepairAction::kRevertJoint, volume, joining, MemberRole::kLeaving, &leaving,
-                       MemberRole::kJoining);
   }
   if (IsLayoutCommitted(volume) &&
       (joining.condition == MemberCondition::kCurrent || !CanServe(leaving))) {
@@ -158,7 +153,7 @@ RepairPlan PlanSlowVoterReplacement(const VolumeStatus& volume, const ClusterSta
 
 RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cluster) {
   if (const MemberStatus* joining = FindRole(volume, MemberRole::kJoining)) {
-    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining);
+    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining, cluster);
   }
   if (const MemberStatus* learner = FindRole(volume, MemberRole::kLearner)) {
     return PlanLearnerStep(volume, *learner, cluster);

@@ -152,10 +152,8 @@ constexpr auto kMoveCases = std::to_array<PlanCase>({
     {"LearnerLost", "V0c V1c V2c L3m", true, kDropLearner, "V0 V1 V2 ", false},
     {"JointCommitted", "O0c V1c V2c J3c", true, kLeaveJoint, "V1 V2 V3 ", false},
     {"JoiningBehind", "O0c V1c V2c J3b", true, kNone, "", true},
-    {"JoiningResyncing", "O0c V1c V2c J3r", true, kRevertJoint, "J0 V1 V2 O3 ", true},
-    {"JoiningDown", "O0c V1c V2c J3u", true, kRevertJoint, "J0 V1 V2 O3 ", false},
-    {"ReversalAwaitsCommit", "J0c V1c V2c O3u", false, kNone, "", true},
-    {"ReversalCommitted", "J0c V1c V2c O3u", true, kLeaveJoint, "V0 V1 V2 ", false},
+    {"JoiningResyncing", "O0c V1c V2c J3r", true, kRevertJoint, "V0 V1 V2 ", true},
+    {"JoiningDown", "O0c V1c V2c J3u", true, kRevertJoint, "V0 V1 V2 ", false},
 });
 
 class MovePlanTableTest : public testing::TestWithParam<PlanCase> {};
