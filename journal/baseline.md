@@ -17,6 +17,20 @@ bench/run --repeats 3 --duration 5 --warmup 1 "${builds[@]}" depth-1 disk-write
 
 Cells hold the median and the range.
 
+| Row | Metric | 944c651 | 14dd0e2 | Change |
+|---|---|--:|--:|--:|
+| `write`, tmpfs | writes/s | 157,000 (131,500 to 165,100) | 164,100 (139,600 to 168,600) | +5%, within the range |
+| | writes/s per core | 27,100 (24,200 to 28,200) | 35,100 (32,300 to 36,500) | +29% |
+| | p99, ms | 4.62 (4.33 to 5.93) | 3.34 (3.31 to 4.33) | -28% |
+| | peak node memory, MiB | 1,400 (1,380 to 1,413) | 113 (109 to 115) | -92% |
+| `depth-1`, tmpfs | mean, µs | 54.0 (52.5 to 58.5) | 51.9 (51.6 to 54.2) | -4% |
+| `disk-write`, ext4 | writes/s | 24,900 (24,900 to 25,600) | 35,800 (34,200 to 37,400) | +44% |
+| | writes/s per core | 17,200 (15,600 to 17,500) | 16,200 (15,200 to 17,100) | -6%, within the range |
+| | p99, ms | 54.0 (30.4 to 57.4) | 14.9 (13.6 to 15.3) | -72% |
+| | peak node memory, MiB | 89 (87 to 90) | 255 (254 to 256) | 2.9 times, worse |
+
+An earlier commit, on another VM of the same type:
+
 | Row | Metric | 944c651 | 85409b2 | Change |
 |---|---|--:|--:|--:|
 | `write`, tmpfs | writes/s | 158,400 (136,800 to 171,100) | 177,000 (166,000 to 187,300) | +12%, less than the baseline's range |
@@ -48,7 +62,10 @@ smaller journal batches (36 blocks against 42) and more CPU per write. Polling s
 slowed depth 1, and commit 979493d then reduced that polling.
 
 In the same comparison on a third VM, commit cf9559a had 40,100 writes/s per core against the baseline's
-28,200, and a peak of 96 MiB in `write`. Why both have since become worse is not analysed.
+28,200, and a peak of 96 MiB in `write`. Side by side on a slower VM, the later commits had
+lost about 5% per core (25,600 to 24,000, medians of four runs). The memory came from
+[a lagging flusher](store-latency.md#a-flusher-that-fell-behind-its-own-thread), which is fixed. The gateway also
+used 0.1 to 0.2 more cores in some of those comparisons. No measurement shows that the 5% has been recovered.
 
 A first attempt measured 86,000 writes/s, on a VM whose memory had never been touched. These runs
 touched it first.

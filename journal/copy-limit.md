@@ -47,7 +47,8 @@ The client, the gateway and three stores copy each block 14 times. At 0.16 µs e
 1,750 MiB/s for the whole machine when no copy hits a cache. Four stores a node gave 1,486, 1,596 and
 1,752 MiB/s beside those measurements, and two stores a node about the same (1,570, 1,592 and 1,061 on
 another VM). Copies and checksums were 56 to 59% of both the stores' and the gateway's time. So with
-all three replicas on one machine, its memory bandwidth is below the target of 2,000 MiB/s.
+all three replicas on one machine, its memory bandwidth keeps this design below the target of 2,000 MiB/s.
+Ceph, which has no gateway, reached 2,296 MiB/s on 17 cores of a VM of the same type.
 
 Writing large requests straight to the block region would save three of the 14 copies. It was not built,
 because replay, truncation and the repair of torn blocks all rely on every write being in the journal.
