@@ -40,8 +40,15 @@ std::string RejectEmptyValue(const std::string& text) {
 
 // In a list of positionals, CLI11 expands "[a,b]" into two values and "[]" into none, before any
 // validator runs. Either would select other volumes.
-void RejectBracketedWords(const std::vector<const char*>& words) {
+void RejectBracketedPositionals(const CLI::App& command, const std::vector<const char*>& words) {
+  bool is_option_value = false;
+  bool has_separator = false;
   for (const std::string word : words) {
+    if (std::exchange(is_option_value, false)) continue;
+    has_separator |= word == "--";
+    const CLI::Option* option = command.get_option_no_throw(word);
+    is_option_value = !has_separator && word.starts_with('-') && option != nullptr &&
+                      option->get_items_expected_min() > 0;
     if (word.starts_with('[') && word.ends_with(']')) {
       throw CLI::ValidationError(word, "must not be enclosed in brackets");
     }
@@ -57,7 +64,9 @@ void AddCommonValidators(CLI::App& command, const std::vector<const char*>& word
     }
     if (!option->get_positional()) option->transform(CLI::Validator(RejectEmptyValue, ""));
     if (option->get_positional() && option->get_allow_extra_args()) {
-      command.preparse_callback([&words](size_t /*word_count*/) { RejectBracketedWords(words); });
+      command.preparse_callback([&command, &words](size_t /*word_count*/) {
+        RejectBracketedPositionals(command, words);
+      });
     }
   }
   for (CLI::App* subcommand : command.get_subcommands({})) AddCommonValidators(*subcommand, words);

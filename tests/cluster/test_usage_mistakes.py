@@ -25,6 +25,10 @@ def list_volume_names(cluster):
     ("volume delete vm1 --yes --config ''", "--config: must not be empty"),
     ("volume delete '[vm1,vm2]' --yes", "must not be enclosed in brackets"),
     ("volume delete '[volume]' --yes", "must not be enclosed in brackets"),
+    ("volume delete --yes '[vm1]'", "must not be enclosed in brackets"),
+    ("volume delete -c '[a]' '[vm1]'", "[vm1]: must not be enclosed in brackets"),
+    ("volume delete -c -c '[vm1]'", "must not be enclosed in brackets"),
+    ("volume delete -- -c '[vm1]'", "must not be enclosed in brackets"),
     ("catalog rebuild '[]'", "must not be enclosed in brackets"),
     ("-c first.toml bench vm1 --overwrite -c second.toml", "--config: names two files"),
     ("-c first.toml volume delete vm1 --yes -c second.toml", "--config: names two files"),
@@ -47,6 +51,16 @@ def test_usage_error_names_its_cause(executable, arguments, expected_message):
     result = run_command(executable, *shlex.split(arguments), check=False)
     assert (result.returncode, result.stdout) == (2, "")
     assert expected_message in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [
+    "volume delete vm1 --yes --config [a]",
+    "-c [a] volume delete vm1 --yes",
+])
+def test_option_value_may_be_enclosed_in_brackets(executable, arguments):
+    result = run_command(executable, *arguments.split(), check=False)
+    assert result.returncode == 1
+    assert "[a]" in result.stderr and "No such file" in result.stderr
 
 
 def test_etcd_member_may_be_an_ipv6_address(executable, directory):
