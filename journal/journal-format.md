@@ -24,6 +24,14 @@ the checkpoints 0.006 bytes per appended byte.
 later header's durable position was acknowledged, so it is damage. This costs no I/O. It cannot classify
 the last batches before a crash, which nothing follows; the progress published in etcd narrows that gap.
 
+**Read errors.** A failed read was returned as zeros, on the assumption that zeros fail every checksum
+and so count as damage. At the end of a log, however, zeros mean "never written". With read errors on
+the simulated disk (`ReadErrorTest`), recovery dropped a durable last batch without marking a replica
+suspect, and dropped the last checkpoint, after which a copied block read as a hole. The device now
+records its unreadable blocks, and recovery does not accept one as the end of a log. The cost is that a
+bad sector just after the last batch replaces the store's replicas although nothing was lost. One failed
+read of a checksum page also left its blocks damaged, so the read of a block is now retried once.
+
 **Leftover batches.** With several batches in flight, a valid one can survive beyond a torn one, at a
 position that the next boot will reach. Each header therefore carries the checksum of the one before it
 and the boot count. Test S10 builds that case.

@@ -86,6 +86,8 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     co_return MakeError(ErrorCode::kCorruption, "both checkpoint roots are damaged");
   co_await WriteRoot(*root_position);
   written_position_ = root_position_ = *root_position;
+  // Write stays within one lap of root_position_, which never exceeds either copy of the root.
+  stale_end_position_ = root_position_ + superblock_.checkpoint_log_size;
   RingReader first_reader(loop_, device_, superblock_.GetCheckpointLog(0), root_position_);
   RingReader second_reader(loop_, device_, superblock_.GetCheckpointLog(1), root_position_);
   while (true) {
@@ -93,7 +95,15 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     const std::optional<ByteSpan> first = co_await ReadCheckpoint(first_reader, records[0]);
     const std::optional<ByteSpan> second = co_await ReadCheckpoint(second_reader, records[1]);
     const bool is_at_root = written_position_ == root_position_;
-    if (!first && !second && !is_at_root && !StartsCheckpoint(records[1], written_position_)) break;
+    // Unless mirror 0 is known to be invalid or mirror 1 to be absent, a checkpoint may be durable.
+    const bool is_unreadable =
+        device_.HasUnreadableBlock(superblock_.GetCheckpointLog(0), written_position_,
+                                   records[0].size()) &&
+        device_.HasUnreadableBlock(superblock_.GetCheckpointLog(1), written_position_, kBlockSize);
+    if (!first && !second && !is_at_root && !is_unreadable &&
+        !StartsCheckpoint(records[1], written_position_)) {
+      break;
+    }
     Decoder decoder(first.value_or(second.value_or(ByteSpan())));
     Checkpoint checkpoint;
     decoder(checkpoint);
@@ -172,7 +182,10 @@ Task<> CheckpointLog::EraseStaleCheckpoint(uint64_t position) {
     const RingRegion log = superblock_.GetCheckpointLog(mirror);
     const uint64_t offset = log.offset + position % log.size;
     const Buffer block = co_await device_.ReadOrZero(offset, kBlockSize);
-    if (!StartsCheckpoint(block, position)) continue;
+    if (!StartsCheckpoint(block, position) &&
+        !device_.HasUnreadableBlock(log, position, kBlockSize)) {
+      continue;
+    }
     loop_.CountEvent("store.stale_checkpoint_erased");
     const Buffer zeros = Buffer::AllocateZeroed(kBlockSize);
     co_await device_.WriteAndWait(offset, zeros, Device::Durability::kOnCompletion);
@@ -193,7 +206,8 @@ Task<> CheckpointLog::Write(BufferList record) {
     device_.Fail(
         {ErrorCode::kNoSpace, fmt::format("a checkpoint of {} bytes does not fit its log", size)});
   }
-  co_await EraseStaleCheckpoint(end_position);
+  // The bound also excludes a full ring, in which the next block is the snapshot at the root.
+  if (end_position < stale_end_position_) co_await EraseStaleCheckpoint(end_position);
   // One mirror at a time: if the second has any part of the record, the first has all of it.
   for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
     co_await WriteMirror(mirror, record);

@@ -60,6 +60,7 @@ class CheckpointLog {
   uint64_t snapshot_size_ = 0;
   uint64_t written_position_ = 0;
   uint64_t prepared_position_ = 0;
+  uint64_t stale_end_position_ = 0;  // Every checkpoint of an earlier boot starts below it.
   uint64_t written_bytes_ = 0;
   RecordBuilder builder_;
   Condition compacted_;

@@ -57,11 +57,8 @@ void StoreDevice::Read(uint64_t offset, const Buffer& destination, Callback<> do
                 [this, offset, destination, done = std::move(done)](const Status& status) mutable {
                   if (error_) return;
                   if (status) return done();
-                  if (destination.size() == kBlockSize) {
-                    loop_.CountEvent("store.read_error");
-                    std::ranges::fill(destination.span(), 0);
-                    return done();
-                  }
+                  if (destination.size() == kBlockSize)
+                    return RetryBlockRead(offset, destination, std::move(done));
                   // Halving the range keeps the blocks around a bad sector.
                   const size_t half = destination.size() / kBlockSize / 2 * kBlockSize;
                   Read(offset, destination.Slice(0, half),
@@ -70,6 +67,27 @@ void StoreDevice::Read(uint64_t offset, const Buffer& destination, Callback<> do
                               std::move(done));
                        });
                 });
+}
+
+// Zeros in place of a checksum page are cached and written back, so a transient error would last.
+void StoreDevice::RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<> done) {
+  device_->Read(offset, destination,
+                [this, offset, destination, done = std::move(done)](const Status& status) mutable {
+                  if (error_) return;
+                  if (status) return done();
+                  loop_.CountEvent("store.read_error");
+                  unreadable_blocks_.add(offset / kBlockSize);
+                  std::ranges::fill(destination.span(), 0);
+                  done();
+                });
+}
+
+bool StoreDevice::HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const {
+  for (uint64_t start = position; start < position + size; start += kBlockSize) {
+    if (unreadable_blocks_.contains((region.offset + start % region.size) / kBlockSize))
+      return true;
+  }
+  return false;
 }
 
 void StoreDevice::Write(uint64_t offset, BufferList data, Device::Durability durability,

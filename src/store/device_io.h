@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <roaring/roaring64map.hh>
 
 #include "base/task.h"
 #include "io/device.h"
@@ -28,7 +29,7 @@ class StoreDevice {
  public:
   StoreDevice(EventLoop& loop, std::unique_ptr<Device> device);
 
-  // Blocks that cannot be read are returned as zeros, which fail their checksums.
+  // Blocks that are still unreadable after a retry are returned as zeros, which fail checksums.
   void Read(uint64_t offset, const Buffer& destination, Callback<> done);
   void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
   void Preallocate(uint64_t offset, uint64_t size) { device_->Preallocate(offset, size); }
@@ -41,6 +42,8 @@ class StoreDevice {
   Task<> UpdateCopies(std::array<uint64_t, 2> offsets, Buffer record);
   void ReadRing(RingRegion region, uint64_t position, const Buffer& destination,
                 OperationCounter& reads);
+  // Whether any Read so far has returned zeros for an unreadable block in this range of `region`.
+  bool HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const;
   // The write is durable when it completes.
   void WriteRing(RingRegion region, uint64_t position, BufferList data, Callback<> done);
 
@@ -59,6 +62,7 @@ class StoreDevice {
     Callback<> done;
   };
 
+  void RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<> done);
   void Submit(std::unique_ptr<PendingWrite> write);
 
   EventLoop& loop_;
@@ -66,6 +70,7 @@ class StoreDevice {
   Callback<Error> on_failure_;
   Callback<> on_no_space_;
   std::deque<std::unique_ptr<PendingWrite>> delayed_writes_;
+  Roaring64Map unreadable_blocks_;
   Timer retry_timer_;
   Timer failure_timer_;
   std::unique_ptr<Device> device_;

@@ -68,6 +68,12 @@ Task<std::optional<ScannedBatch>> JournalScanner::ReadBatch(uint64_t position) {
   co_return DecodeBatch(*sealed);
 }
 
+uint64_t JournalScanner::GetHeaderSize(uint64_t position) const {
+  const std::optional<Envelope> envelope =
+      PeekEnvelope(reader_.GetBytes(position, kBlockSize).span(), kBatchMagic, kMaxBatchHeaderSize);
+  return envelope ? envelope->GetPaddedSize() : kBlockSize;
+}
+
 Task<bool> JournalScanner::IsKnownDurable(uint64_t position, uint64_t min_boot_count) {
   const uint64_t search_size = std::min(kDurabilitySearchSize, superblock_.journal_size);
   for (uint64_t start = position; start < position + search_size; start += kBlockSize) {

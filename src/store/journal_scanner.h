@@ -37,6 +37,9 @@ class JournalScanner {
   // Returns whether a header near `position`, of at least `min_boot_count`, was submitted when the
   // journal was durable beyond `position`.
   Task<bool> IsKnownDurable(uint64_t position, uint64_t min_boot_count);
+  // The size that the header at `position` claims, or one block. `position` is that of the last
+  // ReadBatch.
+  uint64_t GetHeaderSize(uint64_t position) const;
   // The highest checkpoint log position that any header so far knew to be durable.
   uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
 

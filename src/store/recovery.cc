@@ -260,7 +260,10 @@ Task<Result<RecoveryResult>> Recovery::Run() {
                            state.position + batch->size <= max_position;
     if (!is_linked || batch->has_damaged_payload) {
       const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
-      result.has_lost_header = is_durable && !is_linked;
+      const uint64_t size = is_linked ? batch->size : scanner.GetHeaderSize(state.position);
+      const bool is_unreadable =
+          core_.device.HasUnreadableBlock(core_.superblock.GetJournal(), state.position, size);
+      result.has_lost_batch = is_durable ? !is_linked : is_unreadable;
       if (is_linked)
         core_.loop.CountEvent(is_durable ? "store.damaged_payload" : "store.torn_batch");
       if (!is_durable || !is_linked) break;

@@ -5,8 +5,8 @@
 namespace walbd {
 
 struct RecoveryResult {
-  JournalState state;            // At the end of the journal.
-  bool has_lost_header = false;  // The journal continued durably beyond that end.
+  JournalState state;           // At the end of the journal.
+  bool has_lost_batch = false;  // The journal may have continued durably beyond that end.
 };
 
 // Rebuilds the store in memory from its checkpoints and journal. It writes only what repeats
@@ -14,7 +14,10 @@ struct RecoveryResult {
 //
 //   The next batch has     A later header proves it durable    Otherwise (a torn write)
 //   a damaged payload      apply it, marked as damaged         end before it
-//   no valid header        end, with has_lost_header           end
+//   no valid header        end, with has_lost_batch            end
+//
+// A read error is no evidence of a torn write: ending before a batch with an unreadable block
+// always sets has_lost_batch.
 Task<Result<RecoveryResult>> RecoverStore(StoreCore& core);
 
 }  // namespace walbd

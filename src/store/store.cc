@@ -118,13 +118,13 @@ Task<Status> DiskStore::Boot(std::optional<StoreProgress> published) {
   const uint64_t position = state.position + state.progress_offset;
   const bool is_old_copy =
       state.boot_count < expected.boot_count || position < expected.durable_position;
-  const bool is_suspect = is_old_copy || recovered->has_lost_header;
+  const bool is_suspect = is_old_copy || recovered->has_lost_batch;
   if (is_suspect) {
-    core_.loop.CountEvent(recovered->has_lost_header ? "store.lost_header" : "store.old_copy");
+    core_.loop.CountEvent(recovered->has_lost_batch ? "store.lost_header" : "store.old_copy");
     spdlog::error("store {:016x} {}; every replica on it will be replaced",
                   core_.superblock.store_id,
-                  recovered->has_lost_header ? "has a damaged journal header"
-                                             : "is behind its published progress");
+                  recovered->has_lost_batch ? "has a damaged journal batch"
+                                            : "is behind its published progress");
   }
   was_closed_cleanly_ = state.is_closed;
   boot_count_ = std::max(state.boot_count, expected.boot_count) + 1;
@@ -135,10 +135,10 @@ Task<Status> DiskStore::Boot(std::optional<StoreProgress> published) {
   core_.journal.SetBootCount(boot_count_);
   // The boot record may need the flusher to free space. In place of a lost header it does not, and
   // an earlier checkpoint could hide the damage from the next recovery.
-  if (!recovered->has_lost_header) StartFlushing();
+  if (!recovered->has_lost_batch) StartFlushing();
   Status status = co_await JournalStoreRecord(
       is_suspect ? RecordKind::kSuspectBoot : RecordKind::kBoot, progress_offset_);
-  if (recovered->has_lost_header) StartFlushing();
+  if (recovered->has_lost_batch) StartFlushing();
   co_return status;
 }
 

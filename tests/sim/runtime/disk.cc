@@ -183,6 +183,11 @@ class Disk::SimulatedDevice final : public Device {
   }
 
   Status ApplyRead(const Operation& read) {
+    for (auto& [index, count] : disk_.read_failure_counts_) {
+      if (count == 0 || index < read.begin_index || index >= read.end_index) continue;
+      --count;
+      return MakeError(ErrorCode::kIo, "injected read failure");
+    }
     for (uint64_t index = read.begin_index; index < read.end_index; ++index) {
       if (!disk_.image_.IsReadable(index)) {
         return MakeError(ErrorCode::kIo, "the block at offset {} is unreadable",

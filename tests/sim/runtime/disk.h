@@ -68,6 +68,10 @@ class Disk {
   void FlipBit(uint64_t offset, unsigned bit_index = 0);
   // A read of the block at `offset` fails with kIo until the block is written again.
   void MarkUnreadable(uint64_t offset) { image_.MarkUnreadable(offset / kBlockSize); }
+  // The next `count` reads that include the block at `offset` fail with kIo.
+  void FailNextReads(uint64_t offset, uint32_t count) {
+    read_failure_counts_[offset / kBlockSize] = count;
+  }
 
   // Returns what the disk could hold after a power cut now. It shares blocks with the disk.
   DiskImage TakeSnapshot();
@@ -85,6 +89,7 @@ class Disk {
   SimulatedDevice* open_device_ = nullptr;
   TimePoint busy_until_;
   uint64_t operation_count_ = 0;
+  absl::btree_map<uint64_t, uint32_t> read_failure_counts_;  // By block index.
   bool fails_next_sync_ = false;
   bool fails_next_write_ = false;
   bool is_file_system_full_ = false;

@@ -56,8 +56,28 @@ TEST_F(LostCheckpointTest, S9ReplacementIsNotFollowedByStaleCheckpoints) {
   ASSERT_TRUE(harness.Open());
   ASSERT_TRUE(harness.GetReplica(1).IsSuspect());
   harness.WaitUntil([this] { return !IsZeroed(lost_position); });
+  const uint64_t durable_seq = harness.GetReplica(1).GetDurableSeq();
   harness.Restart();
   EXPECT_TRUE(harness.GetReplica(1).IsSuspect());
+  EXPECT_EQ(harness.GetReplica(1).GetDurableSeq(), durable_seq);
+}
+
+TEST_F(LostCheckpointTest, S9StaleCheckpointIsErasedWhileItIsUnreadable) {
+  const auto fail_next_reads = [this](uint32_t count) {
+    for (const size_t mirror : {0, 1}) {
+      harness.disk.FailNextReads(
+          harness.superblock.GetCheckpointLog(mirror).offset + lost_position + kBlockSize, count);
+    }
+  };
+  DamageDiscardHeader();
+  ASSERT_TRUE(harness.Open());
+  fail_next_reads(UINT32_MAX);
+  harness.WaitUntil([this] { return !IsZeroed(lost_position); });
+  fail_next_reads(0);
+  const uint64_t durable_seq = harness.GetReplica(1).GetDurableSeq();
+  harness.Restart();
+  EXPECT_TRUE(harness.GetReplica(1).IsSuspect());
+  EXPECT_EQ(harness.GetReplica(1).GetDurableSeq(), durable_seq);
 }
 
 TEST_F(LostCheckpointTest, S9IsNotReplacedBeforeTheSuspectMarkIsDurable) {
