@@ -38,20 +38,7 @@ replicas. The request carries the record's generation, so a store refuses a cont
 cache. A member that knows a newer generation than etcd does proves a restored backup, and the
 record is rewritten from it.
 
-That proof needs the member to answer. The controller used to revert a joint layout, drop a learner and update
-an address without a quorum, because each is safe from a current record. From a restored one it is not: if A, B
-and D had left the joint layout and only C answered, the revert made {A, B, C} with the same generation, and
-A with D and B with C were disjoint quorums. Every change now waits for a quorum, and a replica refuses its
-own generation with other members. The cost is that a volume stays unavailable if the joining member and one
-other fail during a joint layout. Reverting had kept it available. The fault was found by
-reading; the tests cover the two rules, and not the whole sequence.
-
-A race remains if only D holds the new set: a gateway can install it on A while the revert reaches B. Commit d20f02d
-closed it by reverting through the reverse joint layout, and was itself reverted. After the swap, the roles no
-longer showed which set was the original. If C then lost its disk, the controller dropped it and so moved to
-{A, B, D} with no joint layout committed, which lost a write that only A and C had. 200,000 seeds passed with that
-fault; a directed test with real processes showed it at once. A correct version has to record the original set, or
-wait for a commit before it drops any member.
+That proof needs the member to answer. [layout-forks.md](layout-forks.md) covers the case where it does not.
 
 ## Outages
 

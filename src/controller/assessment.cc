@@ -95,7 +95,7 @@ void AssessHealth(VolumeStatus& volume) {
     problems.emplace_back("a forced recovery has not finished; run it again if it was interrupted");
   } else if (volume.record.state != VolumeState::kActive) {
     problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
-  } else if (!HasQuorum(volume, CanServe)) {
+  } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord)) {
     problems.emplace_back(DescribeMissingQuorum(volume));
   }
   const bool is_unavailable = !problems.empty();
@@ -104,7 +104,8 @@ void AssessHealth(VolumeStatus& volume) {
     if (is_moving && member.member.role == MemberRole::kLearner) continue;
     if (!IsHealthyVoter(member, is_moving)) {
       problems.push_back(DescribeMember(member));
-    } else if (!is_moving && member.replica->generation < volume.record.layout.generation) {
+    } else if (member.has_conflicting_layout ||
+               (!is_moving && member.replica->generation < volume.record.layout.generation)) {
       problems.push_back(fmt::format("the replica on {} has not accepted layout generation {}",
                                      member.node_name, volume.record.layout.generation));
     }
@@ -129,8 +130,11 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
                           const Survey& survey) {
   VolumeStatus volume{.record = record};
   volume.members.reserve(record.layout.members.size());
+  const uint64_t layout_hash = record.layout.ComputeHash();
   for (const Member& member : record.layout.members) {
-    volume.members.push_back(ObserveMember(member, topology, survey));
+    MemberStatus& status = volume.members.emplace_back(ObserveMember(member, topology, survey));
+    status.has_conflicting_layout =
+        status.replica && status.replica->ConflictsWith(record.layout.generation, layout_hash);
   }
   MarkLaggingMembers(volume.members);
   for (const MemberStatus& member : volume.members) {
@@ -155,6 +159,10 @@ bool CanVote(const MemberStatus& member) {
   return CanServe(member) || member.condition == MemberCondition::kResyncing;
 }
 
+bool CanVoteUnderRecord(const MemberStatus& member) {
+  return CanVote(member) && !member.has_conflicting_layout;
+}
+
 bool IsUnreachable(const MemberStatus& member) {
   return member.condition == MemberCondition::kUnreachable;
 }
@@ -169,11 +177,22 @@ bool IsFallingBehind(const MemberStatus& member) {
   return IsTooSlow(member) && member.condition != MemberCondition::kCurrent;
 }
 
-const MemberStatus* FindMemberAheadOfRecord(const VolumeStatus& volume) {
-  const auto ahead = std::ranges::find_if(volume.members, [&](const MemberStatus& member) {
+const MemberStatus* FindMemberWithUnrecordedLayout(const VolumeStatus& volume) {
+  const MemberStatus* ahead = FindMember(volume, [&](const MemberStatus& member) {
     return member.replica && member.replica->generation > volume.record.layout.generation;
   });
-  return ahead == volume.members.end() ? nullptr : &*ahead;
+  return ahead != nullptr ? ahead : FindMember(volume, &MemberStatus::has_conflicting_layout);
+}
+
+std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
+                                               const Topology& topology) {
+  std::vector<Member> members;
+  for (const MemberStatus& member : volume.members) {
+    if (CanVote(member) && member.replica->generation < volume.record.layout.generation) {
+      members.push_back(topology.ResolveAddress(member.member));
+    }
+  }
+  return members;
 }
 
 bool AreVotersServing(const VolumeStatus& volume) {
@@ -195,6 +214,21 @@ bool HasMemberOnFailedStore(const VolumeStatus& volume) {
   return std::ranges::any_of(volume.members, [](const MemberStatus& member) {
     return member.condition == MemberCondition::kStoreFailed;
   });
+}
+
+bool IsLayoutAccepted(const VolumeStatus& volume, const VolumeLayout& layout) {
+  const uint64_t layout_hash = layout.ComputeHash();
+  return layout.HasQuorum([&](size_t index) {
+    return std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
+      return member.member.replica_id == layout.members[index].replica_id && CanVote(member) &&
+             member.replica->generation == layout.generation &&
+             member.replica->layout_hash == layout_hash && member.replica->is_layout_durable;
+    });
+  });
+}
+
+bool IsRecordAccepted(const VolumeStatus& volume) {
+  return IsLayoutAccepted(volume, volume.record.layout);
 }
 
 bool IsLayoutCommitted(const VolumeStatus& volume) {

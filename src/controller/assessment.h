@@ -2,7 +2,9 @@
 
 // Derives a volume's status from its record and from what its members' stores reported.
 
+#include <algorithm>
 #include <string>
+#include <vector>
 
 #include "controller/admin.h"
 #include "controller/cluster_status.h"
@@ -20,6 +22,8 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
 bool CanServe(const MemberStatus& member);
 // Promises epochs: it can serve, or is resyncing.
 bool CanVote(const MemberStatus& member);
+// It can vote, and has no layout that conflicts with the record's.
+bool CanVoteUnderRecord(const MemberStatus& member);
 bool IsUnreachable(const MemberStatus& member);
 // It will never vote again, or not without an operator.
 bool IsLost(const MemberStatus& member);
@@ -28,8 +32,16 @@ bool IsTooSlow(const MemberStatus& member);
 // It is too slow and not current.
 bool IsFallingBehind(const MemberStatus& member);
 
-// Returns a member whose layout is newer than the record's, or null.
-const MemberStatus* FindMemberAheadOfRecord(const VolumeStatus& volume);
+// Returns the first member that satisfies `predicate`, or null.
+const MemberStatus* FindMember(const VolumeStatus& volume, auto predicate) {
+  const auto member = std::ranges::find_if(volume.members, predicate);
+  return member == volume.members.end() ? nullptr : &*member;
+}
+// Returns a member whose layout is newer than the record's or conflicts with it, or null.
+const MemberStatus* FindMemberWithUnrecordedLayout(const VolumeStatus& volume);
+// Returns the members that can vote and have an older layout, at the addresses in `topology`.
+std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
+                                               const Topology& topology);
 
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);
@@ -38,6 +50,10 @@ bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberS
 bool CanRegainQuorum(const VolumeStatus& volume);
 // Such a store keeps what it has synced, and may serve again once its node has restarted.
 bool HasMemberOnFailedStore(const VolumeStatus& volume);
+// Whether `layout` is durable on a quorum of its members, which excludes any other of its
+// generation.
+bool IsLayoutAccepted(const VolumeStatus& volume, const VolumeLayout& layout);
+bool IsRecordAccepted(const VolumeStatus& volume);
 // Whether an epoch has committed under the record's layout. The first layout needs none.
 bool IsLayoutCommitted(const VolumeStatus& volume);
 

@@ -22,6 +22,7 @@ enum class Health : uint8_t {
   kUnavailable,  // It cannot serve.
 };
 
+// In descending order of the member's value to its volume.
 enum class MemberCondition : uint8_t {
   kCurrent,
   kBehind,  // It lacks entries that a peer has, or is replaying them.
@@ -42,6 +43,7 @@ struct MemberStatus {
   std::string node_name;  // Empty for kStoreLost.
   MemberCondition condition = MemberCondition::kUnreachable;
   std::optional<ReplicaStatus> replica;  // Present if its store reported it.
+  bool has_conflicting_layout = false;   // It has the record's generation with other content.
 };
 
 struct VolumeStatus {

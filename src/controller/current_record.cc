@@ -10,13 +10,19 @@ constexpr Backoff kInspectionBackoff(10ms, 500ms);
 
 Status CheckRecordIsCurrent(const VolumeStatus& volume) {
   const VolumeLayout& layout = volume.record.layout;
-  if (const MemberStatus* ahead = FindMemberAheadOfRecord(volume)) {
-    return MakeError(ErrorCode::kConflict,
-                     "cannot change volume {} until a controller has updated its record: etcd has "
-                     "layout generation {}, and the replica on {} has {}",
-                     layout.name, layout.generation, ahead->node_name, ahead->replica->generation);
+  if (const MemberStatus* member = FindMemberWithUnrecordedLayout(volume)) {
+    return MakeError(
+        ErrorCode::kConflict,
+        "cannot change volume {} until a controller has updated its record: etcd has "
+        "layout generation {}, and the replica on {} has another layout, of generation {}",
+        layout.name, layout.generation, member->node_name, member->replica->generation);
   }
-  if (HasQuorum(volume, CanVote)) return {};
+  if (IsRecordAccepted(volume)) return {};
+  if (HasQuorum(volume, CanVote)) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "cannot change volume {} until a quorum has accepted layout generation {}",
+                     layout.name, layout.generation);
+  }
   return MakeError(ErrorCode::kUnavailable, "cannot change volume {}: {}", layout.name,
                    volume.problem);
 }
@@ -36,6 +42,10 @@ Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::
     const Status is_current = CheckRecordIsCurrent(inspection->status);
     if (is_current) co_return inspection;
     if (loop.GetTime() >= deadline) co_return std::unexpected(is_current.error());
+    // The previous change may have been interrupted, and no controller need be running.
+    std::vector<Member> members =
+        ListMembersWithOlderLayout(inspection->status, inspection->topology);
+    co_await SendLayout(cluster.stores, std::move(members), inspection->status.record.layout);
   }
 }
 

@@ -6,10 +6,10 @@
 
 namespace walbd {
 
-// InspectVolume for a change of the layout. After etcd was restored from a backup, a change of the
-// record would reuse a generation that the replicas already hold. So this waits until a quorum has
-// answered and no member is ahead of the record. It fails with kUnavailable without a quorum, and
-// with kConflict if the volume is not active or no controller has adopted the newer layout in time.
+// InspectVolume for a change of the layout. It waits until a quorum has accepted the record's
+// layout and no member has one that etcd lacks (see controller/repair_plan.h). It fails with
+// kUnavailable without that quorum, and with kConflict if the volume is not active or no controller
+// has updated the record in time.
 Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::string name);
 
 }  // namespace walbd

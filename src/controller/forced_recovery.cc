@@ -28,7 +28,7 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume) {
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
 // being resynced.
 bool RecoversByItself(const VolumeStatus& volume) {
-  return volume.record.state == VolumeState::kActive && HasQuorum(volume, CanVote) &&
+  return volume.record.state == VolumeState::kActive && HasQuorum(volume, CanVoteUnderRecord) &&
          (HasQuorum(volume, CanServe) || volume.current_replica_count > 0);
 }
 

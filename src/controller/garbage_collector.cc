@@ -24,6 +24,14 @@ bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& vo
          (volume.health == Health::kOk || replica.state == ReplicaState::kResyncing);
 }
 
+// A restore of etcd can undo the layout that added a learner, before any voter has received it.
+bool IsUnrecordedLearner(const ReplicaStatus& replica, const VolumeStatus& volume) {
+  return volume.health == Health::kOk &&
+         replica.generation == volume.record.layout.generation + 1 &&
+         replica.committed_generation < replica.generation && IsRecordAccepted(volume) &&
+         FindMemberWithUnrecordedLayout(volume) == nullptr;
+}
+
 }  // namespace
 
 void GarbageCollector::Collect(const Survey& survey) {
@@ -55,8 +63,10 @@ void GarbageCollector::FindOrphans(const Survey& survey, Garbage& garbage) {
         continue;
       }
       const VolumeRecord& record = *entry->second;
-      if (record.layout.FindMember(replica.replica_id) == nullptr &&
-          CanDeleteRemovedMember(replica, AssessVolume(record, topology, survey))) {
+      if (record.layout.FindMember(replica.replica_id) != nullptr) continue;
+      const VolumeStatus volume = AssessVolume(record, topology, survey);
+      if (IsUnrecordedLearner(replica, volume)) garbage.outdated_records.push_back(record);
+      if (CanDeleteRemovedMember(replica, volume)) {
         garbage.removed_members.push_back(
             {location.record.store, {replica.replica_id, record.layout.generation, true}});
       }
@@ -84,6 +94,9 @@ Task<> GarbageCollector::RunPass(Garbage garbage) {
   for (VolumeRecord& record : garbage.abandoned_records) {
     tasks.push_back(CleanUpRecord(std::move(record)));
   }
+  for (VolumeRecord& record : garbage.outdated_records) {
+    tasks.push_back(IncrementGeneration(std::move(record)));
+  }
   for (auto& [volume_id, orphans] : garbage.unknown_volumes) {
     tasks.push_back(DeleteIfTombstoned(volume_id, std::move(orphans)));
   }
@@ -98,6 +111,13 @@ Task<> GarbageCollector::DeleteOrphan(Orphan orphan) {
   cluster_.stores.GetLoop().CountEvent("controller.orphan_deleted");
   spdlog::info("deleted replica {:016x} at {}, which belongs to no volume",
                orphan.request.replica_id, orphan.store.address);
+}
+
+// The next pass can then delete the learner. If the cache is merely behind, the commit fails.
+Task<> GarbageCollector::IncrementGeneration(VolumeRecord record) {
+  ++record.layout.generation;
+  const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster_, std::move(record));
+  if (updated) cluster_.stores.GetLoop().CountEvent("controller.unrecorded_learner_found");
 }
 
 Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, std::vector<Orphan> orphans) {

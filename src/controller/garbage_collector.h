@@ -39,6 +39,7 @@ class GarbageCollector {
   struct Garbage {
     std::vector<Orphan> removed_members;
     std::map<uint64_t, std::vector<Orphan>> unknown_volumes;  // By volume id.
+    std::vector<VolumeRecord> outdated_records;  // Each lacks a learner of its next generation.
     std::vector<VolumeRecord> abandoned_records;
   };
 
@@ -46,6 +47,7 @@ class GarbageCollector {
   void FindAbandonedRecords(Garbage& garbage);
   Task<> RunPass(Garbage garbage);
   Task<> DeleteOrphan(Orphan orphan);
+  Task<> IncrementGeneration(VolumeRecord record);
   Task<> DeleteIfTombstoned(uint64_t volume_id, std::vector<Orphan> orphans);
   Task<> CleanUpRecord(VolumeRecord record);
 

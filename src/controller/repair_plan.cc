@@ -7,11 +7,6 @@
 namespace walbd {
 namespace {
 
-const MemberStatus* FindMember(const VolumeStatus& volume, auto predicate) {
-  const auto member = std::ranges::find_if(volume.members, predicate);
-  return member == volume.members.end() ? nullptr : &*member;
-}
-
 const MemberStatus* FindRole(const VolumeStatus& volume, MemberRole role) {
   return FindMember(volume,
                     [role](const MemberStatus& member) { return member.member.role == role; });
@@ -67,17 +62,19 @@ bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
          (slow_nodes.HasTimedOut(*member.replica) && !slow_nodes.IsClusterOverloaded());
 }
 
+// The roles do not tell which set has the newest entries, since they may have been swapped. Only a
+// commit under the joint layout shows that both have them.
 RepairPlan PlanJointStep(const VolumeStatus& volume, const MemberStatus& leaving,
-                         const MemberStatus& joining, const ClusterState& cluster) {
-  if (NeedsReplacement(joining, cluster) || (!CanVote(joining) && CanVote(leaving)) ||
-      (!CanServe(joining) && CanServe(leaving))) {
-    return ChangeRoles(RepairAction::kRevertJoint, volume, joining, std::nullopt, &leaving);
+                         const MemberStatus& joining) {
+  if (!CanServe(joining) && joining.condition > leaving.condition) {
+    return ChangeRoles(RepairAction::kReverseJoint, volume, joining, MemberRole::kLeaving, &leaving,
+                       MemberRole::kJoining);
   }
   if (IsLayoutCommitted(volume) &&
       (joining.condition == MemberCondition::kCurrent || !CanServe(leaving))) {
     return ChangeRoles(RepairAction::kLeaveJoint, volume, leaving, std::nullopt, &joining);
   }
-  return {.is_replacing = HasQuorum(volume, CanVote)};
+  return {.is_replacing = true};
 }
 
 // Returns the voter that the record's move removes, or null if that move should not be finished.
@@ -132,7 +129,7 @@ RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learn
       NeedsFasterNode(volume, learner, cluster)) {
     return ChangeRoles(RepairAction::kDropLearner, volume, learner, std::nullopt);
   }
-  if (!HasQuorum(volume, CanVote) || !CanVote(learner)) return {};
+  if (!CanVote(learner)) return {};
   if (learner.condition != MemberCondition::kCurrent || !IsLayoutCommitted(volume)) {
     return {.is_replacing = true};
   }
@@ -153,7 +150,7 @@ RepairPlan PlanSlowVoterReplacement(const VolumeStatus& volume, const ClusterSta
 
 RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cluster) {
   if (const MemberStatus* joining = FindRole(volume, MemberRole::kJoining)) {
-    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining, cluster);
+    return PlanJointStep(volume, *FindRole(volume, MemberRole::kLeaving), *joining);
   }
   if (const MemberStatus* learner = FindRole(volume, MemberRole::kLearner)) {
     return PlanLearnerStep(volume, *learner, cluster);
@@ -161,7 +158,6 @@ RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cl
   const MemberStatus* lost = FindMember(
       volume, [&](const MemberStatus& member) { return NeedsReplacement(member, cluster); });
   if (lost == nullptr) return PlanSlowVoterReplacement(volume, cluster);
-  if (!HasQuorum(volume, CanVote)) return {};
   return {.action = RepairAction::kAddLearner, .member = lost->member};
 }
 
@@ -182,32 +178,63 @@ RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topolog
   return plan;
 }
 
-// After a restore of etcd, the members that do not answer may have committed a later layout.
-// Another successor of the record could then have a disjoint quorum.
 RepairPlan PlanLayoutChange(const VolumeStatus& volume, const ClusterState& cluster) {
-  if (!HasQuorum(volume, CanVote) && std::ranges::any_of(volume.members, IsUnreachable)) return {};
+  if (!IsRecordAccepted(volume)) {
+    return {.is_replacing = volume.members.size() > kReplicaCount && HasQuorum(volume, CanVote)};
+  }
   RepairPlan plan = PlanAddressUpdate(volume, cluster.topology);
   if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, cluster);
   return plan;
 }
 
 RepairPlan PlanAction(const VolumeStatus& volume, const ClusterState& cluster) {
-  const Topology& topology = cluster.topology;
-  const uint64_t generation = volume.record.layout.generation;
-  if (const MemberStatus* ahead = FindMemberAheadOfRecord(volume)) {
-    RepairPlan plan{.action = RepairAction::kAdoptLayout, .member = ahead->member};
-    plan.member.store = topology.FindStore(ahead->member.store.store_id)->record.store;
-    return plan;
+  if (const MemberStatus* source = FindMemberWithUnrecordedLayout(volume)) {
+    return {.action = source->has_conflicting_layout ? RepairAction::kResolveConflict
+                                                     : RepairAction::kAdoptLayout,
+            .member = source->member};
   }
   RepairPlan plan = PlanLayoutChange(volume, cluster);
   // A lost voter may wait long for a store, and must not hold back a layout meanwhile.
   if (plan.action != RepairAction::kNone && plan.action != RepairAction::kAddLearner) return plan;
-  for (const MemberStatus& member : volume.members) {
-    if (!CanVote(member) || member.replica->generation == generation) continue;
-    plan.action = RepairAction::kSendLayout;
-    plan.members.push_back(member.member);
-  }
+  plan.members = ListMembersWithOlderLayout(volume, cluster.topology);
+  if (!plan.members.empty()) plan.action = RepairAction::kSendLayout;
   return plan;
+}
+
+bool IsJoint(const VolumeLayout& layout) {
+  return std::ranges::count(layout.members, MemberRole::kJoining, &Member::role) > 0;
+}
+
+bool HaveSameSets(const VolumeLayout& first_joint, const VolumeLayout& second_joint) {
+  return std::ranges::all_of(first_joint.members, [&](const Member& member) {
+    const Member* other = second_joint.FindMember(member.replica_id);
+    return other != nullptr &&
+           (other->role == MemberRole::kVoter) == (member.role == MemberRole::kVoter);
+  });
+}
+
+// The one of `layouts` that a quorum accepts can have successors, which a further restore may hide.
+// Returns a layout whose quorums intersect theirs for certain, or null.
+const VolumeLayout* FindSafeLayout(const VolumeStatus& volume,
+                                   const std::vector<VolumeLayout>& layouts) {
+  for (const VolumeLayout& layout : layouts) {
+    if (IsLayoutAccepted(volume, layout)) return &layout;
+  }
+  const auto undecided_count =
+      std::ranges::count_if(volume.members, [&](const MemberStatus& member) {
+        if (!CanVote(member)) return IsUnreachable(member);
+        return member.replica->generation < volume.record.layout.generation ||
+               !member.replica->is_layout_durable;
+      });
+  if (undecided_count > 1) return nullptr;  // They may form a quorum for an unknown layout.
+  const auto joint = std::ranges::find_if(layouts, IsJoint);
+  if (joint == layouts.end()) return &layouts.front();  // All have the same voters.
+  const auto is_covered = [&](const VolumeLayout& layout) {
+    return !IsJoint(layout) || HaveSameSets(layout, *joint);
+  };
+  // A record of three members omits one of a joint layout, which was then not asked.
+  const bool is_none_accepted = undecided_count == 0 && volume.members.size() > kReplicaCount;
+  return is_none_accepted || std::ranges::all_of(layouts, is_covered) ? &*joint : nullptr;
 }
 
 bool NeedsWriter(const VolumeStatus& volume) {
@@ -230,6 +257,18 @@ RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
   RepairPlan plan = PlanAction(volume, {topology, outages, slow_nodes, is_cluster_rebuilding});
   plan.needs_writer = NeedsWriter(volume);
   return plan;
+}
+
+std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
+                                                  std::vector<VolumeLayout> layouts) {
+  VolumeLayout successor = volume.record.layout;
+  layouts.insert(layouts.begin(), successor);
+  const VolumeLayout* safe_layout = FindSafeLayout(volume, layouts);
+  if (safe_layout == nullptr) return std::nullopt;
+  ++successor.generation;
+  successor.members = safe_layout->members;
+  successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
+  return successor;
 }
 
 bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan) {

@@ -5,8 +5,13 @@
 //
 //   voters -> voters + learner -> joint (kLeaving, kJoining) -> new voters
 //
-// A step to the right that changes a quorum is taken only once the present layout is committed. A
-// step back is always safe, because every quorum so far contains a quorum of the old voters.
+// A step that changes a quorum is taken only once the present layout is committed. The way back
+// from a joint layout is its reverse, in which the two members have swapped their roles.
+//
+// A restore of etcd can give a layout two successors, and a writer may use either. Two rules keep
+// that safe (journal/layout-forks.md). The quorums of all possible successors of a layout
+// intersect. And a layout gets a successor only once a quorum has accepted it, so a fork is one
+// generation deep.
 //
 // A move takes the same steps for an intact voter, which the record names. That voter leaves only
 // while its successor is current, so a move never lowers the number of current replicas.
@@ -14,6 +19,7 @@
 // A voter that is too slow is replaced without a move in the record: its own status identifies it.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "controller/cluster_status.h"
@@ -26,14 +32,15 @@ namespace walbd {
 
 enum class RepairAction : uint8_t {
   kNone,
-  kAdoptLayout,  // `member` has a newer layout than the record: etcd was restored from a backup.
-  kSendLayout,   // `members` have an older layout than the record.
-  kAddLearner,   // To replace `member`.
+  kAdoptLayout,      // `member` has a newer layout than the record: etcd was restored.
+  kResolveConflict,  // `member` has another layout of the record's generation.
+  kSendLayout,       // `members` have an older layout than the record.
+  kAddLearner,       // To replace `member`.
   // These replace the layout's members with `members`.
   kUpdateAddresses,
   kDropLearner,
   kEnterJoint,
-  kRevertJoint,
+  kReverseJoint,
   kLeaveJoint,
 };
 
@@ -55,6 +62,12 @@ struct RepairPlan {
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
                       const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
                       bool is_cluster_rebuilding = false);
+
+// Returns the successor of the record's layout and of `layouts`, which are the members' layouts
+// that conflict with it. Returns nullopt if that depends on a member that has none yet, or does not
+// answer.
+std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
+                                                  std::vector<VolumeLayout> layouts);
 
 // Whether `plan` works on a successor for a voter that cannot serve.
 bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan);

@@ -27,11 +27,14 @@ const StoreLocation* Topology::FindStore(uint64_t store_id) const {
   return store == stores_.end() ? nullptr : &store->second;
 }
 
+Member Topology::ResolveAddress(Member member) const {
+  const StoreLocation* location = FindStore(member.store.store_id);
+  if (location != nullptr) member.store = location->record.store;
+  return member;
+}
+
 VolumeLayout Topology::ResolveAddresses(VolumeLayout layout) const {
-  for (Member& member : layout.members) {
-    const StoreLocation* location = FindStore(member.store.store_id);
-    if (location != nullptr) member.store = location->record.store;
-  }
+  for (Member& member : layout.members) member = ResolveAddress(member);
   return layout;
 }
 

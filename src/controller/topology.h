@@ -34,7 +34,8 @@ class Topology {
   const absl::btree_map<uint64_t, StoreLocation>& GetStores() const { return stores_; }
   // Returns null if no node lists the store.
   const StoreLocation* FindStore(uint64_t store_id) const;
-  // Returns `layout` with the stores' registered addresses, and the same generation.
+  // Both substitute the registered addresses of the stores. The generation stays the same.
+  Member ResolveAddress(Member member) const;
   VolumeLayout ResolveAddresses(VolumeLayout layout) const;
 
  private:

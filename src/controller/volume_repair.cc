@@ -45,7 +45,7 @@ std::string_view GetEventName(RepairAction action) {
   if (action == RepairAction::kUpdateAddresses) return "controller.addresses_updated";
   if (action == RepairAction::kDropLearner) return "controller.learner_dropped";
   if (action == RepairAction::kEnterJoint) return "controller.joint_entered";
-  if (action == RepairAction::kRevertJoint) return "controller.joint_reverted";
+  if (action == RepairAction::kReverseJoint) return "controller.joint_reversed";
   WALBD_CHECK(action == RepairAction::kLeaveJoint);
   return "controller.replica_replaced";
 }
@@ -128,7 +128,8 @@ Task<Status> VolumeRepair::Run() {
 bool VolumeRepair::RefreshRecord() {
   const VolumeRecord* cached = context_.cache.FindVolume(record_.layout.name);
   if (cached == nullptr || cached->layout.volume_id != record_.layout.volume_id) return false;
-  if (cached->revision > record_.revision) {
+  // A restore of etcd lowers the revision.
+  if (std::exchange(is_record_outdated_, false) || cached->revision > record_.revision) {
     record_ = *cached;
     replacement_ = {};
   }
@@ -154,6 +155,7 @@ void VolumeRepair::UpdateWriter(bool needs_writer) {
 Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume) {
   if (plan.action == RepairAction::kNone) co_return Status{};
   if (plan.action == RepairAction::kAdoptLayout) co_return co_await AdoptLayout(plan.member);
+  if (plan.action == RepairAction::kResolveConflict) co_return co_await ResolveConflict(volume);
   if (plan.action == RepairAction::kAddLearner)
     co_return co_await AddLearner(plan.member, plan.purpose, volume);
   if (plan.action == RepairAction::kSendLayout) co_return co_await ResendLayout(plan.members);
@@ -252,23 +254,57 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, PlacementPurpose purpose,
   co_return GetFirstError(results);
 }
 
-// Usually the cache is merely behind, and the compare-and-swap fails.
-Task<Status> VolumeRepair::AdoptLayout(Member source) {
+Task<Result<VolumeLayout>> VolumeRepair::FetchLayout(Member source, uint64_t min_generation) const {
+  source = context_.cache.GetTopology().ResolveAddress(source);
   const GetLayoutRequest request{source.replica_id};
   Result<GetLayoutReply> reply =
       co_await context_.cluster.stores.Call(source.store, request, kMutationTimeout);
   if (!reply) co_return std::unexpected(reply.error());
   const VolumeLayout& layout = reply->layout;
   if (!layout.Validate() || layout.volume_id != record_.layout.volume_id ||
-      layout.name != record_.layout.name || layout.generation <= record_.layout.generation) {
+      layout.name != record_.layout.name || layout.generation < min_generation) {
     co_return MakeError(ErrorCode::kCorruption, "the store at {} returned an unusable layout",
                         source.store.address);
   }
-  const Status adopted = co_await CommitLayout(layout, std::nullopt);
+  co_return layout;
+}
+
+// Usually the cache is merely behind, and the compare-and-swap fails.
+Task<Status> VolumeRepair::AdoptLayout(Member source) {
+  const Result<VolumeLayout> layout = co_await FetchLayout(source, record_.layout.generation + 1);
+  if (!layout) co_return std::unexpected(layout.error());
+  const Status adopted = co_await CommitLayout(*layout, std::nullopt);
   if (!adopted) co_return adopted;
   loop_.CountEvent("controller.layout_adopted");
   spdlog::warn("volume {}: etcd had an outdated record; restored generation {} from a replica",
-               layout.name, layout.generation);
+               layout->name, layout->generation);
+  co_return Status{};
+}
+
+Task<Status> VolumeRepair::ResolveConflict(const VolumeStatus& volume) {
+  const uint64_t generation = record_.layout.generation;
+  std::vector<VolumeLayout> layouts;
+  for (const MemberStatus& member : volume.members) {
+    if (!member.has_conflicting_layout) continue;
+    const Result<VolumeLayout> layout = co_await FetchLayout(member.member, generation);
+    if (!layout) co_return std::unexpected(layout.error());
+    if (layout->generation > generation) co_return Status{};  // The next plan adopts it.
+    layouts.push_back(*layout);
+  }
+  std::optional<VolumeLayout> successor = ResolveLayoutConflict(volume, layouts);
+  if (!successor) {
+    co_await DistributeLayout(volume);
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "several layouts have generation {}, and none has a quorum: {}", generation,
+                        volume.problem);
+  }
+  const Status resolved = co_await CommitLayout(std::move(*successor), std::nullopt);
+  if (!resolved) co_return resolved;
+  loop_.CountEvent("controller.layout_conflict_resolved");
+  spdlog::warn(
+      "volume {}: etcd had an outdated record; superseded the conflicting layouts of generation {}",
+      record_.layout.name, generation);
+  co_await DistributeLayout(volume);
   co_return Status{};
 }
 
@@ -286,6 +322,7 @@ Task<Status> VolumeRepair::CommitLayout(VolumeLayout layout, std::optional<Repli
   proposal.layout = std::move(layout);
   proposal.move = move;
   Result<VolumeRecord> updated = co_await CommitVolumeRecord(context_.cluster, std::move(proposal));
+  is_record_outdated_ = !updated && updated.error().code == ErrorCode::kConflict;
   if (!updated) co_return std::unexpected(updated.error());
   record_ = std::move(*updated);
   co_return Status{};
@@ -296,7 +333,8 @@ Task<> VolumeRepair::DistributeLayout(const VolumeStatus& volume) {
   std::vector<Member> recipients;
   for (const MemberStatus& status : volume.members) {
     const Member* member = record_.layout.FindMember(status.member.replica_id);
-    if (member != nullptr && CanVote(status)) recipients.push_back(*member);
+    if (member != nullptr && CanVote(status))
+      recipients.push_back(context_.cache.GetTopology().ResolveAddress(*member));
   }
   co_await SendLayout(context_.cluster.stores, std::move(recipients), record_.layout);
 }

@@ -48,7 +48,7 @@ class VolumeRepair {
   Task<Status> Run();
 
  private:
-  // Adopts the cached record if it is newer. Returns whether the volume is still active.
+  // Adopts the cached record if it is more recent. Returns whether the volume is still active.
   bool RefreshRecord();
   void UpdateWriter(bool needs_writer);
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
@@ -56,6 +56,8 @@ class VolumeRepair {
   Result<Member> PlaceLearner(uint64_t replaced_replica_id, PlacementPurpose purpose,
                               bool may_reuse_blocks);
   Task<Status> AddLearner(Member replaced, PlacementPurpose purpose, const VolumeStatus& volume);
+  Task<Result<VolumeLayout>> FetchLayout(Member source, uint64_t min_generation) const;
+  Task<Status> ResolveConflict(const VolumeStatus& volume);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
   // `move` is recorded if there is a fourth member.
   Task<Status> ChangeMembers(std::vector<Member> members, std::optional<ReplicaMove> move);
@@ -65,6 +67,7 @@ class VolumeRepair {
   const RepairContext& context_;
   EventLoop& loop_;
   VolumeRecord record_;
+  bool is_record_outdated_ = false;  // The last compare-and-swap found another revision.
   RepairSlots::Claim claim_;
   Replacement replacement_;  // Empty after the first step.
   // Members whose store lacks the space for the record's size, because a resize raced with another

@@ -72,7 +72,7 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
 }
 
 void Export::UpdateLayout(const VolumeLayout& layout) {
-  if (!layout.IsNewerThan(layout_)) return;
+  if (!layout.Supersedes(layout_)) return;
   layout_ = layout;
   if (writer_) writer_->UpdateLayout(layout);
   update_timer_.Defer();

@@ -1,5 +1,7 @@
 #include "protocol/layout.h"
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "protocol/log_entry.h"
 
 namespace walbd {
@@ -9,12 +11,10 @@ const Member* VolumeLayout::FindMember(uint64_t replica_id) const {
   return member == members.end() ? nullptr : &*member;
 }
 
-bool VolumeLayout::ConflictsWith(const VolumeLayout& other) const {
-  const auto is_same_member = [](const Member& left, const Member& right) {
-    return left.replica_id == right.replica_id && left.role == right.role;
-  };
-  return generation == other.generation &&
-         !std::ranges::is_permutation(members, other.members, is_same_member);
+uint64_t VolumeLayout::ComputeHash() const {
+  VolumeLayout content = *this;
+  content.signature = {};
+  return ComputeHash128(Encode(content)).low;
 }
 
 Status VolumeLayout::Validate() const {

@@ -64,14 +64,22 @@ struct VolumeLayout {
 
   uint64_t GetBlockCount() const { return size_bytes / kBlockSize; }
   const Member* FindMember(uint64_t replica_id) const;
+
+  // Of all fields but the signature, which depends on the key.
+  uint64_t ComputeHash() const;
+  // True for the same generation with other content, which a restore of etcd can cause.
+  bool ConflictsWith(const VolumeLayout& other) const {
+    return generation == other.generation && ComputeHash() != other.ComputeHash();
+  }
+  // Whether a writer that has `other` should use this layout instead, having read it from etcd.
+  bool Supersedes(const VolumeLayout& other) const {
+    return volume_id == other.volume_id && size_bytes >= other.size_bytes &&
+           (generation > other.generation || ConflictsWith(other));
+  }
   // True for a later generation of the same volume.
   bool IsNewerThan(const VolumeLayout& other) const {
-    return volume_id == other.volume_id && generation > other.generation &&
-           size_bytes >= other.size_bytes;
+    return generation > other.generation && Supersedes(other);
   }
-
-  // True for the same generation with other members or roles, which a restore of etcd can cause.
-  bool ConflictsWith(const VolumeLayout& other) const;
 
   // Requires three voters in each set, distinct replica ids and a legal size.
   Status Validate() const;

@@ -85,13 +85,21 @@ struct ReplicaStatus {
   uint64_t repaired_block_count = 0;
   // For how long it has repeatedly failed to catch up with its writer. 0 unless it is too slow.
   uint64_t overrun_duration_ms = 0;
+  uint64_t layout_hash = 0;       // Of the layout of `generation`.
+  bool is_layout_durable = true;  // False while the journal write of that layout is in flight.
+
+  // See VolumeLayout::ConflictsWith.
+  bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
+    return generation == other_generation && layout_hash != other_layout_hash;
+  }
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.volume_id, self.state, self.generation, self.committed_generation,
           self.promised_epoch, self.last_position, self.commit_seq, self.owner_session_id,
           self.has_client_owner, self.owner_name, self.resync_total_blocks,
           self.resync_remaining_blocks, self.resync_blocks_per_second, self.damaged_block_count,
-          self.repaired_block_count, self.overrun_duration_ms);
+          self.repaired_block_count, self.overrun_duration_ms, self.layout_hash,
+          self.is_layout_durable);
   }
 };
 

@@ -23,7 +23,8 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
                   OnAdmissionReady();
                   OnDurable();
                 }),
-      peer_service_(core_, repairer_) {
+      peer_service_(core_, repairer_),
+      durable_generation_(core_.metadata.layout.generation) {
   if (!context.GetStore().WasClosedCleanly() && core_.metadata.promised_epoch != 0) {
     unconfirmed_grace_ = kUnconfirmedPromiseGrace;
   }
@@ -51,7 +52,9 @@ ReplicaStatus Replica::GetStatus() const {
       .damaged_block_count = repairer_.CountDamagedBlocks(),
       .repaired_block_count = repairer_.GetRepairedBlockCount(),
       .overrun_duration_ms =
-          static_cast<uint64_t>(core_.overruns.GetDuration(core_.loop.GetTime()) / 1ms)};
+          static_cast<uint64_t>(core_.overruns.GetDuration(core_.loop.GetTime()) / 1ms),
+      .layout_hash = core_.metadata.layout.ComputeHash(),
+      .is_layout_durable = durable_generation_ == core_.metadata.layout.generation};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -137,6 +140,9 @@ Status Replica::AdoptLayout(const VolumeLayout& layout) {
     if (Status grown = core_.log.Grow(layout.GetBlockCount()); !grown) return grown;
   }
   core_.metadata.layout = layout;
+  core_.SaveMetadata();
+  core_.log.WhenDurable(
+      GuardCallback([this, generation = layout.generation] { durable_generation_ = generation; }));
   return {};
 }
 
@@ -304,7 +310,6 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
   }
   if (request.layout.generation <= core_.metadata.layout.generation) return {};
   if (Status adopted = AdoptLayout(request.layout); !adopted) return adopted;
-  core_.SaveMetadata();
   if (request.clear_suspect) core_.log.SetSuspect(false);
   RejectWriter(RejectionReason::kStaleLayout);
   if (claim_)

@@ -97,6 +97,7 @@ class Replica : private ReplicaLog::Observer {
   Repairer repairer_;
   Resyncer resyncer_;
   PeerService peer_service_;
+  uint64_t durable_generation_;
   std::optional<Claim> claim_;
   std::optional<Follower> follower_;
   // What remains of kUnconfirmedPromiseGrace. The replica is unconfirmed while it is positive.

@@ -16,6 +16,7 @@ enum class MemberState : uint8_t { kPending, kFollowsWriter, kUnusable };
 struct SampleState {
   StoreClient& client;
   const VolumeLayout& layout;
+  uint64_t layout_hash = 0;
   std::vector<MemberState> member_states;
   uint64_t highest_seq = 0;
   std::optional<VolumeLayout> newer_layout;
@@ -33,7 +34,8 @@ Task<MemberState> QueryMember(SampleState& state, const Member& member) {
     if (newer && newer->layout.Validate()) state.newer_layout = newer->layout;
     co_return MemberState::kUnusable;
   }
-  if (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying) {
+  if (replica.ConflictsWith(state.layout.generation, state.layout_hash) ||
+      (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying)) {
     co_return MemberState::kUnusable;
   }
   state.highest_seq = std::max(state.highest_seq, replica.last_position.seq);
@@ -83,6 +85,7 @@ Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRan
 Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
   SampleState state{.client = client,
                     .layout = layout,
+                    .layout_hash = layout.ComputeHash(),
                     .member_states = std::vector<MemberState>(layout.members.size()),
                     .changed = Condition(client.GetLoop())};
   TaskGroup queries;

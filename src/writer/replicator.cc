@@ -73,7 +73,7 @@ void Replicator::CreateSessions() {
 }
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
-  if (!layout.IsNewerThan(options_.layout)) return;
+  if (!layout.Supersedes(options_.layout)) return;
   loop_.CountEvent("writer.layout_changed");
   options_.layout = layout;
   holding_member_ = nullptr;

@@ -35,7 +35,7 @@ class StandbyWriter final : public Writer {
   uint64_t GetSize() const override { return options_.layout.size_bytes; }
 
   void UpdateLayout(const VolumeLayout& layout) override {
-    if (!layout.IsNewerThan(options_.layout)) return;
+    if (!layout.Supersedes(options_.layout)) return;
     options_.layout = layout;
     if (writer_) writer_->UpdateLayout(layout);
     if (!IsOwner()) layout_timer_.Defer();

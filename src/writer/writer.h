@@ -47,7 +47,7 @@ class Writer : public Volume {
   static std::unique_ptr<Writer> Create(StoreClient& client, WriterOptions options);
 
   virtual const VolumeLayout& GetLayout() const = 0;
-  // `layout` is valid. It is ignored unless it is a newer generation of the same volume.
+  // `layout` is valid. It is ignored unless it supersedes the present one.
   virtual void UpdateLayout(const VolumeLayout& layout) = 0;
   // Describes what outstanding requests are waiting for, for a slow-request log line.
   virtual std::string DescribeState() const = 0;

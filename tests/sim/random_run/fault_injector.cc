@@ -3,12 +3,41 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "controller/node_admin.h"
+#include "metadata/keys.h"
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
+namespace {
+
+// Returns an earlier value of the volume record at `key`, usually the previous one. The volume has
+// been active with the same size and settings ever since.
+std::optional<std::string> ChooseBackup(const MemoryKeyValueServer& server, const std::string& key,
+                                        Random& random) {
+  std::optional<VolumeLayout> current;
+  std::optional<std::string> backup;
+  for (const WatchEvent& event : server.GetHistory() | std::views::reverse) {
+    if (event.key != key) continue;
+    if (!event.value) break;
+    const VolumeRecord record = DecodeRecord<VolumeRecord>({key, *event.value}).value();
+    if (record.state != VolumeState::kActive) break;
+    if (!current) {
+      current = record.layout;
+      continue;
+    }
+    if (record.layout.size_bytes != current->size_bytes ||
+        record.layout.settings != current->settings)
+      break;
+    backup = event.value;
+    if (random.GenerateBool(0.7)) break;
+  }
+  return backup;
+}
+
+}  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
     : cluster_(cluster), damager_(damager), random_(cluster.GetSimulation().GetRandom()) {
@@ -27,6 +56,7 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
       {&FaultInjector::FillFileSystems, 3},
       {&FaultInjector::StopMetadataServer, 2},
       {&FaultInjector::DisturbMetadataClient, 2},
+      {&FaultInjector::RestoreVolumeRecord, 8},
       {&FaultInjector::WipeDisk, 4},
       {&FaultInjector::RollBackDisk, 4},
       {&FaultInjector::DamageBlocks, 3},
@@ -62,6 +92,13 @@ void FaultInjector::SplitMembers(const CheckedVolume& volume, const std::string&
     }
   }
   tasks_.Spawn(HealAfterOutage());
+}
+
+void FaultInjector::CheckEvent(std::string_view event_name) {
+  if (!has_restored_record_ && (event_name == "controller.layout_conflict_resolved" ||
+                                event_name == "controller.unrecorded_learner_found")) {
+    cluster_.GetChecker().Fail(fmt::format("{} occurred without a restore of etcd", event_name));
+  }
 }
 
 Task<> FaultInjector::KillNodes() {
@@ -213,6 +250,39 @@ Task<> FaultInjector::DisturbMetadataClient() {
                           .lost_reply_percent = 20});
   co_await WaitForOutageEnd();
   host.SetMetadataFaults({});
+}
+
+// etcd loses the last changes of a volume's members, like a restore from a backup. It happens just
+// after a change, with some nodes killed before that reaches them. No acknowledged command is
+// undone.
+Task<> FaultInjector::RestoreVolumeRecord() {
+  if (cluster_.GetVolumes().empty()) co_return;
+  const std::string key = keys::GetVolumeKey(random_.ChooseElement(cluster_.GetVolumes())->name);
+  const MemoryKeyValueServer& server = cluster_.GetMetadataServer();
+  const auto get_revision = [&] {
+    const auto entry = server.GetEntries().find(key);
+    return entry == server.GetEntries().end() ? 0 : entry->second.revision;
+  };
+  EventLoop& loop = cluster_.GetAdmin().GetProcess();
+  co_await DrainNode();
+  const TimePoint deadline = loop.GetTime() + 4s;
+  for (uint64_t change_count = random_.GenerateBetween(1, 3); change_count > 0; --change_count) {
+    const Revision revision = get_revision();
+    while (get_revision() == revision && loop.GetTime() < deadline) co_await Sleep(loop, 500us);
+  }
+  const std::optional<std::string> backup = ChooseBackup(server, key, random_);
+  if (!backup) co_return;
+  spdlog::info("restoring {} to {}", key, *backup);
+  has_restored_record_ = true;
+  for (NodeHost& node : cluster_.GetNodes()) {
+    if (damager_.IsWaitingForPublication() || !random_.GenerateBool(0.6)) continue;
+    node.Kill(KillMode::kPowerCut);
+    tasks_.Spawn(RestartAfterOutage(node));
+  }
+  const Transaction transaction{.comparisons = {{key, get_revision()}},
+                                .mutations = {{key, backup}}};
+  const Result<Revision> restored = co_await cluster_.GetAdmin().GetMetadata().Commit(transaction);
+  if (restored) cluster_.GetSimulation().CountEvent("fault.record_restored");
 }
 
 Task<> FaultInjector::WipeDisk() {

@@ -19,6 +19,8 @@ class FaultInjector {
   void InjectFault(std::string_view preferred_host);
   // Leaves `minority_gateway` with only one member of `volume`, and other gateways with the rest.
   void SplitMembers(const CheckedVolume& volume, const std::string& minority_gateway);
+  // Reports a violation if only a restore of etcd explains the event, and there was none.
+  void CheckEvent(std::string_view event_name);
   bool HasActiveFaults() const { return tasks_.GetTaskCount() > 0; }
   // A drain is always undone, even after CancelRecoveries.
   bool HasActiveDrains() const { return drains_.GetTaskCount() > 0; }
@@ -42,6 +44,7 @@ class FaultInjector {
   Task<> FillFileSystems();
   Task<> StopMetadataServer();
   Task<> DisturbMetadataClient();
+  Task<> RestoreVolumeRecord();
   Task<> WipeDisk();
   Task<> RollBackDisk();
   Task<> DamageBlocks();
@@ -64,6 +67,7 @@ class FaultInjector {
   Random& random_;
   std::vector<Fault> weighted_faults_;
   std::string_view preferred_host_;
+  bool has_restored_record_ = false;
   TaskGroup tasks_;
   TaskGroup drains_;
 };

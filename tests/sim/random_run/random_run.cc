@@ -195,6 +195,7 @@ class RandomRun {
     const Process* process = simulation_.GetRunningProcess();
     if (process == nullptr || name.starts_with("client.")) return;
     damager_.CheckEvent(process->GetHost(), name);
+    injector_.CheckEvent(name);
     if (event_host_ && random_.GenerateBelow((2 * count) + 1) == 0)
       event_host_ = process->GetHost();
   }

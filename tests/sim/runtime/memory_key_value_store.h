@@ -32,6 +32,8 @@ class MemoryKeyValueServer {
   void Clear();
 
   const std::map<std::string, KeyValue>& GetEntries() const { return entries_; }
+  // The changes since the last compaction, oldest first.
+  const std::deque<WatchEvent>& GetHistory() const { return history_; }
   // The number of requests that have arrived.
   uint64_t GetRequestCount() const { return request_count_; }
 

@@ -31,6 +31,10 @@ class PlanBuilder {
     record.state = VolumeState::kActive;
     std::istringstream words(members);
     for (std::string word; words >> word;) AddMember(word, is_committed);
+    for (auto& [store_id, reply] : survey.replies) {
+      for (ReplicaStatus& replica : reply->replicas)
+        replica.layout_hash = record.layout.ComputeHash();
+    }
   }
 
   RepairPlan Plan(bool is_cluster_rebuilding = false) const {
@@ -110,12 +114,18 @@ constexpr auto kCases = std::to_array<PlanCase>({
     {"LearnerWithoutQuorum", "V0c V1u V2s L3c", true, kNone, "", false},
     {"JointAwaitsCommit", "V0c V1c O2s J3c", false, kNone, "", true},
     {"JointCommitted", "V0c V1c O2s J3c", true, kLeaveJoint, "V0 V1 V3 ", false},
-    {"JoiningLost", "V0c V1c O2t J3s", true, kRevertJoint, "V0 V1 V2 ", false},
-    // If etcd was restored, the unreachable members may have left the joint layout.
+    {"JoiningLost", "V0c V1c O2t J3s", true, kReverseJoint, "V0 V1 J2 O3 ", false},
+    {"ReverseAwaitsCommit", "V0c V1c J2t O3s", false, kNone, "", true},
+    {"ReverseCommitted", "V0c V1c J2t O3s", true, kLeaveJoint, "V0 V1 V2 ", false},
+    // Dropping the lost member would leave a quorum without the entries that only node 1 has.
+    {"OriginalVoterLostInReverse", "J0m V1c V2b O3u", false, kReverseJoint, "O0 V1 V2 J3 ", true},
+    {"BothLostAwaitsCommit", "V0c V1c O2m J3m", false, kNone, "", true},
+    {"BothLostCommitted", "V0c V1c O2m J3m", true, kLeaveJoint, "V0 V1 V3 ", false},
+    // If etcd was restored, the members that do not answer may have left the joint layout.
     {"OnlyOldSetHasQuorum", "V0c V1u O2c J3u", false, kNone, "", false},
     {"OnlyLeavingAnswers", "V0t V1t O2c J3t", true, kNone, "", false},
     {"LearnerLostWithoutQuorum", "V0u V1u V2c L3m", true, kNone, "", false},
-    {"NewSetLost", "V0c V1m O2c J3m", false, kRevertJoint, "V0 V1 V2 ", false},
+    {"NewSetLost", "V0c V1m O2c J3m", false, kNone, "", false},
     {"OnlyNewSetHasQuorum", "V0c V1u O2m J3c", false, kNone, "", false},
 });
 
@@ -152,8 +162,8 @@ constexpr auto kMoveCases = std::to_array<PlanCase>({
     {"LearnerLost", "V0c V1c V2c L3m", true, kDropLearner, "V0 V1 V2 ", false},
     {"JointCommitted", "O0c V1c V2c J3c", true, kLeaveJoint, "V1 V2 V3 ", false},
     {"JoiningBehind", "O0c V1c V2c J3b", true, kNone, "", true},
-    {"JoiningResyncing", "O0c V1c V2c J3r", true, kRevertJoint, "V0 V1 V2 ", true},
-    {"JoiningDown", "O0c V1c V2c J3u", true, kRevertJoint, "V0 V1 V2 ", false},
+    {"JoiningResyncing", "O0c V1c V2c J3r", true, kReverseJoint, "J0 V1 V2 O3 ", true},
+    {"JoiningDown", "O0c V1c V2c J3u", true, kReverseJoint, "J0 V1 V2 O3 ", false},
 });
 
 class MovePlanTableTest : public testing::TestWithParam<PlanCase> {};
@@ -262,6 +272,19 @@ TEST(RepairPlan, OlderLayoutIsResentAndNewerLayoutIsAdopted) {
   EXPECT_EQ(builder.Plan().members, std::vector{builder.record.layout.members[1]});
   builder.GetReplica(1).generation = 6;
   EXPECT_EQ(builder.Plan().action, kAdoptLayout);
+}
+
+TEST(RepairPlan, LayoutChangesOnlyOnceItIsDurableOnAQuorum) {
+  PlanBuilder builder("V0c V1c V2s L3m", true);
+  builder.nodes[1].record.stores[0].store.address = "moved";
+  builder.GetReplica(2).generation = 4;
+  ExpectPlan(builder.Plan(), {.action = kSendLayout, .new_members = "Vmoved "});
+  builder.GetReplica(2).generation = 5;
+  builder.GetReplica(2).is_layout_durable = false;
+  EXPECT_EQ(builder.Plan().action, kNone);
+  EXPECT_TRUE(builder.Plan().HasWork());
+  builder.GetReplica(2).is_layout_durable = true;
+  EXPECT_EQ(builder.Plan().action, kUpdateAddresses);
 }
 
 TEST(RepairPlan, AddressChangesOnlyForAStoreThatAnswers) {

@@ -77,6 +77,38 @@ TEST_F(RestoredBackupTest, LayoutIsAdoptedAlthoughEveryMemberWasReplaced) {
   EXPECT_EQ(volume.health, Health::kOk);
 }
 
+TEST_F(RestoredBackupTest, TwoJointLayoutsWaitForTheMemberThatDecidesBetweenThem) {
+  VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+  ++record.layout.generation;
+  const Member joining{1, layout_.members[0].store, MemberRole::kJoining};
+  record.layout.members.push_back(joining);
+  VolumeLayout lost = record.layout;
+  record.layout.members[2].role = lost.members[0].role = MemberRole::kLeaving;
+  ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
+  for (const Member& member : lost.members) {
+    const ReplicaStatus status{.replica_id = member.replica_id,
+                               .volume_id = lost.volume_id,
+                               .generation = lost.generation};
+    GetStore(member).GetReplicas()[member.replica_id] = {
+        status, lost.size_bytes, member.role == MemberRole::kVoter ? lost : record.layout};
+  }
+  StubStore& deciding_store = GetStore(lost.members[2]);
+  deciding_store.SetRequestHook(
+      [](const Message&) { return MakeError(ErrorCode::kUnavailable, "-"); });
+  StartController();
+  simulation_.RunFor(10s);
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), record.layout);
+  EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm")).value().health, Health::kUnavailable);
+  AddNodes(1);
+  EXPECT_TRUE(Await(PlanForcedRecovery(cluster_, "vm")));
+
+  deciding_store.SetRequestHook(nullptr);
+  simulation_.RunFor(10s);
+  const VolumeLayout resolved = Await(catalog_.LookUpVolume("vm")).value();
+  EXPECT_EQ(resolved.generation, lost.generation + 1);
+  EXPECT_EQ(resolved.members, lost.members);
+}
+
 TEST_F(RestoredBackupTest, ResizeChangesTheAdoptedLayout) {
   RestoreOpenHandover();
   Timer controller_timer(loop_, [this] { StartController(); });

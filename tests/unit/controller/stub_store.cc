@@ -51,6 +51,7 @@ Message StubStore::Answer(const DeleteReplicaRequest& request) {
 Message StubStore::Answer(const SetLayoutRequest& request) {
   const auto replica = replicas_.find(request.replica_id);
   if (replica == replicas_.end()) return ErrorReply{{ErrorCode::kNotFound, "unknown replica"}};
+  if (request.layout.generation <= replica->second.status.generation) return DoneReply{};
   replica->second.status.generation = request.layout.generation;
   replica->second.size_bytes = request.layout.size_bytes;
   replica->second.layout = request.layout;
@@ -66,7 +67,7 @@ Message StubStore::Answer(const GetStatusRequest& request) {
   for (const auto& [replica_id, replica] : replicas_) {
     reply.statistics.reserved_bytes += replica.size_bytes;
     if (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) {
-      reply.replicas.push_back(replica.status);
+      reply.replicas.emplace_back(replica.status).layout_hash = replica.layout.ComputeHash();
     }
   }
   reported_replica_count_ += reply.replicas.size();

@@ -78,8 +78,11 @@ TEST_F(VolumeStatusTest, LayoutChangeInProgressIsNotAFault) {
   record.layout.generation = 2;
   ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
   EXPECT_THAT(FetchStatus().problem, HasSubstr("has not accepted layout generation 2"));
-  simulation_.Schedule(100ms, [this] {
-    for (size_t index = 0; index < kReplicaCount; ++index) GetReplicaStatus(index).generation = 2;
+  simulation_.Schedule(100ms, [&] {
+    for (const Member& member : layout_.members) {
+      GetReplica(member).status.generation = 2;
+      GetReplica(member).layout = record.layout;
+    }
   });
   EXPECT_EQ(FetchStatus().health, Health::kOk);
 }

@@ -1,0 +1,52 @@
+# A restore of etcd can give a layout two successors
+
+## Problem
+
+etcd orders the layouts of a volume. A restore from a backup undoes its last writes, but a replica or a gateway
+may already hold one of them. The controller then derives another layout with the same generation. From the
+joint layout that replaces C with D, one successor was {A, B, D} and the other, a revert, was {A, B, C}. A with D
+and B with C are disjoint quorums, so acknowledged writes could be lost. This was found by reading.
+
+## What was tried
+
+| Attempt | Result |
+|---|---|
+| Change a layout only when a quorum has answered, and let a replica refuse its own generation with other members | Narrows the fault to a race: a gateway installs the lost layout on A just after A has answered |
+| Revert through the reverse joint layout, but drop a lost joining member directly (d20f02d) | Worse. After the swap the roles did not show the original set. C lost its disk and was dropped, with no joint layout committed, which lost a write that only A and C had. It needed no restore, and 200,000 seeds passed |
+| Record the original set, and return to it directly if the new one has lost its quorum | Not built. The new set may have committed writes before it was lost, and the revert would serve older data without a warning |
+| Increment the generation before each revert, to fence the lost layout | Not built. A backup can hold that generation too |
+| The three rules below | Chosen |
+
+## Rules
+
+1. **A joint layout is left only forward, and only once it has committed.** The way back is the reverse joint
+   layout. The successors of a layout are then joint layouts and at most one plain set, so their quorums intersect.
+   The roles need not show the original set.
+2. **A layout gets a successor only once a quorum has it on disk.** A replica takes one layout per generation, so at
+   most one layout of a generation has successors. Without this rule a lost branch could grow past the live one, by
+   steps that need no commit, and be adopted as newer.
+3. **A conflict is resolved by the next generation, with members that are safe whichever layout won.** This is the
+   one step that cannot wait for rule 2, because neither layout may ever reach a quorum.
+
+Rule 1 costs availability in one case. If the new member and one other are both lost during a joint layout, the
+volume needs `force-recover`, like any volume with two lost disks. The direct revert had recovered it unaided.
+
+Two commands still skip rule 2: `force-recover`, which gives up writes by design, and the cancellation of a deletion
+that has raced with an attach.
+
+## How it was checked
+
+Random runs are the wrong tool here. With a fault that restores a record just after a change, 5 of 10,000 seeds reach
+a conflict at all. They did find a leak: a learner whose layout was undone was never deleted.
+
+`MembershipModel` instead searches every order of events, with the production planner. It finds the direct revert in
+0.1 s and the fault of d20f02d in 1.5 s. It also refuted three versions of rule 3, each of which had an informal proof:
+
+| Version | Counterexample |
+|---|---|
+| The joint layout wins | Two joint layouts that replace different voters (two restores) |
+| The same, but wait if two joint layouts differ | The members that did not answer had committed a third layout (two restores) |
+| The same, but wait if two members are undecided | A record of three members, so that the fourth was never asked (three restores) |
+
+The model has four replicas, so it covers one replacement and not a second. Its writes are atomic, and it omits sizes
+and the two commands above.

@@ -1,0 +1,171 @@
+// A restore of etcd gives a layout two successors, and each reaches some replicas or a writer.
+
+#include <gtest/gtest.h>
+
+#include "controller/node_admin.h"
+#include "controller/settings_update.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+class LayoutForkTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LayoutForkTest, ScenarioTest::GetSeeds());
+
+// Writes `layout` to etcd only, and returns it with its signature.
+VolumeLayout RecordLayout(Scenario& scenario, const VolumeLayout& layout) {
+  Simulation& simulation = scenario.GetSimulation();
+  Catalog catalog(scenario.GetAdmin().GetMetadata());
+  VolumeRecord record = simulation.RunTask(catalog.GetVolume(layout.name)).value();
+  record.layout = layout;
+  record.move.reset();
+  return simulation.RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)).value().layout;
+}
+
+// Returns the next generation of the recorded layout, with a setting that ChangeLayout leaves
+// alone.
+VolumeLayout MakeSuccessor(Scenario& scenario) {
+  VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  ++layout.generation;
+  layout.settings.byte_limit = {.per_second = kTiB, .burst = kTiB};
+  layout.signature = ComputeSignature(layout, kLayoutKey);
+  return layout;
+}
+
+void DeliverLayout(Scenario& scenario, const Member& member, const VolumeLayout& layout) {
+  ASSERT_TRUE(scenario.CallStore(member.store, SetLayoutRequest{member.replica_id, layout}));
+}
+
+// The joint layout replaces C with D. A writer uses A and D under its lost successor, while the
+// controller, which cannot reach D, takes its own step from the joint layout.
+TEST_P(LayoutForkTest, WriteUnderALostSuccessorOfAJointLayoutSurvives) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  const std::string leaving_name =
+      scenario.GetMemberNode(scenario.GetLayout(scenario.GetVolume()).members[kC]).GetName();
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      StartDrain(scenario.GetAdminAccess(), NodeNames{leaving_name}, false)));
+  scenario.WaitUntil("the layout is joint",
+                     [&] { return scenario.GetEventCount("controller.joint_entered") > 0; });
+  Host& controller = scenario.GetControllers().front();
+  controller.Kill();
+  const VolumeLayout joint = scenario.GetLayout(scenario.GetVolume());
+  const auto get_node = [&](size_t index) -> NodeHost& {
+    return scenario.GetMemberNode(joint.members.at(index));
+  };
+  constexpr size_t kD = 3;
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+
+  VolumeLayout lost = joint;
+  ++lost.generation;
+  lost.members[kD].role = MemberRole::kVoter;
+  lost.members.erase(lost.members.begin() + kC);
+  lost.signature = ComputeSignature(lost, kLayoutKey);
+  scenario.GetNetwork().Partition(controller.GetName(), get_node(kD).GetName());
+  controller.Start();
+  scenario.WaitUntil("the controller takes a step", [&] {
+    return scenario.GetLayout(scenario.GetVolume()).generation == lost.generation;
+  });
+  scenario.GetNetwork().Partition(controller.GetName(), get_node(kA).GetName());
+  for (const size_t index : {kB, kC}) {
+    scenario.GetNetwork().Partition(scenario.GetGateway(kFirstGateway).GetName(),
+                                    get_node(index).GetName());
+  }
+  for (const size_t index : {kA, kD}) DeliverLayout(scenario, joint.members[index], lost);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  client.session.Close();
+
+  for (const size_t index : {kA, kD}) get_node(index).Kill();
+  Client& reader = scenario.BeginAttach(kSecondGateway, AttachMode::kForced);
+  scenario.RunFor(15s);
+  EXPECT_FALSE(reader.session.IsAttached()) << "B and C lack the write";
+  scenario.GetNetwork().HealAll();
+  get_node(kD).Start();
+  scenario.WaitUntil("the reader attaches", [&] { return reader.session.IsAttached(); });
+  EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
+}
+
+TEST_P(LayoutForkTest, ReplicaWithAConflictingLayoutRejoinsAndTheLargerSizePrevails) {
+  Scenario scenario(GetParam());
+  VolumeLayout lost = MakeSuccessor(scenario);
+  lost.size_bytes *= 2;
+  scenario.GetControllers().front().Kill();
+  DeliverLayout(scenario, lost.members[0], lost);
+  NodeHost& node = scenario.GetMemberNode(lost.members[0]);
+  node.Kill(KillMode::kCrash);
+  scenario.ChangeLayout();
+  node.Start();
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.FetchClusterStatus()->volumes.at(0).problem,
+            fmt::format("the replica on {} has not accepted layout generation 2", node.GetName()));
+
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.GetControllers().front().Start();
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.GetEventCount("controller.layout_conflict_resolved"), 1);
+  const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  EXPECT_EQ(layout.size_bytes, lost.size_bytes);
+  EXPECT_EQ(layout.settings.byte_limit, RateLimit());
+  scenario.GetMemberNode(lost.members[1]).Kill();
+  scenario.WriteBlock(client, layout.GetBlockCount() - 1);
+}
+
+TEST_P(LayoutForkTest, LearnerOfALostLayoutIsDeleted) {
+  Scenario scenario(GetParam());
+  VolumeLayout lost = MakeSuccessor(scenario);
+  const Member learner{1, lost.members[0].store, MemberRole::kLearner};
+  lost.members.push_back(learner);
+  ASSERT_TRUE(scenario.CallStore(
+      learner.store, CreateReplicaRequest{
+                         .replica_id = learner.replica_id, .layout = lost, .needs_resync = true}));
+  scenario.WaitUntil("the learner is deleted",
+                     [&] { return scenario.GetEventCount("controller.orphan_deleted") > 0; });
+  EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).settings, VolumeSettings());
+}
+
+TEST_P(LayoutForkTest, WriterReplacesALostLayoutThatNoReplicaHas) {
+  Scenario scenario(GetParam());
+  scenario.GetControllers().front().Kill();
+  const VolumeLayout backup = scenario.GetLayout(scenario.GetVolume());
+  RecordLayout(scenario, MakeSuccessor(scenario));
+  scenario.Partition(kFirstGateway, {kA, kB, kC});
+  Client& client = scenario.BeginAttach(kFirstGateway);
+  scenario.RunFor(1s);
+  RecordLayout(scenario, backup);
+  scenario.ChangeLayout();
+  scenario.GetNetwork().HealAll();
+  scenario.WaitUntil("the client attaches", [&] { return client.session.IsAttached(); });
+  scenario.WriteBlock(client, 0);
+}
+
+TEST_P(LayoutForkTest, CommandDeliversAnInterruptedChangeBeforeItMakesItsOwn) {
+  Scenario scenario(GetParam());
+  scenario.GetControllers().front().Kill();
+  const VolumeLayout interrupted = RecordLayout(scenario, MakeSuccessor(scenario));
+  const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) {
+    for (const MemberStatus& member : volume.members) {
+      EXPECT_EQ(member.replica.value().generation, interrupted.generation);
+    }
+    settings = {};
+    return Status();
+  };
+  const Result<VolumeLayout> layout = scenario.GetSimulation().RunTask(
+      UpdateSettings(scenario.GetAdminAccess(), interrupted.name, edit));
+  EXPECT_EQ(layout.value().generation, interrupted.generation + 1);
+}
+
+TEST_P(LayoutForkTest, ReplicaReportsALayoutAsDurableOnlyAfterItsJournalWrite) {
+  Scenario scenario(GetParam());
+  scenario.GetNode(kA).GetDisk().GetOptions().get_extra_delay = [](DiskOperation, uint64_t,
+                                                                   uint64_t) { return 1s; };
+  const VolumeLayout layout = RecordLayout(scenario, MakeSuccessor(scenario));
+  ASSERT_TRUE(scenario.PollUntil(
+      [&] { return scenario.FetchReplicaStatus(kA).value().generation == layout.generation; },
+      10s));
+  EXPECT_FALSE(scenario.FetchReplicaStatus(kA).value().is_layout_durable);
+  scenario.RunFor(3s);
+  EXPECT_TRUE(scenario.FetchReplicaStatus(kA).value().is_layout_durable);
+}
+
+}  // namespace
+}  // namespace walbd::sim
