@@ -50,20 +50,29 @@ const Placer::Store* Placer::FindStore(uint64_t store_id) const {
   return store != stores_.end() && store->address.store_id == store_id ? &*store : nullptr;
 }
 
-Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
-                                                  const PlacementRequest& request) {
+std::vector<const Placer::Store*> Placer::ListPeers(const PlacementRequest& request) const {
   std::vector<const Store*> peers;
   for (const uint64_t store_id : request.peer_store_ids) {
     if (const Store* peer = FindStore(store_id)) peers.push_back(peer);
   }
+  return peers;
+}
+
+bool Placer::CanPlaceReplica(const PlacementRequest& request) const {
+  return ChooseStore(request, ListPeers(request), /*seed=*/1) != nullptr;
+}
+
+Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
+                                                  const PlacementRequest& request) {
+  std::vector<const Store*> peers = ListPeers(request);
   std::vector<Member> members;
   while (members.size() < request.replica_count) {
-    Store* store = ChooseStore(request, peers, loop.GenerateRandom());
+    const Store* store = ChooseStore(request, peers, loop.GenerateRandom());
     if (store == nullptr) {
       ReleaseReplicas(members, request.size_bytes);
       return std::unexpected(DescribeFailure(request));
     }
-    store->reserved_bytes += request.size_bytes;
+    FindStore(store->address.store_id)->reserved_bytes += request.size_bytes;
     peers.push_back(store);
     members.push_back({.replica_id = GenerateId(loop), .store = store->address});
   }
@@ -109,13 +118,13 @@ void Placer::InheritRefusals(const Placer& previous, TimePoint now) {
   }
 }
 
-Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
-                                   std::span<const Store* const> peers, uint64_t seed) {
+const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
+                                         std::span<const Store* const> peers, uint64_t seed) const {
   std::minstd_rand random(static_cast<uint32_t>(seed));
-  Store* best_store = nullptr;
+  const Store* best_store = nullptr;
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
   std::tuple<bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
-  for (Store& store : stores_) {
+  for (const Store& store : stores_) {
     if (!store.IsEligible(request.purpose) ||
         request.size_bytes > (request.reuses_space ? store.max_size_bytes : store.GetFreeBytes()) ||
         request.required_store_id.value_or(store.address.store_id) != store.address.store_id) {

@@ -52,6 +52,8 @@ class Placer {
   // Returns voters with fresh replica ids. Fails with kUnavailable if too few nodes are candidates,
   // and with kNoSpace if too few have the space. A failure reserves nothing.
   Result<std::vector<Member>> PlaceReplicas(EventLoop& loop, const PlacementRequest& request);
+  // Whether PlaceReplicas would find a store for the first replica.
+  bool CanPlaceReplica(const PlacementRequest& request) const;
   // Gives back the space of `members`, which PlaceReplicas returned.
   void ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes);
   void ExcludeStore(uint64_t store_id);
@@ -96,9 +98,10 @@ class Placer {
 
   const Store* FindStore(uint64_t store_id) const;
   Store* FindStore(uint64_t store_id);
+  std::vector<const Store*> ListPeers(const PlacementRequest& request) const;
   // Returns null if no candidate is on another node than `peers` and has the space.
-  Store* ChooseStore(const PlacementRequest& request, std::span<const Store* const> peers,
-                     uint64_t seed);
+  const Store* ChooseStore(const PlacementRequest& request, std::span<const Store* const> peers,
+                           uint64_t seed) const;
   Error DescribeFailure(const PlacementRequest& request) const;
 
   std::vector<Store> stores_;  // In ascending order of store id.

@@ -31,6 +31,7 @@ struct ClusterState {
   const Topology& topology;
   const OutageTracker& outages;
   const SlowNodeTracker& slow_nodes;
+  const Placer& placer;
   bool is_rebuilding = false;
 
   NodeMode GetNodeMode(const MemberStatus& member) const {
@@ -51,13 +52,21 @@ bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
                                                      : cluster.outages.HasTimedOut(store_id);
 }
 
+bool HasSpareNode(const VolumeLayout& layout, const Placer& placer) {
+  PlacementRequest request{.size_bytes = layout.size_bytes,
+                           .purpose = PlacementPurpose::kAutomaticMove};
+  for (const Member& member : layout.members)
+    request.peer_store_ids.push_back(member.store.store_id);
+  return placer.CanPlaceReplica(request);
+}
+
 // Whether `member` is too slow, its copy is not needed, and another node may do better.
 bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
                      const ClusterState& cluster) {
   if (!IsFallingBehind(member) || volume.current_replica_count < kReplicaCount - 1) return false;
   const SlowNodeTracker& slow_nodes = cluster.slow_nodes;
   const NodeMode mode = cluster.GetNodeMode(member);
-  if (mode.is_in_maintenance || !slow_nodes.HasSpareNode(volume)) return false;
+  if (mode.is_in_maintenance || !HasSpareNode(volume.record.layout, cluster.placer)) return false;
   return mode.is_draining ||
          (slow_nodes.HasTimedOut(*member.replica) && !slow_nodes.IsClusterOverloaded());
 }
@@ -252,9 +261,10 @@ bool NeedsWriter(const VolumeStatus& volume) {
 
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
                       const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
-                      bool is_cluster_rebuilding) {
+                      const Placer& placer, bool is_cluster_rebuilding) {
   WALBD_CHECK(volume.record.state == VolumeState::kActive);
-  RepairPlan plan = PlanAction(volume, {topology, outages, slow_nodes, is_cluster_rebuilding});
+  RepairPlan plan =
+      PlanAction(volume, {topology, outages, slow_nodes, placer, is_cluster_rebuilding});
   plan.needs_writer = NeedsWriter(volume);
   return plan;
 }

@@ -61,7 +61,7 @@ struct RepairPlan {
 // balancing move that is still copying is abandoned.
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
                       const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
-                      bool is_cluster_rebuilding = false);
+                      const Placer& placer, bool is_cluster_rebuilding = false);
 
 // Returns the successor of the record's layout and of `layouts`, which are the members' layouts
 // that conflict with it. Returns nullopt if that depends on a member that has none yet, or does not

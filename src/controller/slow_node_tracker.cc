@@ -1,6 +1,5 @@
 #include "controller/slow_node_tracker.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "controller/outage_tracker.h"
@@ -10,12 +9,10 @@ namespace walbd {
 void SlowNodeTracker::Update(TimePoint now, const Topology& topology, const Survey& survey) {
   std::set<std::string> node_names;
   std::set<std::string> affected_node_names;
-  eligible_node_names_.clear();
   for (const auto& [store_id, location] : topology.GetStores()) {
     node_names.insert(location.node_name);
     const GetStatusReply* reply = survey.FindReply(store_id);
     if (reply == nullptr) continue;
-    if (location.node_mode == NodeMode()) eligible_node_names_.insert(location.node_name);
     for (const ReplicaStatus& replica : reply->replicas) {
       if (replica.overrun_duration_ms > 0) affected_node_names.insert(location.node_name);
       if (HasTimedOut(replica)) report_times_[store_id] = now;
@@ -28,7 +25,6 @@ void SlowNodeTracker::Update(TimePoint now, const Topology& topology, const Surv
   for (const auto& [store_id, report_time] : report_times_) {
     const std::string& node_name = topology.FindStore(store_id)->node_name;
     slow_node_names_.insert(node_name);
-    eligible_node_names_.erase(node_name);
     if (now - report_time < kOverloadRetention) affected_node_names.insert(node_name);
   }
   is_cluster_overloaded_ = IsMassFault(affected_node_names.size(), node_names.size());
@@ -36,12 +32,6 @@ void SlowNodeTracker::Update(TimePoint now, const Topology& topology, const Surv
 
 bool SlowNodeTracker::HasTimedOut(const ReplicaStatus& replica) const {
   return std::cmp_greater(replica.overrun_duration_ms, timeout_ / 1ms);
-}
-
-bool SlowNodeTracker::HasSpareNode(const VolumeStatus& volume) const {
-  return std::ranges::any_of(eligible_node_names_, [&](const std::string& node_name) {
-    return std::ranges::count(volume.members, node_name, &MemberStatus::node_name) == 0;
-  });
 }
 
 }  // namespace walbd

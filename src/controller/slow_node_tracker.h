@@ -33,15 +33,11 @@ class SlowNodeTracker {
   // These are as of the last Update.
   const std::set<std::string>& GetSlowNodeNames() const { return slow_node_names_; }
   bool IsClusterOverloaded() const { return is_cluster_overloaded_; }
-  // Whether a node without a member of `volume` answers, and is not slow, draining or in
-  // maintenance.
-  bool HasSpareNode(const VolumeStatus& volume) const;
 
  private:
   const Duration timeout_;
   std::map<uint64_t, TimePoint> report_times_;  // By store id: its last timed-out report.
   std::set<std::string> slow_node_names_;
-  std::set<std::string> eligible_node_names_;
   bool is_cluster_overloaded_ = false;
 };
 

@@ -87,8 +87,8 @@ Task<Status> VolumeRepair::Run() {
         member.condition = MemberCondition::kStoreFailed;
       }
     }
-    RepairPlan plan =
-        PlanRepair(volume, topology, context_.outages, context_.slow_nodes, context_.is_rebuilding);
+    RepairPlan plan = PlanRepair(volume, topology, context_.outages, context_.slow_nodes,
+                                 context_.placer, context_.is_rebuilding);
     if (replacement_.move_reason && IsMovable(volume, plan)) {
       plan = {.action = RepairAction::kAddLearner,
               .member = *record_.layout.FindMember(replacement_.replica_id)};

@@ -153,7 +153,7 @@ class MembershipModel {
   // Returns the layouts of the controller's next step, and of a change of settings by an operator.
   std::vector<LayoutId> PlanSuccessors(const Observation& observation) {
     const VolumeStatus volume = AssessObservation(observation);
-    const RepairPlan plan = PlanRepair(volume, topology_, outages_, slow_nodes_);
+    const RepairPlan plan = PlanRepair(volume, topology_, outages_, slow_nodes_, Placer());
     actions_.insert(plan.action);
     VolumeLayout layout = volume.record.layout;
     const auto get_layout_id = [&](const Member& member) {

@@ -44,7 +44,9 @@ class PlanBuilder {
     outages.Update(TimePoint(kTimeout), timed_out_store_ids, 1, 10);
     SlowNodeTracker slow_nodes(kTimeout);
     slow_nodes.Update(TimePoint(), topology, survey);
-    return PlanRepair(AssessVolume(record, topology, survey), topology, outages, slow_nodes,
+    Placer placer(topology, survey);
+    placer.MarkSlowNodes(slow_nodes.GetSlowNodeNames());
+    return PlanRepair(AssessVolume(record, topology, survey), topology, outages, slow_nodes, placer,
                       is_cluster_rebuilding);
   }
 
@@ -53,7 +55,7 @@ class PlanBuilder {
     const StoreAddress store{nodes.size() + 1, std::to_string(nodes.size())};
     survey.replies[store.store_id]->replicas.emplace_back().overrun_duration_ms =
         overrun_duration / 1ms;
-    nodes.push_back({{.name = store.address, .stores = {{store}}}, true});
+    nodes.push_back({{.name = store.address, .stores = {{store, kTiB}}}, true});
     return nodes.back().record;
   }
 
@@ -205,6 +207,7 @@ TEST(RepairPlan, SlowVoterStaysWithoutAnEligibleNode) {
   builder.AddNode(2 * kTimeout);
   builder.AddNode().mode.is_draining = true;
   builder.AddNode().mode.is_in_maintenance = true;
+  builder.AddNode().stores[0].reservable_bytes = kMiB;
   EXPECT_EQ(builder.Plan().action, kNone);
   builder.AddNode();
   EXPECT_EQ(builder.Plan().action, kAddLearner);
