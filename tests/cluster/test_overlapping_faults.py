@@ -223,6 +223,23 @@ class FaultInjector:
             (self._directory / node / "filler").unlink()
 
 
+def list_checked_volumes(status):
+    """Omits scratch volumes: an etcd backup can restore the record of one without its replicas."""
+    return [volume for volume in status["volumes"] if not volume["name"].endswith("scratch")]
+
+
+def are_only_fuse_replicas_behind(status):
+    nodes = {replica["node"] for volume in list_checked_volumes(status)
+             for replica in volume["replicas"] if not replica["current"]}
+    return bool(nodes) and nodes.issubset(FUSE_NODES)
+
+
+def test_scratch_volume_without_replicas_does_not_prevent_rate_limit():
+    assert are_only_fuse_replicas_behind({"volumes": [
+        {"name": "check-0", "replicas": [{"node": FUSE_NODES[0], "current": False}]},
+        {"name": "check-0-scratch", "replicas": [{"node": "node2", "current": False}]}]})
+
+
 @pytest.fixture
 def soak_seconds(request):
     return request.config.getoption("--soak-seconds") or pytest.skip("needs --soak-seconds")
@@ -262,15 +279,9 @@ def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory
     def is_healthy():
         status = get_status()
         store_states = [store["state"] for node in status["nodes"] for store in node["stores"]]
-        volume_states = [volume["health"] for volume in status["volumes"]
-                         if not volume["name"].endswith("scratch")]
+        volume_states = [volume["health"] for volume in list_checked_volumes(status)]
         return (store_states == ["up"] * len(injector.nodes)
                 and volume_states == ["ok"] * VOLUME_COUNT)
-
-    def are_only_fuse_replicas_behind():
-        nodes = {replica["node"] for volume in get_status()["volumes"]
-                 for replica in volume["replicas"] if not replica["current"]}
-        return bool(nodes) and nodes.issubset(FUSE_NODES)
 
     def run_on_volumes(*arguments):
         return all(cluster.run("volume", *arguments, f"check-{index}", check=False).returncode == 0
@@ -282,7 +293,8 @@ def test_promises_hold_under_overlapping_faults(injector, new_cluster, directory
 
         def is_healthy_or_needs_limit():
             nonlocal needs_limit
-            needs_limit = time.monotonic() > limit_time and are_only_fuse_replicas_behind()
+            needs_limit = (time.monotonic() > limit_time
+                           and are_only_fuse_replicas_behind(get_status()))
             return needs_limit or is_healthy()
 
         cluster.wait_until(is_healthy_or_needs_limit, "the cluster has recovered under full load")
