@@ -261,7 +261,9 @@ Task<Result<RecoveryResult>> Recovery::Run() {
     if (!is_linked || batch->has_damaged_payload) {
       const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
       const uint64_t size = is_linked ? batch->size : scanner.GetHeaderSize(state.position);
+      // In a full journal, the next block belongs to the first batch.
       const bool is_unreadable =
+          state.position < max_position &&
           core_.device.HasUnreadableBlock(core_.superblock.GetJournal(), state.position, size);
       result.has_lost_batch = is_durable ? !is_linked : is_unreadable;
       if (is_linked)
