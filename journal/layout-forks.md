@@ -31,8 +31,8 @@ and B with C are disjoint quorums, so acknowledged writes could be lost. This wa
 Rule 1 costs availability in one case. If the new member and one other are both lost during a joint layout, the
 volume needs `force-recover`, like any volume with two lost disks. The direct revert had recovered it unaided.
 
-Two commands still skip rule 2: `force-recover`, which gives up writes by design, and the cancellation of a deletion
-that has raced with an attach.
+Three commands skip rule 2: `force-recover`, which gives up writes by design, the cancellation of a deletion
+that has raced with an attach, and `catalog rebuild` with an absent store.
 
 ## How it was checked
 
@@ -49,4 +49,5 @@ a conflict at all. They did find a leak: a learner whose layout was undone was n
 | The same, but wait if two members are undecided | A record of three members, so that the fourth was never asked (three restores) |
 
 The model has four replicas, so it covers one replacement and not a second. Its writes are atomic, and it omits sizes
-and the two commands above.
+and the three commands above. A review found two faults there. `catalog rebuild` counted a conflicting replica toward
+its quorum, which lost a write. And a replica that alone had grown for an undone resize never finished a resync.

@@ -93,16 +93,11 @@ class CatalogRebuilder {
 
   Task<> Inspect(NewestReplica source, UnrecordedVolume& volume) {
     volume.layout.volume_id = source.status->volume_id;
-    const GetLayoutRequest request{source.status->replica_id};
-    Result<GetLayoutReply> reply =
-        co_await cluster_.stores.Call(source.store, request, kMutationTimeout);
-    if (!reply) co_return RecordFailure(volume, reply.error().message);
-    if (!reply->layout.Validate() || !ValidateName("volume", reply->layout.name) ||
-        reply->layout.volume_id != volume.layout.volume_id) {
-      co_return RecordFailure(
-          volume, fmt::format("the store at {} returned an unusable layout", source.store.address));
-    }
-    volume.layout = std::move(reply->layout);
+    const Member holder{source.status->replica_id, source.store};
+    Result<VolumeLayout> layout =
+        co_await FetchLayout(cluster_.stores, holder, volume.layout.volume_id);
+    if (!layout) co_return RecordFailure(volume, layout.error().message);
+    volume.layout = std::move(*layout);
     const VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
     const VolumeStatus status = AssessVolume(record, topology_, survey_);
     volume.owner_name = status.owner_name.value_or("");
@@ -111,8 +106,8 @@ class CatalogRebuilder {
       volume.replica_count += member.replica ? 1 : 0;
       has_absent_store |= survey_.FindReply(member.member.store.store_id) == nullptr;
     }
-    // A quorum that knows no newer layout proves that none has been committed.
-    const bool has_quorum = HasQuorum(status, CanVote);
+    // A quorum that knows no newer or conflicting layout proves that none has been committed.
+    const bool has_quorum = HasQuorum(status, CanVoteUnderRecord);
     if (has_quorum && has_absent_store) volume.layout.generation += kGenerationGap;
     if (!options_.volume_ids.empty()) co_return;
     const bool may_have_quorum = HasQuorum(status, [](const MemberStatus& member) {

@@ -6,6 +6,7 @@
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
+#include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
 
@@ -28,7 +29,7 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume) {
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
 // being resynced.
 bool RecoversByItself(const VolumeStatus& volume) {
-  return volume.record.state == VolumeState::kActive && HasQuorum(volume, CanVoteUnderRecord) &&
+  return volume.record.state == VolumeState::kActive && HasQuorum(volume, CanVote) &&
          (HasQuorum(volume, CanServe) || volume.current_replica_count > 0);
 }
 
@@ -63,7 +64,12 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
     co_return MakeError(ErrorCode::kConflict, "cannot recover volume {} in state \"{}\"", name,
                         GetVolumeStateName(state));
   }
-  if (RecoversByItself(volume)) {
+  VolumeLayout resolved_layout = inspection->topology.ResolveAddresses(volume.record.layout);
+  const Result<VolumeLayout> resolution =
+      co_await FetchConflictResolution(cluster.stores, volume, std::move(resolved_layout));
+  const bool is_blocked_by_conflict = !HasQuorum(volume, CanVoteUnderRecord) && !resolution &&
+                                      resolution.error().code == ErrorCode::kUnavailable;
+  if (RecoversByItself(volume) && !is_blocked_by_conflict) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has a quorum and needs no forced recovery",
                         name);
   }

@@ -1,6 +1,7 @@
 #include "controller/member_requests.h"
 
 #include "io/concurrency.h"
+#include "metadata/records.h"
 
 namespace walbd {
 namespace {
@@ -38,6 +39,18 @@ Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
 Task<MemberResults> DeleteReplicas(StoreClient& client, std::vector<Member> members,
                                    DeleteReplicaRequest request) {
   return CallMembers(client, std::move(members), request);
+}
+
+Task<Result<VolumeLayout>> FetchLayout(StoreClient& client, Member member, uint64_t volume_id) {
+  const GetLayoutRequest request{member.replica_id};
+  const Result<GetLayoutReply> reply =
+      co_await client.Call(member.store, request, kMutationTimeout);
+  if (!reply) co_return std::unexpected(reply.error());
+  const VolumeLayout& layout = reply->layout;
+  if (layout.Validate() && ValidateName("volume", layout.name) && layout.volume_id == volume_id)
+    co_return layout;
+  co_return MakeError(ErrorCode::kCorruption, "the store at {} returned an unusable layout",
+                      member.store.address);
 }
 
 Status GetFirstError(const MemberResults& results) {

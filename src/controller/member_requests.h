@@ -1,6 +1,6 @@
 #pragma once
 
-// Requests to several members of a volume at once. Each result matches the member at its index.
+// Requests to the members of a volume. Each of several results matches the member at its index.
 
 #include <vector>
 
@@ -36,6 +36,9 @@ Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
 // `request` supplies everything but the replica id.
 Task<MemberResults> DeleteReplicas(StoreClient& client, std::vector<Member> members,
                                    DeleteReplicaRequest request);
+
+// Fails with kCorruption unless `member` returns a valid layout of volume `volume_id`.
+Task<Result<VolumeLayout>> FetchLayout(StoreClient& client, Member member, uint64_t volume_id);
 
 // The request for a replica of a volume that has a tombstone.
 inline constexpr DeleteReplicaRequest kUnconditionalDeletion{.generation = UINT64_MAX,

@@ -31,7 +31,6 @@ struct ClusterState {
   const Topology& topology;
   const OutageTracker& outages;
   const SlowNodeTracker& slow_nodes;
-  const Placer& placer;
   bool is_rebuilding = false;
 
   NodeMode GetNodeMode(const MemberStatus& member) const {
@@ -52,21 +51,13 @@ bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
                                                      : cluster.outages.HasTimedOut(store_id);
 }
 
-bool HasSpareNode(const VolumeLayout& layout, const Placer& placer) {
-  PlacementRequest request{.size_bytes = layout.size_bytes,
-                           .purpose = PlacementPurpose::kAutomaticMove};
-  for (const Member& member : layout.members)
-    request.peer_store_ids.push_back(member.store.store_id);
-  return placer.CanPlaceReplica(request);
-}
-
 // Whether `member` is too slow, its copy is not needed, and another node may do better.
 bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
                      const ClusterState& cluster) {
   if (!IsFallingBehind(member) || volume.current_replica_count < kReplicaCount - 1) return false;
   const SlowNodeTracker& slow_nodes = cluster.slow_nodes;
   const NodeMode mode = cluster.GetNodeMode(member);
-  if (mode.is_in_maintenance || !HasSpareNode(volume.record.layout, cluster.placer)) return false;
+  if (mode.is_in_maintenance || !slow_nodes.HasSpareNode(volume)) return false;
   return mode.is_draining ||
          (slow_nodes.HasTimedOut(*member.replica) && !slow_nodes.IsClusterOverloaded());
 }
@@ -210,42 +201,6 @@ RepairPlan PlanAction(const VolumeStatus& volume, const ClusterState& cluster) {
   return plan;
 }
 
-bool IsJoint(const VolumeLayout& layout) {
-  return std::ranges::count(layout.members, MemberRole::kJoining, &Member::role) > 0;
-}
-
-bool HaveSameSets(const VolumeLayout& first_joint, const VolumeLayout& second_joint) {
-  return std::ranges::all_of(first_joint.members, [&](const Member& member) {
-    const Member* other = second_joint.FindMember(member.replica_id);
-    return other != nullptr &&
-           (other->role == MemberRole::kVoter) == (member.role == MemberRole::kVoter);
-  });
-}
-
-// The one of `layouts` that a quorum accepts can have successors, which a further restore may hide.
-// Returns a layout whose quorums intersect theirs for certain, or null.
-const VolumeLayout* FindSafeLayout(const VolumeStatus& volume,
-                                   const std::vector<VolumeLayout>& layouts) {
-  for (const VolumeLayout& layout : layouts) {
-    if (IsLayoutAccepted(volume, layout)) return &layout;
-  }
-  const auto undecided_count =
-      std::ranges::count_if(volume.members, [&](const MemberStatus& member) {
-        if (!CanVote(member)) return IsUnreachable(member);
-        return member.replica->generation < volume.record.layout.generation ||
-               !member.replica->is_layout_durable;
-      });
-  if (undecided_count > 1) return nullptr;  // They may form a quorum for an unknown layout.
-  const auto joint = std::ranges::find_if(layouts, IsJoint);
-  if (joint == layouts.end()) return &layouts.front();  // All have the same voters.
-  const auto is_covered = [&](const VolumeLayout& layout) {
-    return !IsJoint(layout) || HaveSameSets(layout, *joint);
-  };
-  // A record of three members omits one of a joint layout, which was then not asked.
-  const bool is_none_accepted = undecided_count == 0 && volume.members.size() > kReplicaCount;
-  return is_none_accepted || std::ranges::all_of(layouts, is_covered) ? &*joint : nullptr;
-}
-
 bool NeedsWriter(const VolumeStatus& volume) {
   if (volume.owner_name || !HasQuorum(volume, CanVote)) return false;
   const LogPosition position = FindMember(volume, CanVote)->replica->last_position;
@@ -261,24 +216,11 @@ bool NeedsWriter(const VolumeStatus& volume) {
 
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
                       const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
-                      const Placer& placer, bool is_cluster_rebuilding) {
+                      bool is_cluster_rebuilding) {
   WALBD_CHECK(volume.record.state == VolumeState::kActive);
-  RepairPlan plan =
-      PlanAction(volume, {topology, outages, slow_nodes, placer, is_cluster_rebuilding});
+  RepairPlan plan = PlanAction(volume, {topology, outages, slow_nodes, is_cluster_rebuilding});
   plan.needs_writer = NeedsWriter(volume);
   return plan;
-}
-
-std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
-                                                  std::vector<VolumeLayout> layouts) {
-  VolumeLayout successor = volume.record.layout;
-  layouts.insert(layouts.begin(), successor);
-  const VolumeLayout* safe_layout = FindSafeLayout(volume, layouts);
-  if (safe_layout == nullptr) return std::nullopt;
-  ++successor.generation;
-  successor.members = safe_layout->members;
-  successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
-  return successor;
 }
 
 bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan) {

@@ -19,7 +19,6 @@
 // A voter that is too slow is replaced without a move in the record: its own status identifies it.
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "controller/cluster_status.h"
@@ -61,13 +60,7 @@ struct RepairPlan {
 // balancing move that is still copying is abandoned.
 RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
                       const OutageTracker& outages, const SlowNodeTracker& slow_nodes,
-                      const Placer& placer, bool is_cluster_rebuilding = false);
-
-// Returns the successor of the record's layout and of `layouts`, which are the members' layouts
-// that conflict with it. Returns nullopt if that depends on a member that has none yet, or does not
-// answer.
-std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
-                                                  std::vector<VolumeLayout> layouts);
+                      bool is_cluster_rebuilding = false);
 
 // Whether `plan` works on a successor for a voter that cannot serve.
 bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan);

@@ -174,7 +174,7 @@ void RepairScheduler::QueueWork(const Survey& survey) {
       const VolumeStatus volume = AssessVolume(record, topology, survey);
       health.AddVolume(volume);
       const RepairPlan plan =
-          PlanRepair(volume, topology, outages_, slow_nodes_, placer_, context_.is_rebuilding);
+          PlanRepair(volume, topology, outages_, slow_nodes_, context_.is_rebuilding);
       if (plan.HasWork()) {
         QueueRepair(volume, plan);
       } else if (volume.health == Health::kUnavailable) {

@@ -27,11 +27,22 @@ void SlowNodeTracker::Update(TimePoint now, const Topology& topology, const Surv
     slow_node_names_.insert(node_name);
     if (now - report_time < kOverloadRetention) affected_node_names.insert(node_name);
   }
+  placer_ = Placer(topology, survey);
+  placer_.MarkSlowNodes(slow_node_names_);
   is_cluster_overloaded_ = IsMassFault(affected_node_names.size(), node_names.size());
 }
 
 bool SlowNodeTracker::HasTimedOut(const ReplicaStatus& replica) const {
   return std::cmp_greater(replica.overrun_duration_ms, timeout_ / 1ms);
+}
+
+bool SlowNodeTracker::HasSpareNode(const VolumeStatus& volume) const {
+  const VolumeLayout& layout = volume.record.layout;
+  PlacementRequest request{.size_bytes = layout.size_bytes,
+                           .purpose = PlacementPurpose::kAutomaticMove};
+  for (const Member& member : layout.members)
+    request.peer_store_ids.push_back(member.store.store_id);
+  return placer_.CanPlaceReplica(request);
 }
 
 }  // namespace walbd

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "controller/cluster_status.h"
+#include "controller/placement.h"
 #include "controller/survey.h"
 #include "controller/topology.h"
 
@@ -33,11 +34,14 @@ class SlowNodeTracker {
   // These are as of the last Update.
   const std::set<std::string>& GetSlowNodeNames() const { return slow_node_names_; }
   bool IsClusterOverloaded() const { return is_cluster_overloaded_; }
+  // Whether a node without a member of `volume` is eligible for an automatic move of it.
+  bool HasSpareNode(const VolumeStatus& volume) const;
 
  private:
   const Duration timeout_;
   std::map<uint64_t, TimePoint> report_times_;  // By store id: its last timed-out report.
   std::set<std::string> slow_node_names_;
+  Placer placer_;  // Not the scheduler's, in which a repair's own learner may fill the spare node.
   bool is_cluster_overloaded_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/assessment.h"
+#include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/move_planner.h"
 
@@ -87,8 +88,8 @@ Task<Status> VolumeRepair::Run() {
         member.condition = MemberCondition::kStoreFailed;
       }
     }
-    RepairPlan plan = PlanRepair(volume, topology, context_.outages, context_.slow_nodes,
-                                 context_.placer, context_.is_rebuilding);
+    RepairPlan plan =
+        PlanRepair(volume, topology, context_.outages, context_.slow_nodes, context_.is_rebuilding);
     if (replacement_.move_reason && IsMovable(volume, plan)) {
       plan = {.action = RepairAction::kAddLearner,
               .member = *record_.layout.FindMember(replacement_.replica_id)};
@@ -254,25 +255,17 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, PlacementPurpose purpose,
   co_return GetFirstError(results);
 }
 
-Task<Result<VolumeLayout>> VolumeRepair::FetchLayout(Member source, uint64_t min_generation) const {
-  source = context_.cache.GetTopology().ResolveAddress(source);
-  const GetLayoutRequest request{source.replica_id};
-  Result<GetLayoutReply> reply =
-      co_await context_.cluster.stores.Call(source.store, request, kMutationTimeout);
-  if (!reply) co_return std::unexpected(reply.error());
-  const VolumeLayout& layout = reply->layout;
-  if (!layout.Validate() || layout.volume_id != record_.layout.volume_id ||
-      layout.name != record_.layout.name || layout.generation < min_generation) {
-    co_return MakeError(ErrorCode::kCorruption, "the store at {} returned an unusable layout",
-                        source.store.address);
-  }
-  co_return layout;
-}
-
 // Usually the cache is merely behind, and the compare-and-swap fails.
 Task<Status> VolumeRepair::AdoptLayout(Member source) {
-  const Result<VolumeLayout> layout = co_await FetchLayout(source, record_.layout.generation + 1);
+  source = context_.cache.GetTopology().ResolveAddress(source);
+  const Result<VolumeLayout> layout =
+      co_await FetchLayout(context_.cluster.stores, source, record_.layout.volume_id);
   if (!layout) co_return std::unexpected(layout.error());
+  if (layout->name != record_.layout.name || layout->generation <= record_.layout.generation) {
+    co_return MakeError(ErrorCode::kCorruption,
+                        "the store at {} returned no newer layout of volume {}",
+                        source.store.address, record_.layout.name);
+  }
   const Status adopted = co_await CommitLayout(*layout, std::nullopt);
   if (!adopted) co_return adopted;
   loop_.CountEvent("controller.layout_adopted");
@@ -283,20 +276,12 @@ Task<Status> VolumeRepair::AdoptLayout(Member source) {
 
 Task<Status> VolumeRepair::ResolveConflict(const VolumeStatus& volume) {
   const uint64_t generation = record_.layout.generation;
-  std::vector<VolumeLayout> layouts;
-  for (const MemberStatus& member : volume.members) {
-    if (!member.has_conflicting_layout) continue;
-    const Result<VolumeLayout> layout = co_await FetchLayout(member.member, generation);
-    if (!layout) co_return std::unexpected(layout.error());
-    if (layout->generation > generation) co_return Status{};  // The next plan adopts it.
-    layouts.push_back(*layout);
-  }
-  std::optional<VolumeLayout> successor = ResolveLayoutConflict(volume, layouts);
+  VolumeLayout resolved_layout = context_.cache.GetTopology().ResolveAddresses(record_.layout);
+  Result<VolumeLayout> successor =
+      co_await FetchConflictResolution(context_.cluster.stores, volume, std::move(resolved_layout));
   if (!successor) {
-    co_await DistributeLayout(volume);
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "several layouts have generation {}, and none has a quorum: {}", generation,
-                        volume.problem);
+    co_await DistributeLayout(volume);  // A member with an older layout may decide.
+    co_return std::unexpected(successor.error());
   }
   const Status resolved = co_await CommitLayout(std::move(*successor), std::nullopt);
   if (!resolved) co_return resolved;

@@ -56,7 +56,6 @@ class VolumeRepair {
   Result<Member> PlaceLearner(uint64_t replaced_replica_id, PlacementPurpose purpose,
                               bool may_reuse_blocks);
   Task<Status> AddLearner(Member replaced, PlacementPurpose purpose, const VolumeStatus& volume);
-  Task<Result<VolumeLayout>> FetchLayout(Member source, uint64_t min_generation) const;
   Task<Status> ResolveConflict(const VolumeStatus& volume);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
   // `move` is recorded if there is a fourth member.

@@ -22,8 +22,7 @@ LogPosition AppendQueue::GetLastPosition() const {
 Status AppendQueue::Push(LogEntry&& entry) {
   const LogPosition previous = GetLastPosition();
   if (entry.position.seq <= previous.seq) return {};
-  if (Status valid = ValidateEntry(entry, previous, core_.log.GetBlockCount()); !valid)
-    return valid;
+  if (Status valid = ValidateEntry(entry, previous, core_.GetBlockCount()); !valid) return valid;
   if (entry.position.epoch > writer_epoch_) {
     return MakeError(ErrorCode::kCorruption, "entry of epoch {} under a promise of epoch {}",
                      entry.position.epoch, writer_epoch_);

@@ -47,7 +47,7 @@ Task<Result<LogPosition>> BlockCopy::Run(bool accepts_damage) {
 // entries that this replica gets from the log.
 Task<Status> BlockCopy::ListBlocks() {
   bool is_incremental = true;
-  for (uint64_t block = record_.cursor_block; block < core_.log.GetBlockCount();) {
+  for (uint64_t block = record_.cursor_block; block < core_.GetBlockCount();) {
     ListBlocksRequest request{.replica_id = source_.replica_id,
                               .min_commit_seq = record_.start_seq,
                               .first_block = block,
@@ -55,7 +55,7 @@ Task<Status> BlockCopy::ListBlocks() {
     const Result<ListBlocksReply> reply =
         co_await core_.context.GetPeers().Call(source_.store, std::move(request), kPeerTimeout);
     if (!reply) co_return std::unexpected(reply.error());
-    if (!IsValidBlockList(reply->blocks, block, core_.log.GetBlockCount())) {
+    if (!IsValidBlockList(reply->blocks, block, core_.GetBlockCount())) {
       co_return MakeError(ErrorCode::kCorruption, "block list from {} is out of range",
                           source_.store.address);
     }
@@ -66,8 +66,7 @@ Task<Status> BlockCopy::ListBlocks() {
   core_.loop.CountEvent(is_incremental ? "replica.resync_incremental" : "replica.resync_full");
   // A new replica may hold the blocks of the one that seeded it, which no record of changes covers.
   const bool lists_own_blocks = !is_incremental || record_.base.seq == 0;
-  for (uint64_t block = record_.cursor_block;
-       lists_own_blocks && block < core_.log.GetBlockCount();) {
+  for (uint64_t block = record_.cursor_block; lists_own_blocks && block < core_.GetBlockCount();) {
     const BlockList list = co_await core_.ListAllocatedBlocks(block);
     for (const BlockRange& range : list.ranges) AddRange(own_blocks_, range);
     block = list.end_block;

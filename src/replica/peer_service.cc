@@ -43,7 +43,7 @@ Task<Status> PeerService::WaitForCommit(uint64_t seq) {
 }
 
 Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
-  if (request.first_block >= core_.log.GetBlockCount()) {
+  if (request.first_block >= core_.GetBlockCount()) {
     co_return MakeError(ErrorCode::kInvalidArgument, "first_block {} is out of range",
                         request.first_block);
   }
@@ -64,7 +64,7 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
 
 Task<Result<ReadBlocksReply>> PeerService::Answer(ReadBlocksRequest request) {
   const auto is_valid = [this](const BlockRange& range) {
-    return range.count > 0 && range.IsWithin(core_.log.GetBlockCount());
+    return range.count > 0 && range.IsWithin(core_.GetBlockCount());
   };
   if (!std::ranges::all_of(request.ranges, is_valid) ||
       CountBlocks(request.ranges) > kMaxReadBlocks) {

@@ -258,7 +258,7 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   ReplicaLog& log = core_.log;
   const BlockRange blocks = request.blocks;
   const bool is_data = request.kind == ReadKind::kData;
-  if (blocks.count == 0 || !blocks.IsWithin(log.GetBlockCount()) ||
+  if (blocks.count == 0 || !blocks.IsWithin(core_.GetBlockCount()) ||
       (is_data && blocks.count > kMaxReadBlocks)) {
     writer.Fail({ErrorCode::kCorruption, "a read is empty, too large or out of range"});
     return;

@@ -43,7 +43,7 @@ Task<BlockData> ReplicaCore::ReadBlocks(std::vector<BlockRange> ranges) {
 
 Task<BlockList> ReplicaCore::ListAllocatedBlocks(uint64_t first_block) {
   Future<BlockList> blocks;
-  log.ListAllocatedBlocks(first_block, log.GetBlockCount(), blocks.MakeCallback());
+  log.ListAllocatedBlocks(first_block, GetBlockCount(), blocks.MakeCallback());
   co_return co_await blocks;
 }
 

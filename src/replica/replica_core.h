@@ -21,6 +21,8 @@ struct ReplicaCore {
 
   // Its id in the layout.
   uint64_t GetReplicaId() const { return metadata.seeded_replica_id.value_or(log.GetReplicaId()); }
+  // The log has more blocks if a restore of etcd has undone a resize.
+  uint64_t GetBlockCount() const { return metadata.layout.GetBlockCount(); }
   bool IsResyncing() const { return resync_base.has_value(); }
   // Whether its blocks are complete up to its commit seq.
   bool CanServeData() const { return !IsResyncing() && !log.IsSuspect(); }

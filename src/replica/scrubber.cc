@@ -46,7 +46,7 @@ Task<> Scrubber::ScrubRepeatedly() {
 
 Task<> Scrubber::ScrubReplica(Replica& replica) {
   ReplicaCore& core = replica.GetCore();
-  for (uint64_t page_block = 0; page_block < core.log.GetBlockCount() && core.CanServeData();) {
+  for (uint64_t page_block = 0; page_block < core.GetBlockCount() && core.CanServeData();) {
     const BlockList page = co_await core.ListAllocatedBlocks(page_block);
     page_block = page.end_block;
     std::vector<BlockRange> batch;

@@ -95,11 +95,14 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     const std::optional<ByteSpan> first = co_await ReadCheckpoint(first_reader, records[0]);
     const std::optional<ByteSpan> second = co_await ReadCheckpoint(second_reader, records[1]);
     const bool is_at_root = written_position_ == root_position_;
-    // Unless mirror 0 is known to be invalid or mirror 1 to be absent, a checkpoint may be durable.
+    // If mirror 1 cannot be read, only a mirror 0 without the checkpoint shows that it is absent.
+    const auto is_mirror_unreadable = [this](size_t mirror) {
+      return device_.HasUnreadableBlock(superblock_.GetCheckpointLog(mirror), written_position_,
+                                        kBlockSize);
+    };
     const bool is_unreadable =
-        device_.HasUnreadableBlock(superblock_.GetCheckpointLog(0), written_position_,
-                                   records[0].size()) &&
-        device_.HasUnreadableBlock(superblock_.GetCheckpointLog(1), written_position_, kBlockSize);
+        is_mirror_unreadable(1) &&
+        (is_mirror_unreadable(0) || StartsCheckpoint(records[0], written_position_));
     if (!first && !second && !is_at_root && !is_unreadable &&
         !StartsCheckpoint(records[1], written_position_)) {
       break;

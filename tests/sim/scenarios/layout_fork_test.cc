@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/catalog_rebuild.h"
 #include "controller/node_admin.h"
 #include "controller/settings_update.h"
+#include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"
+#include "writer/quorum_reader.h"
 
 namespace walbd::sim {
 namespace {
@@ -123,19 +126,42 @@ TEST_P(LayoutForkTest, LearnerOfALostLayoutIsDeleted) {
   EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).settings, VolumeSettings());
 }
 
-TEST_P(LayoutForkTest, WriterReplacesALostLayoutThatNoReplicaHas) {
+TEST_P(LayoutForkTest, GatewayReplacesALostLayoutThatNoReplicaHas) {
+  for (const bool is_handover_lost : {false, true}) {
+    Scenario scenario(GetParam());
+    scenario.GetControllers().front().Kill();
+    GatewayHost& gateway = scenario.GetGateway(kFirstGateway);
+    const VolumeLayout backup = scenario.GetLayout(scenario.GetVolume());
+    VolumeLayout lost = MakeSuccessor(scenario);
+    if (is_handover_lost) {
+      lost.settings.handover = Handover{gateway.GetName(), lost.generation};
+      scenario.GetVolume().handover_destinations.insert(gateway.GetName());
+    }
+    RecordLayout(scenario, lost);
+    scenario.Partition(kFirstGateway, {kA, kB, kC});
+    Client& client = gateway.AddNbdClient(scenario.GetVolume(), {});
+    scenario.RunFor(1s);
+    RecordLayout(scenario, backup);
+    scenario.ChangeLayout();
+    scenario.GetNetwork().HealAll();
+    scenario.WaitUntil("the client attaches", [&] { return client.session.IsAttached(); });
+    EXPECT_EQ(scenario.ReadBlock(client, 0), kZeroContent);
+    scenario.WriteBlock(client, 0);
+  }
+}
+
+TEST_P(LayoutForkTest, HandoverDestinationDoesNotReadUnderAConflictingLayout) {
   Scenario scenario(GetParam());
-  scenario.GetControllers().front().Kill();
-  const VolumeLayout backup = scenario.GetLayout(scenario.GetVolume());
-  RecordLayout(scenario, MakeSuccessor(scenario));
-  scenario.Partition(kFirstGateway, {kA, kB, kC});
-  Client& client = scenario.BeginAttach(kFirstGateway);
-  scenario.RunFor(1s);
-  RecordLayout(scenario, backup);
+  const VolumeLayout lost = MakeSuccessor(scenario);
   scenario.ChangeLayout();
-  scenario.GetNetwork().HealAll();
-  scenario.WaitUntil("the client attaches", [&] { return client.session.IsAttached(); });
-  scenario.WriteBlock(client, 0);
+  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+  const auto can_read = [&](const VolumeLayout& layout) {
+    return scenario.GetSimulation()
+        .RunTask(SampleQuorum(scenario.GetAdmin().GetStoreClient(), layout))
+        .barrier_seq.has_value();
+  };
+  EXPECT_TRUE(can_read(scenario.GetLayout(scenario.GetVolume())));
+  EXPECT_FALSE(can_read(lost));
 }
 
 TEST_P(LayoutForkTest, CommandDeliversAnInterruptedChangeBeforeItMakesItsOwn) {
@@ -165,6 +191,86 @@ TEST_P(LayoutForkTest, ReplicaReportsALayoutAsDurableOnlyAfterItsJournalWrite) {
   EXPECT_FALSE(scenario.FetchReplicaStatus(kA).value().is_layout_durable);
   scenario.RunFor(3s);
   EXPECT_TRUE(scenario.FetchReplicaStatus(kA).value().is_layout_durable);
+}
+
+TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  Simulation& simulation = scenario.GetSimulation();
+  scenario.GetControllers().front().Kill();
+  VolumeLayout base = scenario.GetLayout(scenario.GetVolume());
+  std::ranges::sort(base.members, std::greater(), &Member::store);
+  for (NodeHost& node : scenario.GetNodes()) {
+    const StoreAddress store = node.GetReport().record.store;
+    if (std::ranges::count(base.members, store, &Member::store) == 0)
+      base.members.push_back({1, store, MemberRole::kLearner});
+  }
+  constexpr size_t kD = 3;
+  ++base.generation;
+  base = RecordLayout(scenario, base);
+  ASSERT_TRUE(scenario.CallStore(
+      base.members[kD].store,
+      CreateReplicaRequest{.replica_id = 1, .layout = base, .needs_resync = true}));
+  const auto get_node = [&](size_t index) -> NodeHost& {
+    return scenario.GetMemberNode(base.members[index]);
+  };
+  const auto write_and_detach = [&] {
+    Client& client = scenario.Attach(kFirstGateway);
+    const uint64_t write_id = scenario.WriteBlock(client, 0);
+    scenario.RunFor(3s);
+    client.session.Close();
+    scenario.RunFor(1s);
+    return write_id;
+  };
+  write_and_detach();
+  VolumeLayout lost = base;  // Drops the learner, reaches only C, and is undone by a restore.
+  ++lost.generation;
+  lost.members.pop_back();
+  DeliverLayout(scenario, base.members[kC], RecordLayout(scenario, lost));
+  get_node(kC).Kill();
+  VolumeLayout live = base;
+  ++live.generation;
+  live.members[kC].role = MemberRole::kLeaving;
+  live.members[kD].role = MemberRole::kJoining;
+  RecordLayout(scenario, live);
+  write_and_detach();
+  get_node(kB).Kill();
+  ++live.generation;
+  live.members[kD].role = MemberRole::kVoter;
+  live.members.erase(live.members.begin() + kC);
+  RecordLayout(scenario, live);
+  const uint64_t write_id = write_and_detach();
+  for (const size_t index : {kA, kD}) get_node(index).Kill();
+  const Transaction erase_record{.mutations = {{keys::GetVolumeKey(base.name), std::nullopt}}};
+  ASSERT_TRUE(simulation.RunTask(scenario.GetAdmin().GetMetadata().Commit(erase_record)));
+  for (const size_t index : {kB, kC}) get_node(index).Start();
+  scenario.RunFor(5s);
+  const auto volumes = simulation.RunTask(
+      RebuildCatalog(scenario.GetAdminAccess(), {.ignores_absent_stores = true}));
+  if (volumes.value().at(0).outcome != RebuildOutcome::kRestored) {
+    for (const size_t index : {kA, kD}) get_node(index).Start();
+    scenario.RunFor(5s);
+    ASSERT_TRUE(simulation.RunTask(RebuildCatalog(scenario.GetAdminAccess(), {})));
+  }
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+}
+
+TEST_P(LayoutForkTest, ReplicaWithAnUndoneResizeResyncs) {
+  Scenario scenario(GetParam());
+  VolumeLayout lost = MakeSuccessor(scenario);
+  lost.size_bytes *= 2;
+  scenario.GetControllers().front().Kill();
+  DeliverLayout(scenario, lost.members[0], lost);
+  NodeHost& node = scenario.GetMemberNode(lost.members[0]);
+  node.Kill(KillMode::kCrash);
+  scenario.ChangeLayout();
+  RecordLayout(scenario, MakeSuccessor(scenario));
+  scenario.GetControllers().front().Start();
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, 1024,
+                       static_cast<int>(DivideRoundingUp(2 * kJournalBlocks, 1024)) + 4);
+  node.Start();
+  scenario.RunFor(30s);
+  CheckHealthBecomesOk(scenario);
 }
 
 }  // namespace

@@ -211,5 +211,18 @@ TEST_F(ControllerTest, IdleCostDoesNotGrowWithTheVolumeCount) {
   EXPECT_EQ(simulation_.GetEventCount("controller.maintenance_writer_started"), 0);
 }
 
+TEST_F(ControllerTest, SlowVoterGetsALearnerThatFillsTheOnlySpareStore) {
+  AddNodes(3);
+  const VolumeLayout layout = Create("vm").value();
+  AddNodes(1, 0, layout.size_bytes * 3 / 2);
+  for (const Member& member : layout.members) GetReplica(member).status.has_client_owner = true;
+  ReplicaStatus& status = GetReplica(layout.members[0]).status;
+  status.state = ReplicaState::kResyncing;
+  status.overrun_duration_ms = 3'600'000;
+  StartController();
+  simulation_.RunFor(10s);
+  EXPECT_EQ(ListReplacements().size(), 1U);
+}
+
 }  // namespace
 }  // namespace walbd

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "controller/assessment.h"
+#include "controller/layout_conflict.h"
 #include "controller/repair_plan.h"
 
 namespace walbd {
@@ -153,7 +154,7 @@ class MembershipModel {
   // Returns the layouts of the controller's next step, and of a change of settings by an operator.
   std::vector<LayoutId> PlanSuccessors(const Observation& observation) {
     const VolumeStatus volume = AssessObservation(observation);
-    const RepairPlan plan = PlanRepair(volume, topology_, outages_, slow_nodes_, Placer());
+    const RepairPlan plan = PlanRepair(volume, topology_, outages_, slow_nodes_);
     actions_.insert(plan.action);
     VolumeLayout layout = volume.record.layout;
     const auto get_layout_id = [&](const Member& member) {
@@ -297,7 +298,7 @@ TEST(MembershipModel, NoWriteIsLostWithARestoreAndALostDisk) {
   ExpectNoViolation({.layout_count = 4, .restore_count = 1, .loss_count = 1});
 }
 
-// These take minutes and several GiB. Run them after a change of the planner.
+// These take 10 to 20 minutes and several GiB. Run them after a change of the planner.
 TEST(MembershipModel, DISABLED_NoWriteIsLostWithTwoRestoresAndALostDisk) {
   ExpectNoViolation({.layout_count = 6, .restore_count = 2, .loss_count = 1});
 }

@@ -44,9 +44,7 @@ class PlanBuilder {
     outages.Update(TimePoint(kTimeout), timed_out_store_ids, 1, 10);
     SlowNodeTracker slow_nodes(kTimeout);
     slow_nodes.Update(TimePoint(), topology, survey);
-    Placer placer(topology, survey);
-    placer.MarkSlowNodes(slow_nodes.GetSlowNodeNames());
-    return PlanRepair(AssessVolume(record, topology, survey), topology, outages, slow_nodes, placer,
+    return PlanRepair(AssessVolume(record, topology, survey), topology, outages, slow_nodes,
                       is_cluster_rebuilding);
   }
 

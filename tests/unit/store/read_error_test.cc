@@ -37,6 +37,15 @@ class ReadErrorTest : public testing::Test {
     return harness.superblock.GetJournal().offset + position;
   }
 
+  // Cuts the power after the checkpoint of a copy of block 2. Returns its offset in mirror 0.
+  uint64_t WriteLastCheckpoint() {
+    harness.Copy(*GetLog().CreateCopier(), {2, 1}, 12);
+    harness.Kill();
+    uint64_t offset = harness.superblock.GetCheckpointLog(0).offset;
+    while (harness.disk.GetImage().IsAllocated((offset / kBlockSize) + 1)) offset += kBlockSize;
+    return offset;
+  }
+
   StoreHarness harness;
 };
 
@@ -77,16 +86,20 @@ TEST_F(ReadErrorTest, UnreadableBlockBeyondTheEndOfTheJournalIsIgnored) {
 }
 
 TEST_F(ReadErrorTest, LastCheckpointUnreadableInBothMirrorsIsNotRolledBack) {
-  harness.Copy(*GetLog().CreateCopier(), {2, 1}, 12);
-  harness.Kill();
-  uint64_t offset = harness.superblock.GetCheckpointLog(0).offset;
-  while (harness.disk.GetImage().IsAllocated((offset / kBlockSize) + 1)) offset += kBlockSize;
+  const uint64_t offset = WriteLastCheckpoint();
   harness.disk.FailNextReads(offset, UINT32_MAX);
   harness.disk.FailNextReads(offset + harness.superblock.checkpoint_log_size, UINT32_MAX);
   ASSERT_FALSE(harness.Open()) << "block 2 has tag " << harness.Read(GetLog(), {2, 1}).front();
   harness.disk.FailNextReads(offset, 0);
   harness.Restart();
   EXPECT_THAT(harness.Read(GetLog(), {2, 1}), ElementsAre(12));
+}
+
+TEST_F(ReadErrorTest, LastCheckpointCorruptInOneMirrorAndUnreadableInTheOtherIsNotRolledBack) {
+  const uint64_t offset = WriteLastCheckpoint();
+  harness.disk.FlipBit(offset + sizeof(Envelope) + (2 * sizeof(uint64_t)));
+  harness.disk.MarkUnreadable(offset + harness.superblock.checkpoint_log_size);
+  EXPECT_FALSE(harness.Open());
 }
 
 // The block after the last checkpoint is then the snapshot at the root.

@@ -1,0 +1,80 @@
+#include "controller/layout_conflict.h"
+
+#include <algorithm>
+
+#include "controller/member_requests.h"
+
+namespace walbd {
+namespace {
+
+bool IsJoint(const VolumeLayout& layout) {
+  return std::ranges::count(layout.members, MemberRole::kJoining, &Member::role) > 0;
+}
+
+bool HaveSameSets(const VolumeLayout& first_joint, const VolumeLayout& second_joint) {
+  return std::ranges::all_of(first_joint.members, [&](const Member& member) {
+    const Member* other = second_joint.FindMember(member.replica_id);
+    return other != nullptr &&
+           (other->role == MemberRole::kVoter) == (member.role == MemberRole::kVoter);
+  });
+}
+
+// The one of `layouts` that a quorum accepts can have successors, which a further restore may hide.
+// Returns a layout whose quorums intersect theirs for certain, or null.
+const VolumeLayout* FindSafeLayout(const VolumeStatus& volume,
+                                   const std::vector<VolumeLayout>& layouts) {
+  for (const VolumeLayout& layout : layouts) {
+    if (IsLayoutAccepted(volume, layout)) return &layout;
+  }
+  const auto undecided_count =
+      std::ranges::count_if(volume.members, [&](const MemberStatus& member) {
+        if (!CanVote(member)) return IsUnreachable(member);
+        return member.replica->generation < volume.record.layout.generation ||
+               !member.replica->is_layout_durable;
+      });
+  if (undecided_count > 1) return nullptr;  // They may form a quorum for an unknown layout.
+  const auto joint = std::ranges::find_if(layouts, IsJoint);
+  if (joint == layouts.end()) return &layouts.front();  // All have the same voters.
+  const auto is_covered = [&](const VolumeLayout& layout) {
+    return !IsJoint(layout) || HaveSameSets(layout, *joint);
+  };
+  // A record of three members omits one of a joint layout, which was then not asked.
+  const bool is_none_accepted = undecided_count == 0 && volume.members.size() > kReplicaCount;
+  return is_none_accepted || std::ranges::all_of(layouts, is_covered) ? &*joint : nullptr;
+}
+
+}  // namespace
+
+std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
+                                                  std::vector<VolumeLayout> layouts) {
+  VolumeLayout successor = volume.record.layout;
+  layouts.insert(layouts.begin(), successor);
+  const VolumeLayout* safe_layout = FindSafeLayout(volume, layouts);
+  if (safe_layout == nullptr) return std::nullopt;
+  ++successor.generation;
+  successor.members = safe_layout->members;
+  successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
+  return successor;
+}
+
+Task<Result<VolumeLayout>> FetchConflictResolution(StoreClient& client, const VolumeStatus& volume,
+                                                   VolumeLayout resolved_layout) {
+  std::vector<VolumeLayout> layouts;
+  for (size_t index = 0; index < volume.members.size(); ++index) {
+    if (!volume.members[index].has_conflicting_layout) continue;
+    const Result<VolumeLayout> layout =
+        co_await FetchLayout(client, resolved_layout.members[index], resolved_layout.volume_id);
+    if (!layout || layout->generation != resolved_layout.generation) {
+      co_return MakeError(ErrorCode::kConflict, "cannot read the conflicting layout on {}: {}",
+                          volume.members[index].node_name,
+                          layout ? "it has changed" : layout.error().message);
+    }
+    layouts.push_back(*layout);
+  }
+  if (auto successor = ResolveLayoutConflict(volume, std::move(layouts))) co_return *successor;
+  co_return MakeError(ErrorCode::kUnavailable,
+                      "several layouts have generation {}, and none has a quorum: {}",
+                      resolved_layout.generation, volume.problem);
+}
+
+}  // namespace walbd

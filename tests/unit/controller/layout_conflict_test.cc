@@ -1,0 +1,70 @@
+#include "controller/layout_conflict.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace walbd {
+namespace {
+
+// A layout has one letter for each of four replicas: Voter, Learner, Outgoing, Joining, or "-".
+constexpr std::string_view kRoleLetters = "VLOJ";
+constexpr std::string_view kDown = "down";
+constexpr std::string_view kOlder = "older";
+constexpr std::string_view kWait = "wait";
+
+struct ConflictCase {
+  const char* name;
+  std::string_view recorded;
+  std::array<std::string_view, 4> held;  // The layout of each replica.
+  std::string_view expected;
+};
+
+VolumeLayout MakeLayout(std::string_view roles) {
+  VolumeLayout layout{.generation = 5};
+  for (size_t index = 0; index < roles.size(); ++index) {
+    if (roles[index] == '-') continue;
+    layout.members.push_back(
+        {index + 1, {}, static_cast<MemberRole>(kRoleLetters.find(roles[index]))});
+  }
+  return layout;
+}
+
+constexpr auto kCases = std::to_array<ConflictCase>({
+    {"RecordAccepted", "VVV-", {"VVV-", "VVV-", "VVOJ", kDown}, "VVV-"},
+    {"OtherAccepted", "VVJO", {"VV-V", kDown, kDown, "VV-V"}, "VV-V"},
+    {"SameVoters", "VVV-", {"VVVL", "VVV-", kDown, kDown}, "VVV-"},
+    {"JointCoversTheNewSet", "VV-V", {"VVJO", "VV-V", kDown, kDown}, "VVJO"},
+    {"JointCoversItsReverse", "VVOJ", {"VVJO", "VVOJ", kDown, "VVOJ"}, "VVOJ"},
+    {"UnknownLayoutMayHaveAQuorum", "VVV-", {"VVVL", kDown, kDown, kDown}, kWait},
+    {"UnknownLayoutMayGetAQuorum", "VVV-", {"VVVL", kOlder, kDown, kDown}, kWait},
+    {"EitherJointMayHaveAQuorum", "VVOJ", {"VVOJ", "OVVJ", kDown, "VVOJ"}, kWait},
+    {"NeitherJointHasAQuorum", "VVOJ", {"VVOJ", "OVVJ", "VVVL", "VVOJ"}, "VVOJ"},
+    {"JoiningMemberWasNotAsked", "VVV-", {"VVOJ", "VOVJ", "VOVJ", "VOVJ"}, kWait},
+});
+
+class LayoutConflictTest : public testing::TestWithParam<ConflictCase> {};
+
+TEST_P(LayoutConflictTest, ChoosesTheExpectedMembers) {
+  VolumeStatus volume{.record = {.layout = MakeLayout(GetParam().recorded)}};
+  std::vector<VolumeLayout> layouts;
+  for (const Member& member : volume.record.layout.members) {
+    MemberStatus& status = volume.members.emplace_back(MemberStatus{.member = member});
+    const std::string_view held = GetParam().held.at(member.replica_id - 1);
+    if (held == kDown) continue;
+    const VolumeLayout layout = held == kOlder ? VolumeLayout{.generation = 4} : MakeLayout(held);
+    status.condition = MemberCondition::kCurrent;
+    status.replica =
+        ReplicaStatus{.generation = layout.generation, .layout_hash = layout.ComputeHash()};
+    if (layout.ConflictsWith(volume.record.layout)) layouts.push_back(layout);
+  }
+  std::optional<VolumeLayout> expected;
+  if (GetParam().expected != kWait) ++expected.emplace(MakeLayout(GetParam().expected)).generation;
+  EXPECT_EQ(ResolveLayoutConflict(volume, layouts), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, LayoutConflictTest, testing::ValuesIn(kCases),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+}  // namespace
+}  // namespace walbd
