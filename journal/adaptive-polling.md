@@ -77,6 +77,25 @@ system.
 | 1,500 | 557 (0.66) | 483 (1.81) |
 | 5,000 | 604 (3.07) | 472 (3.89) |
 
+## What the long limit costs at full load
+
+A few alternating runs suggested that `write` had lost 5% per core since c130c08, but single runs vary by 8% with the
+host's load. Running the builds at the same time, each with its own cluster, cancels most of that. The cells are ratios to
+c130c08 with 95% intervals, over 16 to 24 rounds of 5 s.
+
+| Build | Series | Writes/s | Per server core | Gateway CPU per write |
+|---|--:|--:|--:|--:|
+| Release | 1 | 0.99 ± 0.02 | 0.97 ± 0.02 | 1.10 |
+| | 2 | 1.01 ± 0.02 | 0.99 ± 0.02 | 1.06 ± 0.03 |
+| | 3 | 1.07 ± 0.02 | 1.02 ± 0.02 | 1.03 ± 0.04 |
+| No split at a wait of 500 µs | 2 | 1.01 ± 0.01 | 0.98 ± 0.01 | 1.08 ± 0.03 |
+| No long limit in the gateway | 2 | 1.01 ± 0.02 | 1.02 ± 0.02 | 0.97 ± 0.03 |
+| Long limit only below 30% utilization | 3 | 1.05 ± 0.02 | 1.02 ± 0.02 | 0.99 ± 0.04 |
+
+The series differ by more than their intervals. Over all 56 rounds the release is 1% slower per core and 2% faster in rate.
+The gateway's long limit accounts for its extra CPU time, and stays because it saves about 65 µs at depth 1 on a disk. The
+last variant was not kept: it gained nothing per core over the release, and lost 6% ± 3% on 200 volumes at depth 1.
+
 ## CPU per write on a saturated disk
 
 Under the `disk-write` load, a profile gave 38% of a store's time to `io_uring_enter`, and 52% of the gateway's to `sendmsg`,

@@ -48,6 +48,7 @@ a conflict at all. They did find a leak: a learner whose layout was undone was n
 | The same, but wait if two joint layouts differ | The members that did not answer had committed a third layout (two restores) |
 | The same, but wait if two members are undecided | A record of three members, so that the fourth was never asked (three restores) |
 
-The model has four replicas, so it covers one replacement and not a second. Its writes are atomic, and it omits sizes
+The final rules hold for six layouts with two restores and a lost disk (44 million states), and with four restores
+(76 million). The model has four replicas, so it covers one replacement and not a second. Its writes are atomic, and it omits sizes
 and the three commands above. A review found two faults there. `catalog rebuild` counted a conflicting replica toward
 its quorum, which lost a write. And a replica that alone had grown for an undone resize never finished a resync.
