@@ -59,6 +59,7 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
     if (changed) reply.blocks = std::move(*changed);
   }
   if (!reply.is_incremental) reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
+  reply.blocks.end_block = std::min(reply.blocks.end_block, core_.GetBlockCount());
   co_return reply;
 }
 

@@ -39,6 +39,18 @@ void DeliverLayout(Scenario& scenario, const Member& member, const VolumeLayout&
   ASSERT_TRUE(scenario.CallStore(member.store, SetLayoutRequest{member.replica_id, layout}));
 }
 
+// Returns a larger layout that only its first member has. That member and the controller are down,
+// and another change has taken its generation.
+VolumeLayout ForkAtResize(Scenario& scenario) {
+  VolumeLayout lost = MakeSuccessor(scenario);
+  lost.size_bytes *= 2;
+  scenario.GetControllers().front().Kill();
+  DeliverLayout(scenario, lost.members[0], lost);
+  scenario.GetMemberNode(lost.members[0]).Kill(KillMode::kCrash);
+  scenario.ChangeLayout();
+  return lost;
+}
+
 // The joint layout replaces C with D. A writer uses A and D under its lost successor, while the
 // controller, which cannot reach D, takes its own step from the joint layout.
 TEST_P(LayoutForkTest, WriteUnderALostSuccessorOfAJointLayoutSurvives) {
@@ -90,13 +102,8 @@ TEST_P(LayoutForkTest, WriteUnderALostSuccessorOfAJointLayoutSurvives) {
 
 TEST_P(LayoutForkTest, ReplicaWithAConflictingLayoutRejoinsAndTheLargerSizePrevails) {
   Scenario scenario(GetParam());
-  VolumeLayout lost = MakeSuccessor(scenario);
-  lost.size_bytes *= 2;
-  scenario.GetControllers().front().Kill();
-  DeliverLayout(scenario, lost.members[0], lost);
+  const VolumeLayout lost = ForkAtResize(scenario);
   NodeHost& node = scenario.GetMemberNode(lost.members[0]);
-  node.Kill(KillMode::kCrash);
-  scenario.ChangeLayout();
   node.Start();
   scenario.RunFor(5s);
   EXPECT_EQ(scenario.FetchClusterStatus()->volumes.at(0).problem,
@@ -254,15 +261,10 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
 }
 
-TEST_P(LayoutForkTest, ReplicaWithAnUndoneResizeResyncs) {
+TEST_P(LayoutForkTest, ReplicaWithAnUndoneResizeIsTargetAndSourceOfAResync) {
   Scenario scenario(GetParam());
-  VolumeLayout lost = MakeSuccessor(scenario);
-  lost.size_bytes *= 2;
-  scenario.GetControllers().front().Kill();
-  DeliverLayout(scenario, lost.members[0], lost);
+  const VolumeLayout lost = ForkAtResize(scenario);
   NodeHost& node = scenario.GetMemberNode(lost.members[0]);
-  node.Kill(KillMode::kCrash);
-  scenario.ChangeLayout();
   RecordLayout(scenario, MakeSuccessor(scenario));
   scenario.GetControllers().front().Start();
   Client& client = scenario.Attach(kFirstGateway);
@@ -271,6 +273,17 @@ TEST_P(LayoutForkTest, ReplicaWithAnUndoneResizeResyncs) {
   node.Start();
   scenario.RunFor(30s);
   CheckHealthBecomesOk(scenario);
+
+  const size_t source_index =
+      std::ranges::find(scenario.GetNodes(), node.GetName(), &NodeHost::GetName) -
+      scenario.GetNodes().begin();
+  const size_t target_index = (source_index + 1) % kReplicaCount;
+  const uint64_t resync_count = scenario.GetEventCount("replica.resync_incremental");
+  scenario.ForceResync(client, target_index);
+  scenario.GetNode((source_index + 2) % kReplicaCount).Kill();
+  scenario.StartNodes({target_index});
+  scenario.WriteBlock(client, 0);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_incremental"), resync_count);
 }
 
 }  // namespace

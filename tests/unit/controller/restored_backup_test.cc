@@ -103,6 +103,8 @@ TEST_F(RestoredBackupTest, TwoJointLayoutsWaitForTheMemberThatDecidesBetweenThem
   EXPECT_TRUE(Await(PlanForcedRecovery(cluster_, "vm")));
 
   deciding_store.SetRequestHook(nullptr);
+  EXPECT_FALSE(Await(PlanForcedRecovery(cluster_, "vm"))) << "the lost layout has a quorum";
+  EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), record.layout);
   simulation_.RunFor(10s);
   const VolumeLayout resolved = Await(catalog_.LookUpVolume("vm")).value();
   EXPECT_EQ(resolved.generation, lost.generation + 1);
