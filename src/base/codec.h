@@ -6,6 +6,13 @@
 // and declares kLast. An optional is a bool and then the value. A string or vector is a 32-bit
 // count and then the elements. A struct lists its fields, in order, with
 //   static void VisitFields(auto& self, auto& visit) { visit(self.first, self.second); }
+//
+// That list never changes once it is released. A struct grows by *extensions*, each with a tag from
+// 1 to 255 that is never reused:
+//   static void VisitExtensions(auto& self, auto& visit) { visit(1, self.third); }
+// A record is the fields of its values, and then the extensions of all structs in them, at any
+// depth. An extension that equals its value-initialized type is omitted, so a record that uses
+// none has the bytes that it had before they were added. A decoder skips unknown extensions.
 
 #include <bit>
 #include <concepts>
@@ -28,7 +35,7 @@ concept OptionalValue = std::same_as<T, std::optional<typename T::value_type>>;
 template <typename T>
 concept IntegerRange = std::ranges::contiguous_range<T> && std::integral<typename T::value_type>;
 
-// Passes the encoding of each visited value to `sink(const void* bytes, size_t size)`.
+// Passes the fields of each visited value to `sink(const void* bytes, size_t size)`.
 template <typename Sink>
 class Encoder {
  public:
@@ -58,20 +65,101 @@ class Encoder {
   Sink sink_;
 };
 
-size_t GetEncodedSize(const auto&... values) {
+// Precedes the value of an extension, which is a record of `size` bytes.
+struct ExtensionHeader {
+  uint32_t struct_index = 0;  // Counts the structs of the enclosing record's fields, in preorder.
+  uint8_t tag = 0;
+  uint32_t size = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.struct_index, self.tag, self.size);
+  }
+};
+
+// Calls `function(struct_index, tag, extension)` for each extension in the visited values.
+template <typename Function>
+class ExtensionWalker {
+ public:
+  explicit ExtensionWalker(Function function) : function_(std::move(function)) {}
+
+  void operator()(auto&... values) { (WalkValue(values), ...); }
+
+ private:
+  template <typename Value, typename T = std::remove_const_t<Value>>
+  void WalkValue(Value& value) {
+    if constexpr (std::integral<T> || std::is_enum_v<T> || IntegerRange<T>) {
+      return;
+    } else if constexpr (OptionalValue<T>) {
+      if (value) WalkValue(*value);
+    } else if constexpr (std::ranges::range<T>) {
+      for (auto& element : value) WalkValue(element);
+    } else {
+      auto visit = [this, struct_index = struct_count_++](uint8_t tag, auto& extension) {
+        function_(struct_index, tag, extension);
+      };
+      if constexpr (requires { T::VisitExtensions(value, visit); }) {
+        T::VisitExtensions(value, visit);
+      }
+      T::VisitFields(value, *this);
+    }
+  }
+
+  Function function_;
+  uint32_t struct_count_ = 0;
+};
+
+// Like ExtensionWalker, but only for the extensions that are encoded.
+void ForEachUsedExtension(auto function, const auto&... values) {
+  ExtensionWalker walker(
+      [&function]<typename T>(uint32_t struct_index, uint8_t tag, const T& extension) {
+        if (extension != T()) function(struct_index, tag, extension);
+      });
+  walker(values...);
+}
+
+bool HasExtensions(const auto&... values) {
+  bool has_extensions = false;
+  ForEachUsedExtension([&](uint32_t, uint8_t, const auto&) { has_extensions = true; }, values...);
+  return has_extensions;
+}
+
+size_t GetFieldsSize(const auto&... values) {
   size_t total_size = 0;
   Encoder encoder([&total_size](const void*, size_t size) { total_size += size; });
   encoder(values...);
   return total_size;
 }
 
-// Writes GetEncodedSize(values...) bytes at `output` and returns their end.
-uint8_t* EncodeTo(uint8_t* output, const auto&... values) {
+size_t GetEncodedSize(const auto&... values) {
+  size_t total_size = GetFieldsSize(values...);
+  ForEachUsedExtension(
+      [&total_size](uint32_t, uint8_t, const auto& extension) {
+        total_size += GetFieldsSize(ExtensionHeader()) + GetEncodedSize(extension);
+      },
+      values...);
+  return total_size;
+}
+
+// Writes GetFieldsSize(values...) bytes at `output` and returns their end.
+uint8_t* EncodeFieldsTo(uint8_t* output, const auto&... values) {
   Encoder encoder([&output](const void* bytes, size_t size) {
     std::memcpy(output, bytes, size);
     output += size;
   });
   encoder(values...);
+  return output;
+}
+
+// Writes the record of `values`, which has GetEncodedSize(values...) bytes, and returns its end.
+uint8_t* EncodeTo(uint8_t* output, const auto&... values) {
+  output = EncodeFieldsTo(output, values...);
+  ForEachUsedExtension(
+      [&output](uint32_t struct_index, uint8_t tag, const auto& extension) {
+        const auto size = static_cast<uint32_t>(GetEncodedSize(extension));
+        output = EncodeFieldsTo(output, ExtensionHeader{struct_index, tag, size});
+        output = EncodeTo(output, extension);
+      },
+      values...);
   return output;
 }
 
@@ -81,8 +169,8 @@ std::vector<uint8_t> Encode(const auto&... values) {
   return bytes;
 }
 
-// Decodes untrusted bytes. After the first malformed value, IsValid() is false and the remaining
-// values are left as they were. Memory use is proportional to the input size.
+// Decodes fields from untrusted bytes. After the first malformed value, IsValid() is false and the
+// remaining values are left as they were. Memory use is proportional to the input size.
 class Decoder {
  public:
   explicit Decoder(ByteSpan input) : input_(input) {}
@@ -135,11 +223,38 @@ class Decoder {
   bool valid_ = true;
 };
 
-// Returns false unless `input` is exactly one well-formed encoding of `values`.
+// The extensions of one record. It refers to the bytes that it has parsed.
+class ExtensionTable {
+ public:
+  // Returns false unless `input` is a sequence of extensions in the order of their structs.
+  [[nodiscard]] bool Parse(ByteSpan input);
+  std::optional<ByteSpan> Find(uint32_t struct_index, uint8_t tag) const;
+
+ private:
+  struct Entry {
+    uint32_t struct_index = 0;
+    uint8_t tag = 0;
+    ByteSpan value;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+// Returns false unless `input` is exactly one well-formed record of `values`.
 [[nodiscard]] bool Decode(ByteSpan input, auto&... values) {
   Decoder decoder(input);
   decoder(values...);
-  return decoder.IsValid() && decoder.GetRemainingBytes().empty();
+  ExtensionTable extensions;
+  const ByteSpan remaining = decoder.GetRemainingBytes();
+  bool is_valid = decoder.IsValid() && (remaining.empty() || extensions.Parse(remaining));
+  ExtensionWalker walker([&]<typename T>(uint32_t struct_index, uint8_t tag, T& extension) {
+    extension = T();
+    if (const std::optional<ByteSpan> value = extensions.Find(struct_index, tag)) {
+      is_valid = is_valid && Decode(*value, extension);
+    }
+  });
+  walker(values...);
+  return is_valid;
 }
 
 }  // namespace walbd

@@ -80,7 +80,7 @@ Task<> SocketStream::Establish(FileDescriptor socket) {
     if (!authenticated) co_return Close(std::move(authenticated.error()));
     WALBD_CHECK(receive_buffer_.GetSize() == 0);
     socket = std::move(authenticated->socket);
-    peer_role_ = authenticated->peer_role;
+    peer_ = std::move(authenticated->peer);
     tls_session_ = std::move(authenticated->session);
   }
   socket_ = std::move(socket);

@@ -59,7 +59,7 @@ class SocketStream final : public Stream {
   bool StartProbe() override;
   bool PollProbe() override;
   void Authenticate(const AuthenticationOptions& options) override;
-  Role GetPeerRole() const override { return peer_role_; }
+  const PeerIdentity& GetPeerIdentity() const override { return peer_; }
 
  private:
   friend struct SocketContext;
@@ -87,7 +87,7 @@ class SocketStream final : public Stream {
   FileDescriptor socket_;  // Invalid while connecting or authenticating, and after Close.
   std::unique_ptr<tls::Session> tls_session_;  // Null unless `socket_` is valid and encrypted.
   std::unique_ptr<tls::AuthenticationRequest> authentication_;  // Set until the handshake starts.
-  Role peer_role_ = Role::kNbdClient;
+  PeerIdentity peer_;
   Poller::Registration registration_;
   StreamHandler* handler_ = nullptr;
   // Set by the first failure. After a failed send the socket stays open until it has been read.

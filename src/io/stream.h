@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "io/peer_identity.h"
 #include "io/role.h"
 
 namespace walbd {
@@ -69,7 +70,7 @@ class Stream {
   // once, when the handler has consumed every received byte or is about to.
   virtual void Authenticate(const AuthenticationOptions& options) = 0;
   // Valid once OnReceive has delivered bytes that followed Authenticate.
-  virtual Role GetPeerRole() const = 0;
+  virtual const PeerIdentity& GetPeerIdentity() const = 0;
 };
 
 // Accepts connections until it is destroyed.

@@ -76,7 +76,7 @@ Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id) {
   co_return co_await GetClusterId();
 }
 
-Task<Result<uint64_t>> Catalog::GetClusterId() {
+Task<Result<ClusterRecord>> Catalog::GetCluster() {
   const Result<KeyValue> entry = co_await store_.Get(keys::kCluster);
   if (!entry) co_return std::unexpected(entry.error());
   if (entry->revision == 0) {
@@ -84,9 +84,28 @@ Task<Result<uint64_t>> Catalog::GetClusterId() {
                         "etcd has no walbd cluster; the first controller to start creates it, and "
                         "`walbd catalog rebuild` restores a lost one");
   }
-  const Result<ClusterRecord> record = DecodeRecord<ClusterRecord>(*entry);
+  co_return DecodeRecord<ClusterRecord>(*entry);
+}
+
+Task<Result<uint64_t>> Catalog::GetClusterId() {
+  const Result<ClusterRecord> record = co_await GetCluster();
   if (!record) co_return std::unexpected(record.error());
   co_return record->cluster_id;
+}
+
+Task<Result<uint32_t>> Catalog::GetFormatVersion() {
+  const Result<ClusterRecord> record = co_await GetCluster();
+  if (!record) co_return std::unexpected(record.error());
+  co_return record->format_version;
+}
+
+Task<Status> Catalog::RequireFormatVersion(uint32_t version, std::string feature) {
+  const Result<uint32_t> current_version = co_await GetFormatVersion();
+  if (!current_version) co_return std::unexpected(current_version.error());
+  if (*current_version >= version) co_return Status();
+  co_return MakeError(ErrorCode::kUnsupported,
+                      "{} needs format version {}, and the cluster has version {}", feature,
+                      version, *current_version);
 }
 
 Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {

@@ -29,6 +29,9 @@ class Catalog {
   Task<Result<uint64_t>> InitializeCluster(uint64_t cluster_id);
   // Fails with kNotFound before InitializeCluster.
   Task<Result<uint64_t>> GetClusterId();
+  Task<Result<uint32_t>> GetFormatVersion();
+  // Fails with kUnsupported, and a message that names `feature`, below that format version.
+  Task<Status> RequireFormatVersion(uint32_t version, std::string feature);
 
   // Returns the layout to attach with. Fails with kInvalidArgument for a bad name, with kNotFound
   // for a volume that is absent or being created, and with kConflict during an import, a deletion
@@ -60,6 +63,8 @@ class Catalog {
   Task<Result<std::optional<StoreProgress>>> GetPublishedProgress(uint64_t store_id);
 
  private:
+  Task<Result<ClusterRecord>> GetCluster();
+
   KeyValueStore& store_;
 };
 

@@ -10,6 +10,8 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "base/codec.h"
+
 namespace walbd {
 namespace {
 
@@ -18,7 +20,6 @@ namespace {
 using Json = nlohmann::json;
 using JsonView = simdjson::dom::element;
 
-constexpr uint64_t kRecordVersion = 1;
 constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
                                                       "deleting"};
 constexpr std::array<std::string_view, 4> kRoleNames{"voter", "learner", "leaving", "joining"};
@@ -70,6 +71,7 @@ Json FormatFields(const ClusterRecord& record) { return {{"id", FormatId(record.
 
 void ParseFields(JsonView json, ClusterRecord& record) {
   record.cluster_id = ParseId(GetField(json, "id"));
+  record.format_version = ParseUnsigned(GetField(json, "version"));
 }
 
 Json FormatFields(const NodeRecord& record) {
@@ -144,6 +146,7 @@ Json FormatSettings(const VolumeSettings& settings) {
     json["handover"] = {{"destination", settings.handover->destination_name},
                         {"generation", settings.handover->generation}};
   }
+  if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
   return json;
 }
 
@@ -157,6 +160,11 @@ VolumeSettings ParseSettings(JsonView json) {
     Handover& parsed = settings.handover.emplace();
     parsed.destination_name = ParseString(GetField(*handover, "destination"));
     parsed.generation = ParseUnsigned(GetField(*handover, "generation"));
+  }
+  if (const auto names = FindField(json, "granted_gateways")) {
+    for (const JsonView name : ParseArray(*names)) {
+      settings.granted_gateways.emplace_back(ParseString(name));
+    }
   }
   return settings;
 }
@@ -215,6 +223,16 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   RequireValid(layout.Validate());
 }
 
+// Returns the lowest version whose readers keep every field that matters when they rewrite a
+// record.
+uint32_t GetRecordVersion(const auto& /*record*/) { return kFirstFormatVersion; }
+
+uint32_t GetRecordVersion(const ClusterRecord& record) { return record.format_version; }
+
+uint32_t GetRecordVersion(const VolumeRecord& record) {
+  return HasExtensions(record.layout) ? kExtensibleFormatVersion : kFirstFormatVersion;
+}
+
 }  // namespace
 
 Status ValidateName(std::string_view kind, std::string_view name) {
@@ -247,7 +265,7 @@ std::string_view GetMemberRoleName(MemberRole role) {
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
   Json json = FormatFields(record);
-  json["version"] = kRecordVersion;
+  json["version"] = GetRecordVersion(record);
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
@@ -257,10 +275,10 @@ Result<Record> DecodeRecord(const KeyValue& entry) {
     simdjson::dom::parser parser;
     const JsonView json = parser.parse(entry.value);
     if (const uint64_t version = ParseUnsigned(GetField(json, "version"));
-        version > kRecordVersion) {
+        version > kFormatVersion) {
       return MakeError(ErrorCode::kUnsupported,
                        "etcd key {} has record version {}, and this walbd reads up to version {}",
-                       entry.key, version, kRecordVersion);
+                       entry.key, version, kFormatVersion);
     }
     Record record;
     ParseFields(json, record);

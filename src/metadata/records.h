@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "metadata/key_value_store.h"
+#include "protocol/format_version.h"
 #include "protocol/layout.h"
 #include "protocol/status.h"
 
@@ -24,6 +25,7 @@ Status ValidateName(std::string_view kind, std::string_view name);
 
 struct ClusterRecord {
   uint64_t cluster_id = 0;
+  uint32_t format_version = kFirstFormatVersion;  // The record's own "version".
 };
 
 struct StoreRecord {

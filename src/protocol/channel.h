@@ -36,8 +36,8 @@ class Channel : private StreamHandler {
   template <typename T>
   void Send(uint64_t tag, const T& message) {
     if (error_) return;
-    const size_t size = GetFramePrefixSize(message);
-    EncodeFramePrefix(tag, message, {stream_->AllocateSendBytes(size), size});
+    const size_t size = GetFramePrefixSize(message, omits_extensions_);
+    EncodeFramePrefix(tag, message, {stream_->AllocateSendBytes(size), size}, omits_extensions_);
     if constexpr (MessageWithPayload<T>) {
       if (!T::GetPayload(message).empty()) stream_->Send(T::GetPayload(message));
     }
@@ -45,6 +45,9 @@ class Channel : private StreamHandler {
     idle_interval_count_ = 0;
   }
   void Send(uint64_t tag, const Message& message);
+
+  // For a peer of format version 1, which rejects a message that has an extension.
+  void OmitExtensions() { omits_extensions_ = true; }
 
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
   // `meter` outlives the channel.
@@ -66,6 +69,7 @@ class Channel : private StreamHandler {
   Handler& handler_;
   std::optional<Error> error_;
   bool is_client_ = false;
+  bool omits_extensions_ = false;
   int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
   IngressMeter* ingress_meter_ = nullptr;

@@ -40,18 +40,21 @@ consteval uint32_t GetMessageType() {
 }
 
 // Returns the size of a frame without its payload.
-size_t GetFramePrefixSize(const auto& message) {
-  return sizeof(FrameHeader) + GetEncodedSize(message);
+size_t GetFramePrefixSize(const auto& message, bool omits_extensions = false) {
+  return sizeof(FrameHeader) +
+         (omits_extensions ? GetFieldsSize(message) : GetEncodedSize(message));
 }
 
-// Fills `output`, which has GetFramePrefixSize(message) bytes.
+// Fills `output`, which has GetFramePrefixSize(message, omits_extensions) bytes.
 template <typename T>
-void EncodeFramePrefix(uint64_t tag, const T& message, std::span<uint8_t> output) {
+void EncodeFramePrefix(uint64_t tag, const T& message, std::span<uint8_t> output,
+                       bool omits_extensions = false) {
   uint32_t payload_size = 0;
   if constexpr (MessageWithPayload<T>) payload_size = T::GetPayload(message).size();
   const auto fields_size = static_cast<uint32_t>(output.size() - sizeof(FrameHeader));
   const std::span<uint8_t> covered = output.subspan(sizeof(FrameHeader::checksum));
-  EncodeTo(covered.data(), GetMessageType<T>(), fields_size, payload_size, tag, message);
+  uint8_t* fields = EncodeTo(covered.data(), GetMessageType<T>(), fields_size, payload_size, tag);
+  omits_extensions ? EncodeFieldsTo(fields, message) : EncodeTo(fields, message);
   EncodeTo(output.data(), ComputeCrc32c(covered));
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "protocol/attachment.h"
 #include "protocol/log_entry.h"
 
 namespace walbd {
@@ -87,6 +88,8 @@ struct ReplicaStatus {
   uint64_t overrun_duration_ms = 0;
   uint64_t layout_hash = 0;       // Of the layout of `generation`.
   bool is_layout_durable = true;  // False while the journal write of that layout is in flight.
+  bool is_resyncing = false;      // It is marked for resync, even if `state` is kSuspect.
+  OwnershipRecord ownership;      // As this replica last accepted it.
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -100,6 +103,10 @@ struct ReplicaStatus {
           self.resync_remaining_blocks, self.resync_blocks_per_second, self.damaged_block_count,
           self.repaired_block_count, self.overrun_duration_ms, self.layout_hash,
           self.is_layout_durable);
+  }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.is_resyncing);
+    visit(2, self.ownership);
   }
 };
 

@@ -28,7 +28,8 @@ class StoreLink : private Channel::Handler {
         unused_timer_(client.loop_, [this] {
           if (exchanges_.empty()) RemoveFromClient();
         }) {
-    channel_.Send(0, Hello{.cluster_id = client.cluster_id_, .store_id = store_.store_id});
+    channel_.Send(kFormatVersion,
+                  Hello{.cluster_id = client.cluster_id_, .store_id = store_.store_id});
   }
 
   Channel& GetChannel() { return channel_; }

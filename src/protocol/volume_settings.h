@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace walbd {
 
@@ -36,6 +37,7 @@ struct VolumeSettings {
   bool is_read_only = false;
   bool is_importing = false;  // Its content is incomplete, and gateways do not export it.
   std::optional<Handover> handover;
+  std::vector<std::string> granted_gateways;  // The confined ones that may use the volume. Sorted.
 
   bool IsHandoverDestination(std::string_view gateway_name) const {
     return handover && handover->destination_name == gateway_name;
@@ -45,6 +47,7 @@ struct VolumeSettings {
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_limit, self.byte_limit, self.is_read_only, self.is_importing, self.handover);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.granted_gateways); }
 };
 
 }  // namespace walbd

@@ -54,7 +54,8 @@ ReplicaStatus Replica::GetStatus() const {
       .overrun_duration_ms =
           static_cast<uint64_t>(core_.overruns.GetDuration(core_.loop.GetTime()) / 1ms),
       .layout_hash = core_.metadata.layout.ComputeHash(),
-      .is_layout_durable = durable_generation_ == core_.metadata.layout.generation};
+      .is_layout_durable = durable_generation_ == core_.metadata.layout.generation,
+      .is_resyncing = core_.IsResyncing()};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {

@@ -15,6 +15,8 @@ class Replica;
 struct ClientLink {
   Channel* channel = nullptr;                            // Null once the connection is closed.
   absl::btree_map<uint64_t, Replica*> claimed_replicas;  // By the tag of the writer's exchange.
+  PeerIdentity peer;
+  uint32_t format_version = 0;  // The highest that the client supports. 0 before its hello.
 };
 
 // One exchange of one client. Messages to a closed connection are dropped.

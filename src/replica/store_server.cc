@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <list>
-#include <optional>
 #include <utility>
 
 #include "protocol/authorization.h"
@@ -63,15 +63,18 @@ class ClientConnection : private Channel::Handler {
  private:
   void OnMessage(uint64_t tag, Message& message) override {
     client_.tag = tag;
-    if (!role_) {
-      role_ = stream_.GetPeerRole();
+    ClientLink& link = *client_.link;
+    if (link.format_version == 0) {
+      link.peer = stream_.GetPeerIdentity();
+      link.format_version = std::clamp<uint64_t>(tag, kFirstFormatVersion, kFormatVersion);
+      if (link.format_version < kExtensibleFormatVersion) channel_.OmitExtensions();
       if (const Status status = CheckHello(message, identity_); !status) Refuse(status.error());
-    } else if (MaySend(*role_, message)) {
+    } else if (MaySend(link.peer.role, message)) {
       replicas_.OnRequest(message, client_);
     } else {
       Refuse({ErrorCode::kPermissionDenied,
               fmt::format("a certificate with the role '{}' may not send message type {}",
-                          GetRoleName(*role_), message.index())});
+                          GetRoleName(link.peer.role), message.index())});
     }
   }
 
@@ -87,7 +90,6 @@ class ClientConnection : private Channel::Handler {
   const Stream& stream_;  // Owned by the channel.
   Channel channel_;
   ReplyAddress client_;
-  std::optional<Role> role_;  // Set by the first message, which is a hello.
   Callback<const Error&> on_closed_;
 };
 

@@ -2,9 +2,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
+#include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/store_client.h"
 #include "protocol/writer_messages.h"
@@ -17,6 +19,11 @@ struct WriterOptions {
   VolumeLayout layout;  // Valid.
   AttachMode mode = AttachMode::kClient;
   std::string owner_name;  // Shown to other sessions that are refused.
+  // The virtual machine that this session serves. The attach records it on the replicas, and no
+  // other client session attaches until that record ends. Absent for a plain client.
+  std::optional<VmIdentity> vm;
+  // `vm` has had the record before, so the session attaches only if the record still names it.
+  bool resumes_attachment = false;
 
   // The first attach has committed. Requests may be submitted from now on. Without a quorum the
   // writer keeps trying, and neither callback runs.
@@ -25,6 +32,12 @@ struct WriterOptions {
   // message names it) or has written to it since. Outstanding requests never complete. The owner
   // closes its client connections and destroys the writer.
   Callback<Error> on_stopped;
+  // Optional. The replicas' record names `vm`. It runs before on_attached, or later for a
+  // handover's destination and in a cluster that does not keep records yet.
+  Callback<> on_attachment_recorded;
+  // Optional. Whether there is proof that a VM which the record names with this session's
+  // `owner_name` has exited. The session then replaces that record.
+  std::move_only_function<bool(const VmIdentity&)> is_vm_gone;
   // Optional. Members do not know their replicas, so the layout may be outdated or the volume
   // deleted. It runs at most once a second. The owner looks the volume up and calls UpdateLayout.
   std::move_only_function<void()> on_layout_doubtful;
@@ -49,6 +62,10 @@ class Writer : public Volume {
   virtual const VolumeLayout& GetLayout() const = 0;
   // `layout` is valid. It is ignored unless it supersedes the present one.
   virtual void UpdateLayout(const VolumeLayout& layout) = 0;
+  // Ends the record of the session's VM, which has exited or unplugged the disk. No request may be
+  // outstanding or follow. Either `done` runs, once that is durable, or on_stopped does. Both may
+  // destroy the writer. Destroying the writer without this call keeps the record.
+  virtual void EndAttachment(Callback<> done) { done(); }
   // Describes what outstanding requests are waiting for, for a slow-request log line.
   virtual std::string DescribeState() const = 0;
   // The most committed entries that one voter has not reported as durable. It ignores a voter that

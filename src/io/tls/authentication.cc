@@ -90,7 +90,7 @@ class HandshakeRunner {
       if (!is_complete) {
         Finish(std::unexpected(is_complete.error()));
       } else if (*is_complete) {
-        Finish(AuthenticatedSocket{.peer_role = handshake_.GetPeerRole(),
+        Finish(AuthenticatedSocket{.peer = handshake_.GetPeerIdentity(),
                                    .session = handshake_.CreateSession()});
       }
     }

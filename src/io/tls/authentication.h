@@ -31,7 +31,7 @@ struct AuthenticationRequest {
 
 struct AuthenticatedSocket {
   FileDescriptor socket;
-  Role peer_role = Role::kNbdClient;
+  PeerIdentity peer;
   std::unique_ptr<Session> session;  // Null if the connection continues in plaintext.
 };
 

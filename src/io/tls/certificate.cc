@@ -51,6 +51,16 @@ Result<BioPointer> OpenPrivateFile(const fs::path& path) {
 
 int RefusePassword(char* /*text*/, int /*size*/, int /*mode*/, void* /*data*/) { return -1; }
 
+// Returns an empty string unless the subject has exactly one field of type `field_id`.
+std::string GetSubjectField(const X509& certificate, int field_id) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, field_id, index) >= 0) return {};
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
 }  // namespace
 
 Result<CertificatePointer> ReadCertificate(const fs::path& path) {
@@ -96,15 +106,11 @@ Result<KeyPointer> ReadPrivateKey(const fs::path& path) {
                    path.string(), TakeOpenSslError());
 }
 
-std::optional<Role> GetRole(const X509& certificate) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) {
-    return std::nullopt;
-  }
-  const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return ParseRole({reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
-                    static_cast<size_t>(ASN1_STRING_length(name))});
+std::optional<PeerIdentity> GetIdentity(const X509& certificate) {
+  const std::optional<Role> role = ParseRole(GetSubjectField(certificate, NID_commonName));
+  if (!role) return std::nullopt;
+  return PeerIdentity{.role = *role,
+                      .name = GetSubjectField(certificate, NID_organizationalUnitName)};
 }
 
 std::chrono::sys_seconds GetExpiryTime(const X509& certificate) {

@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "io/role.h"
+#include "io/peer_identity.h"
 #include "io/tls/openssl.h"
 
 namespace walbd::tls {
@@ -27,7 +27,7 @@ std::string GenerateSecretPem();
 Result<Secret> ReadSecret(const std::filesystem::path& path);
 
 // Returns nothing unless `certificate` has exactly one common name, which is a role.
-std::optional<Role> GetRole(const X509& certificate);
+std::optional<PeerIdentity> GetIdentity(const X509& certificate);
 std::chrono::sys_seconds GetExpiryTime(const X509& certificate);
 
 std::string FormatPem(const X509& certificate);

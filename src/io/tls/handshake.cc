@@ -86,9 +86,9 @@ void Handshake::RecordSecret(const SSL* connection, const char* line) {
               size == secret.size());
 }
 
-Role Handshake::GetPeerRole() const {
-  WALBD_CHECK(peer_role_.has_value());
-  return *peer_role_;
+const PeerIdentity& Handshake::GetPeerIdentity() const {
+  WALBD_CHECK(peer_.has_value());
+  return *peer_;
 }
 
 int Handshake::VerifyPeer(int is_verified, X509_STORE_CTX* verification) {
@@ -96,8 +96,8 @@ int Handshake::VerifyPeer(int is_verified, X509_STORE_CTX* verification) {
   const auto* connection = static_cast<SSL*>(
       X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx()));
   auto& self = *static_cast<Handshake*>(SSL_get_app_data(connection));
-  self.peer_role_ = GetRole(*X509_STORE_CTX_get_current_cert(verification));
-  if (self.peer_role_ && self.options_.accepted_roles.Contains(*self.peer_role_)) return 1;
+  self.peer_ = GetIdentity(*X509_STORE_CTX_get_current_cert(verification));
+  if (self.peer_ && self.options_.accepted_roles.Contains(self.peer_->role)) return 1;
   X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REJECTED);
   return 0;
 }
@@ -126,10 +126,10 @@ Result<bool> Handshake::HandleFailure(int result) const {
   const int error = SSL_get_error(connection_.get(), result);
   if (error == SSL_ERROR_WANT_READ) return false;
   const long verification = SSL_get_verify_result(connection_.get());
-  if (verification == X509_V_ERR_CERT_REJECTED && peer_role_) {
+  if (verification == X509_V_ERR_CERT_REJECTED && peer_) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "the peer's certificate has the role '{}', which is not accepted here",
-                     GetRoleName(*peer_role_));
+                     GetRoleName(peer_->role));
   }
   if (verification != X509_V_OK) {
     return MakeError(ErrorCode::kPermissionDenied, "the peer's certificate is not valid: {}",

@@ -33,7 +33,7 @@ class Handshake {
   Result<bool> Advance();
 
   // These follow completion. The session is null if the connection continues in plaintext.
-  Role GetPeerRole() const;
+  const PeerIdentity& GetPeerIdentity() const;
   std::unique_ptr<Session> CreateSession() const;
 
  private:
@@ -50,7 +50,7 @@ class Handshake {
   const AuthenticationOptions options_;
   SslPointer connection_;
   std::string protocols_;  // In ALPN's wire format, in order of preference.
-  std::optional<Role> peer_role_;
+  std::optional<PeerIdentity> peer_;
   std::optional<TrafficSecret> client_secret_;
   std::optional<TrafficSecret> server_secret_;
 };

@@ -37,10 +37,11 @@ class Process final : public EventLoop {
 
   Simulation& GetSimulation() const { return simulation_; }
   const std::string& GetHost() const { return host_; }
-  // The role of the process's certificate. Every peer accepts a process without one, and grants it
-  // an administrator's rights.
-  void SetRole(Role role) { role_ = role; }
-  std::optional<Role> GetRole() const { return role_; }
+  // The process's certificate. Every peer accepts a process without one, and grants it an
+  // administrator's rights. SetRole names the certificate after the host.
+  void SetIdentity(PeerIdentity identity) { identity_ = std::move(identity); }
+  void SetRole(Role role) { SetIdentity({.role = role, .name = host_}); }
+  const std::optional<PeerIdentity>& GetIdentity() const { return identity_; }
   bool IsAlive() const { return is_alive_; }
   bool IsPaused() const { return is_paused_; }
 
@@ -72,7 +73,7 @@ class Process final : public EventLoop {
 
   Simulation& simulation_;
   std::string host_;
-  std::optional<Role> role_;
+  std::optional<PeerIdentity> identity_;
   Random random_;
   bool is_alive_ = true;
   bool is_paused_ = false;

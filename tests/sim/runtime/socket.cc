@@ -41,14 +41,15 @@ class Socket::SimulatedStream final : public Stream {
     socket_->accepted_roles_ = options.accepted_roles;
     socket_->CheckPeerRole();
   }
-  Role GetPeerRole() const override {
+  const PeerIdentity& GetPeerIdentity() const override {
     WALBD_CHECK(socket_->accepted_roles_.has_value());
-    return socket_->peer_role_.value_or(Role::kAdmin);
+    return socket_->peer_identity_ ? *socket_->peer_identity_ : default_identity_;
   }
 
  private:
   std::shared_ptr<Socket> socket_;
   uint64_t kill_observer_id_;
+  const PeerIdentity default_identity_{.role = Role::kAdmin, .name = "admin"};
   Buffer last_allocation_;  // Stays writable even if a closed socket drops it.
 };
 
@@ -87,14 +88,14 @@ void Socket::Pair(const std::shared_ptr<Socket>& client, const std::shared_ptr<S
   client->peer_host_ = server->GetHost();
   server->peer_ = client;
   server->peer_host_ = client->GetHost();
-  client->peer_role_ = server->process_.GetRole();
-  server->peer_role_ = client->process_.GetRole();
+  client->peer_identity_ = server->process_.GetIdentity();
+  server->peer_identity_ = client->process_.GetIdentity();
   client->CheckPeerRole();
   client->ScheduleTransmit();
 }
 
 void Socket::CheckPeerRole() {
-  if (accepted_roles_ && peer_role_ && !accepted_roles_->Contains(*peer_role_)) {
+  if (accepted_roles_ && peer_identity_ && !accepted_roles_->Contains(peer_identity_->role)) {
     Reset({ErrorCode::kPermissionDenied, "the peer's role is not accepted"});
   }
 }

@@ -73,7 +73,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   State state_ = State::kOpen;
   std::weak_ptr<Socket> peer_;
   std::string peer_host_;
-  std::optional<Role> peer_role_;
+  std::optional<PeerIdentity> peer_identity_;
   std::optional<RoleSet> accepted_roles_;  // Set by Authenticate.
   StreamHandler* handler_ = nullptr;
 

@@ -78,5 +78,61 @@ TEST(CodecTest, DecoderLeavesTheRemainingBytes) {
   EXPECT_EQ(decoder.GetRemainingBytes().size(), 1);
 }
 
+// `Record` in a later release.
+struct ExtendedRecord : Record {
+  uint16_t count = 0;
+
+  bool operator==(const ExtendedRecord&) const = default;
+  static void VisitExtensions(auto& self, auto& visit) { visit(7, self.count); }
+};
+
+struct OuterRecord {
+  std::vector<ExtendedRecord> records;
+  std::optional<ExtendedRecord> added_record;
+
+  bool operator==(const OuterRecord&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.records); }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.added_record); }
+};
+
+TEST(CodecTest, UnusedExtensionChangesNoByte) {
+  EXPECT_FALSE(HasExtensions(ExtendedRecord{MakeRecord()}));
+  EXPECT_EQ(Encode(ExtendedRecord{MakeRecord()}), Encode(MakeRecord()));
+  ExtendedRecord record{.count = 5};
+  ASSERT_TRUE(Decode(Encode(MakeRecord()), record));
+  EXPECT_EQ(record, ExtendedRecord{MakeRecord()});
+}
+
+TEST(CodecTest, ExtensionEncodingIsStable) {
+  const std::vector<ExtendedRecord> records{{}, {.count = 0x0102}};
+  Bytes expected = Encode(std::vector<Record>(2));
+  expected.insert(expected.end(), {1, 0, 0, 0, 7, 2, 0, 0, 0, 2, 1});
+  EXPECT_TRUE(HasExtensions(records));
+  EXPECT_EQ(Encode(records), expected);
+}
+
+TEST(CodecTest, NestedExtensionsAreDecodedOrSkipped) {
+  const OuterRecord outer{.records = {{.count = 1}, {MakeRecord()}, {MakeRecord(), 3}},
+                          .added_record = ExtendedRecord{MakeRecord(), 4}};
+  OuterRecord decoded;
+  ASSERT_TRUE(Decode(Encode(outer), decoded));
+  EXPECT_EQ(decoded, outer);
+  std::vector<Record> earlier_records;
+  ASSERT_TRUE(Decode(Encode(outer), earlier_records));
+  EXPECT_THAT(earlier_records, testing::ElementsAre(Record(), MakeRecord(), MakeRecord()));
+}
+
+TEST(CodecTest, RejectsMalformedExtensions) {
+  const auto decode = [](const auto&... trailer) {
+    ExtendedRecord record;
+    return Decode(Encode(MakeRecord(), trailer...), record);
+  };
+  EXPECT_TRUE(decode(ExtensionHeader{0, 7, 2}, uint16_t{1}));
+  EXPECT_FALSE(decode(ExtensionHeader{0, 7, 1}, uint8_t{1})) << "short value";
+  EXPECT_FALSE(decode(ExtensionHeader{0, 8, 3}, uint16_t{1})) << "size beyond the input";
+  EXPECT_FALSE(decode(ExtensionHeader())) << "tag 0";
+  EXPECT_FALSE(decode(ExtensionHeader{2, 8, 0}, ExtensionHeader{1, 8, 0})) << "descending order";
+}
+
 }  // namespace
 }  // namespace walbd

@@ -101,7 +101,7 @@ Message StubStore::Answer(const HashBlocksRequest& request) {
 }
 
 void StubStore::Connection::OnMessage(uint64_t tag, Message& message) {
-  if (tag == 0) return;
+  if (std::holds_alternative<Hello>(message)) return;
   ++store.request_count_;
   if (const Status allowed = store.on_request_ ? store.on_request_(message) : Status{}; !allowed) {
     channel.Send(tag, ErrorReply{allowed.error()});

@@ -47,8 +47,8 @@ class TlsStreamTest : public LoopFixture {
     ASSERT_TRUE(RunUntil([this] { return server_.bytes.size() + client_.bytes.size() == 200; }));
     EXPECT_EQ(std::exchange(server_.bytes, {}), CopyToVector(MakePattern(100, 1)));
     EXPECT_EQ(std::exchange(client_.bytes, {}), CopyToVector(MakePattern(100, 2)));
-    EXPECT_EQ(server_.stream->GetPeerRole(), Role::kGateway);
-    EXPECT_EQ(client_.stream->GetPeerRole(), Role::kNode);
+    EXPECT_EQ(server_.stream->GetPeerIdentity().role, Role::kGateway);
+    EXPECT_EQ(client_.stream->GetPeerIdentity().role, Role::kNode);
   }
 
   void ExpectRefusal(const RecordingHandler& refusing_side, const std::string& reason) {

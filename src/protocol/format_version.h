@@ -1,0 +1,17 @@
+#pragma once
+
+// A cluster has one format version, for its messages, disks and etcd records. It rises when every
+// process supports the next one. Until then nothing is stored or requested that needs it.
+
+#include <cstdint>
+
+namespace walbd {
+
+inline constexpr uint32_t kFirstFormatVersion = 1;
+// Adds extensions to records (base/codec.h), and with them attachment records, grants, revocations
+// and the holders of stores.
+inline constexpr uint32_t kExtensibleFormatVersion = 2;
+// The highest that this build supports.
+inline constexpr uint32_t kFormatVersion = kExtensibleFormatVersion;
+
+}  // namespace walbd
