@@ -35,12 +35,15 @@ build_packages=(
 )
 
 test_packages=(
+  btrfs-progs
   busybox-static
   clang-19
   clang-format-19
   clang-tidy-19
+  cryptsetup-bin
   e2fsprogs
   etcd-client
+  fdisk
   fio
   flake8
   fuse3

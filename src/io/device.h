@@ -32,6 +32,9 @@ class Device {
   // A hint that the range will be written, so that a file system can allocate it in one piece. It
   // changes no content.
   virtual void Preallocate(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // Durably zeroes the bytes after GetSize(), which a disk has if its size is not a multiple of
+  // 4 KiB. It blocks, and no other operation may be in flight.
+  virtual Status ErasePartialBlock() { return {}; }
 };
 
 }  // namespace walbd

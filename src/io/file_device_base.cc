@@ -1,10 +1,15 @@
 #include "io/file_device_base.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
 #include <cerrno>
 #include <climits>
 #include <string_view>
 
 #include "base/units.h"
+#include "base/zero_check.h"
 #include "io/system_error.h"
 
 namespace walbd {
@@ -52,6 +57,24 @@ void FileDeviceBase::Sync(Callback<Status> done) {
 void FileDeviceBase::Discard(uint64_t offset, uint64_t size, Callback<Status> done) {
   ValidateAndExecute(
       {.type = Type::kDiscard, .offset = offset, .size = size, .done = std::move(done)});
+}
+
+Status FileDeviceBase::ErasePartialBlock() {
+  const int descriptor = GetDescriptor();
+  const auto offset = static_cast<off_t>(file_.size);
+  if (::lseek(descriptor, 0, SEEK_END) == offset) return {};
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  std::array<uint8_t, kBlockSize> bytes{};
+  // Direct I/O cannot transfer a part of a sector.
+  bool has_succeeded = ::fcntl(descriptor, F_SETFL, flags & ~O_DIRECT) == 0;
+  const ssize_t size = ::pread(descriptor, bytes.data(), bytes.size(), offset);
+  if (has_succeeded && !IsAllZero(bytes)) {
+    bytes.fill(0);
+    has_succeeded =
+        ::pwrite(descriptor, bytes.data(), size, offset) == size && ::fdatasync(descriptor) == 0;
+  }
+  if (has_succeeded && size >= 0 && ::fcntl(descriptor, F_SETFL, flags) == 0) return {};
+  return MakeSystemError(errno, "cannot erase the last sectors of " + file_.path);
 }
 
 void FileDeviceBase::ValidateAndExecute(FileOperation operation) {

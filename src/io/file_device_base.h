@@ -47,6 +47,7 @@ class FileDeviceBase : public Device {
   void Write(uint64_t offset, BufferList data, Durability durability, Callback<Status> done) final;
   void Sync(Callback<Status> done) final;
   void Discard(uint64_t offset, uint64_t size, Callback<Status> done) final;
+  Status ErasePartialBlock() final;
 
  protected:
   virtual void Execute(FileOperation operation) = 0;

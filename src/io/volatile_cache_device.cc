@@ -43,6 +43,7 @@ class VolatileCacheDevice final : public Device {
         completions_(loop) {}
 
   uint64_t GetSize() const override { return backing_->GetSize(); }
+  Status ErasePartialBlock() override { return backing_->ErasePartialBlock(); }
 
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {
     const Range range{offset, destination.size()};

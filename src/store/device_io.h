@@ -47,6 +47,9 @@ class StoreDevice {
   // The write is durable when it completes.
   void WriteRing(RingRegion region, uint64_t position, BufferList data, Callback<> done);
 
+  // For recovery, which returns an error itself.
+  Device& GetRawDevice() { return *device_; }
+
   void Fail(Error error);
   bool HasFailed() const { return error_.has_value(); }
   // Replaces the handler. It runs from the event loop.

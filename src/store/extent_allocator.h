@@ -22,6 +22,7 @@ class ExtentAllocator {
   }
 
   uint32_t GetFreeCount() const { return free_count_; }
+  bool IsFree(uint32_t extent) const { return free_extents_.contains(extent); }
 
   uint32_t Allocate() {
     WALBD_CHECK(free_count_ > 0);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "protocol/validation.h"
+#include "store/foreign_signatures.h"
 #include "store/journal_scanner.h"
 
 namespace walbd {
@@ -289,7 +290,12 @@ Task<Result<RecoveryResult>> Recovery::Run() {
 
 Task<Result<RecoveryResult>> RecoverStore(StoreCore& core) {
   Recovery recovery(core);
-  co_return co_await recovery.Run();
+  Result<RecoveryResult> result = co_await recovery.Run();
+  if (!result) co_return result;
+  Status erased = co_await EraseSignaturesInUnusedSpace(core.device.GetRawDevice(), core.superblock,
+                                                        core.allocator);
+  if (!erased) co_return std::unexpected(std::move(erased.error()));
+  co_return result;
 }
 
 }  // namespace walbd

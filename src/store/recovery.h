@@ -10,7 +10,7 @@ struct RecoveryResult {
 };
 
 // Rebuilds the store in memory from its checkpoints and journal. It writes only what repeats
-// existing metadata, so a crash during recovery changes nothing.
+// existing metadata, and zeros over foreign signatures, so a crash during recovery changes nothing.
 //
 //   The next batch has     A later header proves it durable    Otherwise (a torn write)
 //   a damaged payload      apply it, marked as damaged         end before it

@@ -4,8 +4,10 @@
 #include <optional>
 #include <utility>
 
+#include "base/zero_check.h"
 #include "store/checkpoint_log.h"
 #include "store/device_io.h"
+#include "store/foreign_signatures.h"
 #include "store/sealed_record.h"
 
 namespace walbd {
@@ -16,10 +18,6 @@ constexpr uint64_t kMinCheckpointLogSize = 4 * kMiB;
 constexpr uint64_t kMaxCheckpointLogSize = 2 * kGiB;
 constexpr uint32_t kMaxExtentCount = uint32_t{1} << 28;
 constexpr uint32_t kMinExtentCount = 8;
-
-bool IsZero(const Buffer& buffer) {
-  return std::ranges::all_of(buffer.span(), [](uint8_t byte) { return byte == 0; });
-}
 
 bool IsLegalSize(uint64_t size, uint64_t min_size, uint64_t max_size) {
   return size % kBlockSize == 0 && size >= min_size && size <= max_size;
@@ -48,7 +46,7 @@ Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
                             std::clamp(RoundUp(std::max(device_size / 128, journal_size / 8), kMiB),
                                        kMinCheckpointLogSize, kMaxCheckpointLogSize)};
   // The last group may be partial, and still has a whole delta page.
-  const uint64_t fixed_size = superblock.GetChecksumPageOffset(0) + kBlockSize;
+  const uint64_t fixed_size = superblock.GetChecksumPageOffset(0) + kBlockSize + kTrailerSize;
   constexpr uint64_t kSizePerExtent = kExtentSize + kBlockSize + kBlockSize / kGroupExtents;
   const uint64_t min_size = fixed_size + kMinExtentCount * kSizePerExtent;
   if (device_size < min_size) {
@@ -126,7 +124,7 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
     const Result<Buffer> region =
         co_await ReadDevice(device, offset, std::min(kHeaderRegionSize, device.GetSize() - offset));
     if (!region) co_return std::unexpected(region.error());
-    if (!IsZero(*region)) {
+    if (!IsAllZero(region->span())) {
       co_return MakeError(ErrorCode::kCorruption,
                           "the device holds foreign data, not a walbd store");
     }
@@ -143,8 +141,8 @@ Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device) {
 Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatOptions options) {
   Result<Superblock> superblock = PlanGeometry(device.GetSize(), options.journal_size);
   if (!superblock) co_return std::unexpected(superblock.error());
+  const Result<Superblock> existing = co_await ReadSuperblock(device);
   if (!options.force) {
-    const Result<Superblock> existing = co_await ReadSuperblock(device);
     if (existing)
       co_return MakeError(ErrorCode::kAlreadyExists, "the device already holds a store");
     if (existing.error().code != ErrorCode::kNotFound) co_return std::unexpected(existing.error());
@@ -152,7 +150,13 @@ Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatO
   superblock->cluster_id = options.cluster_id;
   superblock->store_id = loop.GenerateRandom() | 1;
   superblock->salt = loop.GenerateRandom();
-  Status status = co_await WriteSuperblock(device, *superblock);
+  // A store is invalid before any of it is erased, and foreign data before a superblock joins it.
+  Status status;
+  if (existing || existing.error().code == ErrorCode::kUnsupported) {
+    status = co_await WriteSuperblock(device, *superblock);
+  }
+  if (status) status = co_await EraseSignaturesBeforeFormat(device);
+  if (status) status = co_await WriteSuperblock(device, *superblock);
   if (status) status = co_await ZeroJournal(device, superblock->GetJournal());
   if (status) status = co_await FormatCheckpointLog(device, *superblock);
   superblock->is_formatted = true;

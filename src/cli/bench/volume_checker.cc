@@ -2,20 +2,15 @@
 
 #include <fmt/core.h>
 
-#include <array>
-#include <cstring>
 #include <limits>
 #include <optional>
+
+#include "base/zero_check.h"
 
 namespace walbd::bench {
 namespace {
 
 constexpr uint64_t kInvalidVersion = std::numeric_limits<uint64_t>::max();
-
-bool IsAllZero(ByteSpan unit) {
-  static constexpr std::array<uint8_t, kBlockSize> kZeros{};
-  return std::memcmp(unit.data(), kZeros.data(), unit.size()) == 0;
-}
 
 std::string DescribeContents(ByteSpan unit, std::optional<uint64_t> version) {
   if (version) return fmt::format("the superseded version {}", *version);

@@ -1,0 +1,122 @@
+"""No tool takes a store for the RAID member or file system that its device was before."""
+
+import os
+import struct
+from functools import partial
+
+import pytest
+
+from harness.cluster import MIB
+from harness.disks import attach_loop_device, read_nonzero_blocks
+from harness.processes import run_command
+from harness.volume import connect
+
+# Not a multiple of 4 KiB, so the last sector is outside every block of the store.
+DEVICE_SIZE = 256 * MIB + 512
+MD_MAGIC = 0xA92B4EFC
+
+
+def write_bytes(path, offset, content):
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), content, offset)
+        os.fsync(file.fileno())
+
+
+def write_md_superblock(offset, path):
+    superblock = bytearray(struct.pack("<II", MD_MAGIC, 1).ljust(256, b"\0"))
+    struct.pack_into("<Q", superblock, 144, offset // 512)
+    struct.pack_into("<I", superblock, 216, sum(struct.unpack("<64I", superblock)) % (1 << 32))
+    write_bytes(path, offset, superblock)
+
+
+def write_zfs_uberblocks(path):
+    for label_offset in (0, MIB // 4, 256 * MIB - MIB // 2, 256 * MIB - MIB // 4):
+        write_bytes(path, label_offset + MIB // 8,
+                    128 * struct.pack("<QQ", 0x00BAB10C, 5000).ljust(1024, b"\0"))
+
+
+SIGNATURE_WRITERS = {
+    "md 0.90": lambda path: write_bytes(path, 256 * MIB - 65536,
+                                        struct.pack("<III", MD_MAGIC, 0, 90)),
+    "md 1.0": partial(write_md_superblock, 256 * MIB - 8192),
+    "md 1.1": partial(write_md_superblock, 0),
+    "md 1.2": partial(write_md_superblock, 4096),
+    "Intel RAID": lambda path: write_bytes(path, DEVICE_SIZE - 1024,
+                                           b"Intel Raid ISM Cfg Sig. 1.1.00"),
+    "Promise RAID": lambda path: write_bytes(path, DEVICE_SIZE - 3087 * 512,
+                                             b"Promise Technology, Inc."),
+    "bcache": lambda path: write_bytes(path, 4096, struct.pack("<QQQ", 0, 8, 1) + bytes.fromhex(
+        "c68573f64e1a45ca8265f57f48ba6d81")),
+    "ZFS": write_zfs_uberblocks,
+    "GPT": partial(run_command, "sh", "-c", 'printf "label: gpt\\n,\\n" | sfdisk "$0"'),
+    "LUKS2": partial(run_command, "sh", "-c", 'echo password | cryptsetup luksFormat "$0" '
+                     "--pbkdf=pbkdf2 --pbkdf-force-iterations=1000"),
+    "btrfs": partial(run_command, "mkfs.btrfs"),
+    "ext4": partial(run_command, "mkfs.ext4"),
+    "swap": partial(run_command, "mkswap"),
+}
+
+
+def list_signatures(path):
+    return run_command("wipefs", "--no-act", "--noheadings", path).stdout.splitlines()
+
+
+def create_file(path):
+    path.write_bytes(b"")
+    os.truncate(path, DEVICE_SIZE)
+
+
+@pytest.fixture(params=["file", pytest.param("loop device", marks=pytest.mark.root)])
+def store_path(request, directory, resources, new_cluster):
+    path = directory / "device"
+    create_file(path)
+    if request.param == "loop device":
+        path = resources.enter_context(attach_loop_device(path, DEVICE_SIZE))
+    new_cluster.configure()
+    new_cluster.set_store_path("node0", path)
+    with new_cluster.edit_config("node0") as config:
+        del config["node"]["stores"][0]["size"]
+    return path
+
+
+def test_forced_format_leaves_no_signature(new_cluster, store_path):
+    for name, write_signature in SIGNATURE_WRITERS.items():
+        write_signature(store_path)
+        assert list_signatures(store_path), name
+        new_cluster.run("node", "format", "--force", store_path, "--config",
+                        new_cluster.get_config_path("node0"))
+        assert list_signatures(store_path) == [], name
+
+
+def test_format_of_a_sparse_file_allocates_neither_end(new_cluster):
+    new_cluster.configure(journal_size=4 * MIB)
+    path = new_cluster.get_store_path("node0")
+    new_cluster.run("node", "format", "--force", path, "--config",
+                    new_cluster.get_config_path("node0"))
+    assert path.stat().st_blocks * 512 < 4 * MIB + MIB // 4
+
+
+def test_start_erases_the_signatures_that_a_format_of_release_0_1_left(
+        new_cluster, store_path, directory, create_volume):
+    cluster = new_cluster
+    cluster.start_all()
+    volume = create_volume(size=8 * MIB)
+    content = os.urandom(volume.size)
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(content, 0)
+    cluster.run("volume", "verify", volume.name)
+    cluster.stop("node0")
+    original_path = directory / "original"
+    for name in ("md 0.90", "md 1.0", "md 1.2", "GPT", "LUKS2", "btrfs"):
+        create_file(original_path)
+        SIGNATURE_WRITERS[name](original_path)
+        for offset, block in read_nonzero_blocks(original_path):
+            if 0 < offset < MIB // 4 or offset >= 255 * MIB:
+                write_bytes(store_path, offset, block)
+    assert len(list_signatures(store_path)) >= 3
+    cluster.start("node0")
+    assert list_signatures(store_path) == []
+    cluster.run("volume", "verify", volume.name)
+    assert cluster.get_statistic("node0", "checksum_error_count") == 0
+    with connect(volume.get_uri()) as handle:
+        assert handle.pread(volume.size, 0) == content
