@@ -141,7 +141,10 @@ Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
     const Result<Address> address = ParseAddress(text);
     if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, export_name);
   }
-  return MakeError(ErrorCode::kNotFound, "gateway '{}' has no TCP address", gateway->name);
+  return MakeError(ErrorCode::kNotFound,
+                   "gateway '{}' has no TCP address; add one to its `listen`, or for a local "
+                   "cluster run `walbd dev up --nbd-tcp --dir DIRECTORY`",
+                   gateway->name);
 }
 
 Status ClusterClient::CheckClusterId(const Result<uint64_t>& recorded_id) const {

@@ -50,6 +50,7 @@ def encode_nbd_write(size, magic=NBD_REQUEST_MAGIC):
 
 
 @pytest.mark.sanitize
+@pytest.mark.cluster_options(nbd_tcp=True)
 def test_malformed_nbd_message_ends_only_its_connection(cluster, volume):
     address = cluster.run("volume", "uri", volume.name, "--tcp").stdout.split("/")[2]
     load = volume.start_load()
@@ -152,7 +153,7 @@ def test_bad_configuration_names_file_and_key(new_cluster, directory):
 
 
 def test_port_in_use_is_named(new_cluster):
-    new_cluster.configure()
+    new_cluster.configure(nbd_tcp=True)
     for port in range(new_cluster.base_port, new_cluster.base_port + 6):
         with socket.create_server(("127.0.0.1", port)):
             assert_refused(new_cluster.run_dev("up", check=False), port, "in use")

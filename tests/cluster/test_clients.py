@@ -105,6 +105,7 @@ def test_nbdinfo_lists_exports_and_maps_holes(cluster, create_volume):
 
 
 @pytest.mark.sanitize
+@pytest.mark.cluster_options(nbd_tcp=True)
 def test_requests_of_any_alignment_match_model(cluster, create_volume):
     volume = create_volume(size=40 * MIB)
     generator = random.Random(1)

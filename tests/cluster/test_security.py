@@ -259,6 +259,7 @@ def test_encrypted_cluster_replicates_and_resyncs(new_cluster, create_volume):
 
 
 @pytest.mark.sanitize
+@pytest.mark.cluster_options(nbd_tcp=True)
 def test_nbd_over_tls_admits_only_client_certificates(cluster, volume, directory):
     def connect(certificate_directory):
         handle = nbd.NBD()
@@ -283,6 +284,7 @@ def test_nbd_over_tls_admits_only_client_certificates(cluster, volume, directory
     assert "role 'node'" in cluster.read_log("gateway0")
 
 
+@pytest.mark.cluster_options(nbd_tcp=True)
 def test_nbd_over_tls_answers_the_requests_before_a_disconnect(cluster, volume):
     handle = nbd.NBD()
     handle.set_tls_certificates(str(issue(cluster, "nbd-client", "vm")))

@@ -1,5 +1,6 @@
 #include "cli/dev/layout.h"
 
+#include <fmt/format.h>
 #include <sys/un.h>
 
 #include <string>
@@ -8,6 +9,7 @@
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/config_text.h"
 #include "cli/config.h"
+#include "cli/dev/nbd_port.h"
 #include "cli/files.h"
 #include "cli/toml_reader.h"
 
@@ -75,14 +77,18 @@ std::string MakeNodeConfig(const DevLayout& layout, uint32_t node_index) {
   return text;
 }
 
+std::string GetNbdTcpAddress(const DevLayout& layout, uint32_t gateway_index) {
+  return GetAddress(layout, GetEtcdPortCount(layout) + gateway_index);
+}
+
 std::string MakeGatewayConfig(const DevLayout& layout, uint32_t index) {
   const std::string name = GetGatewayName(index);
-  const bool socket_path_fits =
-      (layout.directory / name / "nbd.sock").native().size() < sizeof(sockaddr_un::sun_path);
+  std::vector<std::string> addresses;
+  if (layout.FitsNbdSocket(index)) addresses.emplace_back("unix:nbd.sock");
+  if (layout.nbd_tcp) addresses.push_back(GetNbdTcpAddress(layout, index));
   return fmt::format(
-      "{}\n[gateway]\nname = \"{}\"\nlisten = [{}\"{}\"]\nvhost_user_directory = \"vhost\"\n",
-      MakeClusterSection(layout), name, socket_path_fits ? "\"unix:nbd.sock\", " : "",
-      GetAddress(layout, GetEtcdPortCount(layout) + index));
+      "{}\n[gateway]\nname = \"{}\"\nlisten = [\"{}\"]\nvhost_user_directory = \"vhost\"\n",
+      MakeClusterSection(layout), name, fmt::join(addresses, "\", \""));
 }
 
 // A process or the administrator.
@@ -118,6 +124,11 @@ uint32_t DevLayout::GetPortCount() const {
   return GetEtcdPortCount(*this) + gateway_count + node_count * stores_per_node;
 }
 
+bool DevLayout::FitsNbdSocket(uint32_t gateway_index) const {
+  const fs::path path = directory / GetGatewayName(gateway_index) / "nbd.sock";
+  return path.native().size() < sizeof(sockaddr_un::sun_path);
+}
+
 std::vector<ProcessSpec> DevProcesses::ListAll() const {
   std::vector<ProcessSpec> all = etcd;
   all.insert(all.end(), nodes.begin(), nodes.end());
@@ -144,6 +155,7 @@ Result<DevLayout> LoadDevLayout(const fs::path& directory) {
     table.ReadInteger("etcd_members", layout.etcd_member_count, 1, kMaxDevEtcdMemberCount);
     table.ReadInteger("controllers", layout.controller_count, 1, kMaxDevControllerCount);
     table.ReadBoolean("encrypt_local", layout.encrypt_local);
+    table.ReadBoolean("nbd_tcp", layout.nbd_tcp);
     table.ReadInteger("base_port", layout.base_port, 1, UINT16_MAX);
     table.ReadSize("journal_size", layout.journal_size, kMinJournalSize);
     table.ReadSize("store_size", layout.store_size, kMinJournalSize);
@@ -166,7 +178,8 @@ Status SaveDevLayout(const DevLayout& layout) {
       layout.gateway_count, layout.base_port, layout.journal_size, layout.store_size,
       layout.volatile_cache, layout.nodes_per_rack, layout.etcd_member_count,
       layout.controller_count, layout.encrypt_local);
-  return WriteTextFile(layout.GetLayoutPath(), text);
+  // Release 0.1 refuses a key that it does not know.
+  return WriteTextFile(layout.GetLayoutPath(), text + (layout.nbd_tcp ? "nbd_tcp = true\n" : ""));
 }
 
 DevProcesses ListDevProcesses(const DevLayout& layout) {
@@ -224,6 +237,21 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
     created_paths.push_back(config_path);
   }
   return {};
+}
+
+Result<bool> UpdateNbdPort(const DevLayout& layout, const ProcessSpec& process) {
+  for (uint32_t index = 0; index < layout.gateway_count; ++index) {
+    if (process.name != GetGatewayName(index)) continue;
+    const std::string address = GetNbdTcpAddress(layout, index);
+    Result<bool> has_changed =
+        SetNbdPort(process.directory / kConfigFileName, address, layout.nbd_tcp);
+    if (has_changed.value_or(false) && !layout.nbd_tcp) {
+      fmt::print("{} no longer listens on {}; `walbd dev up --nbd-tcp` opens that port\n",
+                 process.name, address);
+    }
+    return has_changed;
+  }
+  return false;
 }
 
 uint64_t GetUnformattedJournalBytes(const DevLayout& layout) {

@@ -32,8 +32,11 @@ struct DevLayout {
   uint64_t store_size = kTiB;
   bool volatile_cache = false;
   bool encrypt_local = false;
+  bool nbd_tcp = false;
 
   uint32_t GetPortCount() const;
+  // False if the path of that gateway's NBD socket would be too long.
+  bool FitsNbdSocket(uint32_t gateway_index) const;
   std::filesystem::path GetLayoutPath() const { return directory / "dev.toml"; }
   std::filesystem::path GetClientConfigPath() const { return directory / "walbd.toml"; }
 };
@@ -57,6 +60,10 @@ DevProcesses ListDevProcesses(const DevLayout& layout);
 // to `created_paths`, also on failure.
 Status CreateMissingDevFiles(const DevLayout& layout,
                              std::vector<std::filesystem::path>& created_paths);
+
+// Applies `layout.nbd_tcp` to the configuration of `process`, if that is a gateway. Returns whether
+// the configuration changed.
+Result<bool> UpdateNbdPort(const DevLayout& layout, const ProcessSpec& process);
 
 // Returns the disk space that the journals of stores that do not exist yet will take.
 uint64_t GetUnformattedJournalBytes(const DevLayout& layout);

@@ -45,6 +45,7 @@ Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout)
   apply("--journal-size", options.journal_size, layout.journal_size, is_new);
   apply("--store-size", options.store_size, layout.store_size, is_new);
   apply("--volatile-cache", options.volatile_cache, layout.volatile_cache, true);
+  apply("--nbd-tcp", options.nbd_tcp, layout.nbd_tcp, true);
   return status;
 }
 
@@ -78,11 +79,29 @@ Result<DevLayout> MakeNewLayout(const fs::path& directory, const DevUpOptions& o
                      layout.GetClientConfigPath().string(), layout.GetLayoutPath().string());
   }
   WALBD_CHECK(ApplyOptions(options, /*is_new=*/true, layout));
+  if (!layout.nbd_tcp && layout.gateway_count > 0 &&
+      !layout.FitsNbdSocket(layout.gateway_count - 1)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "'{}' is too long for a Unix socket; use a shorter --dir, or pass --nbd-tcp "
+                     "to serve NBD to every local user",
+                     directory.string());
+  }
   if (options.base_port) return layout;
   const Result<uint32_t> base_port = FindFreePorts(layout.GetPortCount(), layout.cluster_id);
   if (!base_port) return std::unexpected(base_port.error());
   layout.base_port = *base_port;
   return layout;
+}
+
+// Stops each gateway whose port changes, so that none runs with an outdated configuration.
+Status UpdateNbdPorts(const DevLayout& layout) {
+  std::vector<ProcessSpec> outdated_gateways;
+  for (const ProcessSpec& process : ListDevProcesses(layout).clients) {
+    const Result<bool> has_changed = UpdateNbdPort(layout, process);
+    if (!has_changed) return std::unexpected(has_changed.error());
+    if (*has_changed) outdated_gateways.push_back(process);
+  }
+  return StopProcesses(outdated_gateways);
 }
 
 // etcd is ready before the others start, so they never reach another etcd that has its port.
@@ -158,6 +177,7 @@ Status StartLocalCluster(const fs::path& directory, const DevUpOptions& options,
   }
   if (status) status = SaveDevLayout(*layout);
   if (status) status = CreateMissingDevFiles(*layout, created_paths);
+  if (status) status = UpdateNbdPorts(*layout);
   if (status && starts_processes) status = StartAllProcesses(*layout);
   if (status && starts_processes) PrintUsageHint(*layout);
   // The next attempt may then choose other ports or sizes.
@@ -192,6 +212,11 @@ Status StartLocalProcess(const fs::path& directory, const std::string& name,
   std::vector<fs::path> created_paths;
   std::vector<StartedProcess> started;
   Status status = CreateMissingDevFiles(*layout, created_paths);
+  if (status && !IsProcessRunning(*spec)) {
+    if (const Result<bool> updated = UpdateNbdPort(*layout, *spec); !updated) {
+      return std::unexpected(updated.error());
+    }
+  }
   if (status) status = StartProcesses(std::span(&*spec, 1), started);
   if (!status) return status;
   if (started.empty()) {

@@ -25,6 +25,7 @@ struct DevUpOptions {
   std::optional<uint64_t> store_size;
   std::optional<bool> volatile_cache;
   std::optional<bool> encrypt_local;
+  std::optional<bool> nbd_tcp;
 };
 
 // On failure it stops the processes that it started, and removes a cluster that it created.

@@ -31,7 +31,7 @@ class LocalClusterTest : public testing::Test {
 };
 
 TEST_F(LocalClusterTest, ProcessesGetLoadableConfigsWithConsecutivePorts) {
-  ASSERT_EQ(WriteCluster({.stores_per_node = 2, .gateway_count = 2}), "no error");
+  ASSERT_EQ(WriteCluster({.stores_per_node = 2, .gateway_count = 2, .nbd_tcp = true}), "no error");
   const Config client = LoadConfig(GetPath("walbd.toml")).value();
   const Config gateway = LoadConfig(GetPath("gateway1/walbd.toml")).value();
   const Config node = LoadConfig(GetPath("node2/walbd.toml")).value();
@@ -42,9 +42,11 @@ TEST_F(LocalClusterTest, ProcessesGetLoadableConfigsWithConsecutivePorts) {
   EXPECT_EQ(node.cluster_id, client.cluster_id);
 }
 
-TEST_F(LocalClusterTest, LongDirectoryGetsNoUnixSocket) {
+TEST_F(LocalClusterTest, LongDirectoryGetsNoUnixSocketAndNeedsTheTcpOption) {
   const std::string subdirectory(120, 'd');
-  ASSERT_EQ(WriteCluster({}, subdirectory), "no error");
+  EXPECT_THAT(WriteCluster({}, subdirectory), testing::HasSubstr("--nbd-tcp"));
+  ASSERT_EQ(WriteCluster({.nbd_tcp = true}, subdirectory), "no error");
+  EXPECT_THAT(WriteCluster({.nbd_tcp = false}, subdirectory), testing::HasSubstr("--nbd-tcp"));
   EXPECT_THAT(LoadConfig(GetPath(subdirectory) / "gateway0/walbd.toml")->gateway->nbd_addresses,
               ElementsAre("127.0.0.1:23002"));
 }
