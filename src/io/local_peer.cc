@@ -60,6 +60,13 @@ bool IsPeerOnThisHost(const FileDescriptor& socket) {
   return peer.ss_family == AF_UNIX;
 }
 
+uint32_t GetPeerProcessId(const FileDescriptor& socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  const int result = ::getsockopt(socket.Get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return result == 0 ? credentials.pid : 0;
+}
+
 bool HasLocalTcpPeerClosed(const FileDescriptor& socket) {
   const auto [own_address, peer_address] = GetAddresses(socket);
   struct {

@@ -123,6 +123,8 @@ void SocketStream::SetReceivePaused(bool paused) {
   }
 }
 
+uint32_t SocketStream::GetPeerProcessId() const { return walbd::GetPeerProcessId(socket_); }
+
 bool SocketStream::HasPeerClosed() const {
   if (error_ || HasReceivedCloseNotify()) return true;
   pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};

@@ -60,6 +60,7 @@ class SocketStream final : public Stream {
   bool PollProbe() override;
   void Authenticate(const AuthenticationOptions& options) override;
   const PeerIdentity& GetPeerIdentity() const override { return peer_; }
+  uint32_t GetPeerProcessId() const override;
 
  private:
   friend struct SocketContext;
