@@ -232,7 +232,7 @@ bool IsRecordAccepted(const VolumeStatus& volume) {
 }
 
 bool IsLayoutCommitted(const VolumeStatus& volume) {
-  const uint64_t generation = volume.record.layout.generation;
+  const uint64_t generation = volume.record.layout.GetMembershipGeneration();
   return generation == 1 || std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
            return CanVote(member) && member.replica->committed_generation >= generation;
          });

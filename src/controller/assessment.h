@@ -54,7 +54,7 @@ bool HasMemberOnFailedStore(const VolumeStatus& volume);
 // generation.
 bool IsLayoutAccepted(const VolumeStatus& volume, const VolumeLayout& layout);
 bool IsRecordAccepted(const VolumeStatus& volume);
-// Whether an epoch has committed under the record's layout. The first layout needs none.
+// Whether an epoch has committed under the record's membership. The first needs none.
 bool IsLayoutCommitted(const VolumeStatus& volume);
 
 // For example "the replica on node1 is resyncing (3 of 12 blocks remain)".

@@ -108,7 +108,7 @@ class CatalogRebuilder {
     }
     // A quorum that knows no newer or conflicting layout proves that none has been committed.
     const bool has_quorum = HasQuorum(status, CanVoteUnderRecord);
-    if (has_quorum && has_absent_store) volume.layout.generation += kGenerationGap;
+    if (has_quorum && has_absent_store) volume.layout.AdvanceMembership(kGenerationGap);
     if (!options_.volume_ids.empty()) co_return;
     const bool may_have_quorum = HasQuorum(status, [](const MemberStatus& member) {
       return member.condition != MemberCondition::kMissing &&
@@ -142,7 +142,7 @@ class CatalogRebuilder {
       }
       const std::string suffix = fmt::format(".{:016x}", layout.volume_id);
       layout.name = layout.name.substr(0, kMaxNameLength - suffix.size()) + suffix;
-      ++layout.generation;
+      layout.AdvanceMembership();
     }
   }
 

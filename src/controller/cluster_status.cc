@@ -74,10 +74,10 @@ bool MayBeChangingLayout(const VolumeStatus& volume) {
     return false;
   }
   if (volume.members.size() > kReplicaCount) return record.move.has_value();
-  const uint64_t generation = record.layout.generation;
+  const uint64_t generation = record.layout.GetMembershipGeneration();
   return std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
     if (!CanServe(member)) return member.condition == MemberCondition::kMissing;
-    return member.replica->generation != generation ||
+    return member.replica->generation != record.layout.generation ||
            (generation > 1 && member.replica->committed_generation < generation);
   });
 }

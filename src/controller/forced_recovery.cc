@@ -119,7 +119,7 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   VolumeLayout& layout = plan.record.layout;
   layout.members = new_members;
   layout.members.insert(layout.members.begin(), plan.survivor);
-  ++layout.generation;
+  layout.AdvanceMembership();
   plan.record.state = VolumeState::kRecovering;
   plan.record.move.reset();
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, plan.record);

@@ -115,7 +115,7 @@ Task<> GarbageCollector::DeleteOrphan(Orphan orphan) {
 
 // The next pass can then delete the learner. If the cache is merely behind, the commit fails.
 Task<> GarbageCollector::IncrementGeneration(VolumeRecord record) {
-  ++record.layout.generation;
+  record.layout.AdvanceMembership();
   const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster_, std::move(record));
   if (updated) cluster_.stores.GetLoop().CountEvent("controller.unrecorded_learner_found");
 }

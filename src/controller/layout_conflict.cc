@@ -51,7 +51,7 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   layouts.insert(layouts.begin(), successor);
   const VolumeLayout* safe_layout = FindSafeLayout(volume, layouts);
   if (safe_layout == nullptr) return std::nullopt;
-  ++successor.generation;
+  successor.AdvanceMembership();
   successor.members = safe_layout->members;
   successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
   return successor;

@@ -18,7 +18,7 @@ constexpr Duration kDetachPollInterval = 50ms;
 Task<Status> CancelDeletion(ClusterAccess cluster, VolumeRecord record) {
   cluster.stores.GetLoop().CountEvent("controller.deletion_canceled");
   record.state = VolumeState::kActive;
-  ++record.layout.generation;  // Replicas then refuse the deletion requests still in flight.
+  record.layout.AdvanceMembership();  // Replicas then refuse the deletions still in flight.
   const Result<VolumeRecord> restored = co_await CommitVolumeRecord(cluster, record);
   if (!restored) co_return std::unexpected(restored.error());
   co_await SendLayout(cluster.stores, record.layout.members, restored->layout);

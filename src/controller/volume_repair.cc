@@ -298,7 +298,7 @@ Task<Status> VolumeRepair::ChangeMembers(std::vector<Member> members,
   if (members.size() == kReplicaCount) move.reset();
   VolumeLayout layout = record_.layout;
   layout.members = std::move(members);
-  ++layout.generation;
+  layout.AdvanceMembership();
   return CommitLayout(std::move(layout), move);
 }
 

@@ -56,7 +56,7 @@ Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
   if (size_bytes > old_size_bytes) {
     const Status has_space = CheckSpace(*inspection, size_bytes - old_size_bytes);
     if (!has_space) co_return std::unexpected(has_space.error());
-    ++layout.generation;
+    layout.AdvanceMembership();
     const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);
     if (!updated) co_return std::unexpected(updated.error());
     layout = updated->layout;

@@ -55,12 +55,15 @@ struct DeleteReplicaRequest {
   }
 };
 
-// Journals `layout` if it is newer. The replica passes it to its writer, which attaches under it.
+// Journals `layout` if it is newer, and passes it to the replica's writer: in a GetLayoutReply if
+// the writer's epoch continues, and otherwise in a Rejection.
 struct SetLayoutRequest {
   using Reply = DoneReply;
   uint64_t replica_id = 0;
   VolumeLayout layout;
-  bool clear_suspect = false;  // For forced recovery only. It applies if `layout` is newer.
+  // For the survivor of a forced recovery. It applies if `layout` is newer. A replica that is
+  // marked for resync refuses the request with kConflict.
+  bool clear_suspect = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.layout, self.clear_suspect);

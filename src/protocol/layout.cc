@@ -11,6 +11,13 @@ const Member* VolumeLayout::FindMember(uint64_t replica_id) const {
   return member == members.end() ? nullptr : &*member;
 }
 
+// A restore of etcd can give two memberships one generation, so their content is compared too.
+bool VolumeLayout::ContinuesEpochOf(const VolumeLayout& previous) const {
+  return IsNewerThan(previous) && GetMembershipGeneration() == previous.GetMembershipGeneration() &&
+         members == previous.members && size_bytes == previous.size_bytes &&
+         settings.KeepsAccessOf(previous.settings);
+}
+
 uint64_t VolumeLayout::ComputeHash() const {
   VolumeLayout content = *this;
   content.signature = {};

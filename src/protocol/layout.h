@@ -7,41 +7,10 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "protocol/membership.h"
 #include "protocol/volume_settings.h"
 
 namespace walbd {
-
-// Identifies a store and says where it listens.
-struct StoreAddress {
-  uint64_t store_id = 0;
-  std::string address;
-
-  auto operator<=>(const StoreAddress&) const = default;
-  static void VisitFields(auto& self, auto& visit) { visit(self.store_id, self.address); }
-};
-
-// A configuration is joint if any member is kLeaving or kJoining.
-enum class MemberRole : uint8_t {
-  kVoter,    // Votes in the old set and in the new set.
-  kLearner,  // Receives the log and does not vote.
-  kLeaving,  // Votes in the old set only.
-  kJoining,  // Votes in the new set only.
-  kLast = kJoining,
-};
-
-struct Member {
-  uint64_t replica_id = 0;  // Never zero and never reused.
-  StoreAddress store;
-  MemberRole role = MemberRole::kVoter;
-
-  bool operator==(const Member&) const = default;
-  static void VisitFields(auto& self, auto& visit) {
-    visit(self.replica_id, self.store, self.role);
-  }
-};
-
-inline constexpr size_t kReplicaCount = 3;
-inline constexpr size_t kMaxMemberCount = 6;
 
 // See protocol/layout_signature.h.
 struct LayoutSignature {
@@ -52,7 +21,12 @@ struct LayoutSignature {
   static void VisitFields(auto& self, auto& visit) { visit(self.first_half, self.second_half); }
 };
 
-// A volume's identity, size, membership and settings. Every change increments `generation`.
+// What etcd and the replicas store about a volume, signed as one unit. Every change increments
+// `generation`, through one of the two Advance functions.
+//
+//   membership  `members` and `size_bytes`. A change fences the writer, and an epoch must commit
+//               under it before the next change of a quorum.
+//   settings    Replicas pass a change to their writer. No epoch has to commit under it.
 struct VolumeLayout {
   uint64_t volume_id = 0;
   uint64_t generation = 0;
@@ -61,6 +35,26 @@ struct VolumeLayout {
   std::vector<Member> members;
   VolumeSettings settings;
   LayoutSignature signature;  // Of all other fields.
+  // Of the earlier layout whose membership this one keeps. 0 if the membership is its own.
+  uint64_t inherited_generation = 0;
+
+  // The generation in which the membership last changed.
+  uint64_t GetMembershipGeneration() const {
+    return inherited_generation != 0 ? inherited_generation : generation;
+  }
+  // Makes this its own successor, in which anything may change.
+  void AdvanceMembership(uint64_t generation_step = 1) {
+    generation += generation_step;
+    inherited_generation = 0;
+  }
+  // Makes this its own successor, in which only the settings may change. It requires
+  // kExtensibleFormatVersion, and that a quorum has accepted this layout.
+  void AdvanceSettings() {
+    inherited_generation = GetMembershipGeneration();
+    ++generation;
+  }
+  // Whether this is newer than `previous`, and a writer's epoch under that continues under this.
+  bool ContinuesEpochOf(const VolumeLayout& previous) const;
 
   uint64_t GetBlockCount() const { return size_bytes / kBlockSize; }
   const Member* FindMember(uint64_t replica_id) const;
@@ -111,6 +105,7 @@ struct VolumeLayout {
     visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members, self.settings,
           self.signature);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.inherited_generation); }
 };
 
 }  // namespace walbd

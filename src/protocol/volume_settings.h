@@ -3,6 +3,7 @@
 // What an operator sets on a volume. Settings are part of the layout, so replicas pass a change to
 // the attached writer and reject one that attaches with older settings.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -41,6 +42,12 @@ struct VolumeSettings {
 
   bool IsHandoverDestination(std::string_view gateway_name) const {
     return handover && handover->destination_name == gateway_name;
+  }
+  // Whether every writer that `previous` admits is still admitted, with the same handover. If not,
+  // the writer must attach again, because the replicas decide on access when it attaches.
+  bool KeepsAccessOf(const VolumeSettings& previous) const {
+    return handover == previous.handover &&
+           std::ranges::includes(granted_gateways, previous.granted_gateways);
   }
 
   bool operator==(const VolumeSettings&) const = default;

@@ -24,7 +24,8 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
                   OnDurable();
                 }),
       peer_service_(core_, repairer_),
-      durable_generation_(core_.metadata.layout.generation) {
+      durable_generation_(core_.metadata.layout.generation),
+      layout_hash_(core_.metadata.layout.ComputeHash()) {
   if (!context.GetStore().WasClosedCleanly() && core_.metadata.promised_epoch != 0) {
     unconfirmed_grace_ = kUnconfirmedPromiseGrace;
   }
@@ -53,7 +54,7 @@ ReplicaStatus Replica::GetStatus() const {
       .repaired_block_count = repairer_.GetRepairedBlockCount(),
       .overrun_duration_ms =
           static_cast<uint64_t>(core_.overruns.GetDuration(core_.loop.GetTime()) / 1ms),
-      .layout_hash = core_.metadata.layout.ComputeHash(),
+      .layout_hash = layout_hash_,
       .is_layout_durable = durable_generation_ == core_.metadata.layout.generation,
       .is_resyncing = core_.IsResyncing()};
   if (log.IsSuspect()) {
@@ -141,6 +142,7 @@ Status Replica::AdoptLayout(const VolumeLayout& layout) {
     if (Status grown = core_.log.Grow(layout.GetBlockCount()); !grown) return grown;
   }
   core_.metadata.layout = layout;
+  layout_hash_ = layout.ComputeHash();
   core_.SaveMetadata();
   core_.log.WhenDurable(
       GuardCallback([this, generation = layout.generation] { durable_generation_ = generation; }));
@@ -310,7 +312,16 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
                      request.replica_id);
   }
   if (request.layout.generation <= core_.metadata.layout.generation) return {};
+  if (request.clear_suspect && core_.IsResyncing()) {
+    return MakeError(ErrorCode::kConflict, "replica {:016x} is resyncing and has no complete copy",
+                     request.replica_id);
+  }
+  const bool keeps_writer = follower_ && request.layout.ContinuesEpochOf(core_.metadata.layout);
   if (Status adopted = AdoptLayout(request.layout); !adopted) return adopted;
+  if (keeps_writer && claim_) {
+    claim_->writer.Send(GetLayoutReply{request.layout});  // It precedes every later Progress.
+    return {};
+  }
   if (request.clear_suspect) core_.log.SetSuspect(false);
   RejectWriter(RejectionReason::kStaleLayout);
   if (claim_)

@@ -24,7 +24,7 @@ struct ReplicaActivity {
 
 // One replica of a volume: decides which writer it obeys, and serves that writer.
 //
-// - It promises each epoch to one session, durably, and then obeys no lower epoch or generation.
+// - It promises each epoch to one session, durably, and then obeys no lower epoch or membership.
 // - Its log changes only while it follows the writer of its promised epoch, or through a resync.
 // - A suspect replica neither promises nor answers.
 class Replica : private ReplicaLog::Observer {
@@ -98,6 +98,7 @@ class Replica : private ReplicaLog::Observer {
   Resyncer resyncer_;
   PeerService peer_service_;
   uint64_t durable_generation_;
+  uint64_t layout_hash_;
   std::optional<Claim> claim_;
   std::optional<Follower> follower_;
   // What remains of kUnconfirmedPromiseGrace. The replica is unconfirmed while it is positive.

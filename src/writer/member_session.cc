@@ -164,6 +164,8 @@ void MemberSession::OnMessage(Message& message) {
     }
   } else if (auto* rejection = std::get_if<Rejection>(&message)) {
     if (rejection->request_id == request_.request_id) OnRejection(*rejection);
+  } else if (const auto* update = std::get_if<GetLayoutReply>(&message)) {
+    if (state_ >= State::kMatching) handler_.OnSettingsChanged(update->layout);
   } else {
     const auto* reply = std::get_if<ErrorReply>(&message);
     Disconnect(reply != nullptr ? reply->error : Error{ErrorCode::kCorruption, "unexpected reply"});

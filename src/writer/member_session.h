@@ -37,6 +37,8 @@ class MemberSession : private Exchange::Handler {
     virtual void OnAttachEvent(MemberSession& member) = 0;
     virtual void OnProgress(MemberSession& member) = 0;
     virtual void OnReadReply(MemberSession& member, Message& reply) = 0;
+    // The member has new settings, and keeps following.
+    virtual void OnSettingsChanged(const VolumeLayout& layout) = 0;
   };
 
   MemberSession(StoreClient& client, Member member, size_t index, Handler& handler);
@@ -70,6 +72,7 @@ class MemberSession : private Exchange::Handler {
   // session already has stays in place meanwhile.
   void Attach(AttachRequest request);
   void SetAttachMode(AttachMode mode) { request_.mode = mode; }
+  void SetAttachLayout(const VolumeLayout& layout) { request_.layout = layout; }
   // Gives up the claim and stops asking.
   void Detach(const LogMarks& marks);
   // Treats the member as unreachable, because of `error`.

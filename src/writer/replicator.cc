@@ -74,12 +74,24 @@ void Replicator::CreateSessions() {
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
   if (!layout.Supersedes(options_.layout)) return;
-  loop_.CountEvent("writer.layout_changed");
+  const bool keeps_epoch =
+      attacher_.GetPhase() == Phase::kActive && layout.ContinuesEpochOf(options_.layout);
+  loop_.CountEvent(keeps_epoch ? "writer.settings_applied" : "writer.layout_changed");
   options_.layout = layout;
-  holding_member_ = nullptr;
-  CreateSessions();
-  attacher_.Restart();
+  if (keeps_epoch) {
+    for (const auto& member : members_) member->SetAttachLayout(layout);
+    attacher_.ScheduleEvaluation();  // The layout may have come in a rejection, which ended one.
+  } else {
+    holding_member_ = nullptr;
+    CreateSessions();
+    attacher_.Restart();
+  }
   if (options_.on_layout_changed) options_.on_layout_changed();
+}
+
+// Other members would destroy the session that calls it, and only a faulty store sends them here.
+void Replicator::OnSettingsChanged(const VolumeLayout& layout) {
+  if (layout.members == options_.layout.members && layout.Validate()) UpdateLayout(layout);
 }
 
 std::string Replicator::DescribeState() const {

@@ -45,6 +45,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnReadReply(MemberSession& member, Message& reply) override {
     reads_.OnReply(member, reply);
   }
+  void OnSettingsChanged(const VolumeLayout& layout) override;
   void OnAttachStarted() override { reads_.SetEnabled(false); }
   void OnLogAdopted(const EpochHistory& epochs) override;
   void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
