@@ -14,7 +14,10 @@
 namespace walbd {
 namespace {
 
-constexpr int kQueueSize = 256;
+// Some releases of QEMU, such as 10.0.13, give the guest this size whatever the property says.
+constexpr int kQueueSize = 1024;
+// This release added `reconnect-ms` to sockets, and 10.2 removed `reconnect`.
+constexpr QemuVersion kReconnectMillisecondsVersion{9, 2};
 // After this long without a connection, QEMU's NBD client fails the guest's requests.
 constexpr int kNbdReconnectDelaySeconds = 365 * 24 * 3600;
 
@@ -32,10 +35,13 @@ std::string EscapeXmlAttribute(const std::string& text) {
                                     {"\r", "&#13;"}});
 }
 
-std::vector<std::string> MakeVhostUserArguments(const DiskAttachment& disk) {
+std::vector<std::string> MakeVhostUserArguments(const DiskAttachment& disk,
+                                                QemuVersion qemu_version) {
   return {"-chardev",
-          fmt::format("socket,id=walbd-{},path={},reconnect=1", disk.volume_name,
-                      EscapeQemuValue(disk.address.unix_path)),
+          fmt::format(
+              "socket,id=walbd-{},path={},{}", disk.volume_name,
+              EscapeQemuValue(disk.address.unix_path),
+              qemu_version < kReconnectMillisecondsVersion ? "reconnect=1" : "reconnect-ms=1000"),
           "-device",
           fmt::format("vhost-user-blk-pci,id=walbd-{0},chardev=walbd-{0},queue-size={1}",
                       disk.volume_name, kQueueSize)};
@@ -65,9 +71,11 @@ std::string DiskAttachment::GetExportName() const {
   return volume_name + std::string(is_read_only ? kReadOnlySuffix : "");
 }
 
-std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes) {
-  std::vector<std::string> words =
-      disk.front_end == FrontEnd::kNbd ? MakeNbdArguments(disk) : MakeVhostUserArguments(disk);
+std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
+                                QemuVersion qemu_version) {
+  std::vector<std::string> words = disk.front_end == FrontEnd::kNbd
+                                       ? MakeNbdArguments(disk)
+                                       : MakeVhostUserArguments(disk, qemu_version);
   if (memory_bytes != 0) {
     const uint64_t memory_mib = DivideRoundingUp(memory_bytes, kMiB);
     words.insert(words.begin(),

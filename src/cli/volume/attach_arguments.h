@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "cli/volume/qemu_version.h"
 #include "io/address.h"
 
 namespace walbd {
@@ -22,7 +23,8 @@ struct DiskAttachment {
 
 // Returns one line, quoted for a POSIX shell. If `memory_bytes` is not zero, it also gives the
 // guest that much memory, shared as vhost-user requires.
-std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes);
+std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
+                                QemuVersion qemu_version = {});
 
 // Returns a <disk> element. `target_device` is its name in the domain, such as "vdb".
 std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device);

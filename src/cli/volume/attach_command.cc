@@ -26,6 +26,7 @@ struct AttachArguments {
   std::string front_end = "vhost-user";
   std::string format = "qemu";
   std::string target_device = "vdb";
+  std::string qemu_version;
   uint64_t memory_bytes = 0;
   bool is_read_only = false;
 };
@@ -70,6 +71,18 @@ Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& 
                    gateway.name);
 }
 
+QemuVersion ChooseQemuVersion(const AttachArguments& arguments) {
+  if (arguments.front_end == "nbd") return {};  // Its arguments suit every version.
+  const std::optional<QemuVersion> version = arguments.qemu_version.empty()
+                                                 ? DetectQemuVersion()
+                                                 : ParseQemuVersion(arguments.qemu_version);
+  if (!version) {
+    fmt::print(stderr,
+               "note: QEMU was not found in $PATH; for 10.2 or later, pass --qemu-version\n");
+  }
+  return version.value_or(QemuVersion{});
+}
+
 Status RunAttachArguments(ClusterClient& client, const AttachArguments& arguments) {
   const FrontEnd front_end = arguments.front_end == "nbd" ? FrontEnd::kNbd : FrontEnd::kVhostUser;
   const Result<DiskAttachment> disk = PrepareAttachment(
@@ -77,7 +90,8 @@ Status RunAttachArguments(ClusterClient& client, const AttachArguments& argument
   if (!disk) return std::unexpected(disk.error());
   const bool is_libvirt = arguments.format == "libvirt";
   fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
-                              : FormatQemuArguments(*disk, arguments.memory_bytes));
+                              : FormatQemuArguments(*disk, arguments.memory_bytes,
+                                                    ChooseQemuVersion(arguments)));
   if (front_end == FrontEnd::kVhostUser && (is_libvirt || arguments.memory_bytes == 0)) {
     fmt::print(stderr, "note: vhost-user needs shared guest memory: {}\n",
                is_libvirt ? "<memoryBacking><source type='memfd'/><access mode='shared'/>"
@@ -116,6 +130,12 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
                      "--memory: {} bytes is too little; add a unit, as in 4G",
                      arguments->memory_bytes);
   });
+  command
+      .add_option("--qemu-version", arguments->qemu_version,
+                  "For qemu: its version, such as 10.2 (default: that of the installed QEMU)")
+      ->check([](const std::string& text) {
+        return ParseQemuVersion(text) ? "" : "expected MAJOR.MINOR, such as 10.2";
+      });
   command.add_option("--target", arguments->target_device, "For libvirt: the disk's device name")
       ->capture_default_str();
 }

@@ -27,18 +27,21 @@ struct BlockRequest {
     kWrite,  // The data follows the header in the readable bytes.
     kZero,
     kGetId,
-    kNone,  // The request completes at once with `status`.
+    kNone,  // The request succeeds at once.
   };
 
+  // Returns the longest part from byte `start` on that meets the preconditions of Volume. Two parts
+  // never share a block, so each block is still written atomically.
+  BlockRequest GetPart(uint32_t start) const;
+
   Operation operation = Operation::kNone;
-  uint8_t status = VIRTIO_BLK_S_OK;
   uint64_t offset = 0;
   uint32_t size = 0;
 };
 
-// A read, write or zeroing that it returns meets the preconditions of Volume. It assumes nothing
-// about how the bytes are divided among descriptors.
-BlockRequest ParseBlockRequest(const GuestMemory& memory, const DescriptorChain& chain,
-                               uint64_t volume_size, bool is_read_only);
+// Fails with kUnsupported for an unknown type or flag. It assumes nothing about how the bytes are
+// divided among descriptors, and does not enforce size_max and seg_max, which firmware ignores.
+Result<BlockRequest> ParseBlockRequest(const GuestMemory& memory, const DescriptorChain& chain,
+                                       uint64_t volume_size, bool is_read_only);
 
 }  // namespace walbd::vhost_user

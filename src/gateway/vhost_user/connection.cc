@@ -14,6 +14,8 @@ using Operation = BlockRequest::Operation;
 
 // What one connection may fetch in one iteration of the loop, which other volumes share.
 constexpr size_t kMaxBatchSize = 64;
+// A guest must not be able to fill the log.
+constexpr Duration kRefusalLogInterval = 10s;
 
 bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->CanFetch(); }
 
@@ -142,8 +144,8 @@ void Connection::CloseIfSwitchedOver() {
 
 void Connection::FetchRequest(size_t queue_index) {
   const Device::Queue& queue = GetDevice().GetQueues()[queue_index];
-  DescriptorChain chain;
-  if (const Status status = queue.ring->Fetch(chain); !status) {
+  FetchedRequest fetched{.queue_index = queue_index};
+  if (const Status status = queue.ring->Fetch(fetched.chain); !status) {
     if (FailIfMemoryFaulted()) return;
     GetLoop().CountEvent("vhost_user.queue_failed");
     spdlog::warn("volume {}: ignoring vhost-user queue {} until the guest resets it: {}",
@@ -152,80 +154,112 @@ void Connection::FetchRequest(size_t queue_index) {
     publish_timer_.Defer();  // The queue may count as drained now.
     return;
   }
-  const BlockRequest request = ParseBlockRequest(GetDevice().GetMemory(), chain,
-                                                 GetVolume().GetSize(), GetDevice().IsReadOnly());
-  SubmitRequest(request, chain.readable, {queue_index, chain.head, std::move(chain.writable)});
+  const Result<BlockRequest> request = ParseBlockRequest(
+      GetDevice().GetMemory(), fetched.chain, GetVolume().GetSize(), GetDevice().IsReadOnly());
+  if (!request) {
+    if (!FailIfMemoryFaulted()) RefuseRequest(fetched, request.error());
+    return;
+  }
+  fetched.request = *request;
+  SubmitNextPart(std::move(fetched));
 }
 
-void Connection::SubmitRequest(const BlockRequest& request, const SegmentList& readable,
-                               Reply reply) {
+void Connection::RefuseRequest(const FetchedRequest& fetched, const Error& error) {
+  if (GetLoop().GetTime() >= next_refusal_log_time_) {
+    next_refusal_log_time_ = GetLoop().GetTime() + kRefusalLogInterval;
+    spdlog::warn("volume {}: refusing a vhost-user request: {}", GetDevice().GetExportName(),
+                 error.message);
+  }
+  CompleteRequest(fetched,
+                  error.code == ErrorCode::kUnsupported ? VIRTIO_BLK_S_UNSUPP : VIRTIO_BLK_S_IOERR);
+}
+
+void Connection::SubmitNextPart(FetchedRequest&& fetched) {
+  const BlockRequest part = fetched.request.GetPart(fetched.completed_size);
   Buffer data;
-  if (request.operation == Operation::kWrite) {
-    data = Buffer::Allocate(request.size);
-    WALBD_CHECK(readable.Read(GetDevice().GetMemory(), sizeof(virtio_blk_outhdr), data.span()));
+  if (part.operation == Operation::kWrite) {
+    data = Buffer::Allocate(part.size);
+    if (!fetched.chain.readable.Read(GetDevice().GetMemory(),
+                                     sizeof(virtio_blk_outhdr) + fetched.completed_size,
+                                     data.span())) {
+      RefuseRequest(fetched, {ErrorCode::kInvalidArgument, "its data is no longer guest memory"});
+      return;
+    }
   }
   if (FailIfMemoryFaulted()) return;
   const auto make_write_callback = [&](RequestKind kind) {
-    return [this, index = TrackRequest(kind, request, std::move(reply))](const Status& status) {
-      OnRequestDone(index, status.has_value());
+    return [this, index = TrackPart(kind, part, std::move(fetched))](const Status& status) {
+      OnPartDone(index, status.has_value());
     };
   };
 
-  switch (request.operation) {
+  switch (part.operation) {
     case Operation::kRead:
-      GetVolume().Read(request.offset, request.size,
-                       [this, index = TrackRequest(RequestKind::kRead, request, std::move(reply))](
+      GetVolume().Read(part.offset, part.size,
+                       [this, index = TrackPart(RequestKind::kRead, part, std::move(fetched))](
                            const Result<BufferList>& result) {
-                         result ? OnRequestDone(index, true, *result) : OnRequestDone(index, false);
+                         result ? OnPartDone(index, true, *result) : OnPartDone(index, false);
                        });
       break;
     case Operation::kWrite:
-      GetVolume().Write(request.offset, std::move(data), make_write_callback(RequestKind::kWrite));
+      GetVolume().Write(part.offset, std::move(data), make_write_callback(RequestKind::kWrite));
       break;
     case Operation::kZero:
-      GetVolume().WriteZeroes(request.offset, request.size,
-                              make_write_callback(RequestKind::kZeroing));
+      GetVolume().WriteZeroes(part.offset, part.size, make_write_callback(RequestKind::kZeroing));
       break;
     case Operation::kGetId:
-      CompleteRequest(reply, VIRTIO_BLK_S_OK, {MakeId(GetDevice().GetExportName(), request.size)});
-      break;
+      WALBD_CHECK(ReturnData(fetched, {MakeId(GetDevice().GetExportName(), part.size)}));
+      [[fallthrough]];
     case Operation::kNone:
-      CompleteRequest(reply, request.status);
+      CompleteRequest(fetched, VIRTIO_BLK_S_OK);
       break;
   }
 }
 
-size_t Connection::TrackRequest(RequestKind kind, const BlockRequest& request, Reply reply) {
+size_t Connection::TrackPart(RequestKind kind, const BlockRequest& part, FetchedRequest&& fetched) {
   const size_t index =
       AddRequest({.kind = kind,
-                  .offset = request.offset,
-                  .size = request.size,
-                  .memory_bytes = request.operation == Operation::kZero ? 0 : request.size});
-  if (index >= replies_.size()) replies_.resize(index + 1);
-  replies_[index] = std::move(reply);
+                  .offset = part.offset,
+                  .size = part.size,
+                  .memory_bytes = part.operation == Operation::kZero ? 0 : part.size});
+  if (index >= fetched_requests_.size()) fetched_requests_.resize(index + 1);
+  fetched_requests_[index] = std::move(fetched);
   return index;
 }
 
-void Connection::OnRequestDone(size_t index, bool is_successful, const BufferList& data) {
-  RemoveRequest(index);
+void Connection::OnPartDone(size_t index, bool is_successful, const BufferList& data) {
+  FetchedRequest& fetched = fetched_requests_[index];
+  fetched.completed_size += RemoveRequest(index).size;
   if (IsClosed()) return;
-  CompleteRequest(replies_[index], is_successful ? VIRTIO_BLK_S_OK : VIRTIO_BLK_S_IOERR, data);
+  if (!is_successful || !ReturnData(fetched, data)) {
+    CompleteRequest(fetched, VIRTIO_BLK_S_IOERR);
+  } else if (fetched.completed_size == fetched.request.size) {
+    CompleteRequest(fetched, VIRTIO_BLK_S_OK);
+  } else {
+    SubmitNextPart(FetchedRequest(std::move(fetched)));  // The next part may reuse `index`.
+  }
 }
 
-void Connection::CompleteRequest(const Reply& reply, uint8_t status, const BufferList& data) {
-  GuestMemory& memory = GetDevice().GetMemory();
-  uint32_t data_size = 0;
+bool Connection::ReturnData(FetchedRequest& fetched, const BufferList& data) {
   for (const Buffer& buffer : data) {
-    // The front end may have removed the buffer's region meanwhile.
-    if (!reply.writable.Write(memory, data_size, buffer.span())) status = VIRTIO_BLK_S_IOERR;
-    data_size += buffer.size();
+    if (!fetched.chain.writable.Write(GetDevice().GetMemory(), fetched.returned_size,
+                                      buffer.span())) {
+      return false;
+    }
+    fetched.returned_size += buffer.size();
   }
+  return true;
+}
+
+void Connection::CompleteRequest(const FetchedRequest& fetched, uint8_t status) {
   if (status != VIRTIO_BLK_S_OK) GetLoop().CountEvent("vhost_user.error_reply");
-  const uint64_t status_offset = reply.writable.GetSize() - 1;
-  const bool has_status = reply.writable.Write(memory, status_offset, GetBytes(status));
+  const SegmentList& writable = fetched.chain.writable;
+  const uint64_t status_offset = writable.GetSize() - 1;
+  const bool has_status = writable.Write(GetDevice().GetMemory(), status_offset, GetBytes(status));
   // The used length counts only bytes that were written without a gap from the start.
-  const uint32_t written_size = data_size + (has_status && data_size == status_offset ? 1 : 0);
-  GetDevice().GetQueues()[reply.queue_index].ring->Complete(reply.head, written_size);
+  const uint32_t written_size =
+      fetched.returned_size + (has_status && fetched.returned_size == status_offset ? 1 : 0);
+  GetDevice().GetQueues()[fetched.queue_index].ring->Complete(fetched.chain.head, written_size);
   publish_timer_.Defer();
 }
 

@@ -41,11 +41,13 @@ class Connection final : public ExportConnection, private PolledSource {
   void OnSizeChanged() override;
 
  private:
-  // What completing a request needs.
-  struct Reply {
+  // A large request goes to the volume one part at a time, which bounds its memory.
+  struct FetchedRequest {
     size_t queue_index = 0;
-    uint16_t head = 0;
-    SegmentList writable;
+    DescriptorChain chain;
+    BlockRequest request;
+    uint32_t completed_size = 0;  // Of the parts that the volume has completed.
+    uint32_t returned_size = 0;   // Of the data that has been copied to the guest.
   };
 
   void CloseTransport() override;
@@ -62,15 +64,19 @@ class Connection final : public ExportConnection, private PolledSource {
   void CloseIfSwitchedOver();
 
   void FetchRequest(size_t queue_index);
-  void SubmitRequest(const BlockRequest& request, const SegmentList& readable, Reply reply);
-  size_t TrackRequest(RequestKind kind, const BlockRequest& request, Reply reply);
-  void OnRequestDone(size_t index, bool is_successful, const BufferList& data = {});
-  void CompleteRequest(const Reply& reply, uint8_t status, const BufferList& data = {});
+  void RefuseRequest(const FetchedRequest& fetched, const Error& error);
+  void SubmitNextPart(FetchedRequest&& fetched);
+  size_t TrackPart(RequestKind kind, const BlockRequest& part, FetchedRequest&& fetched);
+  void OnPartDone(size_t index, bool is_successful, const BufferList& data = {});
+  // Returns false if the front end has removed the buffer's region meanwhile.
+  bool ReturnData(FetchedRequest& fetched, const BufferList& data);
+  void CompleteRequest(const FetchedRequest& fetched, uint8_t status);
   void PublishCompletions();
 
   std::unique_ptr<DeviceLease> lease_;  // Null once closed.
   std::vector<std::unique_ptr<Watch>> watches_;
-  std::vector<Reply> replies_;  // By the index from AddRequest.
+  std::vector<FetchedRequest> fetched_requests_;  // By the index from AddRequest.
+  TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
   bool is_started_ = false;
   bool has_failed_ = false;

@@ -15,7 +15,8 @@ namespace walbd::vhost_user {
 namespace {
 
 constexpr uint64_t kFeatures = kBlockFeatures | kFeatureLogAll | kFeatureIndirect |
-                               kFeatureEventIndex | kFeatureProtocolFeatures | kFeatureVersion1;
+                               kFeatureEventIndex | kFeatureProtocolFeatures | kFeatureVersion1 |
+                               GetBitMask(VIRTIO_F_ANY_LAYOUT);
 
 // Bounds both the work of one HandleMessages and the messages behind one that waits.
 constexpr size_t kMaxMessageCount = 32;
@@ -39,7 +40,14 @@ Status CheckFeatures(uint64_t features, uint64_t offered_features) {
                    features & ~offered_features);
 }
 
-// Returns the size of the region.
+// The specification's in-flight region has one table of the described size per queue. Some releases
+// of QEMU let the guest choose a larger queue than they describe, so a region that this back end
+// creates continues with one table of the maximum size per queue.
+uint64_t GetLargeTablesSize(const InflightDescription& description) {
+  return description.queue_count * InflightTable::GetSize(kMaxQueueSize);
+}
+
+// Returns the size of the specification's part of the region.
 Result<uint64_t> ValidateInflightDescription(const InflightDescription& description) {
   if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
       description.queue_size > kMaxQueueSize) {
@@ -145,9 +153,10 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kSetMemoryTable:
       return SetMemoryTable(message);
     case RequestType::kSetLogBase: {
-      const Status status =
-          memory_.SetLog(message.descriptors.front(), message.GetPayload<LogDescription>());
-      return status ? SendReply(message, GetBytes(uint64_t{0})) : status;
+      const auto description = message.GetPayload<LogDescription>();
+      const Status status = memory_.SetLog(message.descriptors.front(), description);
+      // QEMU ignores the reply's payload, and rust-vmm's front end expects the description.
+      return status ? SendReply(message, GetBytes(description)) : status;
     }
     case RequestType::kSetBackendChannel:
       backend_channel_.emplace(std::move(message.descriptors.front()));
@@ -244,9 +253,11 @@ Status Device::SendConfig(const Message& message) {
   range.bytes = {};
   virtio_blk_config config = MakeBlockConfig(info_.size_bytes);
   config.wce = cache_mode_;
-  const ByteSpan bytes = GetBytes(config).subspan(std::min<size_t>(range.offset, sizeof(config)));
+  // Older releases of Cloud Hypervisor and Firecracker ask for offset 256 to get offset 0.
+  const size_t offset = range.offset == kMaxConfigSize ? 0 : range.offset;
+  const ByteSpan bytes = GetBytes(config).subspan(std::min(offset, sizeof(config)));
   std::ranges::copy(bytes, range.bytes.begin());
-  if (range.offset == 0) {
+  if (offset == 0) {
     reported_size_bytes_ = info_.size_bytes;
     is_size_change_pending_ = false;
   }
@@ -267,10 +278,10 @@ Status Device::CreateInflightRegion(const Message& message) {
   auto description = message.GetPayload<InflightDescription>();
   const Result<uint64_t> size = ValidateInflightDescription(description);
   if (!size) return std::unexpected(size.error());
-  const Result<FileDescriptor> file = CreateMemoryFile("walbd-inflight", *size);
-  if (!file) return std::unexpected(file.error());
-  description.size = *size;
+  description.size = *size + GetLargeTablesSize(description);
   description.file_offset = 0;
+  const Result<FileDescriptor> file = CreateMemoryFile("walbd-inflight", description.size);
+  if (!file) return std::unexpected(file.error());
   return SendReply(message, GetBytes(description), std::array{file->Get()});
 }
 
@@ -286,7 +297,9 @@ Status Device::SetInflightRegion(const Message& message) {
                      "the in-flight region has {} bytes at offset {}, expected {} aligned bytes",
                      description.size, description.file_offset, *size);
   }
-  auto mapping = memory_.MapFile(message.descriptors.front(), description.file_offset, *size);
+  auto mapping =
+      memory_.MapFile(message.descriptors.front(), description.file_offset,
+                      std::min(description.size, *size + GetLargeTablesSize(description)));
   if (!mapping) return std::unexpected(std::move(mapping.error()));
   inflight_description_ = description;
   inflight_mapping_ = std::move(*mapping);
@@ -304,14 +317,21 @@ Status Device::StartQueue(size_t index) {
                              .base = queue.base};
   if (inflight_mapping_) {
     const InflightDescription& region = inflight_description_;
-    if (index >= region.queue_count || queue.size > region.queue_size) {
-      return MakeError(ErrorCode::kInvalidArgument,
-                       "queue {} of size {} exceeds the in-flight region of {} queues of size {}",
-                       index, queue.size, region.queue_count, region.queue_size);
+    const size_t described_size = InflightTable::GetSize(region.queue_size);
+    const size_t table_offset = queue.size <= region.queue_size
+                                    ? index * described_size
+                                    : (region.queue_count * described_size) +
+                                          (index * InflightTable::GetSize(kMaxQueueSize));
+    const size_t table_size = InflightTable::GetSize(queue.size);
+    const std::span<uint8_t> bytes = inflight_mapping_->GetBytes();
+    if (index >= region.queue_count || table_offset + table_size > bytes.size()) {
+      return MakeError(
+          ErrorCode::kInvalidArgument,
+          "queue {0} of size {1} exceeds the in-flight region of {2} queues of size {3}; "
+          "restart the VM with queue-size={1} (queue_size in libvirt)",
+          index, queue.size, region.queue_count, region.queue_size);
     }
-    const size_t table_size = InflightTable::GetSize(region.queue_size);
-    options.inflight.emplace(inflight_mapping_->GetBytes().subspan(index * table_size, table_size),
-                             queue.size);
+    options.inflight.emplace(bytes.subspan(table_offset, table_size), queue.size);
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));

@@ -19,6 +19,21 @@ TEST(AttachArgumentsTest, PathIsEscapedForQemuAndTheShell) {
   EXPECT_THAT(FormatQemuArguments(disk, 0), HasSubstr(R"(,path=/a,,b '\''c'\''$d,reconnect=1' )"));
 }
 
+TEST(AttachArgumentsTest, ReconnectOptionSuitsTheQemuVersion) {
+  const DiskAttachment disk = MakeDisk(FrontEnd::kVhostUser, {.unix_path = "/a"});
+  for (const char* version : {"7.2.22 (Debian 1:7.2+dfsg)", "9.1"}) {
+    EXPECT_THAT(FormatQemuArguments(disk, 0, *ParseQemuVersion(version)),
+                HasSubstr(",reconnect=1 "));
+  }
+  for (const char* version : {"9.2", "10.0.13", "10.2", "11.1.0"}) {
+    EXPECT_THAT(FormatQemuArguments(disk, 0, *ParseQemuVersion(version)),
+                HasSubstr(",reconnect-ms=1000 "));
+  }
+  for (const char* text : {"", "10", "10.", "-1.2", "latest"}) {
+    EXPECT_FALSE(ParseQemuVersion(text)) << text;
+  }
+}
+
 TEST(AttachArgumentsTest, ValuesAreEscapedForXml) {
   for (const FrontEnd front_end : {FrontEnd::kVhostUser, FrontEnd::kNbd}) {
     const std::string xml = FormatLibvirtDisk(MakeDisk(front_end, {.unix_path = "/<'&\n"}), "v'd");

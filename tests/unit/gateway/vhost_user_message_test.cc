@@ -113,6 +113,27 @@ TEST_F(VhostUserMessageTest, OnlyTheCacheModeIsWritableConfiguration) {
   EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
 }
 
+TEST_F(VhostUserMessageTest, CapacityIsAlsoAtConfigurationOffset256) {
+  Attach(*guest);
+  const ConfigRange range{.offset = 256, .size = sizeof(uint64_t)};
+  const auto reply =
+      front_end.Call(RequestType::kGetConfig, GetBytes(range)).value().GetPayload<ConfigRange>();
+  EXPECT_TRUE(std::ranges::equal(std::span(reply.bytes).first(range.size),
+                                 GetBytes(kVolumeSize / kSectorSize)));
+}
+
+TEST_F(VhostUserMessageTest, ReplyToALogHasItsDescription) {
+  Attach(*guest);
+  const FileDescriptor log = CreateMemoryFile("log", kLogSize).value();
+  const auto reply = front_end.Call(RequestType::kSetLogBase, GetBytes(LogDescription{kLogSize}),
+                                    std::array{log.Get()});
+  EXPECT_EQ(reply.value().header.payload_size, sizeof(LogDescription));
+}
+
+TEST_F(VhostUserMessageTest, LegacyDriverMayAcceptAnyLayout) {
+  ExpectWorkingDisk(*StartGuest({.features = GetBitMask(VIRTIO_F_ANY_LAYOUT)}));
+}
+
 TEST_F(VhostUserMessageTest, LogEventIsAccepted) {
   Attach(*guest);
   const FileDescriptor event(::eventfd(0, EFD_CLOEXEC));

@@ -129,6 +129,53 @@ TEST_F(VhostUserRequestTest, InvalidRequestsFailAndChangeNothing) {
   EXPECT_EQ(std::ranges::count(disk.bytes, 'z'), kVolumeSize);
 }
 
+// Its data is `count` buffers, which are all the same guest memory.
+TestRequest BuildLargeRequest(TestGuest& guest, uint32_t type, const std::string& data,
+                              uint16_t count) {
+  const TestRequest request = guest.Build(type, 1, data);
+  const std::span<vring_desc> table = guest.GetFrontEnd().GetQueue(0).descriptors.last(count + 1);
+  const uint16_t first_index = FrontEnd::Options().queue_size - table.size();
+  std::ranges::fill(table, request.descriptors[1]);
+  for (uint16_t index = 0; index < count; ++index) table[index].next = first_index + index + 1;
+  table.back() = request.descriptors[2];
+  request.descriptors[0].next = first_index;
+  return request;
+}
+
+TEST_F(VhostUserRequestTest, LargeRequestIsSubmittedOnePartAtATime) {
+  constexpr uint16_t kBufferCount = 23;
+  ResizeVolume(3 * kMaxRequestSize);
+  const auto guest = StartGuest();
+  ExpectWorkingDisk(*guest);
+  std::string data(3 * kMiB, 0);
+  std::ranges::generate(data, [&] { return static_cast<char>(loop->GenerateRandom()); });
+  disk.has_quorum = false;
+  const TestRequest write =
+      guest->Submit(BuildLargeRequest(*guest, VIRTIO_BLK_T_OUT, data, kBufferCount));
+  RunIterations();
+  EXPECT_EQ(disk.writer->GetPendingCount(), 1);
+  disk.has_quorum = true;
+  RunUntil([&] { return guest->GetCompletions().size() == 3; });
+  EXPECT_EQ(*write.status, VIRTIO_BLK_S_OK);
+  for (size_t index = 0; index < kBufferCount; ++index) {
+    EXPECT_TRUE(ReadVolume(kSectorSize + (index * data.size()), data.size()) == data) << index;
+  }
+
+  const TestRequest read =
+      BuildLargeRequest(*guest, VIRTIO_BLK_T_IN, std::string(data.size(), 0), kBufferCount);
+  EXPECT_EQ(Execute(*guest, read), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(guest->GetCompletions().back().len, (kBufferCount * data.size()) + 1);
+  EXPECT_TRUE(std::string(read.data.begin(), read.data.end()) == data);
+}
+
+TEST(BlockRequestTest, PartsShareNoBlock) {
+  const BlockRequest request{BlockRequest::Operation::kWrite, kSectorSize, kGiB};
+  const BlockRequest first = request.GetPart(0);
+  EXPECT_EQ(first.offset + first.size, kMaxRequestSize);
+  EXPECT_EQ(request.GetPart(first.size).size, kMaxRequestSize);
+  EXPECT_EQ(request.GetPart(kGiB - kSectorSize).size, kSectorSize);
+}
+
 TEST_F(VhostUserRequestTest, VolumeErrorIsReported) {
   const auto guest = StartGuest();
   disk.io_error = Error{ErrorCode::kCorruption, "damaged"};
