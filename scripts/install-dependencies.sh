@@ -57,9 +57,11 @@ test_packages=(
   libvirt-clients
   lintian
   llvm-19
+  mtools
   mypy
   nbdkit
   nftables
+  ovmf
   prometheus
   python3-libnbd
   python3-pytest
@@ -69,6 +71,7 @@ test_packages=(
   qemu-utils
   shellcheck
   systemd
+  systemd-boot-efi
   zsh
   sqlite3
 )
@@ -98,19 +101,52 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# The tests boot this kernel in QEMU. Installing its package would add it to the host's boot menu.
-guest_kernel_directory=/var/cache/walbd-guest-kernel
-if [[ ${1:-} == test && ! -d $guest_kernel_directory ]]; then
+# Runs `DOWNLOAD_FUNCTION` in an empty directory, and unpacks the packages that it leaves there.
+#   unpack_packages DIRECTORY DOWNLOAD_FUNCTION
+unpack_packages() {
+  [[ ! -d $1 ]] || return 0
+  echo "Unpacking packages into $1"
   run_as_root apt-get -qq update
-  kernel_package=$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 |
-    awk '$1 == "Depends:" {print $2}')
-  echo "Unpacking $kernel_package into $guest_kernel_directory"
+  local download_directory package
   download_directory=$(mktemp --directory)
   chmod 755 "$download_directory"
-  (cd "$download_directory" && apt-get -qq download "$kernel_package")
-  run_as_root dpkg-deb --extract "$download_directory"/*.deb "$guest_kernel_directory.new"
-  run_as_root mv "$guest_kernel_directory.new" "$guest_kernel_directory"
+  (cd "$download_directory" && "$2")
+  for package in "$download_directory"/*.deb; do
+    run_as_root dpkg-deb --extract "$package" "$1.new"
+  done
+  run_as_root mv "$1.new" "$1"
   rm -r "$download_directory"
+}
+
+download_guest_kernel() {
+  apt-get -qq download "$(LC_ALL=C apt-cache depends linux-image-cloud-amd64 |
+    awk '$1 == "Depends:" {print $2}')"
+}
+
+# It includes every library, and comes from the mirror that apt already uses.
+download_debian_13_qemu() {
+  local mirror
+  # shellcheck disable=SC2016
+  mirror=$(apt-get indextargets --format '$(REPO_URI)' 'Label: Debian' | sort -u | sed -n 1p)
+  echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror trixie main" \
+    >sources.list
+  mkdir -p lists/partial
+  local apt_get=(apt-get -qq -o Dir::Etc::SourceList="$PWD/sources.list" -o Dir::Etc::SourceParts=-
+    -o Dir::State::Lists="$PWD/lists" -o Dir::State::status=/dev/null -o Dir::Cache="$PWD"
+    -o Dir::Cache::archives="$PWD" -o Debug::NoLocking=true)
+  "${apt_get[@]}" update &&
+    "${apt_get[@]}" install --download-only --no-install-recommends qemu-system-x86
+}
+
+download_libvirt_files() {
+  apt-get -qq download apparmor libvirt-daemon-system libvirt-daemon-system-systemd
+}
+
+# Installing these would change the host's boot menu, replace its QEMU, and start daemons.
+if [[ ${1:-} == test ]]; then
+  unpack_packages /var/cache/walbd-guest-kernel download_guest_kernel
+  unpack_packages /var/cache/walbd-qemu-10 download_debian_13_qemu
+  unpack_packages /var/cache/walbd-libvirt download_libvirt_files
 fi
 
 mapfile -t missing_packages < <(

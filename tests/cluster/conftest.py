@@ -13,6 +13,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness.cluster import NODES, Cluster  # noqa: E402
 from harness.disks import PowerCutFileSystem  # noqa: E402
+from harness.guest import install_qemu_10  # noqa: E402
 from harness.network import Network  # noqa: E402
 from harness.ports import reserve_ports  # noqa: E402
 from harness.processes import run_command  # noqa: E402
@@ -130,6 +131,15 @@ def create_volume(new_cluster, directory):
 @pytest.fixture
 def volume(cluster, create_volume):
     return create_volume()
+
+
+@pytest.fixture(params=[7, 10], ids=["qemu7", "qemu10"])
+def qemu_version(request, directory, monkeypatch):
+    """Runs the test with Debian 12's QEMU and with Debian 13's, which it puts first in $PATH."""
+    if request.param == 10:
+        install_qemu_10(directory)
+        monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
+    return request.param
 
 
 @pytest.fixture

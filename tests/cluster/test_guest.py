@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import random
+import re
 import time
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import pytest
 
 from harness.cluster import MIB, NODES
 from harness.databases import PostgreSQL, SQLite
-from harness.guest import Guest, build_initramfs, get_attach_arguments
+from harness.guest import Guest, build_initramfs, build_uefi_disk, get_attach_arguments
 from harness.volume import connect
 
 FRONT_ENDS = ("vhost-user", "nbd")
@@ -18,10 +19,11 @@ COMMITS_PER_STEP = 100
 
 
 @pytest.fixture
-def boot_guest(cluster, directory):
+def boot_guest(cluster, directory, qemu_version):
     with contextlib.ExitStack() as stack:
-        def boot(initramfs, volume, front_end, options=()):
-            arguments = get_attach_arguments(cluster, volume.name, front_end, options=options)
+        def boot(initramfs, volume, front_end, options=(), edit_arguments=list):
+            arguments = edit_arguments(
+                get_attach_arguments(cluster, volume.name, front_end, options=options))
             guest = stack.enter_context(contextlib.closing(Guest(directory, initramfs, arguments)))
             guest.wait_for_boot()
             return guest
@@ -70,6 +72,55 @@ def test_read_only_disk_at_a_path_with_special_characters(cluster, volume, direc
         handle.pwrite(b"content", 0)
     guest = boot_guest(build_initramfs(directory), volume, front_end, ["--read-only"])
     assert guest.run("cat /sys/block/vda/ro; head -c 7 /dev/vda") == "1\ncontent"
+
+
+def test_arguments_suit_the_installed_or_named_qemu(cluster, volume, qemu_version):
+    def get_reconnect_option(*options):
+        output = cluster.run("volume", "attach-args", volume.name, *options).stdout
+        return re.search(r"reconnect\S*", output)[0]
+
+    assert get_reconnect_option() == {7: "reconnect=1", 10: "reconnect-ms=1000"}[qemu_version]
+    assert get_reconnect_option("--qemu-version", "7.2") == "reconnect=1"
+    assert get_reconnect_option("--qemu-version", "10.2") == "reconnect-ms=1000"
+    assert "expected MAJOR.MINOR" in cluster.run(
+        "volume", "attach-args", volume.name, "--qemu-version", "new", check=False).stderr
+
+
+def test_uefi_loads_a_boot_file_of_over_48_mib(volume, directory, boot_guest):
+    content = random.randbytes(36 * MIB)  # The kernel adds 13 MiB.
+    image = build_uefi_disk(directory, build_initramfs(directory, payload=content)).read_bytes()
+    with connect(volume.get_uri()) as handle:
+        for offset in range(0, len(image), MIB):
+            handle.pwrite(image[offset:offset + MIB], offset)
+    guest = boot_guest(None, volume, "vhost-user",
+                       edit_arguments=lambda disk: [*disk, "-bios", "/usr/share/ovmf/OVMF.fd"])
+    assert guest.run("md5sum /payload").split()[0] == hashlib.md5(content).hexdigest()
+
+
+def test_queue_size_of_release_0_1_works_across_a_gateway_restart(cluster, volume, directory,
+                                                                  boot_guest):
+    """QEMU 10.0.13 gives the guest 1,024 descriptors, and asks for an in-flight region of 256."""
+    content = random.randbytes(4 * MIB)
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(content, 0)
+    guest = boot_guest(build_initramfs(directory), volume, "vhost-user",
+                       edit_arguments=lambda disk: [
+                           re.sub(r"queue-size=\d+", "queue-size=256", word) for word in disk])
+    guest.run("dd if=/dev/vda of=/tmp/content bs=1M count=4 iflag=direct")
+    cluster.pause(*NODES)
+    guest.run("""for cpu in 1 2; do
+                   taskset $cpu dd if=/tmp/content of=/dev/vda bs=4M seek=$cpu oflag=direct \\
+                     >/dev/null 2>&1 && touch /tmp/done$cpu &
+                 done""")
+    cluster.wait_until(lambda: "write of" in cluster.read_log("gateway0"), "the writes wait")
+    cluster.kill("gateway0")
+    cluster.resume(*NODES)
+    cluster.start("gateway0")
+    guest.run("until [ -e /tmp/done1 -a -e /tmp/done2 ]; do sleep 0.1; done")
+    guest.assert_no_io_errors()
+    guest.close()
+    with connect(volume.get_uri()) as handle:
+        assert handle.pread(3 * len(content), 0) == 3 * content
 
 
 def test_vhost_user_disk_grows_online_and_after_a_pause(cluster, volume, directory, boot_guest):

@@ -1,7 +1,8 @@
 """A Linux guest in QEMU, emulated so that it needs no access to KVM.
 
 The guest runs from an initramfs that holds BusyBox and copies of host programs. The kernel is the
-one that `scripts/install-dependencies.sh test` unpacks.
+one that `scripts/install-dependencies.sh test` unpacks. QEMU is the first in $PATH, which the
+fixture `qemu_version` varies.
 """
 
 import base64
@@ -15,12 +16,21 @@ import tempfile
 from pathlib import Path
 from typing import Any, Iterable
 
-from .cluster import Cluster
+from .cluster import MIB, Cluster
 from .processes import TIMEOUT_SECONDS, run_command, start_child, wait_until
 
 KERNEL_DIRECTORY = Path("/var/cache/walbd-guest-kernel")
 MEMORY_SIZE = "512M"
 
+_QEMU_10_ROOT = Path("/var/cache/walbd-qemu-10")
+_QEMU_10_SCRIPT = f"""#!/bin/sh
+root={_QEMU_10_ROOT}/usr
+libraries=$root/lib/x86_64-linux-gnu
+QEMU_MODULE_DIR=$libraries/qemu exec $libraries/ld-linux-x86-64.so.2 --library-path $libraries \\
+  $root/bin/qemu-system-x86_64 -L $root/share/qemu -L $root/share/seabios "$@"
+"""
+# The timer check fails when the host is too busy to deliver interrupts on time.
+_KERNEL_COMMAND_LINE = "console=ttyS0 loglevel=5 panic=-1 no_timer_check cryptomgr.notests"
 _MODULES = ("virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev",
             "virtio_pci", "virtio_blk")
 _PROGRAM_PATH = "/usr/bin:/usr/sbin:/bin:/sbin"
@@ -50,8 +60,11 @@ done
 
 
 def build_initramfs(directory: Path, programs: Iterable[str] = (),
-                    data_paths: Iterable[str] = ()) -> Path:
-    """Returns an image with `programs`, their libraries and `data_paths` at their host paths."""
+                    data_paths: Iterable[str] = (), payload: bytes = b"") -> Path:
+    """Returns an image with `programs`, their libraries and `data_paths` at their host paths.
+
+    `payload` is the content of /payload.
+    """
     assert KERNEL_DIRECTORY.exists(), "run scripts/install-dependencies.sh test"
     root = Path(tempfile.mkdtemp(prefix="initramfs-", dir=directory))
     root.chmod(0o755)
@@ -73,6 +86,7 @@ def build_initramfs(directory: Path, programs: Iterable[str] = (),
             copy_path(Path(name))
     for name in data_paths:
         copy_path(Path(name))
+    (root / "payload").write_bytes(payload)
     (root / "init").write_text(_INIT_SCRIPT)
     (root / "init").chmod(0o755)
 
@@ -80,6 +94,32 @@ def build_initramfs(directory: Path, programs: Iterable[str] = (),
     run_command("sh", "-c", 'cd "$0" && find . | busybox cpio -o -H newc -R 0:0 >"$1"', root, image)
     shutil.rmtree(root)
     return image
+
+
+def build_uefi_disk(directory: Path, initramfs: Path) -> Path:
+    """Returns a disk image whose only file is a unified kernel image with `initramfs`."""
+    command_line, boot_file, image = (directory / name for name in ("cmdline", "efi", "uefi.img"))
+    command_line.write_text(_KERNEL_COMMAND_LINE)
+    sections = [(".cmdline", command_line, 0x30000), (".linux", _find_kernel(), 0x2000000),
+                (".initrd", initramfs, 0x3000000)]
+    run_command("objcopy", *(option for name, path, address in sections for option in (
+        f"--add-section={name}={path}", f"--change-section-vma={name}={address:#x}")),
+        "/usr/lib/systemd/boot/efi/linuxx64.efi.stub", boot_file)
+    run_command("mformat", "-C", "-i", image, "-T", (boot_file.stat().st_size + 8 * MIB) // 512)
+    run_command("mmd", "-i", image, "::EFI", "::EFI/BOOT")
+    run_command("mcopy", "-i", image, boot_file, "::EFI/BOOT/BOOTX64.EFI")
+    return image
+
+
+def install_qemu_10(directory: Path) -> None:
+    """Writes a `qemu-system-x86_64` into `directory` that runs Debian 13's."""
+    assert _QEMU_10_ROOT.exists(), "run scripts/install-dependencies.sh test"
+    (directory / "qemu-system-x86_64").write_text(_QEMU_10_SCRIPT)
+    (directory / "qemu-system-x86_64").chmod(0o755)
+
+
+def _find_kernel() -> Path:
+    return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
 
 
 def get_attach_arguments(cluster: Cluster, volume_name: str, front_end: str,
@@ -93,8 +133,14 @@ def get_attach_arguments(cluster: Cluster, volume_name: str, front_end: str,
 class Guest:
     """One QEMU process. Closing it is a power cut for the guest."""
 
-    def __init__(self, directory: Path, initramfs: Path, arguments: Iterable[object]) -> None:
-        """Returns once QEMU has started. The guest boots, unless `arguments` has -incoming."""
+    def __init__(self, directory: Path, initramfs: Path | None,
+                 arguments: Iterable[object]) -> None:
+        """Returns once QEMU has started. The guest boots, unless `arguments` has -incoming.
+
+        Without `initramfs`, it boots from its disk.
+        """
+        boot_arguments = ["-kernel", _find_kernel(), "-initrd", initramfs,
+                          "-append", _KERNEL_COMMAND_LINE] if initramfs else []
         self._directory = Path(tempfile.mkdtemp(prefix="guest-", dir=directory))
         self._resources = contextlib.ExitStack()
         with contextlib.ExitStack() as stack:
@@ -102,10 +148,7 @@ class Guest:
                 str(self._directory / name), family=socket.AF_UNIX)) for name in ("shell", "qmp")]
             self._process = start_child([
                 "qemu-system-x86_64", "-accel", "tcg", "-smp", 2, "-nodefaults", "-no-reboot",
-                "-display", "none", "-kernel", next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")),
-                "-initrd", initramfs,
-                # The timer check fails when the host is too busy to deliver interrupts on time.
-                "-append", "console=ttyS0 loglevel=5 panic=-1 no_timer_check cryptomgr.notests",
+                "-display", "none", *boot_arguments,
                 "-serial", f"file:{self._directory}/console",
                 "-serial", f"unix:{self._directory}/shell",
                 "-qmp", f"unix:{self._directory}/qmp", *arguments])
@@ -120,7 +163,8 @@ class Guest:
         self._resources.close()
 
     def wait_for_boot(self) -> None:
-        assert self._read_line(self._shell) == "ready"
+        while not self._read_line(self._shell).endswith("ready"):
+            pass  # UEFI firmware writes to every serial port.
 
     def run(self, script: str, check: bool = True) -> str:
         """Returns the output of `sh -e`. The background jobs of `script` must redirect theirs."""
@@ -166,4 +210,4 @@ class Guest:
             line = stream.readline()
         assert line, (f"no answer from QEMU, whose exit code is {self._process.poll()}:\n"
                       f"{self.read_console()[-4000:]}")
-        return line.decode().rstrip("\r\n")
+        return line.decode(errors="replace").rstrip("\r\n")
