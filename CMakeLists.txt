@@ -1,5 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
-project(walbd VERSION 0.1.0 LANGUAGES CXX)
+project(walbd VERSION 0.2.0 LANGUAGES CXX)
+set(WALBD_VERSION ${PROJECT_VERSION}-dev)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -65,7 +66,9 @@ walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus
 
 walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
 
-target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")
+set_source_files_properties(src/metadata/records.cc PROPERTIES
+                            COMPILE_DEFINITIONS WALBD_VERSION="${WALBD_VERSION}")
 
 add_executable(walbd src/cli/main.cc)
 # glibc's allocator unmaps large buffers and faults them in again (journal/socket-io.md). The

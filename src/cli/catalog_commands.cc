@@ -67,8 +67,8 @@ Status RestoreClusterId(const Config& config) {
   Status applied = (*client)->GetLoop().RunTask((*client)->ApplyAccessPolicy());
   if (!applied) return applied;
   Catalog catalog((*client)->GetAccess().metadata);
-  const Result<uint64_t> cluster_id =
-      (*client)->GetLoop().RunTask(catalog.InitializeCluster(config.cluster_id));
+  const Result<uint64_t> cluster_id = (*client)->GetLoop().RunTask(
+      catalog.InitializeCluster(config.cluster_id, config.initial_format_version));
   if (!cluster_id) return std::unexpected(cluster_id.error());
   return {};
 }

@@ -102,7 +102,7 @@ Task<Result<uint64_t>> ClusterClient::InitializeOrGetClusterId() {
   }
   const Status applied = co_await ApplyAccessPolicy();
   if (!applied) co_return std::unexpected(applied.error());
-  co_return co_await catalog.InitializeCluster(config_.cluster_id);
+  co_return co_await catalog.InitializeCluster(config_.cluster_id, config_.initial_format_version);
 }
 
 Status ClusterClient::AddRoleHint(Status status) const {

@@ -64,6 +64,8 @@ class SectionReader {
   void ReadCluster(TomlReader& table) {
     table.RequireKeys({"id", "etcd_endpoints"});
     table.ReadString("id", StoreParsed(ParseClusterId, config_.cluster_id));
+    table.ReadInteger("initial_format_version", config_.initial_format_version, kFirstFormatVersion,
+                      kFormatVersion);
     table.ReadStringArray("etcd_endpoints", [this](const std::string& url) -> Status {
       config_.etcd.endpoints.push_back(url);
       const Result<std::string> address = ParseEtcdEndpoint(url);

@@ -13,6 +13,7 @@
 #include "io/tls/credentials.h"
 #include "metadata/etcd_client.h"
 #include "node/node_options.h"
+#include "protocol/format_version.h"
 
 namespace walbd {
 
@@ -36,6 +37,9 @@ inline constexpr RoleSet kLayoutKeyRoles = {Role::kAdmin, Role::kController, Rol
 struct Config {
   std::filesystem::path path;  // Of the file that was loaded.
   uint64_t cluster_id = 0;
+  // What an empty etcd starts at. Only a cluster that was created with a version has no process
+  // that is too old for it.
+  uint32_t initial_format_version = kFirstFormatVersion;
   EtcdOptions etcd;
   tls::CredentialOptions credentials;
   std::string layout_key_file;  // Only kLayoutKeyRoles have it.

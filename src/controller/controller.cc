@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/format_upgrader.h"
 #include "controller/repair_scheduler.h"
-#include "metadata/keys.h"
+#include "metadata/format_status.h"
+#include "metadata/registration.h"
 
 namespace walbd {
 namespace {
@@ -20,6 +22,8 @@ class ElectedController final : public Controller {
       : cluster_(cluster),
         loop_(cluster.stores.GetLoop()),
         options_(std::move(options)),
+        registration_(loop_, cluster.metadata, ProcessRecord{.name = options_.name}),
+        upgrader_(std::in_place, cluster.metadata),
         confirmation_timer_(loop_, [this] { StopLeading(); }) {
     tasks_.Spawn(RunCampaign());
   }
@@ -32,12 +36,17 @@ class ElectedController final : public Controller {
   Task<Status> Stop() override {
     tasks_.CancelAll();
     StopLeading();
-    if (lease_id_ == 0) co_return Status{};
-    co_return co_await cluster_.metadata.RevokeLease(std::exchange(lease_id_, 0));
+    upgrader_.reset();
+    if (lease_id_ != 0) {
+      const Status resigned = co_await cluster_.metadata.RevokeLease(std::exchange(lease_id_, 0));
+      if (!resigned) co_return resigned;
+    }
+    co_return co_await registration_.Stop();
   }
 
  private:
   Task<> RunCampaign() {
+    co_await registration_.WaitUntilRegistered();
     bool is_failing = false;
     while (true) {
       const Result<bool> is_elected = co_await Campaign();
@@ -49,7 +58,8 @@ class ElectedController final : public Controller {
     }
   }
 
-  // Returns whether this controller holds the leader key.
+  // Returns whether this controller holds the leader key. A standby keeps no election lease,
+  // because a lease without a key identifies a standby of release 0.1 (metadata/format_status.h).
   Task<Result<bool>> Campaign() {
     KeyValueStore& store = cluster_.metadata;
     if (lease_id_ != 0) {
@@ -57,16 +67,14 @@ class ElectedController final : public Controller {
       if (!renewed && IsTransient(renewed.error())) co_return std::unexpected(renewed.error());
       if (!renewed) lease_id_ = 0;
     }
-    if (lease_id_ == 0) {
-      const Result<LeaseId> lease_id = co_await store.GrantLease(kLeaderTimeToLive);
-      if (!lease_id) co_return std::unexpected(lease_id.error());
-      lease_id_ = *lease_id;
-      elected_revision_ = 0;
-    }
-    const Result<KeyValue> leader = co_await store.Get(keys::kLeader);
+    if (lease_id_ == 0) elected_revision_ = 0;
+    const Result<KeyValue> leader = co_await ReadLeaderEntry(store);
     if (!leader) co_return std::unexpected(leader.error());
     if (leader->revision != 0) {
-      if (leader->value != options_.name || leader->revision == yielded_revision_) co_return false;
+      if (leader->value != options_.name || leader->revision == yielded_revision_) {
+        lease_id_ = 0;
+        co_return false;
+      }
       if (leader->revision == elected_revision_) co_return true;
       // Before its election, a key with this controller's name is from before its restart.
       if (elected_revision_ != 0) {
@@ -76,9 +84,15 @@ class ElectedController final : public Controller {
         co_return false;
       }
     }
+    if (lease_id_ == 0) {
+      const Result<LeaseId> lease_id = co_await store.GrantLease(kLeaderTimeToLive);
+      if (!lease_id) co_return std::unexpected(lease_id.error());
+      lease_id_ = *lease_id;
+    }
+    leader_key_ = leader->key;
     Transaction transaction;
-    transaction.comparisons.push_back({keys::kLeader, leader->revision});
-    transaction.mutations.push_back({keys::kLeader, options_.name, lease_id_});
+    transaction.comparisons.push_back({leader_key_, leader->revision});
+    transaction.mutations.push_back({leader_key_, options_.name, lease_id_});
     const Result<Revision> revision = co_await store.Commit(std::move(transaction));
     if (!revision && IsTransient(revision.error())) co_return std::unexpected(revision.error());
     elected_revision_ = revision.value_or(0);
@@ -90,8 +104,9 @@ class ElectedController final : public Controller {
     ReplacementDelays delays = scheduler_->GetReplacementDelays();
     if (delays == published_delays_) co_return;
     published_delays_.reset();
+    const Comparison leadership{leader_key_, elected_revision_};
     const Status published =
-        co_await PublishReplacementDelays(cluster_.metadata, delays, elected_revision_, lease_id_);
+        co_await PublishReplacementDelays(cluster_.metadata, delays, leadership, lease_id_);
     if (published) published_delays_ = std::move(delays);
   }
 
@@ -113,7 +128,10 @@ class ElectedController final : public Controller {
   ClusterAccess cluster_;
   EventLoop& loop_;
   const ControllerOptions options_;
+  Registration registration_;
+  std::optional<FormatUpgrader> upgrader_;  // Absent after Stop.
   LeaseId lease_id_ = 0;
+  std::string leader_key_;
   Revision elected_revision_ = 0;
   Revision yielded_revision_ = 0;  // Of the key of another controller with the same name.
   std::optional<ReplacementDelays> published_delays_;  // Absent while the outcome is unknown.

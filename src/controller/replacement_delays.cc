@@ -10,13 +10,13 @@
 namespace walbd {
 
 Task<Status> PublishReplacementDelays(KeyValueStore& metadata, ReplacementDelays delays,
-                                      Revision leader_revision, LeaseId lease_id) {
+                                      Comparison leadership, LeaseId lease_id) {
   std::string text;
   for (const auto& [node_name, delay] : delays) {
     text += fmt::format("{} {}\n", node_name, delay.count());
   }
   Transaction transaction;
-  transaction.comparisons.push_back({keys::kLeader, leader_revision});
+  transaction.comparisons.push_back(std::move(leadership));
   transaction.mutations.push_back({keys::kReplacementDelays, std::move(text), lease_id});
   const Result<Revision> revision = co_await metadata.Commit(std::move(transaction));
   if (!revision) co_return std::unexpected(revision.error());

@@ -18,10 +18,9 @@ namespace walbd {
 // are replaced, rounded up. Zero if the timeout has passed. Whole minutes keep etcd's writes rare.
 using ReplacementDelays = std::map<std::string, std::chrono::minutes, std::less<>>;
 
-// Fails with kConflict unless the leader key is at `leader_revision`. The value ends with the
-// lease.
+// Fails with kConflict unless `leadership` holds. The value ends with the lease.
 Task<Status> PublishReplacementDelays(KeyValueStore& metadata, ReplacementDelays delays,
-                                      Revision leader_revision, LeaseId lease_id);
+                                      Comparison leadership, LeaseId lease_id);
 // Skips the lines that it cannot parse.
 Task<Result<ReplacementDelays>> ReadReplacementDelays(KeyValueStore& metadata);
 

@@ -1,8 +1,11 @@
 #include "metadata/catalog.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
 #include "io/concurrency.h"
+#include "metadata/format_status.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"
 
@@ -66,10 +69,10 @@ std::unexpected<Error> DescribeFailedUpdate(const std::string& name, const Error
 
 }  // namespace
 
-Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id) {
+Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id, uint32_t format_version) {
   Transaction transaction;
   transaction.comparisons.push_back({keys::kCluster, 0});
-  transaction.mutations.push_back({keys::kCluster, EncodeRecord(ClusterRecord{cluster_id})});
+  AddClusterMutations({cluster_id, format_version}, transaction);
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (revision) co_return cluster_id;
   if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
@@ -79,12 +82,7 @@ Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id) {
 Task<Result<ClusterRecord>> Catalog::GetCluster() {
   const Result<KeyValue> entry = co_await store_.Get(keys::kCluster);
   if (!entry) co_return std::unexpected(entry.error());
-  if (entry->revision == 0) {
-    co_return MakeError(ErrorCode::kNotFound,
-                        "etcd has no walbd cluster; the first controller to start creates it, and "
-                        "`walbd catalog rebuild` restores a lost one");
-  }
-  co_return DecodeRecord<ClusterRecord>(*entry);
+  co_return DecodeClusterEntry(*entry);
 }
 
 Task<Result<uint64_t>> Catalog::GetClusterId() {
@@ -103,9 +101,14 @@ Task<Status> Catalog::RequireFormatVersion(uint32_t version, std::string feature
   const Result<uint32_t> current_version = co_await GetFormatVersion();
   if (!current_version) co_return std::unexpected(current_version.error());
   if (*current_version >= version) co_return Status();
+  const Result<FormatStatus> status = co_await ReadFormatStatus(store_);
+  if (!status) co_return std::unexpected(status.error());
+  const std::vector<std::string> blockers = status->ListBlockers();
   co_return MakeError(ErrorCode::kUnsupported,
-                      "{} needs format version {}, and the cluster has version {}", feature,
-                      version, *current_version);
+                      "{} needs format version {}, and the cluster has version {}{}{}", feature,
+                      version, *current_version,
+                      blockers.empty() ? "; it rises by itself in a few seconds" : " because ",
+                      absl::StrJoin(blockers, "; "));
 }
 
 Task<Result<VolumeLayout>> Catalog::LookUpVolume(std::string name) {
@@ -165,7 +168,7 @@ Task<Result<std::vector<Registered<GatewayRecord>>>> Catalog::ListGateways() {
 }
 
 Task<Result<std::optional<std::string>>> Catalog::GetLeaderName() {
-  const Result<KeyValue> entry = co_await store_.Get(keys::kLeader);
+  const Result<KeyValue> entry = co_await ReadLeaderEntry(store_);
   if (!entry) co_return std::unexpected(entry.error());
   if (entry->revision == 0) co_return std::nullopt;
   co_return entry->value;

@@ -25,12 +25,14 @@ class Catalog {
  public:
   explicit Catalog(KeyValueStore& store) : store_(store) {}
 
-  // Creates the cluster record with `cluster_id` unless one exists. Returns the recorded id.
-  Task<Result<uint64_t>> InitializeCluster(uint64_t cluster_id);
+  // Creates the cluster record unless one exists. Returns the recorded id.
+  Task<Result<uint64_t>> InitializeCluster(uint64_t cluster_id,
+                                           uint32_t format_version = kFormatVersion);
   // Fails with kNotFound before InitializeCluster.
   Task<Result<uint64_t>> GetClusterId();
   Task<Result<uint32_t>> GetFormatVersion();
-  // Fails with kUnsupported, and a message that names `feature`, below that format version.
+  // Fails with kUnsupported, below that format version, and a message that names `feature` and what
+  // holds the version back.
   Task<Status> RequireFormatVersion(uint32_t version, std::string feature);
 
   // Returns the layout to attach with. Fails with kInvalidArgument for a bad name, with kNotFound

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "io/concurrency.h"
 #include "metadata/protobuf.h"
 
 namespace walbd {
@@ -25,9 +26,11 @@ constexpr uint32_t kTxnCompare = 1;
 constexpr uint32_t kTxnSuccess = 2;
 constexpr uint32_t kTxnSucceeded = 2;
 constexpr uint32_t kTxnResponses = 3;
+constexpr uint32_t kCompareResult = 1;
 constexpr uint32_t kCompareTarget = 2;
 constexpr uint32_t kCompareKey = 3;
 constexpr uint32_t kCompareModRevision = 6;
+constexpr uint32_t kCompareRangeEnd = 64;
 constexpr uint32_t kOperationRange = 1;  // Also of its response.
 constexpr uint32_t kOperationPut = 2;
 constexpr uint32_t kOperationDelete = 3;
@@ -37,6 +40,11 @@ constexpr uint32_t kGrantTimeToLive = 1;
 constexpr uint32_t kLeaseRequestId = 1;
 constexpr uint32_t kLeaseReplyId = 2;
 constexpr uint32_t kLeaseReplyTimeToLive = 3;
+constexpr uint32_t kLeaseRequestListsKeys = 2;
+constexpr uint32_t kLeaseReplyGrantedTimeToLive = 4;
+constexpr uint32_t kLeaseReplyKeys = 5;
+constexpr uint32_t kListedLeases = 2;
+constexpr uint32_t kListedLeaseId = 1;
 constexpr uint32_t kWatchCreate = 1;
 constexpr uint32_t kWatchStartRevision = 3;
 constexpr uint32_t kWatchCanceled = 4;
@@ -48,6 +56,8 @@ constexpr uint32_t kEventEntry = 2;
 }  // namespace field
 
 constexpr int64_t kCompareTargetMod = 2;
+constexpr int64_t kCompareResultLess = 2;
+constexpr size_t kMaxConcurrentLeaseQueries = 32;
 
 template <typename T>
 using ReplyParser = Result<T> (*)(const ProtobufView&);
@@ -104,6 +114,20 @@ Status ParseRenewalReply(const ProtobufView& reply) {
   return MakeError(ErrorCode::kNotFound, "the lease has ended");
 }
 
+Result<std::vector<LeaseId>> ParseLeaseListReply(const ProtobufView& reply) {
+  std::vector<LeaseId> lease_ids;
+  for (const ProtobufView& lease : reply.GetMessages(field::kListedLeases)) {
+    lease_ids.push_back(lease.GetInteger(field::kListedLeaseId));
+  }
+  return lease_ids;
+}
+
+// Returns the granted time to live, or zero if the lease has a key or has ended.
+Result<Duration> ParseKeylessLeaseReply(const ProtobufView& reply) {
+  if (!reply.GetBytes(field::kLeaseReplyKeys).empty()) return Duration::zero();
+  return std::chrono::seconds(reply.GetInteger(field::kLeaseReplyGrantedTimeToLive));
+}
+
 Status IgnoreReply(const ProtobufView& /*reply*/) { return {}; }
 
 struct WatchReply {
@@ -130,14 +154,21 @@ Result<WatchReply> ParseWatchReply(const ProtobufView& reply) {
   return parsed;
 }
 
+ProtobufBuilder FormatComparison(const Comparison& comparison) {
+  ProtobufBuilder message;
+  message.AddInteger(field::kCompareTarget, kCompareTargetMod)
+      .AddBytes(field::kCompareKey, comparison.key);
+  if (!comparison.is_prefix)
+    return message.AddInteger(field::kCompareModRevision, comparison.revision);
+  return message.AddInteger(field::kCompareResult, kCompareResultLess)
+      .AddInteger(field::kCompareModRevision, comparison.revision + 1)
+      .AddBytes(field::kCompareRangeEnd, GetPrefixEnd(comparison.key));
+}
+
 ProtobufBuilder FormatTransaction(const Transaction& transaction) {
   ProtobufBuilder request;
   for (const Comparison& comparison : transaction.comparisons) {
-    request.AddMessage(field::kTxnCompare,
-                       ProtobufBuilder()
-                           .AddInteger(field::kCompareTarget, kCompareTargetMod)
-                           .AddBytes(field::kCompareKey, comparison.key)
-                           .AddInteger(field::kCompareModRevision, comparison.revision));
+    request.AddMessage(field::kTxnCompare, FormatComparison(comparison));
   }
   for (const Mutation& mutation : transaction.mutations) {
     ProtobufBuilder operation;
@@ -205,6 +236,28 @@ class EtcdClient final : public KeyValueStore {
 
   Task<Status> RevokeLease(LeaseId lease_id) override {
     return CallWithLease("Lease/LeaseRevoke", lease_id, IgnoreReply);
+  }
+
+  Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) override {
+    auto listing = Call("Lease/LeaseLeases", "", ParseLeaseListReply, Resend::kAlways);
+    const Result<std::vector<LeaseId>> lease_ids = co_await std::move(listing);
+    if (!lease_ids) co_return std::unexpected(lease_ids.error());
+    std::vector<Result<Duration>> replies(lease_ids->size());
+    const IndexedTask query_lease = [&](size_t index) {
+      ProtobufBuilder request;
+      request.AddInteger(field::kLeaseRequestId, (*lease_ids)[index])
+          .AddInteger(field::kLeaseRequestListsKeys, 1);
+      return AssignResult(
+          Call("Lease/LeaseTimeToLive", request.Build(), ParseKeylessLeaseReply, Resend::kAlways),
+          replies[index]);
+    };
+    co_await RunConcurrently(GetLoop(), replies.size(), kMaxConcurrentLeaseQueries, query_lease);
+    size_t count = 0;
+    for (const Result<Duration>& reply : replies) {
+      if (!reply) co_return std::unexpected(reply.error());
+      if (*reply == time_to_live) ++count;
+    }
+    co_return count;
   }
 
   Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override {

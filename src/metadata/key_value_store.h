@@ -43,6 +43,8 @@ struct RangePage {
 struct Comparison {
   std::string key;
   Revision revision = 0;
+  // It then holds if no key that starts with `key` has a later revision.
+  bool is_prefix = false;
 };
 
 struct Mutation {
@@ -88,6 +90,9 @@ class KeyValueStore {
   // Both fail with kNotFound if the lease has ended.
   virtual Task<Status> RenewLease(LeaseId lease_id) = 0;
   virtual Task<Status> RevokeLease(LeaseId lease_id) = 0;
+  // Counts the leases that were granted with `time_to_live` and have no key. It costs one request
+  // for each lease of the store.
+  virtual Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) = 0;
 
   // Reports, in order, each change after `after_revision` to a key that starts with `prefix`.
   // Returns why it cannot continue: a failed connection, or compaction of the history.

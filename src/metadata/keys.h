@@ -17,8 +17,9 @@ inline constexpr const char* kRootPrefix = "/walbd/";
 // Followed by a checksum of each access policy that has been applied.
 inline constexpr const char* kAccessPolicyPrefix = "/walbd/access-policies/";
 inline constexpr const char* kCluster = "/walbd/cluster";
-// The elected controller's name, under its lease.
-inline constexpr const char* kLeader = "/walbd/leader";
+// The elected controller's name, under its lease. ReadLeaderEntry selects the key.
+inline constexpr const char* kLeader = "/walbd/elected-controller";
+inline constexpr const char* kVersion1Leader = "/walbd/leader";
 // Lines of "NODE MINUTES", under the same lease. See controller/replacement_delays.h.
 inline constexpr const char* kReplacementDelays = "/walbd/replacement-delays";
 
@@ -29,6 +30,8 @@ inline constexpr const char* kLiveNodePrefix = "/walbd/catalog/live-nodes/";
 inline constexpr const char* kNodeModePrefix = "/walbd/catalog/node-modes/";
 inline constexpr const char* kVolumePrefix = "/walbd/catalog/volumes/";
 
+inline constexpr const char* kControllerPrefix = "/walbd/controllers/";
+inline constexpr const char* kLiveControllerPrefix = "/walbd/live-controllers/";
 inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
 inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
 inline constexpr const char* kTombstonePrefix = "/walbd/tombstones/";

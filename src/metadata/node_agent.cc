@@ -60,6 +60,13 @@ void NodeAgent::ReportStoreFailure(uint64_t store_id, const Error& error) {
   registration_.UpdateRecord(record_);
 }
 
+void NodeAgent::ReportFormatVersion(uint64_t store_id, uint32_t format_version) {
+  for (StoreRecord& store : record_.stores) {
+    if (store.store.store_id == store_id) store.format_version = format_version;
+  }
+  registration_.UpdateRecord(record_);
+}
+
 Task<> NodeAgent::WaitUntilPublished() {
   const uint64_t update_count = update_count_;
   while (published_update_count_ < update_count) co_await changed_.Wait();

@@ -39,6 +39,8 @@ class NodeAgent {
   void UpdateProgress(uint64_t store_id, StoreProgress progress);
   // Records that a store has failed, so that the controller replaces its replicas.
   void ReportStoreFailure(uint64_t store_id, const Error& error);
+  // Records the format version that a store has reached.
+  void ReportFormatVersion(uint64_t store_id, uint32_t format_version);
 
   // Resumes when etcd has the node's record and all progress that was passed before the call.
   Task<> WaitUntilPublished();

@@ -74,6 +74,18 @@ void ParseFields(JsonView json, ClusterRecord& record) {
   record.format_version = ParseUnsigned(GetField(json, "version"));
 }
 
+Json FormatFields(const ProcessRecord& record) { return {{"name", record.name}}; }
+
+void ParseFields(JsonView json, ProcessRecord& record) {
+  record.name = ParseString(GetField(json, "name"));
+  record.record_version = ParseUnsigned(GetField(json, "version"));
+  if (const auto release = FindField(json, "release")) {
+    record.release = ParseString(*release);
+    RequireValid(ValidateName("release", record.release));
+    record.max_format_version = ParseUnsigned(GetField(json, "max_format_version"));
+  }
+}
+
 Json FormatFields(const NodeRecord& record) {
   Json stores = Json::array();
   for (const StoreRecord& store : record.stores) {
@@ -81,6 +93,8 @@ Json FormatFields(const NodeRecord& record) {
                       {"address", store.store.address},
                       {"reservable_bytes", store.reservable_bytes},
                       {"failure", store.failure}});
+    if (store.format_version != kFirstFormatVersion)
+      stores.back()["format_version"] = store.format_version;
   }
   return {{"name", record.name}, {"rack", record.rack}, {"stores", std::move(stores)}};
 }
@@ -94,6 +108,8 @@ void ParseFields(JsonView json, NodeRecord& record) {
     parsed.store.address = ParseString(GetField(store, "address"));
     parsed.reservable_bytes = ParseUnsigned(GetField(store, "reservable_bytes"));
     parsed.failure = ParseString(GetField(store, "failure"));
+    if (const auto version = FindField(store, "format_version"))
+      parsed.format_version = ParseUnsigned(*version);
   }
 }
 
@@ -229,8 +245,20 @@ uint32_t GetRecordVersion(const auto& /*record*/) { return kFirstFormatVersion; 
 
 uint32_t GetRecordVersion(const ClusterRecord& record) { return record.format_version; }
 
+// Release 0.1 then refuses to run under the node's name.
+uint32_t GetRecordVersion(const NodeRecord& record) {
+  uint32_t version = kFirstFormatVersion;
+  for (const StoreRecord& store : record.stores) version = std::max(version, store.format_version);
+  return version;
+}
+
 uint32_t GetRecordVersion(const VolumeRecord& record) {
   return HasExtensions(record.layout) ? kExtensibleFormatVersion : kFirstFormatVersion;
+}
+
+std::string SerializeRecord(Json fields, uint32_t version) {
+  fields["version"] = version;
+  return fields.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -264,9 +292,15 @@ std::string_view GetMemberRoleName(MemberRole role) {
 
 template <typename Record>
 std::string EncodeRecord(const Record& record) {
-  Json json = FormatFields(record);
-  json["version"] = GetRecordVersion(record);
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return SerializeRecord(FormatFields(record), GetRecordVersion(record));
+}
+
+template <typename Record>
+std::string EncodeOwnRecord(const Record& record) {
+  Json fields = FormatFields(record);
+  fields["release"] = WALBD_VERSION;
+  fields["max_format_version"] = kFormatVersion;
+  return SerializeRecord(std::move(fields), GetRecordVersion(record));
 }
 
 template <typename Record>
@@ -290,15 +324,27 @@ Result<Record> DecodeRecord(const KeyValue& entry) {
   }
 }
 
+template std::string EncodeOwnRecord(const ProcessRecord&);
+template std::string EncodeOwnRecord(const NodeRecord&);
+template std::string EncodeOwnRecord(const GatewayRecord&);
 template std::string EncodeRecord(const ClusterRecord&);
+template std::string EncodeRecord(const ProcessRecord&);
 template std::string EncodeRecord(const NodeRecord&);
 template std::string EncodeRecord(const GatewayRecord&);
 template std::string EncodeRecord(const ProgressRecord&);
 template std::string EncodeRecord(const VolumeRecord&);
 template Result<ClusterRecord> DecodeRecord(const KeyValue&);
+template Result<ProcessRecord> DecodeRecord(const KeyValue&);
 template Result<NodeRecord> DecodeRecord(const KeyValue&);
 template Result<GatewayRecord> DecodeRecord(const KeyValue&);
 template Result<ProgressRecord> DecodeRecord(const KeyValue&);
 template Result<VolumeRecord> DecodeRecord(const KeyValue&);
+
+Result<ClusterRecord> DecodeClusterEntry(const KeyValue& entry) {
+  if (entry.revision != 0) return DecodeRecord<ClusterRecord>(entry);
+  return MakeError(ErrorCode::kNotFound,
+                   "etcd has no walbd cluster; the first controller to start creates it, and "
+                   "`walbd catalog rebuild` restores a lost one");
+}
 
 }  // namespace walbd

@@ -26,12 +26,24 @@ Status ValidateName(std::string_view kind, std::string_view name);
 struct ClusterRecord {
   uint64_t cluster_id = 0;
   uint32_t format_version = kFirstFormatVersion;  // The record's own "version".
+  Revision revision = 0;                          // Of its key. It is not encoded.
+};
+
+// What the record of every node, gateway and controller says about its process. The defaults stand
+// for the fields that release 0.1 does not write.
+struct ProcessRecord {
+  std::string name;
+  std::string release = "0.1";
+  uint32_t max_format_version = kFirstFormatVersion;
+  uint32_t record_version = kFirstFormatVersion;  // The record's own "version".
 };
 
 struct StoreRecord {
   StoreAddress store;             // The id is 0 for a failed store whose id is unreadable.
   uint64_t reservable_bytes = 0;  // The block region's capacity times the overcommit ratio.
   std::string failure;            // Why the store has failed. Empty while it works.
+  uint32_t format_version =
+      kFirstFormatVersion;  // The highest is the version of the node's record.
 
   bool operator==(const StoreRecord&) const = default;
 };
@@ -101,9 +113,15 @@ struct VolumeRecord {
 // Both are defined for the record types above.
 template <typename Record>
 std::string EncodeRecord(const Record& record);
+// For a process's own NodeRecord, GatewayRecord or ProcessRecord: adds the release of this build.
+template <typename Record>
+std::string EncodeOwnRecord(const Record& record);
 // Fails with kUnsupported for a newer version and kCorruption for a malformed or invalid record.
 template <typename Record>
 Result<Record> DecodeRecord(const KeyValue& entry);
+
+// Like DecodeRecord, and fails with kNotFound if the key is absent.
+Result<ClusterRecord> DecodeClusterEntry(const KeyValue& entry);
 
 // Fails only if DecodeRecord found a newer version. Unlike a malformed record, such a record must
 // be neither overwritten nor skipped.

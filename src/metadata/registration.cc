@@ -15,13 +15,17 @@ constexpr Duration kRetryInterval = 500ms;
 
 Registration::Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record)
     : Registration(loop, store, keys::kNodePrefix + record.name,
-                   keys::kLiveNodePrefix + record.name, EncodeRecord(record)) {
+                   keys::kLiveNodePrefix + record.name, EncodeOwnRecord(record)) {
   node_ = record;
 }
 
 Registration::Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record)
     : Registration(loop, store, keys::kGatewayPrefix + record.name,
-                   keys::kLiveGatewayPrefix + record.name, EncodeRecord(record)) {}
+                   keys::kLiveGatewayPrefix + record.name, EncodeOwnRecord(record)) {}
+
+Registration::Registration(EventLoop& loop, KeyValueStore& store, const ProcessRecord& record)
+    : Registration(loop, store, keys::kControllerPrefix + record.name,
+                   keys::kLiveControllerPrefix + record.name, EncodeOwnRecord(record)) {}
 
 Registration::Registration(EventLoop& loop, KeyValueStore& store, std::string record_key,
                            std::string live_key, std::string value)
@@ -34,8 +38,13 @@ Registration::Registration(EventLoop& loop, KeyValueStore& store, std::string re
   tasks_.Spawn(Run());
 }
 
-void Registration::UpdateRecord(const NodeRecord& record) {
-  value_ = EncodeRecord(record);
+void Registration::UpdateRecord(const NodeRecord& record) { SetValue(EncodeOwnRecord(record)); }
+
+void Registration::UpdateRecord(const GatewayRecord& record) { SetValue(EncodeOwnRecord(record)); }
+
+void Registration::SetValue(std::string value) {
+  was_updated_ = was_updated_ || value != value_;
+  value_ = std::move(value);
   value_changed_.NotifyAll();
 }
 
@@ -78,11 +87,16 @@ Task<Status> Registration::Refresh(bool follows_failure) {
     lease_id_ = *lease_id;
   } else {
     const Status renewed = co_await store_.RenewLease(lease_id_);
-    // A restored snapshot keeps the lease, and may have an older record.
-    if (!renewed || (registered_value_ == value_ && !follows_failure)) co_return renewed;
+    // A restored snapshot keeps the lease, and may have an older record. A restore between two
+    // renewals causes no failure.
+    if (!renewed || (registered_value_ == value_ && !follows_failure && !was_updated_))
+      co_return renewed;
   }
+  const Revision previous_revision = registered_revision_;
   const Status written = co_await WriteRecord();
-  if (written) ++registration_count_;
+  if (written && (follows_failure || registered_revision_ != previous_revision)) {
+    ++registration_count_;
+  }
   co_return written;
 }
 
@@ -95,7 +109,7 @@ Task<Status> Registration::WriteRecord() {
     const Status is_free = co_await CheckNodeName(store_, *node_, *entry);
     if (!is_free) co_return is_free;
   } else if (entry->revision != 0) {
-    const Status supported = CheckRecordVersion(DecodeRecord<GatewayRecord>(*entry));
+    const Status supported = CheckRecordVersion(DecodeRecord<ProcessRecord>(*entry));
     if (!supported) co_return supported;
   }
   const std::string value = value_;

@@ -13,17 +13,21 @@ namespace walbd {
 
 inline constexpr Duration kLeaseTimeToLive = 10s;
 
-// Keeps a process's record in etcd, and its liveness key under a lease. It retries for as long as
-// etcd is unreachable, and registers again when the lease has ended. It never replaces the record
-// of another running node (metadata/node_name.h). `store` outlives it.
+// Keeps a process's record and release in etcd, and its liveness key under a lease. It retries for
+// as long as etcd is unreachable, and registers again when the lease has ended. It never replaces
+// the record of another running node (metadata/node_name.h). `store` outlives it.
 class Registration {
  public:
   // The record's name is valid.
   Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record);
   Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record);
+  // For a controller.
+  Registration(EventLoop& loop, KeyValueStore& store, const ProcessRecord& record);
 
   // Replaces the record that the first constructor was given. The name is the same.
   void UpdateRecord(const NodeRecord& record);
+  // The same for the second.
+  void UpdateRecord(const GatewayRecord& record);
   // Resumes when etcd has the current record.
   Task<> WaitUntilRegistered();
   // Counts the times that the record was written, or checked after a failure. etcd may have lost
@@ -36,6 +40,7 @@ class Registration {
   Registration(EventLoop& loop, KeyValueStore& store, std::string record_key, std::string live_key,
                std::string value);
 
+  void SetValue(std::string value);
   Task<> Run();
   Task<Status> Refresh(bool follows_failure);
   Task<Status> WriteRecord();
@@ -43,8 +48,9 @@ class Registration {
   KeyValueStore& store_;
   const std::string record_key_;
   const std::string live_key_;
-  std::optional<NodeRecord> node_;  // As it was constructed. Absent for a gateway.
+  std::optional<NodeRecord> node_;  // As it was constructed. Absent for another role.
   std::string value_;
+  bool was_updated_ = false;      // Since the construction.
   std::string registered_value_;  // Empty unless it was written under `lease_id_`.
   Revision registered_revision_ = 0;
   uint64_t registration_count_ = 0;

@@ -119,6 +119,9 @@ void NodeCoordinator::UpdateAgent() {
   if (has_same_stores) {
     for (size_t index = 0; index < reports_.size(); ++index) {
       const StoreRecord& store = record.stores[index];
+      if (store.format_version != record_.stores[index].format_version) {
+        agent_->ReportFormatVersion(store.store.store_id, store.format_version);
+      }
       if (store.failure == record_.stores[index].failure) continue;
       agent_->ReportStoreFailure(store.store.store_id, {.message = store.failure});
     }

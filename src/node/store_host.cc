@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "metadata/catalog.h"
 #include "metadata/node_agent.h"
 #include "node/damaged_store.h"
 
@@ -14,6 +15,17 @@ constexpr Duration kProgressInterval = NodeAgent::kPublishInterval / 4;
 // The kernel releases the sockets of a killed process's io_uring shortly after the process's exit.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 10ms;
+
+// An etcd that has lost its cluster record raises nothing.
+Task<Result<uint32_t>> WaitForFormatVersion(EventLoop& loop, KeyValueStore& metadata) {
+  Catalog catalog(metadata);
+  while (true) {
+    const Result<uint32_t> version = co_await catalog.GetFormatVersion();
+    if (!version && version.error().code == ErrorCode::kNotFound) co_return kFirstFormatVersion;
+    if (version || !IsTransient(version.error())) co_return version;
+    co_await Sleep(loop, kProgressInterval);
+  }
+}
 
 }  // namespace
 
@@ -73,6 +85,9 @@ Task<Status> StoreHost::Open(bool forces_format) {
       co_await WaitForPublishedProgress(loop_, metadata_, identity->store_id);
   if (!published) co_return std::unexpected(published.error());
   options_.store.published_progress = *published;
+  const Result<uint32_t> format_version = co_await WaitForFormatVersion(loop_, metadata_);
+  if (!format_version) co_return std::unexpected(format_version.error());
+  options_.store.min_format_version = *format_version;
   Task<Result<std::unique_ptr<Store>>> opening =
       Store::Open(loop_, std::move(*device), options_.store);
   Result<std::unique_ptr<Store>> store = co_await std::move(opening);
@@ -126,6 +141,15 @@ Task<> StoreHost::Serve() {
   spdlog::info("store {:016x} on {} serves {} replicas at {}", report_.record.store.store_id,
                options_.disk.path, store_->GetReplicas().size(), options_.disk.listen_address);
   SetPhase(StorePhase::kServing);
+  co_await FollowFormatVersion();
+}
+
+Task<> StoreHost::FollowFormatVersion() {
+  while (store_->GetFormatVersion() < kFormatVersion) {
+    const Result<uint32_t> version = co_await WaitForFormatVersion(loop_, metadata_);
+    if (version) store_->RaiseFormatVersion(*version);
+    co_await Sleep(loop_, kProgressInterval);
+  }
 }
 
 Task<> StoreHost::Close() {
@@ -150,8 +174,12 @@ void StoreHost::OnStoreFailure() {
 
 void StoreHost::SampleProgress() {
   progress_timer_.Start(kProgressInterval);
-  if (report_.progress == store_->GetProgress()) return;
+  if (report_.progress == store_->GetProgress() &&
+      report_.record.format_version == store_->GetFormatVersion()) {
+    return;
+  }
   report_.progress = store_->GetProgress();
+  report_.record.format_version = store_->GetFormatVersion();
   report_timer_.Defer();
 }
 

@@ -53,6 +53,7 @@ struct StoreHostOptions {
 };
 
 // Formats a blank device, compares the store with its published progress, opens it and serves it.
+// It keeps the store at the format version of the cluster.
 // Destroying it before it has reported kStopped is a crash. `metadata` outlives it.
 class StoreHost {
  public:
@@ -70,6 +71,7 @@ class StoreHost {
   Task<Status> Open(bool forces_format);
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
   Task<> Serve();
+  Task<> FollowFormatVersion();
   Task<> Close();
   void OnStoreFailure();
   void SampleProgress();

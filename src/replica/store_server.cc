@@ -39,9 +39,9 @@ Status CheckHello(const Message& message, StoreIdentity identity) {
 // The server side of one connection. Closing it releases its writers' claims.
 class ClientConnection : private Channel::Handler {
  public:
-  ClientConnection(EventLoop& loop, std::unique_ptr<Stream> stream, StoreIdentity identity,
+  ClientConnection(EventLoop& loop, std::unique_ptr<Stream> stream, Store& store,
                    ReplicaSet& replicas)
-      : identity_(identity),
+      : store_(store),
         replicas_(replicas),
         stream_(*stream),
         channel_(loop, std::move(stream), *this),
@@ -68,14 +68,52 @@ class ClientConnection : private Channel::Handler {
       link.peer = stream_.GetPeerIdentity();
       link.format_version = std::clamp<uint64_t>(tag, kFirstFormatVersion, kFormatVersion);
       if (link.format_version < kExtensibleFormatVersion) channel_.OmitExtensions();
-      if (const Status status = CheckHello(message, identity_); !status) Refuse(status.error());
-    } else if (MaySend(link.peer.role, message)) {
-      replicas_.OnRequest(message, client_);
-    } else {
+      if (const Status status = CheckHello(message, store_.GetIdentity()); !status) {
+        Refuse(status.error());
+      } else if (link.format_version < kFormatVersion) {
+        tasks_.Spawn(RefuseOnceOutdated());
+      }
+    } else if (!MaySend(link.peer.role, message)) {
       Refuse({ErrorCode::kPermissionDenied,
               fmt::format("a certificate with the role '{}' may not send message type {}",
                           GetRoleName(link.peer.role), message.index())});
+    } else if (!is_store_extensible_ && NeedsRaise(message)) {
+      tasks_.Spawn(HandleAfterRaise(std::move(message), client_));
+    } else {
+      replicas_.OnRequest(message, client_);
     }
+  }
+
+  Task<> RefuseOnceOutdated() {
+    const uint32_t client_version = client_.link->format_version;
+    co_await store_.WaitForFormatVersion(client_version + 1);
+    Refuse({ErrorCode::kUnsupported,
+            fmt::format("the cluster has format version {}, and the client's release of walbd "
+                        "supports only version {}; upgrade the client",
+                        store_.GetFormatVersion(), client_version)});
+  }
+
+  bool NeedsRaise(const Message& message) {
+    is_store_extensible_ = store_.GetFormatVersion() >= kExtensibleFormatVersion;
+    if (is_store_extensible_) return false;
+    return message.index() > GetMessageType<StoreActivity>() ||  // The last type of version 1.
+           std::visit([](const auto& request) { return HasExtensions(request); }, message);
+  }
+
+  // The sender has seen the switch, and this store's node has not: it may be cut off from etcd. A
+  // gateway is not trusted with that decision.
+  Task<> HandleAfterRaise(Message request, ReplyAddress client) {
+    const bool is_trusted = client.link->peer.role != Role::kGateway;
+    if (is_trusted) store_.RaiseFormatVersion(kExtensibleFormatVersion);
+    // The later messages of a writer's exchange must not overtake its first. The writer retries.
+    if (!is_trusted || std::holds_alternative<AttachRequest>(request)) {
+      client.Fail(
+          {ErrorCode::kUnavailable, fmt::format("the store has not reached format version {} yet",
+                                                kExtensibleFormatVersion)});
+      co_return;
+    }
+    co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
+    replicas_.OnRequest(request, client);
   }
 
   void Refuse(const Error& error) {
@@ -85,18 +123,20 @@ class ClientConnection : private Channel::Handler {
 
   void OnFailed(const Error& error) override { std::exchange(on_closed_, nullptr)(error); }
 
-  const StoreIdentity identity_;
+  Store& store_;
   ReplicaSet& replicas_;
   const Stream& stream_;  // Owned by the channel.
   Channel channel_;
   ReplyAddress client_;
+  bool is_store_extensible_ = false;  // As of the last request.
   Callback<const Error&> on_closed_;
+  TaskGroup tasks_;
 };
 
 class ListeningServer final : public StoreServer {
  public:
   ListeningServer(EventLoop& loop, Store& store, const ReplicaOptions& options)
-      : loop_(loop), identity_(store.GetIdentity()), replicas_(loop, store, options) {}
+      : loop_(loop), store_(store), replicas_(loop, store, options) {}
 
   Status Listen(const std::string& address) {
     if (Status loaded = replicas_.Load(); !loaded) return loaded;
@@ -116,7 +156,7 @@ class ListeningServer final : public StoreServer {
   void Accept(std::unique_ptr<Stream> stream) {
     stream->Authenticate(kStoreServerAuthentication);
     const auto connection =
-        connections_.emplace(connections_.end(), loop_, std::move(stream), identity_, replicas_);
+        connections_.emplace(connections_.end(), loop_, std::move(stream), store_, replicas_);
     connection->SetCloseHandler([this, connection](const Error& error) {
       LogClosedConnection(error);
       connections_.erase(connection);
@@ -136,11 +176,12 @@ class ListeningServer final : public StoreServer {
       last_warning_time_ = loop_.GetTime();
     }
     spdlog::log(is_warning ? spdlog::level::warn : spdlog::level::debug,
-                "store {:016x} closes a connection: {}", identity_.store_id, error.message);
+                "store {:016x} closes a connection: {}", store_.GetIdentity().store_id,
+                error.message);
   }
 
   EventLoop& loop_;
-  const StoreIdentity identity_;
+  Store& store_;
   ReplicaSet replicas_;
   std::string last_warning_;
   TimePoint last_warning_time_;

@@ -107,10 +107,9 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
         !StartsCheckpoint(records[1], written_position_)) {
       break;
     }
-    Decoder decoder(first.value_or(second.value_or(ByteSpan())));
+    RecordStreamReader body(first.value_or(second.value_or(ByteSpan())));
     Checkpoint checkpoint;
-    decoder(checkpoint);
-    if (!decoder.IsValid() || (is_at_root && !checkpoint.is_snapshot)) {
+    if (!body.Read(checkpoint) || (is_at_root && !checkpoint.is_snapshot)) {
       co_return MakeError(ErrorCode::kCorruption,
                           "both copies of the checkpoint at position {} are damaged",
                           written_position_);
@@ -125,8 +124,7 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
       snapshot_position_ = written_position_;
       snapshot_size_ = record.size();
     }
-    if (Status applied = apply(checkpoint, decoder.GetRemainingBytes()); !applied)
-      co_return applied;
+    if (Status applied = apply(checkpoint, body.GetRemainingBytes()); !applied) co_return applied;
     written_position_ += record.size();
   }
   prepared_position_ = written_position_;
@@ -150,7 +148,8 @@ bool CheckpointLog::NeedsSnapshot() const {
 }
 
 RecordBuilder& CheckpointLog::StartRecord(const Checkpoint& checkpoint) {
-  builder_.Append(superblock_.salt, prepared_position_, checkpoint);
+  builder_.Append(superblock_.salt, prepared_position_);
+  builder_.Append(checkpoint);
   return builder_;
 }
 

@@ -84,12 +84,12 @@ Batch& Journal::GetOpenBatch(size_t record_size, size_t payload_size) {
 
 void Journal::AppendRecord(Batch& batch, const auto&... values) {
   uint8_t* body = batch.header.data() + sizeof(Envelope);
-  batch.body_size = EncodeTo(body + batch.body_size, values...) - body;
+  batch.body_size = EncodeStreamRecord(body + batch.body_size, values...) - body;
 }
 
 StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
   const size_t size = entry.payload.size();
-  Batch& batch = GetOpenBatch(GetEncodedSize(RecordKind::kEntry, replica_id, entry), size);
+  Batch& batch = GetOpenBatch(GetStreamRecordSize(RecordKind::kEntry, replica_id, entry), size);
   AppendRecord(batch, RecordKind::kEntry, replica_id, entry);
   StoredEntry stored{.entry = entry,
                      .batch_position = batch.position,
@@ -114,7 +114,7 @@ void Journal::AddCommitRecord(ReplicaRecord& replica) {
   replica.journaled_commit_seq = replica.commit_seq;
   const ControlRecord record{
       .kind = RecordKind::kCommit, .replica_id = replica.id, .value = replica.commit_seq};
-  Batch& batch = GetOpenBatch(GetEncodedSize(record), 0);
+  Batch& batch = GetOpenBatch(GetStreamRecordSize(record), 0);
   AppendRecord(batch, record);
   Touch(batch, replica);
 }
@@ -131,7 +131,7 @@ void Journal::AddControl(ReplicaRecord* replica, ControlRecord record) {
     }
     AddCommitRecord(*replica);
   }
-  Batch& batch = GetOpenBatch(GetEncodedSize(record), 0);
+  Batch& batch = GetOpenBatch(GetStreamRecordSize(record), 0);
   AppendRecord(batch, record);
   if (replica != nullptr) Touch(batch, *replica);
   batch.controls.push_back({replica, std::move(record)});

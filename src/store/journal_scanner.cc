@@ -34,13 +34,15 @@ std::optional<ScannedBatch> JournalScanner::DecodeBatch(const SealedHeader& seal
                      .checksum = sealed.envelope.checksum,
                      .size = offset + sealed.header.payload_size};
   batch.records.reserve(2 * batch.size / kBlockSize);
-  for (Decoder decoder(sealed.records.span()); !decoder.GetRemainingBytes().empty();) {
+  for (RecordStreamReader records(sealed.records.span()); !records.GetRemainingBytes().empty();) {
     ScannedBatch::Record& record = batch.records.emplace_back();
-    decoder(record.control);
+    ControlRecord& control = record.control;
     LogEntry& entry = record.stored.entry;
-    if (record.control.kind == RecordKind::kEntry) decoder(entry);
+    const bool is_entry = records.Peek(control.kind) && control.kind == RecordKind::kEntry;
+    const bool is_valid =
+        is_entry ? records.Read(control.kind, control.replica_id, entry) : records.Read(control);
     const uint64_t size = entry.checksums.size() * kBlockSize;
-    if (!decoder.IsValid() || size > batch.size - offset) return std::nullopt;
+    if (!is_valid || size > batch.size - offset) return std::nullopt;
     record.stored.batch_position = batch.header.position;
     record.stored.payload_offset = static_cast<uint32_t>(offset);
     if (size > 0) {

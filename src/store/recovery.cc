@@ -10,6 +10,7 @@
 #include "protocol/validation.h"
 #include "store/foreign_signatures.h"
 #include "store/journal_scanner.h"
+#include "store/record_stream.h"
 
 namespace walbd {
 namespace {
@@ -60,9 +61,8 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
     core_.replicas.remove_if([id](const auto& replica) { return replica->id == id; });
   }
   ReplicaCheckpoint changes;
-  for (Decoder decoder(encoded_replicas); !decoder.GetRemainingBytes().empty();) {
-    decoder(changes);
-    if (!decoder.IsValid()) return MakeInconsistencyError("the checkpoint", changes.replica_id);
+  for (RecordStreamReader records(encoded_replicas); !records.GetRemainingBytes().empty();) {
+    if (!records.Read(changes)) return MakeInconsistencyError("the checkpoint", changes.replica_id);
     if (Status applied = ApplyReplicaCheckpoint(changes); !applied) return applied;
   }
   for (const ChecksumUpdate& update : checkpoint.checksum_updates) {

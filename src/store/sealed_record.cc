@@ -33,8 +33,8 @@ std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic, uint32_t ve
   return bytes.subspan(sizeof(Envelope), envelope->body_size);
 }
 
-void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size) {
-  EncodeTo(record.data(), uint32_t{0}, kDiskFormatVersion, magic, uint64_t{body_size});
+void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size, uint32_t version) {
+  EncodeTo(record.data(), uint32_t{0}, version, magic, uint64_t{body_size});
   std::fill(record.data() + sizeof(Envelope) + body_size, record.data() + record.size(),
             uint8_t{0});
   EncodeTo(record.data(), ComputeRecordChecksum(record.span(), body_size));
@@ -57,7 +57,7 @@ Task<BufferList> RecordBuilder::Seal(uint64_t magic, WorkPacer& pacer) {
     std::copy_n(pending_bytes_.data(), pending_size_, chunks.back().data());
   }
   pending_size_ = sizeof(Envelope);
-  EncodeTo(chunks[0].data(), uint32_t{0}, kDiskFormatVersion, magic, size - sizeof(Envelope));
+  EncodeTo(chunks[0].data(), uint32_t{0}, kRecordVersion, magic, size - sizeof(Envelope));
   uint32_t checksum = 0;
   for (size_t index = 0; index < chunks.size(); ++index) {
     const ByteSpan bytes =

@@ -9,11 +9,13 @@
 #include "base/buffer.h"
 #include "base/codec.h"
 #include "base/units.h"
+#include "store/record_stream.h"
 #include "store/work_pacer.h"
 
 namespace walbd {
 
-inline constexpr uint32_t kDiskFormatVersion = 1;
+// The version in every envelope but the superblock's, which holds the format version of the store.
+inline constexpr uint32_t kRecordVersion = 1;
 
 struct Envelope {
   uint32_t checksum = 0;
@@ -28,12 +30,13 @@ static_assert(sizeof(Envelope) == 24);
 // Returns the envelope at the start of `bytes` if it has `magic` and fits in `max_size` bytes.
 std::optional<Envelope> PeekEnvelope(ByteSpan bytes, uint64_t magic, uint64_t max_size);
 
-// Returns the body of the record in `bytes` if its version is current and its checksum matches.
+// Returns the body of the record in `bytes` if it has `version` and its checksum matches.
 std::optional<ByteSpan> UnsealRecord(ByteSpan bytes, uint64_t magic,
-                                     uint32_t version = kDiskFormatVersion);
+                                     uint32_t version = kRecordVersion);
 
 // Fills in the envelope and padding of `record`, which holds a body of `body_size` bytes.
-void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size);
+void SealInPlace(const Buffer& record, uint64_t magic, size_t body_size,
+                 uint32_t version = kRecordVersion);
 
 Buffer SealRecord(uint64_t magic, const auto&... values) {
   const Envelope envelope{.body_size = GetEncodedSize(values...)};
@@ -48,11 +51,12 @@ class RecordBuilder {
  public:
   static constexpr size_t kChunkSize = 256 * kKiB;
 
+  // Adds one record to the body, which is a stream of them (store/record_stream.h).
   void Append(const auto&... values) {
     const size_t offset = pending_size_;
-    pending_size_ += GetEncodedSize(values...);
+    pending_size_ += GetStreamRecordSize(values...);
     if (pending_bytes_.size() < pending_size_) pending_bytes_.resize(2 * pending_size_);
-    EncodeTo(pending_bytes_.data() + offset, values...);
+    EncodeStreamRecord(pending_bytes_.data() + offset, values...);
     if (pending_size_ >= kChunkSize) MoveToChunks();
   }
   // Returns the sealed record in buffers of at most kChunkSize, and empties the builder.

@@ -9,6 +9,7 @@
 #include "store/flusher.h"
 #include "store/recovery.h"
 #include "store/store_core.h"
+#include "store/store_header.h"
 #include "store/stored_replica.h"
 
 namespace walbd {
@@ -26,7 +27,7 @@ class DiskStore final : public Store {
     core_.overcommit_ratio = options.overcommit_ratio;
   }
 
-  Task<Status> Boot(std::optional<StoreProgress> published);
+  Task<Status> Boot(StoreOptions options);
   // Returns when `task` has finished or the store has failed.
   Task<Status> RunUntilFailure(Task<Status> task);
 
@@ -44,14 +45,21 @@ class DiskStore final : public Store {
   const DurationHistogram& GetJournalWriteLatency() const override {
     return core_.journal.GetWriteLatency();
   }
+  uint32_t GetFormatVersion() const override { return header_.GetFormatVersion(); }
+  void RaiseFormatVersion(uint32_t version) override { header_.RaiseFormatVersion(version); }
+  Task<> WaitForFormatVersion(uint32_t version) override {
+    return header_.WaitForFormatVersion(version);
+  }
+  ByteSpan GetProperty(StoreProperty key) const override { return header_.GetProperty(key); }
+  void SetProperty(StoreProperty key, ByteSpan value, Callback<> done) override {
+    header_.SetProperty(key, value, std::move(done));
+  }
   bool WasClosedCleanly() const override { return was_closed_cleanly_; }
   std::vector<ReplicaLog*> GetReplicas() override;
   Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,
                                     ByteSpan metadata) override;
   void DeleteReplica(uint64_t replica_id, Callback<> done) override;
-  Task<Status> Close() override {
-    return RunUntilFailure(JournalStoreRecord(RecordKind::kClose, 0));
-  }
+  Task<Status> Close() override { return RunUntilFailure(RecordClose()); }
 
  private:
   void OnDurable() {
@@ -66,8 +74,13 @@ class DiskStore final : public Store {
     flusher_.Start();
   }
   Task<Status> JournalStoreRecord(RecordKind kind, uint64_t value);
+  Task<Status> RecordClose() {
+    co_await header_.WaitUntilDurable();
+    co_return co_await JournalStoreRecord(RecordKind::kClose, 0);
+  }
 
   StoreCore core_;
+  StoreHeader header_{core_.loop, core_.device, core_.superblock};
   Flusher flusher_;
   absl::btree_map<uint64_t, std::unique_ptr<StoredReplica>> logs_;
   uint64_t boot_count_ = 0;
@@ -105,16 +118,16 @@ Task<Status> DiskStore::JournalStoreRecord(RecordKind kind, uint64_t value) {
   co_return Status();
 }
 
-Task<Status> DiskStore::Boot(std::optional<StoreProgress> published) {
+Task<Status> DiskStore::Boot(StoreOptions options) {
   // After a crash of the process alone, what it wrote last may be readable and not durable.
   co_await core_.device.Sync();
+  if (Status loaded = co_await header_.Load(); !loaded) co_return loaded;
   const Result<RecoveryResult> recovered = co_await RecoverStore(core_);
   if (!recovered) co_return std::unexpected(recovered.error());
-  const Buffer superblock = SealRecord(kSuperblockMagic, core_.superblock);
-  co_await core_.device.UpdateCopies(kSuperblockOffsets, superblock);
+  co_await header_.Repair(options.min_format_version);
 
   const JournalState& state = recovered->state;
-  const StoreProgress expected = published.value_or(StoreProgress());
+  const StoreProgress expected = options.published_progress.value_or(StoreProgress());
   const uint64_t position = state.position + state.progress_offset;
   const bool is_old_copy =
       state.boot_count < expected.boot_count || position < expected.durable_position;
@@ -216,7 +229,7 @@ Task<Result<std::unique_ptr<Store>>> Store::Open(EventLoop& loop, std::unique_pt
   co_await Sleep(loop, Duration::zero());  // The device is not destroyed inside its own callback.
   if (!superblock) co_return std::unexpected(superblock.error());
   auto store = std::make_unique<DiskStore>(loop, std::move(device), *superblock, options);
-  Status status = co_await store->RunUntilFailure(store->Boot(options.published_progress));
+  Status status = co_await store->RunUntilFailure(store->Boot(options));
   if (!status) co_return std::unexpected(std::move(status.error()));
   co_return std::unique_ptr<Store>(std::move(store));
 }

@@ -11,8 +11,10 @@
 #include "base/units.h"
 #include "io/device.h"
 #include "io/event_loop.h"
+#include "protocol/format_version.h"
 #include "protocol/status.h"
 #include "store/replica_log.h"
+#include "store/store_property.h"
 
 namespace walbd {
 
@@ -37,11 +39,17 @@ struct StoreOptions {
   uint32_t flusher_count = 32;
   // Replicas may reserve this multiple of the capacity.
   double overcommit_ratio = 1.0;
+  // A store of a lower format version is raised to this one. A format writes the first version.
+  uint32_t min_format_version = kFirstFormatVersion;
 };
 
 // Returns kNotFound for a blank device or an interrupted format, kUnsupported for a newer format,
 // and kCorruption for foreign data or when every superblock copy is damaged.
 Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device);
+
+// Returns what Store::GetProperty would after Store::Open, and changes nothing. It fails as
+// ReadStoreIdentity does, and with kCorruption if both copies of the properties are damaged.
+Task<Result<std::vector<uint8_t>>> ReadStoreProperty(Device& device, StoreProperty key);
 
 // Refuses, unless forced, any device for which ReadStoreIdentity does not return kNotFound.
 Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatOptions options);
@@ -65,6 +73,22 @@ class Store {
   virtual const DurationHistogram& GetJournalWriteLatency() const = 0;
   // False if the previous boot ended without Close.
   virtual bool WasClosedCleanly() const = 0;
+
+  // Nothing of a higher format version may be stored.
+  virtual uint32_t GetFormatVersion() const = 0;
+  // Starts to raise the version, to at most kFormatVersion. Earlier releases then refuse the
+  // device.
+  virtual void RaiseFormatVersion(uint32_t version) = 0;
+  // Resumes when GetFormatVersion is at least `version`.
+  virtual Task<> WaitForFormatVersion(uint32_t version) = 0;
+
+  // Returns the value last set, which may not be durable yet. It is empty if none was set, and
+  // valid until the next SetProperty.
+  virtual ByteSpan GetProperty(StoreProperty key) const = 0;
+  // Needs kExtensibleFormatVersion, and a value of at most GetMaxPropertySize bytes. `done` runs
+  // when it is durable, and must not destroy the store. A crash leaves the old or the new value. It
+  // may follow Close.
+  virtual void SetProperty(StoreProperty key, ByteSpan value, Callback<> done) = 0;
 
   // In ascending order of replica id. A pointer is valid until its replica is deleted.
   virtual std::vector<ReplicaLog*> GetReplicas() = 0;

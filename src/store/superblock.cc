@@ -60,7 +60,7 @@ Result<Superblock> PlanGeometry(uint64_t device_size, uint64_t journal_size) {
 }
 
 Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
-  const Buffer record = SealRecord(kSuperblockMagic, superblock);
+  const Buffer record = SealSuperblock(superblock);
   for (const uint64_t offset : kSuperblockOffsets) {
     Status status = co_await WriteDevice(device, offset, record, Device::Durability::kOnCompletion);
     if (!status) co_return status;
@@ -82,6 +82,12 @@ Task<Status> ZeroJournal(Device& device, RingRegion journal) {
 
 }  // namespace
 
+Buffer SealSuperblock(const Superblock& superblock) {
+  Buffer record = SealRecord(kSuperblockMagic, superblock);
+  SealInPlace(record, kSuperblockMagic, GetEncodedSize(superblock), superblock.format_version);
+  return record;
+}
+
 Task<Result<Superblock>> ReadSuperblock(Device& device) {
   if (device.GetSize() < kHeaderRegionSize) {
     co_return MakeError(ErrorCode::kInvalidArgument, "the device has only {} bytes",
@@ -92,17 +98,15 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
   for (const uint64_t offset : kSuperblockOffsets) {
     const Result<Buffer> block = co_await ReadDevice(device, offset, kBlockSize);
     if (!block) continue;
-    if (const auto envelope = PeekEnvelope(block->span(), kSuperblockMagic, kBlockSize)) {
-      found_version = std::max(found_version.value_or(0), envelope->version);
-      // A later release rewrites the copies in this order, so the next one may be outdated.
-      if (envelope->version > kDiskFormatVersion &&
-          UnsealRecord(block->span(), kSuperblockMagic, envelope->version)) {
-        break;
-      }
-    }
-    const std::optional<ByteSpan> body = UnsealRecord(block->span(), kSuperblockMagic);
-    Superblock superblock;
-    if (!body || !Decode(*body, superblock)) continue;
+    const auto envelope = PeekEnvelope(block->span(), kSuperblockMagic, kBlockSize);
+    if (!envelope) continue;
+    found_version = std::max(found_version.value_or(0), envelope->version);
+    const std::optional<ByteSpan> body =
+        UnsealRecord(block->span(), kSuperblockMagic, envelope->version);
+    // The version is raised in the order of the copies, so the next one may be outdated.
+    if (body && envelope->version > kFormatVersion) break;
+    Superblock superblock{.format_version = envelope->version};
+    if (!body || envelope->version < kFirstFormatVersion || !Decode(*body, superblock)) continue;
     is_format_interrupted = !superblock.is_formatted;
     if (is_format_interrupted) continue;
     if (Status valid = ValidateGeometry(superblock, device.GetSize()); !valid) {
@@ -111,10 +115,10 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
     co_return superblock;
   }
   if (is_format_interrupted) co_return MakeError(ErrorCode::kNotFound, "a format was interrupted");
-  if (found_version && *found_version > kDiskFormatVersion) {
+  if (found_version && *found_version > kFormatVersion) {
     co_return MakeError(ErrorCode::kUnsupported,
                         "the store has the newer disk format version {}; this program supports {}",
-                        *found_version, kDiskFormatVersion);
+                        *found_version, kFormatVersion);
   }
   if (found_version)
     co_return MakeError(ErrorCode::kCorruption, "every superblock copy is damaged");

@@ -37,6 +37,7 @@ struct Superblock {
   uint64_t journal_size = 0;
   uint64_t checkpoint_log_size = 0;
   uint32_t extent_count = 0;
+  uint32_t format_version = kFirstFormatVersion;  // Of the store. It is the envelope's version.
 
   RingRegion GetJournal() const { return {kHeaderRegionSize, journal_size}; }
   RingRegion GetCheckpointLog(size_t mirror) const {
@@ -59,6 +60,7 @@ struct Superblock {
   }
 };
 
+Buffer SealSuperblock(const Superblock& superblock);
 // Fails as ReadStoreIdentity does.
 Task<Result<Superblock>> ReadSuperblock(Device& device);
 

@@ -16,7 +16,8 @@ std::string FormatHostPort(const std::string& host, uint32_t port);
 std::string GetListenHost(const std::string& host);
 std::string QuoteForToml(const std::string& text);
 
-std::string FormatClusterSection(uint64_t cluster_id, const std::vector<std::string>& endpoints);
+std::string FormatClusterSection(uint64_t cluster_id, uint32_t initial_format_version,
+                                 const std::vector<std::string>& endpoints);
 
 // A member is the address for clients. Its peers connect to the next port.
 std::string GetEtcdMemberName(size_t index);

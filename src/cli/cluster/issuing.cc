@@ -210,8 +210,9 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
   if (!issuer) return std::unexpected(issuer.error());
   Status status = issuer->Issue({Role::kAdmin, "admin"}, validity, directory);
   if (status) {
-    status = CreatePrivateFile(directory / kConfigFileName,
-                               FormatClusterSection(cluster_id, ListEtcdEndpoints(*members)));
+    status = CreatePrivateFile(
+        directory / kConfigFileName,
+        FormatClusterSection(cluster_id, kFormatVersion, ListEtcdEndpoints(*members)));
   }
   for (size_t index = 0; status && index < members->size(); ++index) {
     const std::string name = GetEtcdMemberName(index);
@@ -247,8 +248,8 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOpti
     }
   }
 
-  const std::string cluster_section =
-      FormatClusterSection(cluster->cluster_id, cluster->etcd.endpoints);
+  const std::string cluster_section = FormatClusterSection(
+      cluster->cluster_id, cluster->initial_format_version, cluster->etcd.endpoints);
   for (const auto& [subject, sections] : *holders) {
     const fs::path directory = options.directory / subject.name;
     Status status = issuer->Issue(subject, std::chrono::days(options.validity_days), directory);

@@ -18,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kDirectoryVersion = 1;
 constexpr const char* kHost = "127.0.0.1";
 constexpr uint32_t kPortsPerEtcdMember = 2;
 
@@ -44,7 +43,8 @@ std::vector<Address> ListEtcdMembers(const DevLayout& layout) {
 }
 
 std::string MakeClusterSection(const DevLayout& layout) {
-  return FormatClusterSection(layout.cluster_id, ListEtcdEndpoints(ListEtcdMembers(layout))) +
+  return FormatClusterSection(layout.cluster_id, layout.initial_format_version,
+                              ListEtcdEndpoints(ListEtcdMembers(layout))) +
          (layout.encrypt_local ? "encrypt_local = true\n" : "");
 }
 
@@ -139,13 +139,14 @@ std::vector<ProcessSpec> DevProcesses::ListAll() const {
 Result<DevLayout> LoadDevLayout(const fs::path& directory) {
   DevLayout layout{.directory = directory};
   const Status status = TomlReader::ReadFile(layout.GetLayoutPath(), [&](TomlReader& table) {
-    uint32_t version = 1;
+    uint32_t version = kFirstFormatVersion;
     table.ReadInteger("version", version, 1);
-    if (version > kDirectoryVersion) {
+    if (version > kFormatVersion) {
       table.RejectKey("version", fmt::format("the directory has the newer version {}; this "
                                              "program supports {}",
-                                             version, kDirectoryVersion));
+                                             version, kFormatVersion));
     }
+    layout.initial_format_version = version;
     table.RequireKeys({"cluster_id", "base_port"});
     table.ReadString("cluster_id", StoreParsed(ParseClusterId, layout.cluster_id));
     table.ReadInteger("nodes", layout.node_count, 1, kMaxDevNodeCount);
@@ -174,9 +175,9 @@ Status SaveDevLayout(const DevLayout& layout) {
       "cluster_id = \"{}\"\nnodes = {}\nstores_per_node = {}\ngateways = {}\nbase_port = {}\n"
       "journal_size = {}\nstore_size = {}\nvolatile_cache = {}\nnodes_per_rack = {}\n"
       "etcd_members = {}\ncontrollers = {}\nencrypt_local = {}\n",
-      kDirectoryVersion, FormatId(layout.cluster_id), layout.node_count, layout.stores_per_node,
-      layout.gateway_count, layout.base_port, layout.journal_size, layout.store_size,
-      layout.volatile_cache, layout.nodes_per_rack, layout.etcd_member_count,
+      layout.initial_format_version, FormatId(layout.cluster_id), layout.node_count,
+      layout.stores_per_node, layout.gateway_count, layout.base_port, layout.journal_size,
+      layout.store_size, layout.volatile_cache, layout.nodes_per_rack, layout.etcd_member_count,
       layout.controller_count, layout.encrypt_local);
   // Release 0.1 refuses a key that it does not know.
   return WriteTextFile(layout.GetLayoutPath(), text + (layout.nbd_tcp ? "nbd_tcp = true\n" : ""));

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "cli/dev/process.h"
+#include "protocol/format_version.h"
 
 namespace walbd {
 
@@ -21,6 +22,8 @@ inline constexpr uint32_t kMaxDevControllerCount = 5;
 struct DevLayout {
   std::filesystem::path directory;  // Absolute.
   uint64_t cluster_id = 0;
+  // The format version that the cluster was created with. It is the version of dev.toml.
+  uint32_t initial_format_version = kFormatVersion;
   uint32_t node_count = 3;
   uint32_t nodes_per_rack = 0;  // 0 if the nodes have no rack.
   uint32_t stores_per_node = 1;

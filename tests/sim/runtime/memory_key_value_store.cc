@@ -77,10 +77,19 @@ Result<RangePage> MemoryKeyValueServer::ReadRange(const RangeRequest& request) c
   return page;
 }
 
+bool MemoryKeyValueServer::IsTrue(const Comparison& comparison) const {
+  if (comparison.is_prefix) {
+    return std::ranges::none_of(entries_, [&](const auto& entry) {
+      return entry.first.starts_with(comparison.key) && entry.second.revision > comparison.revision;
+    });
+  }
+  const auto entry = entries_.find(comparison.key);
+  return (entry == entries_.end() ? 0 : entry->second.revision) == comparison.revision;
+}
+
 Result<Revision> MemoryKeyValueServer::Commit(const Transaction& transaction) {
   for (const Comparison& comparison : transaction.comparisons) {
-    const auto entry = entries_.find(comparison.key);
-    if ((entry == entries_.end() ? 0 : entry->second.revision) != comparison.revision) {
+    if (!IsTrue(comparison)) {
       return MakeError(ErrorCode::kConflict, "etcd: a compared key has changed");
     }
   }
@@ -133,6 +142,14 @@ Status MemoryKeyValueServer::RevokeLease(LeaseId lease_id) {
   }
   WALBD_CHECK(Commit(deletion).has_value());
   return {};
+}
+
+size_t MemoryKeyValueServer::CountKeylessLeases(Duration time_to_live) const {
+  return std::ranges::count_if(leases_, [&](const auto& lease) {
+    return lease.second.time_to_live == time_to_live &&
+           std::ranges::none_of(key_leases_,
+                                [&](const auto& key) { return key.second == lease.first; });
+  });
 }
 
 void MemoryKeyValueServer::NotifyWatches() {
@@ -216,6 +233,12 @@ Task<Status> MemoryKeyValueStore::RenewLease(LeaseId lease_id) {
 Task<Status> MemoryKeyValueStore::RevokeLease(LeaseId lease_id) {
   return Call<void>(
       [lease_id](MemoryKeyValueServer& server) { return server.RevokeLease(lease_id); });
+}
+
+Task<Result<size_t>> MemoryKeyValueStore::CountKeylessLeases(Duration time_to_live) {
+  return Call<size_t>([time_to_live](MemoryKeyValueServer& server) {
+    return server.CountKeylessLeases(time_to_live);
+  });
 }
 
 Task<Error> MemoryKeyValueStore::Watch(std::string prefix, Revision after_revision,

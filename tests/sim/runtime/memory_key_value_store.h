@@ -51,6 +51,8 @@ class MemoryKeyValueServer {
   LeaseId GrantLease(Duration time_to_live);
   Status RenewLease(LeaseId lease_id);
   Status RevokeLease(LeaseId lease_id);
+  size_t CountKeylessLeases(Duration time_to_live) const;
+  bool IsTrue(const Comparison& comparison) const;
   void NotifyWatches();
 
   EventLoop& loop_;
@@ -96,6 +98,7 @@ class MemoryKeyValueStore : public KeyValueStore {
   Task<Result<LeaseId>> GrantLease(Duration time_to_live) override;
   Task<Status> RenewLease(LeaseId lease_id) override;
   Task<Status> RevokeLease(LeaseId lease_id) override;
+  Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) override;
   Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override;
 
  private:

@@ -69,6 +69,8 @@ class SimulatedNode {
 
 class NodeTest : public testing::Test {
  protected:
+  NodeTest() { EXPECT_TRUE(simulation.RunTask(catalog_.InitializeCluster(kClusterId))); }
+
   sim::Disk& AddDisk() { return disks_.emplace_back(simulation, kDiskSize); }
 
   std::unique_ptr<SimulatedNode> CreateNode(const std::vector<sim::Disk*>& disks,

@@ -56,7 +56,7 @@ TEST_F(FormatTest, NewerVersionIsUnsupported) {
 
 TEST_F(FormatTest, NewerVersionInTheFirstCopyIsUnsupportedOnlyWithAValidChecksum) {
   ASSERT_TRUE(Format());
-  disk.WriteBytes(4, Encode(kDiskFormatVersion + 1));
+  disk.WriteBytes(4, Encode(kFormatVersion + 1));
   EXPECT_TRUE(ReadIdentity());
   const size_t record_size = sizeof(Envelope) + GetEncodedSize(Superblock());
   disk.WriteBytes(0, Encode(ComputeCrc32c(disk.ReadBytes(4, record_size - 4))));

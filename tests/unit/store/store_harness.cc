@@ -81,6 +81,7 @@ StoreHarness::StoreHarness(const HarnessOptions& options)
   WALBD_CHECK(simulation.RunTask(FormatStore(*process, *device, format_options)));
   superblock = simulation.RunTask(ReadSuperblock(*device)).value();
   device.reset();
+  store_options.min_format_version = options.format_version;
   Restart();
 }
 

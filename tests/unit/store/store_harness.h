@@ -36,6 +36,7 @@ struct HarnessOptions {
   uint64_t device_size = 256 * kMiB;
   uint64_t journal_size = kMinJournalSize;
   StoreOptions store;
+  uint32_t format_version = kFormatVersion;
 };
 
 // A formatted, open store on a simulated disk. Its methods run the simulation until their operation

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/task.h"
+#include "io/event_loop.h"
+#include "metadata/format_status.h"
+#include "metadata/key_value_store.h"
+
+namespace walbd {
+
+// Raises the cluster's format version once every process supports the next one, and at once if etcd
+// has lost an earlier switch. Every controller runs one, because the leader may be of an earlier
+// release. `store` outlives it.
+class FormatUpgrader {
+ public:
+  explicit FormatUpgrader(KeyValueStore& store) : loop_(store.GetLoop()), store_(store) {
+    tasks_.Spawn(Run());
+  }
+
+ private:
+  // The first of consecutive readings in which nothing held the switch back.
+  struct Readiness {
+    TimePoint time;
+    Revision revision = 0;
+  };
+
+  Task<> Run();
+  Task<Status> TryUpgrade();
+  Task<Status> RecordVersion1Leader(const FormatStatus& status);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  std::optional<Readiness> readiness_;
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd

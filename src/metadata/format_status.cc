@@ -1,0 +1,162 @@
+#include "metadata/format_status.h"
+
+#include <algorithm>
+#include <array>
+
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+// Occupies keys::kVersion1Leader for good. It is not a valid name.
+constexpr std::string_view kLeaderRedirect = "(format version 2)";
+// A standby controller of release 0.1 renews a lease of this length that has no key.
+constexpr Duration kVersion1ElectionTimeToLive = 5s;
+
+struct ProcessKeys {
+  Role role;
+  const char* record_prefix;
+  const char* live_prefix;
+};
+
+constexpr std::array kProcessKeys = {
+    ProcessKeys{Role::kController, keys::kControllerPrefix, keys::kLiveControllerPrefix},
+    ProcessKeys{Role::kNode, keys::kNodePrefix, keys::kLiveNodePrefix},
+    ProcessKeys{Role::kGateway, keys::kGatewayPrefix, keys::kLiveGatewayPrefix}};
+
+Task<Status> ReadProcesses(KeyValueStore& store, ProcessKeys kind,
+                           std::vector<ProcessStatus>& processes) {
+  const Result<RangePage> records = co_await store.ReadPrefix(kind.record_prefix);
+  if (!records) co_return std::unexpected(records.error());
+  const Result<RangePage> live_keys = co_await store.ReadPrefix(kind.live_prefix);
+  if (!live_keys) co_return std::unexpected(live_keys.error());
+  for (const KeyValue& entry : records->entries) {
+    ProcessRecord record = DecodeRecord<ProcessRecord>(entry).value_or(ProcessRecord());
+    record.name = entry.key.substr(std::string_view(kind.record_prefix).size());
+    if (!ValidateName("process", record.name)) continue;
+    const bool is_live = std::ranges::binary_search(
+        live_keys->entries, kind.live_prefix + record.name, {}, &KeyValue::key);
+    processes.push_back({kind.role, std::move(record), is_live});
+  }
+  co_return Status();
+}
+
+// Controllers of release 0.1 do not register. A later one registers before it competes.
+Task<Status> AddVersion1Controllers(KeyValueStore& store, FormatStatus& status) {
+  const Result<KeyValue> leader = co_await ReadLeaderEntry(store);
+  if (!leader) co_return std::unexpected(leader.error());
+  const Result<size_t> count = co_await store.CountKeylessLeases(kVersion1ElectionTimeToLive);
+  if (!count) co_return std::unexpected(count.error());
+  status.unnamed_controller_count = *count;
+  if (leader->revision == 0) co_return Status();
+  std::vector<ProcessStatus>& processes = status.processes;
+  auto process = std::ranges::lower_bound(
+      processes, leader->value, {}, [](const ProcessStatus& entry) { return entry.record.name; });
+  if (process == processes.end() || process->record.name != leader->value) {
+    process = processes.emplace(process);
+  }
+  if (!process->is_live) *process = {Role::kController, {.name = leader->value}, true};
+  co_return Status();
+}
+
+}  // namespace
+
+bool FormatStatus::HasLostSwitch() const {
+  return std::ranges::any_of(processes, [this](const ProcessStatus& process) {
+    return process.role == Role::kNode && process.record.record_version > cluster.format_version;
+  });
+}
+
+std::vector<std::string> FormatStatus::ListBlockers() const {
+  std::vector<std::string> blockers;
+  for (const auto& [role, record, is_live] : processes) {
+    if (!is_live) {
+      blockers.push_back(
+          fmt::format("{0} {1} is down (start it with this release, or run `walbd {0} remove {1}`)",
+                      GetRoleName(role), record.name));
+    } else if (record.max_format_version < kFormatVersion) {
+      blockers.push_back(fmt::format("{} {} runs release {} (restart it with this release)",
+                                     GetRoleName(role), record.name, record.release));
+    }
+  }
+  if (unnamed_controller_count > 0) {
+    blockers.push_back(
+        fmt::format("{} standby controller(s) run release {} (restart them with this release)",
+                    unnamed_controller_count, ProcessRecord().release));
+  }
+  // A controller makes the switch. Without a node, etcd may have just lost its records.
+  for (const Role role : {Role::kController, Role::kNode}) {
+    if (std::ranges::count(processes, role, &ProcessStatus::role) > 0) continue;
+    blockers.push_back(fmt::format("no {} is registered (start one)", GetRoleName(role)));
+  }
+  return blockers;
+}
+
+Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store) {
+  const RangeRequest request{.begin_key = keys::kCluster,
+                             .end_key = std::string(keys::kCluster) + '\0'};
+  const Result<RangePage> page = co_await store.ReadRange(request);
+  if (!page) co_return std::unexpected(page.error());
+  const Result<ClusterRecord> cluster =
+      DecodeClusterEntry(page->entries.empty() ? KeyValue() : page->entries.front());
+  if (!cluster) co_return std::unexpected(cluster.error());
+  FormatStatus status{.cluster = *cluster, .revision = page->revision};
+  for (const ProcessKeys& kind : kProcessKeys) {
+    Status read = co_await ReadProcesses(store, kind, status.processes);
+    if (read && kind.role == Role::kController && cluster->format_version == kFirstFormatVersion) {
+      read = co_await AddVersion1Controllers(store, status);
+    }
+    if (!read) co_return std::unexpected(read.error());
+  }
+  co_return status;
+}
+
+Task<Status> RaiseClusterFormatVersion(KeyValueStore& store, FormatStatus status) {
+  Transaction transaction;
+  transaction.comparisons.push_back({keys::kCluster, status.cluster.revision});
+  if (!status.HasLostSwitch()) {
+    for (const ProcessKeys& kind : kProcessKeys) {
+      transaction.comparisons.push_back({kind.record_prefix, status.revision, /*is_prefix=*/true});
+    }
+  }
+  status.cluster.format_version = kFormatVersion;
+  AddClusterMutations(status.cluster, transaction);
+  const Result<Revision> revision = co_await store.Commit(std::move(transaction));
+  if (!revision) co_return std::unexpected(revision.error());
+  co_return Status();
+}
+
+Task<Status> RemoveProcessRecord(KeyValueStore& store, Role role, std::string name) {
+  const std::string_view role_name = GetRoleName(role);
+  if (Status valid = ValidateName(role_name, name); !valid) co_return valid;
+  const ProcessKeys& kind = *std::ranges::find(kProcessKeys, role, &ProcessKeys::role);
+  const std::string key = kind.record_prefix + name;
+  const Result<KeyValue> entry = co_await store.Get(key);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) {
+    co_return MakeError(ErrorCode::kNotFound, "{} {} is not registered", role_name, name);
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({kind.live_prefix + name, 0});
+  transaction.mutations.push_back({key, std::nullopt});
+  const Result<Revision> revision = co_await store.Commit(std::move(transaction));
+  if (revision) co_return Status();
+  if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());
+  co_return MakeError(ErrorCode::kConflict,
+                      "{} {} is running, or its lease has not expired yet; stop it first",
+                      role_name, name);
+}
+
+Task<Result<KeyValue>> ReadLeaderEntry(KeyValueStore& store) {
+  Result<KeyValue> entry = co_await store.Get(keys::kVersion1Leader);
+  if (!entry || entry->value != kLeaderRedirect) co_return entry;
+  co_return co_await store.Get(keys::kLeader);
+}
+
+void AddClusterMutations(const ClusterRecord& cluster, Transaction& transaction) {
+  transaction.mutations.push_back({keys::kCluster, EncodeRecord(cluster)});
+  if (cluster.format_version == kFirstFormatVersion) return;
+  transaction.mutations.push_back({keys::kVersion1Leader, std::string(kLeaderRedirect)});
+}
+
+}  // namespace walbd

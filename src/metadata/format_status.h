@@ -1,0 +1,56 @@
+#pragma once
+
+// The releases that a cluster's processes run, and the switch to the next format version
+// (docs/upgrading.md).
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "io/role.h"
+#include "metadata/key_value_store.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+struct ProcessStatus {
+  Role role = Role::kNode;
+  ProcessRecord record;
+  bool is_live = false;
+};
+
+struct FormatStatus {
+  ClusterRecord cluster;
+  Revision revision = 0;                 // Of etcd, before anything else was read.
+  std::vector<ProcessStatus> processes;  // Controllers, nodes and gateways, each by name.
+  // Standby controllers of release 0.1, which publish no name. Counted only before the switch.
+  size_t unnamed_controller_count = 0;
+
+  bool IsUpgradePending() const { return cluster.format_version < kFormatVersion; }
+  // Whether a node has a store of a higher version than the cluster's. The switch has then
+  // happened, and etcd has lost it.
+  bool HasLostSwitch() const;
+  // Describes each process that keeps the cluster from kFormatVersion, with the remedy.
+  std::vector<std::string> ListBlockers() const;
+};
+
+// A process whose record is malformed counts as release 0.1.
+Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store);
+
+// Raises the cluster to kFormatVersion. Fails with kConflict if the cluster record has changed or,
+// unless `status.HasLostSwitch()`, if a process has registered after `status.revision`.
+Task<Status> RaiseClusterFormatVersion(KeyValueStore& store, FormatStatus status);
+
+// Deletes the record of a gateway or a controller. Fails with kConflict while it holds a lease.
+Task<Status> RemoveProcessRecord(KeyValueStore& store, Role role, std::string name);
+
+// Returns the key on which controllers compete, with the leader's name if there is one.
+Task<Result<KeyValue>> ReadLeaderEntry(KeyValueStore& store);
+
+// Adds the mutations that write `cluster`, and from version 2 on keep controllers of release 0.1
+// from leading: they check the cluster record only when they start.
+void AddClusterMutations(const ClusterRecord& cluster, Transaction& transaction);
+
+}  // namespace walbd

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace walbd {
+
+// A small durable value of a whole store. The number of each is part of the disk format.
+enum class StoreProperty : uint8_t { kHolder, kRevocations, kLast = kRevocations };
+
+// The properties share one record of 252 KiB.
+constexpr size_t GetMaxPropertySize(StoreProperty key) {
+  return key == StoreProperty::kRevocations ? 240 * kKiB : 4 * kKiB;
+}
+
+}  // namespace walbd
