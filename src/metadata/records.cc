@@ -205,6 +205,7 @@ Json FormatFields(const VolumeRecord& record) {
     json["signature"] = Json::array(
         {FormatId(layout.signature.first_half), FormatId(layout.signature.second_half)});
   }
+  if (layout.inherited_generation != 0) json["inherited_generation"] = layout.inherited_generation;
   if (record.move) {
     json["move"] =
         Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
@@ -225,6 +226,9 @@ void ParseFields(JsonView json, VolumeRecord& record) {
     parsed.store.store_id = ParseId(member.at(1));
     parsed.store.address = ParseString(member.at(2));
     parsed.role = ParseEnum<MemberRole>(member.at(3), kRoleNames);
+  }
+  if (const auto inherited = FindField(json, "inherited_generation")) {
+    layout.inherited_generation = ParseUnsigned(*inherited);
   }
   if (const auto move = FindField(json, "move")) {
     record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};
