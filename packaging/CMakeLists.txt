@@ -20,6 +20,10 @@ install(CODE "set(bin_directory [[${CMAKE_INSTALL_BINDIR}]])
               set(source_directory [[${CMAKE_CURRENT_SOURCE_DIR}/systemd]])")
 install(SCRIPT systemd/install_units.cmake)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME walbd.conf)
+install(FILES systemd/machine-scope.conf DESTINATION lib/systemd/system/machine-.scope.d
+        RENAME walbd.conf)
+# AppArmor reads only /etc, so the package or the administrator copies it there.
+install(FILES apparmor/walbd DESTINATION ${CMAKE_INSTALL_DATADIR}/walbd/apparmor)
 
 install(FILES monitoring/alerts.yml monitoring/dashboard.json
         DESTINATION ${CMAKE_INSTALL_DATADIR}/walbd)

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB, NODES
+from harness.hypervisor import LIBVIRT_ROOT
 from harness.processes import run_command, start_child, stop_child
 
 REPOSITORY = Path(__file__).parents[2]
@@ -87,3 +88,33 @@ def test_units_are_valid_and_confined(executable, directory):
         result = run_command("systemd-analyze", "verify", "--man=no", unit)
         assert result.stdout + result.stderr == ""
         run_command("systemd-analyze", "security", "--offline=yes", "--threshold=25", unit)
+
+
+def test_package_adds_the_sockets_to_the_apparmor_profile_of_libvirt(executable, directory):
+    root = directory / "root"
+    shutil.copytree(LIBVIRT_ROOT / "etc/apparmor.d", root / "etc/apparmor.d")
+    local_rules = root / "etc/apparmor.d/local/abstractions/libvirt-qemu"
+    local_rules.parent.mkdir()
+    local_rules.write_text("/srv/other r,")
+    package = build_package(executable, directory)
+    run_command("dpkg", "--extract", package, root)
+    run_command("dpkg", "--control", package, directory / "control")
+
+    def run_script(name, action):
+        """Leaves out debhelper's parts, which would act on this machine."""
+        script = (directory / "control" / name).read_text().split("# Automatically added")[0]
+        run_command("env", f"DPKG_ROOT={root}", "sh", "-c", script, name, action)
+
+    def get_compiled_rules():
+        return run_command(
+            LIBVIRT_ROOT / "sbin/apparmor_parser", "--skip-kernel-load", "--skip-cache", "--debug",
+            "--config-file=/dev/null", "--base", root / "etc/apparmor.d",
+            root / "etc/apparmor.d/libvirt/TEMPLATE.qemu").stdout
+
+    for _ in range(2):
+        run_script("postinst", "configure")
+    assert local_rules.read_text().count("walbd") == 1
+    for path in ("/run/walbd/nbd.sock", "/var/lib/walbd-vhost-user/*.sock", "/srv/other"):
+        assert f"({path})" in get_compiled_rules()
+    run_script("postrm", "purge")
+    assert "walbd" not in get_compiled_rules() and "(/srv/other)" in get_compiled_rules()

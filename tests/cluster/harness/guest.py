@@ -134,7 +134,7 @@ class Guest:
     """One QEMU process. Closing it is a power cut for the guest."""
 
     def __init__(self, directory: Path, initramfs: Path | None,
-                 arguments: Iterable[object]) -> None:
+                 arguments: Iterable[object], command_prefix: Iterable[object] = ()) -> None:
         """Returns once QEMU has started. The guest boots, unless `arguments` has -incoming.
 
         Without `initramfs`, it boots from its disk.
@@ -147,8 +147,8 @@ class Guest:
             listeners = [stack.enter_context(socket.create_server(
                 str(self._directory / name), family=socket.AF_UNIX)) for name in ("shell", "qmp")]
             self._process = start_child([
-                "qemu-system-x86_64", "-accel", "tcg", "-smp", 2, "-nodefaults", "-no-reboot",
-                "-display", "none", *boot_arguments,
+                *command_prefix, "qemu-system-x86_64", "-accel", "tcg", "-smp", 2, "-nodefaults",
+                "-no-reboot", "-display", "none", *boot_arguments,
                 "-serial", f"file:{self._directory}/console",
                 "-serial", f"unix:{self._directory}/shell",
                 "-qmp", f"unix:{self._directory}/qmp", *arguments])
