@@ -38,7 +38,8 @@ def prefix(request, executable, directory):
 def test_changelogs_start_with_the_version_of_the_executable(executable):
     version = run_command(executable, "--version").stdout.split()[1]
     assert (REPOSITORY / "debian/changelog").read_text().startswith(f"walbd ({version}) ")
-    assert re.search(r"^## (.*)", (REPOSITORY / "CHANGELOG.md").read_text(), re.M)[1] == version
+    assert re.search(r"^## (?!Unreleased$)(.*)", (REPOSITORY / "CHANGELOG.md").read_text(),
+                     re.M)[1] == version
 
 
 @pytest.mark.root
