@@ -2,6 +2,7 @@
 
 #include "cli/cluster_command.h"
 #include "cli/volume/commands.h"
+#include "cli/volume/image_conversion.h"
 #include "cli/volume/image_transfer.h"
 #include "cli/volume/interruption.h"
 #include "cli/volume/settings_options.h"
@@ -13,11 +14,14 @@
 namespace walbd {
 namespace {
 
+constexpr const char* kRawFormat = "raw";
+
 struct ImageArguments {
   std::string name;
   std::string path;
   std::optional<uint64_t> size_bytes;
   SettingsOptions settings;
+  ConversionOptions conversion;
   bool may_overwrite = false;
   bool is_raw = false;
   bool prints_json = false;
@@ -46,7 +50,7 @@ Status DeleteIncompleteImport(ClusterClient& client, const std::string& name,
 }
 
 // Returns the bytes of data. On success, `layout` becomes that of the complete volume.
-Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, VolumeLayout& layout) {
+Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image, VolumeLayout& layout) {
   Result<uint64_t> data_bytes = CopyImageToVolume(client, image, layout);
   if (!data_bytes) return data_bytes;
   const auto mark_complete = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
@@ -60,17 +64,29 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageReader& image, VolumeLay
   return data_bytes;
 }
 
+Result<std::unique_ptr<ImageSource>> OpenImage(const ImageArguments& arguments) {
+  const bool converts =
+      !arguments.conversion.qemu_driver.empty() && arguments.conversion.qemu_driver != kRawFormat;
+  if (converts && IsPipe(arguments.path)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--format cannot convert '{}', because qemu-img cannot read a pipe: save it "
+                     "to a file first",
+                     arguments.path);
+  }
+  Result<std::unique_ptr<ImageReader>> file =
+      ImageReader::Open(arguments.path, arguments.size_bytes);
+  if (!file) return file;
+  if (converts) return ConvertImage(**file, arguments.conversion);
+  if (arguments.is_raw || arguments.conversion.qemu_driver == kRawFormat) return file;
+  if (Status is_raw = (*file)->RequireRawFormat(); !is_raw) return std::unexpected(is_raw.error());
+  return file;
+}
+
 Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
   const TimePoint start_time = ReadClock();
-  Result<ImageReader> image = ImageReader::Open(arguments.path, arguments.size_bytes);
+  const Result<std::unique_ptr<ImageSource>> image = OpenImage(arguments);
   if (!image) return std::unexpected(image.error());
-  if (const auto format = image->DetectFormat(); format && !arguments.is_raw) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "'{}' starts like a {} file, not a raw image: decompress it, convert it with "
-                     "`qemu-img convert -O raw`, or pass --raw to import its bytes unchanged",
-                     arguments.path, *format);
-  }
-  VolumeSpec spec{arguments.name, RoundUp(image->GetSize(), kBlockSize), {.is_importing = true}};
+  VolumeSpec spec{arguments.name, RoundUp((*image)->GetSize(), kBlockSize), {.is_importing = true}};
   Status status = arguments.settings.ApplyTo(spec.settings);
   if (status) status = DeleteIncompleteImport(client, spec.name, std::nullopt);
   if (!status) return status;
@@ -78,7 +94,7 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
   CatchInterruptions();
   Result<VolumeLayout> layout = client.Run(CreateVolume, spec);
   if (!layout) return std::unexpected(layout.error());
-  const Result<uint64_t> data_bytes = FillVolume(client, *image, *layout);
+  const Result<uint64_t> data_bytes = FillVolume(client, **image, *layout);
   if (data_bytes) {
     PrintValue(*layout, arguments.prints_json, [&](const VolumeLayout& imported) {
       return fmt::format("Imported {}\n", FormatSummary(imported, *data_bytes, start_time));
@@ -123,11 +139,30 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   return {};
 }
 
+void AddFormatOptions(CLI::App& command, ImageArguments& arguments) {
+  std::vector<std::string> formats = ListQemuDrivers();
+  formats.emplace_back(kRawFormat);
+  CLI::Option* format =
+      command
+          .add_option("--format", arguments.conversion.qemu_driver,
+                      "Convert the image from this format with qemu-img (vpc is VHD)")
+          ->check(CLI::IsMember(formats))
+          ->transform([](const std::string& name) { return name == "vhd" ? "vpc" : name; });
+  command
+      .add_flag("--follow-references", arguments.conversion.follows_references,
+                "Also read the backing, data and extent files that a trusted image names")
+      ->needs(format);
+  command
+      .add_flag("--raw", arguments.is_raw,
+                "Import a file that looks like a qcow2 or compressed one unchanged")
+      ->excludes(format);
+}
+
 }  // namespace
 
 void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
   auto arguments = std::make_shared<ImageArguments>();
-  CLI::App& import_command = *volume.add_subcommand("import", "Create a volume from a raw image");
+  CLI::App& import_command = *volume.add_subcommand("import", "Create a volume from a disk image");
   CLI::App& export_command =
       *volume.add_subcommand("export", "Copy a volume that is not attached to a raw image");
   SetClusterAction(command_line, import_command, arguments, RunImport);
@@ -139,9 +174,8 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
     AddJsonFlag(*command, arguments->prints_json);
   }
   AddSizeOption(import_command, "--size", arguments->size_bytes,
-                "The image's exact size. Required for a pipe");
-  import_command.add_flag("--raw", arguments->is_raw,
-                          "Import a file that starts like a qcow2 or compressed one unchanged");
+                "The file's exact size. Required for a pipe");
+  AddFormatOptions(import_command, *arguments);
   arguments->settings.AddTo(import_command);
   SetUsageCheck(import_command, [arguments] { return arguments->settings.ValidateForNewVolume(); });
   SetUsageCheck(export_command, [arguments]() -> Status {

@@ -9,10 +9,10 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
-#include <cstring>
 #include <utility>
 
 #include "base/units.h"
+#include "base/zero_check.h"
 #include "cli/files.h"
 #include "cli/volume/interruption.h"
 
@@ -21,21 +21,6 @@ namespace {
 
 constexpr int kInterruptionCheckIntervalMs = 100;
 constexpr uint64_t kChunkSize = 1 * kMiB;
-
-constexpr auto kSignaturesByFormat = std::to_array<std::pair<std::string_view, std::string_view>>({
-    {"qcow2", "QFI\xfb"},
-    {"VMDK", "KDMV"},
-    {"VHD", "conectix"},
-    {"VHDX", "vhdxfile"},
-    {"gzip", "\x1f\x8b\x08"},
-    {"xz", "\3757zXZ"},
-    {"zstd", "\x28\xb5\x2f\xfd"},
-});
-
-bool IsZeroBlock(const uint8_t* block) {
-  static constexpr std::array<uint8_t, kBlockSize> kZeros{};
-  return std::memcmp(block, kZeros.data(), kBlockSize) == 0;
-}
 
 FileDescriptor DuplicateDescriptor(int descriptor) {
   return FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
@@ -62,33 +47,59 @@ bool IsStandardOutput(const std::string& path) {
           image.st_dev == output.st_dev && image.st_ino == output.st_ino);
 }
 
+bool IsPipe(const std::string& path) {
+  struct stat attributes{};
+  const int result = path == kStandardStreamPath ? fstat(STDIN_FILENO, &attributes)
+                                                 : stat(path.c_str(), &attributes);
+  const mode_t mode = attributes.st_mode;
+  return result == 0 && !S_ISREG(mode) && !S_ISBLK(mode) && !S_ISDIR(mode);
+}
+
 std::vector<ImageExtent> RemoveZeroBlocks(const ImageExtent& extent) {
-  WALBD_CHECK(extent.data.size() % kBlockSize == 0);
   std::vector<ImageExtent> runs;
-  for (size_t position = 0; position < extent.data.size(); position += kBlockSize) {
-    if (IsZeroBlock(extent.data.data() + position)) continue;
-    Buffer block = extent.data.Slice(position, kBlockSize);
+  for (size_t position = 0, size = 0; position < extent.data.size(); position += size) {
+    const uint64_t offset = extent.offset + position;
+    size = std::min(kBlockSize - offset % kBlockSize, extent.data.size() - position);
+    if (IsAllZero(extent.data.span().subspan(position, size))) continue;
+    Buffer block = extent.data.Slice(position, size);
     if (runs.empty() || !runs.back().data.TryExtend(block)) {
-      runs.push_back({extent.offset + position, std::move(block)});
+      runs.push_back({offset, std::move(block)});
     }
   }
   return runs;
 }
 
-Result<ImageReader> ImageReader::Open(const std::string& path,
-                                      std::optional<uint64_t> expected_size) {
-  ImageReader reader;
-  reader.path_ = path;
-  reader.descriptor_ = path == kStandardStreamPath
-                           ? DuplicateDescriptor(STDIN_FILENO)
-                           : FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+Result<size_t> ReadFully(const FileDescriptor& descriptor, const std::string& name,
+                         std::span<uint8_t> output) {
+  size_t total_size = 0;
+  while (total_size < output.size()) {
+    if (Status running = CheckInterruption(); !running) return std::unexpected(running.error());
+    // A signal that arrives between the check and a blocking read would not interrupt the read.
+    pollfd request{.fd = descriptor.Get(), .events = POLLIN};
+    if (poll(&request, 1, kInterruptionCheckIntervalMs) <= 0) continue;
+    const ssize_t size = read(descriptor.Get(), &output[total_size], output.size() - total_size);
+    if (size == 0) break;
+    if (size < 0 && errno != EINTR) return MakeFileError("read", name);
+    total_size += std::max<ssize_t>(size, 0);
+  }
+  return total_size;
+}
+
+Result<std::unique_ptr<ImageReader>> ImageReader::Open(const std::string& path,
+                                                       std::optional<uint64_t> expected_size) {
+  std::unique_ptr<ImageReader> reader(new ImageReader());
+  reader->path_ = path;
+  reader->descriptor_ = path == kStandardStreamPath
+                            ? DuplicateDescriptor(STDIN_FILENO)
+                            : FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat attributes{};
-  if (!reader.descriptor_.IsValid() || fstat(reader.descriptor_.Get(), &attributes) != 0) {
+  if (!reader->descriptor_.IsValid() || fstat(reader->descriptor_.Get(), &attributes) != 0) {
     return MakeFileError("open", path);
   }
-  reader.is_regular_file_ = S_ISREG(attributes.st_mode);
-  if (reader.is_regular_file_ || S_ISBLK(attributes.st_mode)) {
-    const Result<uint64_t> size = MeasureSize(reader.descriptor_, path);
+  reader->is_regular_file_ = S_ISREG(attributes.st_mode);
+  reader->is_pipe_ = !reader->is_regular_file_ && !S_ISBLK(attributes.st_mode);
+  if (!reader->is_pipe_) {
+    const Result<uint64_t> size = MeasureSize(reader->descriptor_, path);
     if (!size) return std::unexpected(size.error());
     if (expected_size.value_or(*size) != *size) {
       return MakeError(ErrorCode::kInvalidArgument, "image '{}' has {} bytes, but --size is {}",
@@ -102,64 +113,75 @@ Result<ImageReader> ImageReader::Open(const std::string& path,
                      "'{}' is not a file or a block device: pass its exact size with --size", path);
   }
   if (expected_size == 0) return MakeError(ErrorCode::kInvalidArgument, "'{}' is empty", path);
-  reader.size_bytes_ = expected_size.value_or(0);
+  reader->ends_.size_bytes = expected_size.value_or(0);
+  if (Status status = reader->ReadEnds(); !status) return std::unexpected(status.error());
   return reader;
 }
 
-std::optional<std::string_view> ImageReader::DetectFormat() const {
-  std::array<char, 8> header{};
-  // ReadNext reports a failed read.
-  if (pread(descriptor_.Get(), header.data(), header.size(), 0) < 0) return std::nullopt;
-  for (const auto& [format, signature] : kSignaturesByFormat) {
-    if (std::string_view(header.data(), header.size()).starts_with(signature)) return format;
+Status ImageReader::ReadEnds() {
+  std::array<uint8_t, kImageHeaderSize> bytes{};
+  const Result<size_t> header_size =
+      ReadFully(descriptor_, path_, std::span(bytes).first(std::min(bytes.size(), GetSize())));
+  if (!header_size) return std::unexpected(header_size.error());
+  ends_.header.assign(bytes.begin(), bytes.begin() + *header_size);
+  if (is_pipe_) return {};
+  ends_.footer.resize(std::min(kImageFooterSize, GetSize()));
+  const auto footer_offset = static_cast<off_t>(GetSize() - ends_.footer.size());
+  if (pread(descriptor_.Get(), ends_.footer.data(), ends_.footer.size(), footer_offset) < 0 ||
+      lseek(descriptor_.Get(), 0, SEEK_SET) < 0) {
+    return MakeFileError("read", path_);
   }
-  return std::nullopt;
+  return {};
+}
+
+Status ImageReader::RequireRawFormat() {
+  requires_raw_format_ = true;
+  return CheckImageIsRaw(path_, ends_);
 }
 
 Result<ImageExtent> ImageReader::ReadNext() {
   if (Status skipped = SkipHole(); !skipped) return std::unexpected(skipped.error());
-  const uint64_t size = std::min(kChunkSize, size_bytes_ - offset_);
-  if (size == 0) {
-    std::array<uint8_t, 1> excess{};
-    const Result<size_t> excess_size = ReadFully(excess);
-    if (!excess_size) return std::unexpected(excess_size.error());
-    if (*excess_size == 0) return ImageExtent{.offset = offset_};
-    return MakeError(ErrorCode::kInvalidArgument, "image '{}' has more than {} bytes", path_,
-                     size_bytes_);
-  }
+  const uint64_t size = std::min(kChunkSize, GetSize() - offset_);
+  if (size == 0) return CheckEnd();
   const Buffer data = Buffer::Allocate(RoundUp(size, kBlockSize));
-  const Result<size_t> read_size = ReadFully(data.span().first(size));
+  const std::span<uint8_t> bytes = data.span().first(size);
+  const size_t header_size = is_pipe_ && offset_ == 0 ? ends_.header.size() : 0;
+  std::copy_n(ends_.header.begin(), header_size, bytes.begin());
+  const Result<size_t> read_size = ReadFully(descriptor_, path_, bytes.subspan(header_size));
   if (!read_size) return std::unexpected(read_size.error());
-  if (*read_size < size) {
+  if (header_size + *read_size < size) {
     return MakeError(ErrorCode::kInvalidArgument, "image '{}' ended after {} of {} bytes", path_,
-                     offset_ + *read_size, size_bytes_);
+                     offset_ + header_size + *read_size, GetSize());
+  }
+  if (is_pipe_) {
+    const std::span<uint8_t> last_bytes = bytes.last(std::min(kImageFooterSize, size));
+    ends_.footer.append(last_bytes.begin(), last_bytes.end());
+    ends_.footer.erase(0, ends_.footer.size() - std::min(kImageFooterSize, ends_.footer.size()));
   }
   std::ranges::fill(data.span().subspan(size), 0);
   return ImageExtent{std::exchange(offset_, offset_ + size), data};
 }
 
-Result<size_t> ImageReader::ReadFully(std::span<uint8_t> output) {
-  size_t total_size = 0;
-  while (total_size < output.size()) {
-    if (Status running = CheckInterruption(); !running) return std::unexpected(running.error());
-    // A signal that arrives between the check and a blocking read would not interrupt the read.
-    pollfd request{.fd = descriptor_.Get(), .events = POLLIN};
-    if (poll(&request, 1, kInterruptionCheckIntervalMs) <= 0) continue;
-    const ssize_t size = read(descriptor_.Get(), &output[total_size], output.size() - total_size);
-    if (size == 0) break;
-    if (size < 0 && errno != EINTR) return MakeFileError("read", path_);
-    total_size += std::max<ssize_t>(size, 0);
+Result<ImageExtent> ImageReader::CheckEnd() {
+  std::array<uint8_t, 1> excess{};
+  const Result<size_t> excess_size = ReadFully(descriptor_, path_, excess);
+  if (!excess_size) return std::unexpected(excess_size.error());
+  if (*excess_size != 0) {
+    return MakeError(ErrorCode::kInvalidArgument, "image '{}' has more than {} bytes", path_,
+                     GetSize());
   }
-  return total_size;
+  const Status is_raw = requires_raw_format_ ? CheckImageIsRaw(path_, ends_) : Status();
+  if (!is_raw) return std::unexpected(is_raw.error());
+  return ImageExtent{.offset = offset_};
 }
 
 Status ImageReader::SkipHole() {
-  if (!is_regular_file_ || offset_ == size_bytes_) return {};
+  if (!is_regular_file_ || offset_ == GetSize()) return {};
   off_t data_offset = lseek(descriptor_.Get(), static_cast<off_t>(offset_), SEEK_DATA);
   // ENXIO also means that the file has shrunk, which reading its last block then reveals.
-  if (data_offset < 0 && errno == ENXIO) data_offset = static_cast<off_t>(size_bytes_);
+  if (data_offset < 0 && errno == ENXIO) data_offset = static_cast<off_t>(GetSize());
   if (data_offset < 0) return MakeFileError("seek in", path_);
-  offset_ = std::min<uint64_t>(data_offset, size_bytes_ - 1) / kBlockSize * kBlockSize;
+  offset_ = std::min<uint64_t>(data_offset, GetSize() - 1) / kBlockSize * kBlockSize;
   if (lseek(descriptor_.Get(), static_cast<off_t>(offset_), SEEK_SET) >= 0) return {};
   return MakeFileError("seek in", path_);
 }

@@ -7,11 +7,11 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "cli/volume/image_format.h"
 #include "io/file_descriptor.h"
 
 namespace walbd {
@@ -21,38 +21,64 @@ inline constexpr const char* kStandardStreamPath = "-";
 // Whether an image that is written to `path` goes to stdout, under whichever name.
 bool IsStandardOutput(const std::string& path);
 
+// Whether an image that is read from `path` can be read only once.
+bool IsPipe(const std::string& path);
+
 struct ImageExtent {
   uint64_t offset = 0;
   Buffer data;
 };
 
-// Returns the runs of blocks in `extent` that are not all zeros. It consists of whole blocks.
+// Returns the runs of blocks in `extent` that are not all zeros. The first and the last block may
+// be partial.
 std::vector<ImageExtent> RemoveZeroBlocks(const ImageExtent& extent);
 
-class ImageReader {
- public:
-  // `expected_size` is required for a pipe, whose early end is otherwise undetectable.
-  static Result<ImageReader> Open(const std::string& path, std::optional<uint64_t> expected_size);
+// Returns fewer bytes than `output` holds only at the end of the input. Fails after an
+// interruption. `name` is for errors.
+Result<size_t> ReadFully(const FileDescriptor& descriptor, const std::string& name,
+                         std::span<uint8_t> output);
 
-  uint64_t GetSize() const { return size_bytes_; }
-  // Returns the name of the container or compression format whose signature starts the image, if
-  // any. A pipe is not examined.
-  std::optional<std::string_view> DetectFormat() const;
-  // Returns the next whole blocks, skipping the holes of a file and padding the last block with
-  // zeros. They are empty at the end. Fails if the image turns out to have another size.
-  Result<ImageExtent> ReadNext();
+// The content of a disk.
+class ImageSource {
+ public:
+  virtual ~ImageSource() = default;
+
+  virtual uint64_t GetSize() const = 0;
+  // Extents do not overlap, and what none covers is zeros. The data is empty at the end.
+  virtual Result<ImageExtent> ReadNext() = 0;
+};
+
+class ImageReader final : public ImageSource {
+ public:
+  // `expected_size` is required for a pipe, whose early end is otherwise undetectable. It waits for
+  // the pipe's first bytes.
+  static Result<std::unique_ptr<ImageReader>> Open(const std::string& path,
+                                                   std::optional<uint64_t> expected_size);
+
+  const std::string& GetPath() const { return path_; }
+  const ImageEnds& GetEnds() const { return ends_; }
+  // Fails as CheckImageIsRaw does. If only a pipe's footer shows the format, ReadNext fails at the
+  // end instead.
+  Status RequireRawFormat();
+
+  uint64_t GetSize() const override { return ends_.size_bytes; }
+  // Returns whole blocks, skipping the holes of a file and padding the last block with zeros. Fails
+  // if the image turns out to have another size.
+  Result<ImageExtent> ReadNext() override;
 
  private:
   ImageReader() = default;
 
-  // Returns fewer bytes than `output` holds only at the end of the input.
-  Result<size_t> ReadFully(std::span<uint8_t> output);
+  Status ReadEnds();
+  Result<ImageExtent> CheckEnd();
   Status SkipHole();
 
   std::string path_;
   FileDescriptor descriptor_;
   bool is_regular_file_ = false;
-  uint64_t size_bytes_ = 0;
+  bool is_pipe_ = false;
+  bool requires_raw_format_ = false;
+  ImageEnds ends_;
   uint64_t offset_ = 0;
 };
 

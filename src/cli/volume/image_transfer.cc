@@ -22,7 +22,7 @@ class Importer {
  public:
   explicit Importer(ClusterClient& client) : loop_(client.GetLoop()), session_(client) {}
 
-  Result<uint64_t> Run(ImageReader& image, const VolumeLayout& layout) {
+  Result<uint64_t> Run(ImageSource& image, const VolumeLayout& layout) {
     ProgressBar progress("Importing");
     Status status = session_.Attach(layout, "walbd volume import");
     while (status) {
@@ -148,7 +148,7 @@ class Exporter {
 
 }  // namespace
 
-Result<uint64_t> CopyImageToVolume(ClusterClient& client, ImageReader& image,
+Result<uint64_t> CopyImageToVolume(ClusterClient& client, ImageSource& image,
                                    const VolumeLayout& layout) {
   return Importer(client).Run(image, layout);
 }
