@@ -28,7 +28,10 @@ run_stage() {
   case $1 in
     unit) run_ctest release ;;
     sanitize) run_ctest sanitize ;;
-    cluster) build_preset release && build_preset sanitize && run_cluster_tests ;;
+    cluster)
+      build_preset release && build_preset sanitize && scripts/build-release-0.1.sh &&
+        run_cluster_tests
+      ;;
     fuzz) scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)

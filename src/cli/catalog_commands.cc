@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "controller/catalog_rebuild.h"
 #include "metadata/catalog.h"
+#include "metadata/format_status.h"
 
 namespace walbd {
 namespace {
@@ -73,10 +74,20 @@ Status RestoreClusterId(const Config& config) {
   return {};
 }
 
+// The records to restore may need the version, and no controller need be running to raise it.
+Task<Status> RestoreFormatVersion(ClusterAccess cluster) {
+  const Result<FormatStatus> status = co_await ReadFormatStatus(cluster.metadata);
+  if (!status) co_return std::unexpected(status.error());
+  if (!status->HasLostSwitch()) co_return Status();
+  const Status raised = co_await RaiseClusterFormatVersion(cluster.metadata, *status);
+  co_return !raised && raised.error().code == ErrorCode::kConflict ? Status() : raised;
+}
+
 Status RunRebuild(const Config& config, const RebuildArguments& arguments) {
   if (Status restored = RestoreClusterId(config); !restored) return restored;
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
   if (!client) return std::unexpected(client.error());
+  if (Status restored = (*client)->Run(RestoreFormatVersion); !restored) return restored;
   const Result<std::vector<UnrecordedVolume>> volumes =
       (*client)->Run(RebuildCatalog, arguments.options);
   if (!volumes) return std::unexpected(volumes.error());

@@ -4,9 +4,11 @@
 #include <filesystem>
 #include <memory>
 
+#include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/server.h"
 #include "io/file_device.h"
+#include "metadata/format_status.h"
 #include "metrics/service_metrics.h"
 #include "node/node.h"
 
@@ -165,6 +167,20 @@ Status RunController(const Config& config) {
                    });
 }
 
+struct RemovalArguments {
+  std::string name;
+  bool prints_json = false;
+};
+
+Status RemoveController(ClusterClient& client, const RemovalArguments& arguments) {
+  Status removed = client.GetLoop().RunTask(
+      RemoveProcessRecord(client.GetAccess().metadata, Role::kController, arguments.name));
+  if (!removed) return removed;
+  PrintValue(Json{{"name", arguments.name}}, arguments.prints_json,
+             [&](const Json&) { return fmt::format("Removed: {}\n", arguments.name); });
+  return {};
+}
+
 }  // namespace
 
 void AddServerCommands(CommandLine& command_line) {
@@ -185,9 +201,15 @@ void AddServerCommands(CommandLine& command_line) {
 
   command_line.SetConfiguredAction(
       *root.add_subcommand("gateway", "Export the volumes over NBD and vhost-user"), RunGateway);
-  command_line.SetConfiguredAction(
-      *root.add_subcommand("controller", "Keep every volume at three current replicas"),
-      RunController);
+
+  CLI::App& controller =
+      *root.add_subcommand("controller", "Keep every volume at three current replicas");
+  command_line.SetConfiguredAction(controller, RunController);
+  auto removal = std::make_shared<RemovalArguments>();
+  CLI::App& remove = *controller.add_subcommand("remove", "Forget a stopped controller");
+  remove.add_option("NAME", removal->name, "Controller name")->required();
+  AddJsonFlag(remove, removal->prints_json);
+  SetClusterAction(command_line, remove, removal, RemoveController);
 }
 
 }  // namespace walbd

@@ -1,5 +1,6 @@
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
+#include "cli/status/format_output.h"
 #include "cli/status/status_text.h"
 
 namespace walbd {
@@ -13,7 +14,14 @@ struct StatusArguments {
 Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
   const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
-  PrintValue(*cluster, arguments.prints_json, FormatClusterStatus);
+  const Result<FormatStatus> format =
+      client.GetLoop().RunTask(ReadFormatStatus(client.GetAccess().metadata));
+  if (!format) return std::unexpected(format.error());
+  if (arguments.prints_json) {
+    PrintClusterJson(*cluster, ToJson(*format));
+  } else {
+    fmt::print("{}\n{}", FormatClusterStatus(*cluster), FormatVersions(*format));
+  }
   if (!arguments.checks_health || cluster->health == Health::kOk) return {};
   return MakeError(ErrorCode::kUnavailable, "health is {}", GetHealthName(cluster->health));
 }

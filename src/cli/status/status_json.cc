@@ -170,7 +170,7 @@ void PrintJson(const std::vector<VolumeStatus>& volumes) {
   fmt::print("\n");
 }
 
-void PrintJson(const ClusterStatus& cluster) {
+void PrintClusterJson(const ClusterStatus& cluster, const Json& format) {
   const Diagnosis diagnosis = DiagnoseCluster(cluster);
   const Json fields = {
       {"health", GetHealthName(cluster.health)},
@@ -178,6 +178,7 @@ void PrintJson(const ClusterStatus& cluster) {
       {"problems", ToJson(diagnosis.problems)},
       {"repair", DescribeRepair(diagnosis)},
       {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
+      {"format", format},
       {"nodes", ToJson(cluster.nodes)},
       {"gateways", ToJson(cluster.gateways)}};
   const std::string text = FormatJson(fields, 2);

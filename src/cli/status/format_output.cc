@@ -1,0 +1,83 @@
+#include "cli/status/format_output.h"
+
+#include <absl/strings/str_join.h>
+
+#include <map>
+#include <vector>
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxListedCount = 20;
+
+std::vector<std::string> ListWaitingFeatures(const FormatStatus& status) {
+  if (status.cluster.format_version >= kExtensibleFormatVersion) return {};
+  return {"durable VM attachments", "confined gateways", "revocation by stores",
+          "holder records on disks"};
+}
+
+std::vector<std::string> ListPendingBlockers(const FormatStatus& status) {
+  if (!status.IsUpgradePending() || status.HasLostSwitch()) return {};
+  return status.ListBlockers();
+}
+
+// They started during the switch, after they had checked the format version.
+std::vector<std::string> ListOutdatedProcesses(const FormatStatus& status) {
+  std::vector<std::string> descriptions;
+  for (const auto& [role, record, is_live] : status.processes) {
+    if (!is_live || record.max_format_version >= status.cluster.format_version) continue;
+    descriptions.push_back(fmt::format("{} {}", GetRoleName(role), record.name));
+  }
+  return descriptions;
+}
+
+std::string JoinFirst(std::vector<std::string> items, const std::string& separator) {
+  if (items.size() > kMaxListedCount) {
+    items[kMaxListedCount] =
+        fmt::format("and {} more: see `walbd status --json`", items.size() - kMaxListedCount);
+    items.resize(kMaxListedCount + 1);
+  }
+  return absl::StrJoin(items, separator);
+}
+
+}  // namespace
+
+std::string FormatVersions(const FormatStatus& status) {
+  std::map<std::string, std::vector<std::string>> names_by_release;
+  for (const auto& [role, record, is_live] : status.processes) {
+    names_by_release[record.release].push_back(record.name + (is_live ? "" : " (down)"));
+  }
+  std::string text = fmt::format("Format:      version {}\n", status.cluster.format_version);
+  for (const auto& [release, names] : names_by_release) {
+    text += fmt::format("Release:     {}: {}\n", release, JoinFirst(names, ", "));
+  }
+  if (const auto outdated = ListOutdatedProcesses(status); !outdated.empty()) {
+    text += fmt::format("Warning:     too old for this format; restart with this release: {}\n",
+                        JoinFirst(outdated, ", "));
+  }
+  if (!status.IsUpgradePending()) return text;
+  const std::vector<std::string> blockers = ListPendingBlockers(status);
+  const std::string separator = "\n             ";
+  text +=
+      fmt::format("Upgrade:     version {} {}\n", kFormatVersion,
+                  blockers.empty() ? "starts by itself in a few seconds"
+                                   : "waits because" + separator + JoinFirst(blockers, separator));
+  return text + fmt::format("Waiting:     {}\n", absl::StrJoin(ListWaitingFeatures(status), ", "));
+}
+
+Json ToJson(const FormatStatus& status) {
+  Json processes = Json::array();
+  for (const auto& [role, record, is_live] : status.processes) {
+    processes.push_back({{"role", GetRoleName(role)},
+                         {"name", record.name},
+                         {"state", is_live ? "up" : "down"},
+                         {"release", record.release},
+                         {"max_format_version", record.max_format_version}});
+  }
+  return {{"version", status.cluster.format_version},
+          {"blockers", ListPendingBlockers(status)},
+          {"waiting_features", ListWaitingFeatures(status)},
+          {"processes", std::move(processes)}};
+}
+
+}  // namespace walbd
