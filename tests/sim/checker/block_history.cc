@@ -7,10 +7,17 @@
 namespace walbd::sim {
 
 BlockHistory::BlockHistory(uint64_t block) : block_(block) {
-  writes_.push_back({.cells = CellRange::FromBlocks(block),
-                     .is_zero = true,
-                     .has_taken_effect = true,
-                     .deadline = 0});
+  writes_.push_back(
+      {.cells = CellRange::FromBlocks(block), .has_taken_effect = true, .deadline = 0});
+}
+
+void BlockHistory::ResetContent(std::span<const uint64_t, kCellsPerBlock> contents) {
+  writes_.clear();
+  for (uint64_t cell = block_ * kCellsPerBlock; const uint64_t content : contents) {
+    writes_.push_back(
+        {.cells = {cell, cell + 1}, .content = content, .has_taken_effect = true, .deadline = 0});
+    ++cell;
+  }
 }
 
 void BlockHistory::BeginWrite(uint64_t write_id, CellRange cells, bool is_zero, LogicalTime now) {
@@ -18,7 +25,10 @@ void BlockHistory::BeginWrite(uint64_t write_id, CellRange cells, bool is_zero, 
     PruneOverwrittenWrites(now);
     prune_threshold_ = (2 * writes_.size()) + 2;
   }
-  writes_.push_back({.id = write_id, .cells = cells, .is_zero = is_zero, .start_time = now});
+  writes_.push_back({.id = write_id,
+                     .cells = cells,
+                     .content = is_zero ? kZeroContent : write_id,
+                     .start_time = now});
 }
 
 void BlockHistory::AcknowledgeWrite(uint64_t write_id, LogicalTime now) {
@@ -95,7 +105,7 @@ std::vector<BlockHistory::Write*> BlockHistory::ListSources(uint64_t cell, uint6
   const OverwriteBound bound = GetOverwriteBound(cell, start_time);
   std::vector<Write*> sources;
   for (Write& write : writes_) {
-    if (write.GetContent() == content && write.cells.Contains(cell) && !bound.Excludes(write)) {
+    if (write.content == content && write.cells.Contains(cell) && !bound.Excludes(write)) {
       sources.push_back(&write);
     }
   }
@@ -122,12 +132,12 @@ void BlockHistory::PruneOverwrittenWrites(LogicalTime now) {
 std::string BlockHistory::DescribeWrites() const {
   std::string description;
   for (const Write& write : writes_) {
-    description +=
-        fmt::format("\n  write {}: {}, cells {} to {}, start {}, deadline {}, {}", write.id,
-                    write.is_zero ? "zeros" : "data", write.cells.begin % kCellsPerBlock,
-                    (write.cells.end - 1) % kCellsPerBlock, write.start_time,
-                    write.deadline == kNever ? "none" : std::to_string(write.deadline),
-                    write.has_taken_effect ? "took effect" : "unconfirmed");
+    description += fmt::format("\n  write {}: {}, cells {} to {}, start {}, deadline {}, {}",
+                               write.id, write.content == kZeroContent ? "zeros" : "data",
+                               write.cells.begin % kCellsPerBlock,
+                               (write.cells.end - 1) % kCellsPerBlock, write.start_time,
+                               write.deadline == kNever ? "none" : std::to_string(write.deadline),
+                               write.has_taken_effect ? "took effect" : "unconfirmed");
   }
   return description;
 }

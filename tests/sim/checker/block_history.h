@@ -14,6 +14,7 @@ namespace walbd::sim {
 
 // Orders the events of a history. Every event has a different value.
 using LogicalTime = uint64_t;
+inline constexpr LogicalTime kNever = std::numeric_limits<LogicalTime>::max();
 
 // Checks that the reads of one block are linearizable (P2 and P3).
 //
@@ -25,6 +26,9 @@ using LogicalTime = uint64_t;
 class BlockHistory {
  public:
   explicit BlockHistory(uint64_t block);
+
+  // Forgets every write. Each cell now has the write id or kZeroContent that `contents` gives.
+  void ResetContent(std::span<const uint64_t, kCellsPerBlock> contents);
 
   void BeginWrite(uint64_t write_id, CellRange cells, bool is_zero, LogicalTime now);
   void AcknowledgeWrite(uint64_t write_id, LogicalTime now);
@@ -39,18 +43,15 @@ class BlockHistory {
   void EndRead(LogicalTime start_time) { std::erase(read_start_times_, start_time); }
 
  private:
-  static constexpr LogicalTime kNever = std::numeric_limits<LogicalTime>::max();
-
   struct Write {
-    uint64_t GetContent() const { return is_zero ? kZeroContent : id; }
     // A write whose deadline is before this time precedes this write in `cell`.
     LogicalTime GetOrderTime(uint64_t cell) const {
       return std::max(start_time, last_read_times[cell % kCellsPerBlock]);
     }
 
-    uint64_t id = 0;
+    uint64_t id = 0;  // 0 for the initial content.
     CellRange cells;
-    bool is_zero = false;
+    uint64_t content = kZeroContent;
     bool has_taken_effect = false;
     LogicalTime start_time = 0;
     LogicalTime deadline = kNever;

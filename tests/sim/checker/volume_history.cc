@@ -4,6 +4,25 @@
 #include <utility>
 
 namespace walbd::sim {
+namespace {
+
+// `data` starts with the content of `cells`. Stores each cell's write id or kZeroContent.
+Status IdentifyCells(CellRange cells, ByteSpan data, std::span<uint64_t> contents) {
+  for (uint64_t cell = cells.begin; cell < cells.end; ++cell) {
+    const ByteSpan bytes =
+        data.subspan(CellRange{cells.begin, cell}.GetSize(), CellRange{cell, cell + 1}.GetSize());
+    const std::optional<uint64_t> content = IdentifyContent(cell, bytes);
+    if (!content) {
+      return MakeError(ErrorCode::kCorruption,
+                       "P2: cell {} of block {} holds bytes that nobody wrote there (tag {:#x})",
+                       cell % kCellsPerBlock, cell / kCellsPerBlock, ReadContentTag(bytes.data()));
+    }
+    contents[cell - cells.begin] = *content;
+  }
+  return {};
+}
+
+}  // namespace
 
 size_t VolumeHistory::BeginSession() {
   sessions_.push_back({.begin_time = ++now_});
@@ -31,7 +50,8 @@ void VolumeHistory::BeginWrite(size_t session_index, uint64_t write_id, CellRang
   Session& session = sessions_[session_index];
   if (std::exchange(session.is_standby, false)) session.begin_time = now_;
   if (session.is_fenced) return;
-  pending_writes_[write_id] = {session_index, cells};
+  pending_writes_[write_id] = {session_index, cells, is_zero};
+  write_log_.BeginWrite(write_id, cells, is_zero, now_);
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
     GetBlock(block).BeginWrite(write_id, cells.ClipToBlock(block), is_zero, now_);
   }
@@ -48,6 +68,7 @@ Status VolumeHistory::AcknowledgeWrite(uint64_t write_id) {
   if (const size_t index = pending.mapped().session_index; !sessions_[index].attach_time) {
     RecordAttach(index);
   }
+  write_log_.AcknowledgeWrite(write_id, now_);
   const CellRange cells = pending.mapped().cells;
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
     GetBlock(block).AcknowledgeWrite(write_id, now_);
@@ -103,24 +124,37 @@ void VolumeHistory::AbandonRead(const Read& read) {
   }
 }
 
+Status VolumeHistory::RollBackTo(ByteSpan content) {
+  const uint64_t block_count = content.size() / kBlockSize;
+  std::vector<uint64_t> contents(block_count * kCellsPerBlock);
+  Status status = IdentifyCells(CellRange::FromBlocks(0, block_count), content, contents);
+  if (status) status = write_log_.CheckIsOnePoint(contents);
+  if (!status) return status;
+  write_log_.ForgetAcknowledgements();
+  rollback_time_ = ++now_;
+  for (uint64_t block = 0; block < block_count; ++block) {
+    GetBlock(block).ResetContent(
+        std::span(contents).subspan(block * kCellsPerBlock).first<kCellsPerBlock>());
+  }
+  for (const auto& [write_id, write] : pending_writes_) {
+    if (sessions_[write.session_index].is_fenced) continue;
+    for (uint64_t block = write.cells.GetFirstBlock(); block < write.cells.GetEndBlock(); ++block) {
+      GetBlock(block).BeginWrite(write_id, write.cells.ClipToBlock(block), write.is_zero, now_);
+    }
+  }
+  return {};
+}
+
 Status VolumeHistory::CheckData(const Read& read, CellRange cells, ByteSpan data) {
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
     const CellRange block_cells = cells.ClipToBlock(block);
-    std::array<uint64_t, kCellsPerBlock> contents{};
-    size_t count = 0;
-    for (uint64_t cell = block_cells.begin; cell < block_cells.end; ++cell) {
-      const ByteSpan bytes =
-          data.subspan(CellRange{cells.begin, cell}.GetSize(), CellRange{cell, cell + 1}.GetSize());
-      const std::optional<uint64_t> content = IdentifyContent(cell, bytes);
-      if (!content) {
-        return MakeError(ErrorCode::kCorruption,
-                         "P2: cell {} of block {} holds bytes that nobody wrote there (tag {:#x})",
-                         cell % kCellsPerBlock, block, ReadContentTag(bytes.data()));
-      }
-      contents[count++] = *content;
+    std::array<uint64_t, kCellsPerBlock> storage{};
+    const std::span contents(storage.data(), block_cells.end - block_cells.begin);
+    Status status = IdentifyCells(
+        block_cells, data.subspan(CellRange{cells.begin, block_cells.begin}.GetSize()), contents);
+    if (status && read.start_time > rollback_time_) {
+      status = GetBlock(block).CheckRead(block_cells, contents, read.start_time, now_);
     }
-    Status status =
-        GetBlock(block).CheckRead(block_cells, {contents.data(), count}, read.start_time, now_);
     if (!status) return status;
   }
   return {};

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "tests/sim/checker/block_history.h"
+#include "tests/sim/checker/write_log.h"
 #include "writer/volume.h"
 
 namespace walbd::sim {
@@ -44,6 +45,10 @@ class VolumeHistory {
   Status CompleteAllocationQuery(const Read& read, std::span<const AllocationExtent> extents);
   void AbandonRead(const Read& read);
 
+  // A forced recovery continues from `content`, which is the whole volume and must be one point of
+  // its history. Unacknowledged writes may still follow. Reads in progress may return either state.
+  Status RollBackTo(ByteSpan content);
+
  private:
   struct Session {
     LogicalTime begin_time = 0;
@@ -55,6 +60,7 @@ class VolumeHistory {
   struct PendingWrite {
     size_t session_index = 0;
     CellRange cells;
+    bool is_zero = false;
   };
 
   BlockHistory& GetBlock(uint64_t block) { return blocks_.try_emplace(block, block).first->second; }
@@ -62,6 +68,8 @@ class VolumeHistory {
   Status CheckData(const Read& read, CellRange cells, ByteSpan data);
 
   LogicalTime now_ = 0;
+  LogicalTime rollback_time_ = 0;
+  WriteLog write_log_;
   std::vector<Session> sessions_;
   absl::btree_map<uint64_t, PendingWrite> pending_writes_;
   absl::btree_map<uint64_t, BlockHistory> blocks_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "tests/sim/cluster/replica_image.h"
+
 namespace walbd::sim {
 namespace {
 
@@ -91,18 +93,6 @@ Result<BlockData> ReadReplica(Cluster& cluster, const Member& member, uint64_t c
                      range.first + reply->data.damaged_indexes[0]);
   }
   return std::move(reply->data);
-}
-
-std::vector<uint8_t> ExpandHoles(const BlockData& data) {
-  std::vector<uint8_t> bytes(data.checksums.size() * kBlockSize);
-  size_t payload_offset = 0;
-  for (size_t index = 0; index < data.checksums.size(); ++index) {
-    if (data.checksums[index] == kHoleChecksum) continue;
-    std::copy_n(data.payload.Slice(payload_offset, kBlockSize).data(), kBlockSize,
-                bytes.data() + (index * kBlockSize));
-    payload_offset += kBlockSize;
-  }
-  return bytes;
 }
 
 // Returns an error if a replica cannot be read yet. Wrong content is a violation at once.

@@ -68,7 +68,7 @@ void DiskDamager::WipeDisk(NodeHost& node) {
   spdlog::info("wiping the disk of {}", node.GetName());
   cluster_.GetSimulation().CountEvent("fault.disk_wiped");
   node.GetDisk().Wipe();
-  damaged_node_ = &node;
+  RecordDamage(node);
   has_damaged_blocks_ = false;
 }
 
@@ -82,7 +82,7 @@ void DiskDamager::RollBackDisk(NodeHost& node) {
   spdlog::info("rolling back the disk of {}", node.GetName());
   cluster_.GetSimulation().CountEvent("fault.disk_rolled_back");
   node.GetDisk().RestoreSnapshot(found->second.image);
-  damaged_node_ = &node;
+  RecordDamage(node);
   has_damaged_blocks_ = found->second.has_damaged_blocks;
 }
 
@@ -111,7 +111,7 @@ void DiskDamager::DamageBlocks(NodeHost& node) {
     spdlog::info("flipping a bit at offset {} of {}", byte_offset, node.GetName());
     disk.FlipBit(byte_offset, random.GenerateBelow(8));
   }
-  damaged_node_ = &node;
+  RecordDamage(node);
   has_damaged_blocks_ = has_ever_damaged_blocks_ = true;
   cluster_.GetSimulation().CountEvent("fault.blocks_damaged");
   // Damage to the newest journal batch looks like a torn write until that batch is published.
@@ -143,7 +143,14 @@ void DiskDamager::TakeSnapshot(NodeHost& node) {
 
 void DiskDamager::RecordConvergence() {
   resyncing_hosts_.clear();
-  if (!has_damaged_blocks_) damaged_node_ = nullptr;
+  if (has_damaged_blocks_) return;
+  damaged_node_ = nullptr;
+  damaged_hosts_.clear();
+}
+
+void DiskDamager::RecordDamage(NodeHost& node) {
+  damaged_node_ = &node;
+  damaged_hosts_.insert(node.GetName());
 }
 
 void DiskDamager::CheckEvent(const std::string& host, std::string_view event_name) {
@@ -158,7 +165,7 @@ void DiskDamager::CheckEvent(const std::string& host, std::string_view event_nam
       event_name == "store.checksum_error"
           ? !has_ever_damaged_blocks_ && !resyncing_hosts_.contains(host)
           : std::ranges::find(kDamageEvents, event_name) != kDamageEvents.end() &&
-                (damaged_node_ == nullptr || damaged_node_->GetName() != host);
+                !damaged_hosts_.contains(host);
   if (!is_unexplained) return;
   cluster_.GetChecker().Fail(
       fmt::format("P1: {} reports {}, and its disk was not damaged", host, event_name));

@@ -23,12 +23,13 @@ class DiskDamager {
 
   // The node whose disk is lost or damaged, or null.
   NodeHost* GetDamagedNode() const { return damaged_node_; }
+  bool HasEverDamagedBlocks() const { return has_ever_damaged_blocks_; }
   // Returns `candidate`, or the node that further damage is restricted to.
   NodeHost& ChooseNode(NodeHost& candidate) const {
     return damaged_node_ != nullptr ? *damaged_node_ : candidate;
   }
 
-  // `node` is a result of ChooseNode.
+  // `node` is a result of ChooseNode, unless the caller will force a recovery.
   void WipeDisk(NodeHost& node);
   // Does nothing unless the node has a snapshot that is older than its published progress.
   void RollBackDisk(NodeHost& node);
@@ -51,6 +52,7 @@ class DiskDamager {
     bool has_damaged_blocks = false;
   };
 
+  void RecordDamage(NodeHost& node);
   bool IsBehindPublishedProgress(const DiskImage& image, uint64_t disk_size);
 
   Cluster& cluster_;
@@ -58,6 +60,7 @@ class DiskDamager {
   bool has_damaged_blocks_ = false;  // On the current disk of `damaged_node_`.
   bool has_ever_damaged_blocks_ = false;
   bool is_waiting_for_publication_ = false;
+  std::set<std::string> damaged_hosts_;    // While `damaged_node_` is set.
   std::set<std::string> resyncing_hosts_;  // Since the last convergence.
   std::map<std::string, Snapshot> snapshots_;
 };

@@ -3,41 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <ranges>
+#include <deque>
 #include <utility>
 
 #include "controller/node_admin.h"
+#include "controller/settings_update.h"
 #include "metadata/keys.h"
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
-namespace {
-
-// Returns an earlier value of the volume record at `key`, usually the previous one. The volume has
-// been active with the same size and settings ever since.
-std::optional<std::string> ChooseBackup(const MemoryKeyValueServer& server, const std::string& key,
-                                        Random& random) {
-  std::optional<VolumeLayout> current;
-  std::optional<std::string> backup;
-  for (const WatchEvent& event : server.GetHistory() | std::views::reverse) {
-    if (event.key != key) continue;
-    if (!event.value) break;
-    const VolumeRecord record = DecodeRecord<VolumeRecord>({key, *event.value}).value();
-    if (record.state != VolumeState::kActive) break;
-    if (!current) {
-      current = record.layout;
-      continue;
-    }
-    if (record.layout.size_bytes != current->size_bytes ||
-        record.layout.settings != current->settings)
-      break;
-    backup = event.value;
-    if (random.GenerateBool(0.7)) break;
-  }
-  return backup;
-}
-
-}  // namespace
 
 FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
     : cluster_(cluster), damager_(damager), random_(cluster.GetSimulation().GetRandom()) {
@@ -56,7 +30,9 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
       {&FaultInjector::FillFileSystems, 3},
       {&FaultInjector::StopMetadataServer, 2},
       {&FaultInjector::DisturbMetadataClient, 2},
-      {&FaultInjector::RestoreVolumeRecord, 8},
+      {&FaultInjector::RestoreOldBackup, 6},
+      {&FaultInjector::RestoreBeforeLayoutChange, 8},
+      {&FaultInjector::ChangeSettings, 10},
       {&FaultInjector::WipeDisk, 4},
       {&FaultInjector::RollBackDisk, 4},
       {&FaultInjector::DamageBlocks, 3},
@@ -77,6 +53,7 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
 void FaultInjector::InjectFault(std::string_view preferred_host) {
   preferred_host_ = random_.GenerateBool() ? preferred_host : "";
   if (random_.GenerateBool(0.3)) damager_.TakeSnapshot(random_.ChooseElement(cluster_.GetNodes()));
+  if (!old_backup_ || random_.GenerateBool(0.2)) old_backup_.emplace(cluster_, damager_);
   tasks_.Spawn((this->*random_.ChooseElement(weighted_faults_))());
 }
 
@@ -95,8 +72,9 @@ void FaultInjector::SplitMembers(const CheckedVolume& volume, const std::string&
 }
 
 void FaultInjector::CheckEvent(std::string_view event_name) {
-  if (!has_restored_record_ && (event_name == "controller.layout_conflict_resolved" ||
-                                event_name == "controller.unrecorded_learner_found")) {
+  if ((event_name == "controller.layout_conflict_resolved" ||
+       event_name == "controller.unrecorded_learner_found") &&
+      cluster_.GetSimulation().GetEventCount("fault.etcd_restored") == 0) {
     cluster_.GetChecker().Fail(fmt::format("{} occurred without a restore of etcd", event_name));
   }
 }
@@ -252,37 +230,58 @@ Task<> FaultInjector::DisturbMetadataClient() {
   host.SetMetadataFaults({});
 }
 
-// etcd loses the last changes of a volume's members, like a restore from a backup. It happens just
-// after a change, with some nodes killed before that reaches them. No acknowledged command is
-// undone.
-Task<> FaultInjector::RestoreVolumeRecord() {
+Task<> FaultInjector::RestoreOldBackup() { co_await RestoreMetadata(old_backup_.value()); }
+
+// The restore follows a change of a volume's layout, with some nodes killed before that reaches
+// them. It undoes that change, and sometimes the two before it.
+Task<> FaultInjector::RestoreBeforeLayoutChange() {
   if (cluster_.GetVolumes().empty()) co_return;
-  const std::string key = keys::GetVolumeKey(random_.ChooseElement(cluster_.GetVolumes())->name);
-  const MemoryKeyValueServer& server = cluster_.GetMetadataServer();
-  const auto get_revision = [&] {
-    const auto entry = server.GetEntries().find(key);
-    return entry == server.GetEntries().end() ? 0 : entry->second.revision;
+  const std::string name = random_.ChooseElement(cluster_.GetVolumes())->name;
+  const auto get_revision = [this, key = keys::GetVolumeKey(name)] {
+    const auto& entries = cluster_.GetMetadataServer().GetEntries();
+    return entries.contains(key) ? entries.at(key).revision : 0;
   };
   EventLoop& loop = cluster_.GetAdmin().GetProcess();
-  co_await DrainNode();
+  if (random_.GenerateBool(0.7)) co_await DrainNode();
+  if (random_.GenerateBool()) tasks_.Spawn(ChangeRateLimit(name));
   const TimePoint deadline = loop.GetTime() + 4s;
+  std::deque<MetadataBackup> backups;
   for (uint64_t change_count = random_.GenerateBetween(1, 3); change_count > 0; --change_count) {
+    backups.emplace_back(cluster_, damager_);
     const Revision revision = get_revision();
     while (get_revision() == revision && loop.GetTime() < deadline) co_await Sleep(loop, 500us);
   }
-  const std::optional<std::string> backup = ChooseBackup(server, key, random_);
-  if (!backup) co_return;
-  spdlog::info("restoring {} to {}", key, *backup);
-  has_restored_record_ = true;
   for (NodeHost& node : cluster_.GetNodes()) {
     if (damager_.IsWaitingForPublication() || !random_.GenerateBool(0.6)) continue;
     node.Kill(KillMode::kPowerCut);
     tasks_.Spawn(RestartAfterOutage(node));
   }
-  const Transaction transaction{.comparisons = {{key, get_revision()}},
-                                .mutations = {{key, backup}}};
-  const Result<Revision> restored = co_await cluster_.GetAdmin().GetMetadata().Commit(transaction);
-  if (restored) cluster_.GetSimulation().CountEvent("fault.record_restored");
+  co_await RestoreMetadata(random_.GenerateBool(0.7) ? backups.back() : backups.front());
+}
+
+Task<> FaultInjector::RestoreMetadata(const MetadataBackup& backup) {
+  if (backup.TryRestore() && random_.GenerateBool()) co_await StopMetadataServer();
+}
+
+Task<> FaultInjector::ChangeSettings() {
+  if (cluster_.GetVolumes().empty()) co_return;
+  co_await ChangeRateLimit(random_.ChooseElement(cluster_.GetVolumes())->name);
+}
+
+// No workload reaches these limits. A change may fail under other faults.
+Task<> FaultInjector::ChangeRateLimit(std::string volume_name) {
+  const SettingsEditor edit = [this](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+    settings.request_limit = {random_.GenerateBetween(1'000'000, 2'000'000), 1'000'000};
+    return Status();
+  };
+  for (uint64_t count = random_.GenerateLogUniform(1, 15); count > 0; --count) {
+    spdlog::info("changing the rate limit of {}", volume_name);
+    const Result<VolumeLayout> layout =
+        co_await UpdateSettings(cluster_.GetAdminAccess(), volume_name, edit);
+    if (!layout) co_return;
+    co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                   GenerateLogUniformDuration(random_, 100us, 1s));
+  }
 }
 
 Task<> FaultInjector::WipeDisk() {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "tests/sim/cluster/cluster.h"
 #include "tests/sim/random_run/disk_damager.h"
+#include "tests/sim/random_run/metadata_backup.h"
 
 namespace walbd::sim {
 
@@ -44,7 +46,9 @@ class FaultInjector {
   Task<> FillFileSystems();
   Task<> StopMetadataServer();
   Task<> DisturbMetadataClient();
-  Task<> RestoreVolumeRecord();
+  Task<> RestoreOldBackup();
+  Task<> RestoreBeforeLayoutChange();
+  Task<> ChangeSettings();
   Task<> WipeDisk();
   Task<> RollBackDisk();
   Task<> DamageBlocks();
@@ -54,6 +58,8 @@ class FaultInjector {
   Task<> MaintainNode();
 
   Task<> DrainAndUndo(std::string node_name);
+  Task<> RestoreMetadata(const MetadataBackup& backup);
+  Task<> ChangeRateLimit(std::string volume_name);
   Task<> HealAfterOutage();
   Task<> RestartAfterOutage(Host& host);
   Task<> WaitForOutageEnd();
@@ -67,7 +73,7 @@ class FaultInjector {
   Random& random_;
   std::vector<Fault> weighted_faults_;
   std::string_view preferred_host_;
-  bool has_restored_record_ = false;
+  std::optional<MetadataBackup> old_backup_;
   TaskGroup tasks_;
   TaskGroup drains_;
 };

@@ -40,13 +40,21 @@ void MemoryKeyValueServer::Compact() {
   compacted_revision_ = revision_;
 }
 
-void MemoryKeyValueServer::Clear() {
-  entries_.clear();
-  key_leases_.clear();
+MemoryKeyValueServer::Snapshot MemoryKeyValueServer::TakeSnapshot() const {
+  Snapshot snapshot{revision_, entries_, key_leases_};
+  for (const auto& [lease_id, lease] : leases_) {
+    snapshot.lease_durations[lease_id] = lease.time_to_live;
+  }
+  return snapshot;
+}
+
+void MemoryKeyValueServer::Restore(const Snapshot& snapshot) {
+  entries_ = snapshot.entries;
+  key_leases_ = snapshot.key_leases;
   leases_.clear();
-  history_.clear();
-  revision_ = 1;
-  compacted_revision_ = 0;
+  for (const auto& [lease_id, duration] : snapshot.lease_durations) AddLease(lease_id, duration);
+  revision_ = snapshot.revision;
+  Compact();
   ++incarnation_;
   NotifyWatches();
 }
@@ -119,12 +127,15 @@ Result<Revision> MemoryKeyValueServer::Commit(const Transaction& transaction) {
 }
 
 LeaseId MemoryKeyValueServer::GrantLease(Duration time_to_live) {
-  const LeaseId lease_id = next_lease_id_++;
+  AddLease(next_lease_id_, time_to_live);
+  return next_lease_id_++;
+}
+
+void MemoryKeyValueServer::AddLease(LeaseId lease_id, Duration time_to_live) {
   auto timer = std::make_unique<Timer>(
       loop_, [this, lease_id] { WALBD_CHECK(RevokeLease(lease_id).has_value()); });
-  timer->Start(time_to_live);
+  if (!is_down_) timer->Start(time_to_live);
   leases_.emplace(lease_id, Lease{time_to_live, std::move(timer)});
-  return lease_id;
 }
 
 Status MemoryKeyValueServer::RenewLease(LeaseId lease_id) {
@@ -187,10 +198,10 @@ Task<Result<T>> MemoryKeyValueStore::Call(
   });
   timeout_timer.Start(kRequestTimeout);
   if (!faults_.is_partitioned && !DrawPercent(faults_.lost_request_percent)) {
-    Callback<> deliver = [server = &server_, operation = std::move(operation),
-                          send_reply = reply.MakeCallback(),
+    Callback<> deliver = [server = &server_, incarnation = server_.incarnation_,
+                          operation = std::move(operation), send_reply = reply.MakeCallback(),
                           is_reply_lost = DrawPercent(faults_.lost_reply_percent)] {
-      Result<T> result = server->is_down_
+      Result<T> result = server->is_down_ || server->incarnation_ != incarnation
                              ? MakeError(ErrorCode::kUnavailable, "etcd: connection refused")
                              : operation(*server);
       if (!is_reply_lost) send_reply(std::move(result));
@@ -249,8 +260,8 @@ Task<Error> MemoryKeyValueStore::Watch(std::string prefix, Revision after_revisi
     if (server_.is_down_ || faults_.is_partitioned || incarnation != server_.incarnation_) {
       co_return Error{ErrorCode::kUnavailable, "etcd: the watch lost its connection"};
     }
-    if (after_revision < server_.compacted_revision_) {
-      co_return Error{ErrorCode::kUnavailable, "etcd: the watched revision is compacted"};
+    if (after_revision < server_.compacted_revision_ || after_revision > server_.revision_) {
+      co_return Error{ErrorCode::kUnavailable, "etcd: the watched revision is compacted or lost"};
     }
     const auto first_event =
         std::ranges::upper_bound(server_.history_, after_revision, {}, &WatchEvent::revision);

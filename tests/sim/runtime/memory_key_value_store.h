@@ -21,6 +21,13 @@ bool MayWriteKey(Role role, std::string_view key);
 // It outlives its clients. `loop` delivers requests and expires leases, and is never paused.
 class MemoryKeyValueServer {
  public:
+  struct Snapshot {
+    Revision revision = 1;
+    std::map<std::string, KeyValue> entries;
+    std::map<std::string, LeaseId> key_leases;
+    std::map<LeaseId, Duration> lease_durations;
+  };
+
   explicit MemoryKeyValueServer(EventLoop& loop) : loop_(loop) {}
 
   // While it is down, requests and watches fail. As in etcd, leases do not expire meanwhile and
@@ -29,11 +36,13 @@ class MemoryKeyValueServer {
   // Drops the history, so that a watch from an earlier revision fails.
   void Compact();
   // Loses every key and lease, like a new etcd at the same address.
-  void Clear();
+  void Clear() { Restore({}); }
+  Snapshot TakeSnapshot() const;
+  // Like `etcdctl snapshot restore`: the revision goes back, each lease of the snapshot starts a
+  // full period, and watches and requests in flight fail.
+  void Restore(const Snapshot& snapshot);
 
   const std::map<std::string, KeyValue>& GetEntries() const { return entries_; }
-  // The changes since the last compaction, oldest first.
-  const std::deque<WatchEvent>& GetHistory() const { return history_; }
   // The number of requests that have arrived.
   uint64_t GetRequestCount() const { return request_count_; }
 
@@ -49,6 +58,7 @@ class MemoryKeyValueServer {
   Result<RangePage> ReadRange(const RangeRequest& request) const;
   Result<Revision> Commit(const Transaction& transaction);
   LeaseId GrantLease(Duration time_to_live);
+  void AddLease(LeaseId lease_id, Duration time_to_live);
   Status RenewLease(LeaseId lease_id);
   Status RevokeLease(LeaseId lease_id);
   size_t CountKeylessLeases(Duration time_to_live) const;

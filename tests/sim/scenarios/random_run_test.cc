@@ -57,7 +57,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "disk.failed_write",
       "fault.all_power_cut",
       "fault.clean_stop",
-      "fault.record_restored",
+      "fault.etcd_restored",
       "gateway.session_lost",
       "gateway.wait_for_closed_connection",
       "node.damaged_store_formatted",

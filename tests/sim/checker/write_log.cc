@@ -1,0 +1,38 @@
+#include "tests/sim/checker/write_log.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace walbd::sim {
+
+void WriteLog::ForgetAcknowledgements() {
+  for (auto& [write_id, write] : writes_) write.acknowledgement_time = kNever;
+}
+
+Status WriteLog::CheckIsOnePoint(std::span<const uint64_t> contents) const {
+  LogicalTime point_time = 0;
+  // The latest time at which each cell's content can have been written.
+  std::vector<LogicalTime> content_times(contents.size());
+  for (const auto& [write_id, write] : writes_) {
+    const uint64_t end_cell = std::min<uint64_t>(write.cells.end, contents.size());
+    for (uint64_t cell = write.cells.begin; cell < end_cell; ++cell) {
+      if (contents[cell] != (write.is_zero ? kZeroContent : write_id)) continue;
+      content_times[cell] = std::max(content_times[cell], write.acknowledgement_time);
+      if (!write.is_zero) point_time = std::max(point_time, write.start_time);
+    }
+  }
+  for (const auto& [write_id, write] : writes_) {
+    if (write.acknowledgement_time > point_time) continue;
+    const uint64_t end_cell = std::min<uint64_t>(write.cells.end, contents.size());
+    for (uint64_t cell = write.cells.begin; cell < end_cell; ++cell) {
+      if (content_times[cell] > write.start_time) continue;
+      return MakeError(ErrorCode::kCorruption,
+                       "block {} holds write {} and lacks write {}, although the volume holds a "
+                       "write that began after that was acknowledged",
+                       cell / kCellsPerBlock, contents[cell], write_id);
+    }
+  }
+  return {};
+}
+
+}  // namespace walbd::sim

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <span>
+
+#include "base/result.h"
+#include "tests/sim/checker/block_history.h"
+
+namespace walbd::sim {
+
+// Every write of a volume, including those that BlockHistory has dropped as overwritten.
+class WriteLog {
+ public:
+  void BeginWrite(uint64_t write_id, CellRange cells, bool is_zero, LogicalTime now) {
+    writes_[write_id] = {cells, is_zero, now};
+  }
+  void AcknowledgeWrite(uint64_t write_id, LogicalTime now) {
+    writes_.at(write_id).acknowledgement_time = now;
+  }
+  // Any write so far may have been lost.
+  void ForgetAcknowledgements();
+
+  // Fails unless `contents`, a write id or kZeroContent for each cell, is one point of the history:
+  // it lacks no write that was acknowledged before the newest write in it began.
+  Status CheckIsOnePoint(std::span<const uint64_t> contents) const;
+
+ private:
+  struct Write {
+    CellRange cells;
+    bool is_zero = false;
+    LogicalTime start_time = 0;
+    LogicalTime acknowledgement_time = kNever;
+  };
+
+  absl::btree_map<uint64_t, Write> writes_;  // By id.
+};
+
+}  // namespace walbd::sim

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/layout.h"
+#include "protocol/log_entry.h"
+#include "tests/sim/runtime/disk.h"
+
+namespace walbd::sim {
+
+// What a disk holds of one replica, whatever its node reports.
+struct ReplicaImage {
+  uint64_t replica_id = 0;
+  LogPosition last_position;
+  std::vector<uint8_t> content;  // After its whole log, and of the size of `layout`.
+};
+
+// Returns the replicas of `layout`'s volume that are not marked for resync. It opens a copy of
+// `disk` in a simulation of its own.
+std::vector<ReplicaImage> ReadCompleteReplicas(Disk& disk, const VolumeLayout& layout);
+
+// Returns the blocks of `data`, with zeros for its holes.
+std::vector<uint8_t> ExpandHoles(const BlockData& data);
+
+}  // namespace walbd::sim
