@@ -37,6 +37,11 @@ void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Survey& su
     for (const StoreRecord& store_record : record.stores) {
       const StoreStatus& store = node.stores.emplace_back(GetStoreStatus(store_record, survey));
       if (store.statistics) continue;
+      if (store_record.is_refused) {
+        status.health = Health::kDegraded;
+        status.warnings.push_back(store_record.failure);
+        continue;
+      }
       status.warnings.push_back(
           fmt::format("a store of {} {}: {}", record.name,
                       store_record.failure.empty() ? "is unreachable" : "has failed", store.error));

@@ -1,8 +1,16 @@
 #include "controller/topology.h"
 
 #include <map>
+#include <tuple>
 
 namespace walbd {
+namespace {
+
+auto GetPrecedence(const StoreRecord& store, bool is_node_live) {
+  return std::tuple(is_node_live && store.failure.empty(), store.boot_count, is_node_live);
+}
+
+}  // namespace
 
 Topology::Topology(const std::vector<Registered<NodeRecord>>& nodes) {
   std::map<std::string, size_t> node_indexes;
@@ -15,7 +23,10 @@ Topology::Topology(const std::vector<Registered<NodeRecord>>& nodes) {
     for (const StoreRecord& store : node.stores) {
       if (store.store.store_id == 0) continue;
       const StoreLocation* known = FindStore(store.store.store_id);
-      if (known != nullptr && (known->is_node_live || !is_live)) continue;
+      if (known != nullptr &&
+          GetPrecedence(known->record, known->is_node_live) >= GetPrecedence(store, is_live)) {
+        continue;
+      }
       stores_[store.store.store_id] = {store,     node.name,  node.rack, is_live,
                                        node.mode, node_index, rack_index};
     }

@@ -27,7 +27,8 @@ struct StoreLocation {
 class Topology {
  public:
   Topology() = default;
-  // A disk that has moved is listed by two nodes until the first restarts. A live node prevails.
+  // A disk that has moved is listed by two nodes until the first restarts. A live node that serves
+  // it prevails, and otherwise the one that has run it last.
   explicit Topology(const std::vector<Registered<NodeRecord>>& nodes);
 
   // By store id.

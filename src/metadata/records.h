@@ -44,6 +44,8 @@ struct StoreRecord {
   std::string failure;            // Why the store has failed. Empty while it works.
   uint32_t format_version =
       kFirstFormatVersion;  // The highest is the version of the node's record.
+  uint64_t boot_count = 0;  // Of its run on this node. Release 0.1 does not record it.
+  bool is_refused = false;  // Another node holds the id of the store on this disk.
 
   bool operator==(const StoreRecord&) const = default;
 };
@@ -75,9 +77,24 @@ struct GatewayRecord {
   bool operator==(const GatewayRecord&) const = default;
 };
 
+// A node's claim to a store id. See metadata/store_holder.h.
+struct StoreClaim {
+  std::string address;
+  // If it is not empty, a device with the same value is the same disk, and not a copy.
+  std::string device_id;
+  uint64_t boot_count = 0;      // The claimed run has at least this one.
+  uint64_t adoption_count = 0;  // Of the store, over its life.
+
+  bool operator==(const StoreClaim&) const = default;
+};
+
 // The progress of every store that one node has served, by store id.
 struct ProgressRecord {
+  // Keeps the maximum of each field.
+  void MergeProgress(uint64_t store_id, StoreProgress progress);
+
   std::map<uint64_t, StoreProgress> stores;
+  std::map<uint64_t, StoreClaim> claims;  // Of some of those. Release 0.1 drops them.
 };
 
 // Only a kActive volume may be attached.
