@@ -114,9 +114,16 @@ void ParseFields(JsonView json, NodeRecord& record) {
 }
 
 Json FormatFields(const GatewayRecord& record) {
-  return {{"name", record.name},
-          {"nbd_addresses", record.nbd_addresses},
-          {"vhost_user_directory", record.vhost_user_directory}};
+  Json json = {{"name", record.name},
+               {"nbd_addresses", record.nbd_addresses},
+               {"vhost_user_directory", record.vhost_user_directory}};
+  for (const WaitingVm& vm : record.waiting_vms) {
+    json["waiting_vms"].push_back({{"volume", vm.volume_name},
+                                   {"volume_id", FormatId(vm.volume_id)},
+                                   {"process_id", vm.process_id},
+                                   {"reason", vm.reason}});
+  }
+  return json;
 }
 
 void ParseFields(JsonView json, GatewayRecord& record) {
@@ -125,6 +132,17 @@ void ParseFields(JsonView json, GatewayRecord& record) {
     record.nbd_addresses.emplace_back(ParseString(address));
   }
   record.vhost_user_directory = ParseString(GetField(json, "vhost_user_directory"));
+  const auto waiting_vms = FindField(json, "waiting_vms");
+  if (!waiting_vms) return;
+  for (const JsonView vm : ParseArray(*waiting_vms)) {
+    WaitingVm& parsed = record.waiting_vms.emplace_back();
+    parsed.volume_name = ParseString(GetField(vm, "volume"));
+    RequireValid(ValidateName("volume", parsed.volume_name));
+    parsed.volume_id = ParseId(GetField(vm, "volume_id"));
+    parsed.process_id = ParseUnsigned(GetField(vm, "process_id"));
+    parsed.reason = ParseString(GetField(vm, "reason"));
+    parsed.gateway_name = record.name;
+  }
 }
 
 Json FormatFields(const ProgressRecord& record) {

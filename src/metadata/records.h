@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "metadata/key_value_store.h"
+#include "metadata/waiting_vm.h"
 #include "protocol/format_version.h"
 #include "protocol/layout.h"
 #include "protocol/status.h"
@@ -73,6 +74,7 @@ struct GatewayRecord {
   std::string name;
   std::vector<std::string> nbd_addresses;  // Each is "HOST:PORT" or "unix:PATH".
   std::string vhost_user_directory;        // Empty if it has none.
+  std::vector<WaitingVm> waiting_vms;
 
   bool operator==(const GatewayRecord&) const = default;
 };
