@@ -53,13 +53,14 @@ struct DeleteOptions {
   std::optional<uint64_t> volume_id;
   bool requires_incomplete_import = false;
   bool ignores_unreachable = false;
+  bool is_forced = false;     // An attachment or an open handover does not prevent the deletion.
   Duration detach_timeout{};  // How long to wait for an attached volume to be released.
 };
 
-// Fails with kConflict if a client has the volume attached, or if it is not the one that `options`
-// describes. Fails with kUnavailable if too few replicas answer to rule out a client, unless
-// `ignores_unreachable` is set. The controller deletes the replicas of stores that are down when
-// they return.
+// Fails with kConflict if a client or a recorded VM has the volume, or if it is not the one that
+// `options` describes. Fails with kUnavailable if too few replicas answer to rule out a client,
+// unless `ignores_unreachable` is set. The controller deletes the replicas of stores that are down
+// when they return.
 Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions options = {});
 
 // Grows a volume, attached or not. Every member must answer and have the space.

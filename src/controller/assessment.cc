@@ -139,6 +139,7 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
   MarkLaggingMembers(volume.members);
   for (const MemberStatus& member : volume.members) {
     if (!member.replica) continue;
+    volume.ownership.KeepNewer(member.replica->ownership);
     if (member.replica->has_client_owner) volume.owner_name = member.replica->owner_name;
     if (member.condition == MemberCondition::kCurrent) ++volume.current_replica_count;
     if (member.condition == MemberCondition::kResyncing) {

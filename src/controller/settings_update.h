@@ -18,19 +18,4 @@ using SettingsEditor = std::function<Status(const VolumeStatus& volume, VolumeSe
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
                                           SettingsEditor edit);
 
-// Permits the gateway `destination_name` to take the volume with its first write. Fails
-// with kConflict if that gateway owns the volume, or if a handover to another gateway is open and
-// `replaces_open_handover` is false.
-Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
-                                         std::string destination_name,
-                                         bool replaces_open_handover = false);
-
-// The gateway that owns the volume keeps it. Succeeds if no handover is open.
-Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
-
-// Starts a handover and fences the current owner at once, on the destination's behalf. Until
-// EndHandover, only the destination can attach.
-Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string name,
-                                          std::string destination_name);
-
 }  // namespace walbd

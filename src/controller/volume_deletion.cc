@@ -1,11 +1,13 @@
 // The state kDeleting stops new attachments. A gateway that read the record earlier may still be
-// attaching, so the replicas have the last word: each refuses deletion while a client owns it.
+// attaching, so the replicas have the last word: each refuses deletion while a client owns it, or
+// while its ownership record names a VM.
 
 #include "controller/volume_deletion.h"
 
 #include <algorithm>
 
 #include "controller/assessment.h"
+#include "controller/attachment_admin.h"
 #include "controller/member_requests.h"
 #include "controller/volume_creation.h"
 
@@ -28,9 +30,10 @@ Task<Status> CancelDeletion(ClusterAccess cluster, VolumeRecord record) {
 
 Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
   const std::string& name = volume.record.layout.name;
-  if (volume.owner_name) {
-    return MakeError(ErrorCode::kConflict, "volume {} is attached by {}; detach it first", name,
-                     *volume.owner_name);
+  if (const std::optional<std::string> owner = DescribeOwner(volume)) {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} is attached by {}; stop that client first, or pass --force", name,
+                     *owner);
   }
   const auto& handover = volume.record.layout.settings.handover;
   const bool can_end_handover = HasQuorum(volume, CanVote);
@@ -41,11 +44,14 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
         handover->destination_name,
         can_end_handover ? "end it first" : "without a quorum, pass --ignore-unreachable");
   }
-  if (!ignore_unreachable && HasQuorum(volume, IsUnreachable)) {
-    return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}", name,
-                     volume.problem);
-  }
   return {};
+}
+
+Status CheckDeletable(const VolumeStatus& volume, const DeleteOptions& options) {
+  Status status = options.is_forced ? Status() : CheckDetached(volume, options.ignores_unreachable);
+  if (!status || options.ignores_unreachable || !HasQuorum(volume, IsUnreachable)) return status;
+  return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}",
+                   volume.record.layout.name, volume.problem);
 }
 
 Status CheckIdentity(const VolumeLayout& layout, const DeleteOptions& options) {
@@ -72,9 +78,10 @@ Task<Result<VolumeInspection>> InspectDeletableVolume(ClusterAccess cluster, std
     Status status = CheckIdentity(volume.record.layout, options);
     if (!status) co_return std::unexpected(status.error());
     if (volume.record.state == VolumeState::kDeleting) co_return inspection;
-    status = CheckDetached(volume, options.ignores_unreachable);
+    status = CheckDeletable(volume, options);
     if (status) co_return inspection;
-    if (!volume.owner_name || loop.GetTime() >= deadline) co_return std::unexpected(status.error());
+    if (!DescribeOwner(volume) || loop.GetTime() >= deadline)
+      co_return std::unexpected(status.error());
     co_await Sleep(loop, kDetachPollInterval);
   }
 }
@@ -82,7 +89,7 @@ Task<Result<VolumeInspection>> InspectDeletableVolume(ClusterAccess cluster, std
 }  // namespace
 
 Task<Status> FinishDeletion(ClusterAccess cluster, const Topology& topology, VolumeRecord record,
-                            bool ignore_unreachable) {
+                            bool ignore_unreachable, DeleteReplicaRequest request) {
   WALBD_CHECK(record.state == VolumeState::kDeleting);
   const VolumeLayout layout = topology.ResolveAddresses(record.layout);
   std::vector<Member> members = layout.members;
@@ -90,7 +97,7 @@ Task<Status> FinishDeletion(ClusterAccess cluster, const Topology& topology, Vol
     const StoreLocation* location = topology.FindStore(member.store.store_id);
     return location == nullptr || !location->record.failure.empty();
   });
-  const DeleteReplicaRequest request{.generation = layout.generation};
+  request.generation = layout.generation;
   const MemberResults results = co_await DeleteReplicas(cluster.stores, members, request);
   std::vector<Member> remaining_members;
   bool is_attached = false;
@@ -124,8 +131,12 @@ Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions
       record = co_await CommitVolumeRecord(cluster, *record);
     }
     if (record) {
+      const OwnershipRecord& ownership = inspection->status.ownership;
+      const DeleteReplicaRequest request{
+          .force = options.is_forced,
+          .ownership_epoch = ownership.FindHolder() == nullptr ? ownership.epoch : 0};
       co_return co_await FinishDeletion(cluster, inspection->topology, *record,
-                                        options.ignores_unreachable);
+                                        options.ignores_unreachable, request);
     }
     if (record.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {
       co_return std::unexpected(record.error());

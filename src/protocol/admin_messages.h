@@ -42,17 +42,20 @@ struct CreateReplicaRequest {
   }
 };
 
-// Refused with kConflict if the replica has journaled a generation above `generation`, or if a
-// client owns it and `force` is false. Deleting an unknown replica succeeds.
+// Refused with kConflict if the replica has journaled a generation above `generation`, or if
+// `force` is false and a client or a recorded VM has it. Deleting an unknown replica succeeds.
 struct DeleteReplicaRequest {
   using Reply = DoneReply;
   uint64_t replica_id = 0;
   uint64_t generation = 0;
   bool force = false;
+  // The record of this epoch names no VM, so a replica ignores an earlier record of its own.
+  uint64_t ownership_epoch = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.generation, self.force);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership_epoch); }
 };
 
 // Journals `layout` if it is newer, and passes it to the replica's writer: in a GetLayoutReply if

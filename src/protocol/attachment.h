@@ -17,13 +17,14 @@ namespace walbd {
 
 // One process, among all that any host has ever run.
 struct VmIdentity {
+  uint64_t host_id = 0;  // Of the machine. It outlasts a reboot, and a copy has another.
   uint64_t boot_id = 0;  // A hash of the random id that the host's kernel draws when it boots.
   uint32_t process_id = 0;
   uint64_t process_token = 0;  // Differs between processes of one boot that have the same id.
 
   auto operator<=>(const VmIdentity&) const = default;
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.boot_id, self.process_id, self.process_token);
+    visit(self.host_id, self.boot_id, self.process_id, self.process_token);
   }
 };
 
@@ -35,17 +36,62 @@ struct Attachment {
   static void VisitFields(auto& self, auto& visit) { visit(self.gateway_name, self.vm); }
 };
 
-struct OwnershipRecord {
-  std::optional<Attachment> attachment;
+// A VM that has opened the volume under a handover, and reads it in standby.
+struct HandoverDestination {
+  Attachment attachment;
+  uint64_t handover_generation = 0;
 
-  bool operator==(const OwnershipRecord&) const = default;
-  static void VisitFields(auto& self, auto& visit) { visit(self.attachment); }
+  bool operator==(const HandoverDestination&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.attachment, self.handover_generation);
+  }
 };
 
-// Whether the confined gateway `gateway_name` may use a volume.
-inline bool IsGatewayGranted(const VolumeSettings& settings, const OwnershipRecord& /*ownership*/,
+// A consensus register. Each attach adopts the record of the highest epoch among its quorum, may
+// change it, and has the replicas save it before its epoch-start entry. The record is committed
+// with that entry.
+struct OwnershipRecord {
+  uint64_t epoch = 0;  // Of the attach that wrote it. 0 if the volume has no record yet.
+  std::optional<Attachment> attachment;
+  std::optional<HandoverDestination> destination;
+  // The last VMs that lost the volume while they ran, oldest first. They never attach again.
+  std::vector<VmIdentity> fenced_vms;
+  // Of the last handover whose destination has taken the volume.
+  uint64_t completed_handover_generation = 0;
+  uint64_t last_writer_session_id = 0;  // Of the last client session that was not read-only.
+  // The last client attached before the volume had a record, and may be a VM that still runs.
+  bool has_unrecorded_client = false;
+  // A forced recovery may have lost writes of `attachment`. Only its open session can tell.
+  bool may_have_lost_writes = false;
+
+  void KeepNewer(const OwnershipRecord& other) {
+    if (other.epoch > epoch) *this = other;
+  }
+  // Returns the VM that has the volume or else the one that waits for it, or null.
+  const Attachment* FindHolder() const {
+    if (attachment) return &*attachment;
+    return destination ? &destination->attachment : nullptr;
+  }
+  // Whether `settings` has an open handover whose destination has taken the volume.
+  bool HasCompletedHandover(const VolumeSettings& settings) const {
+    return settings.handover && settings.handover->generation == completed_handover_generation;
+  }
+
+  bool operator==(const OwnershipRecord&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.epoch, self.attachment, self.destination, self.fenced_vms,
+          self.completed_handover_generation, self.last_writer_session_id,
+          self.has_unrecorded_client, self.may_have_lost_writes);
+  }
+};
+
+// Whether the confined gateway `gateway_name` may use a volume. A completed handover ends every
+// grant but its destination's.
+inline bool IsGatewayGranted(const VolumeSettings& settings, const OwnershipRecord& ownership,
                              std::string_view gateway_name) {
-  return std::ranges::binary_search(settings.granted_gateways, gateway_name);
+  return std::ranges::binary_search(settings.granted_gateways, gateway_name) &&
+         (!ownership.HasCompletedHandover(settings) ||
+          settings.IsHandoverDestination(gateway_name));
 }
 
 }  // namespace walbd

@@ -25,11 +25,13 @@ struct RateLimit {
 struct Handover {
   std::string destination_name;
   uint64_t generation = 0;  // Of the layout that started it. It identifies the handover.
+  bool adds_grant = false;  // The destination had no grant before, and loses it on cancellation.
 
   bool operator==(const Handover&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.destination_name, self.generation);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.adds_grant); }
 };
 
 struct VolumeSettings {

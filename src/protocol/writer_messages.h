@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
 
@@ -55,11 +56,17 @@ struct AttachReply {
   // The store restarted uncleanly, and no writer has confirmed this replica's log since. Also false
   // once sessions that ended before they attached have waited kUnconfirmedPromiseGrace in total.
   bool is_unconfirmed = false;
-  uint64_t run_id = 0;  // Nonzero. The store draws it at random each time it starts.
+  uint64_t run_id = 0;              // Nonzero. The store draws it at random each time it starts.
+  bool can_save_ownership = false;  // Its store has kExtensibleFormatVersion.
+  OwnershipRecord ownership;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
           self.run_id);
+  }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.can_save_ownership);
+    visit(2, self.ownership);
   }
 };
 
@@ -72,7 +79,8 @@ enum class RejectionReason : uint8_t {
   kNoSpace,           // The store cannot reserve the size in the writer's layout.
   kDiverged,          // The writer's log conflicts with an entry that the replica has committed.
   kInvalidSignature,  // The writer's layout is newer, and not signed with the node's LayoutKey.
-  kLast = kInvalidSignature,
+  kNotGranted,        // The writer is a confined gateway that may not use the volume.
+  kLast = kNotGranted,
 };
 
 struct Rejection {
@@ -83,11 +91,13 @@ struct Rejection {
   std::string owner_name;              // kOwned.
   bool is_owner_established = false;   // kOwned: the owner has won its attach.
   std::optional<VolumeLayout> layout;  // kStaleLayout.
+  OwnershipRecord ownership;           // kStaleEpoch and kOwned.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.reason, self.promised_epoch, self.last_epoch, self.owner_name,
           self.is_owner_established, self.layout);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
 };
 
 // What the writer knows about the whole volume.
@@ -107,10 +117,13 @@ struct FollowRequest {
   // The last entry that the writer resends, or the epoch start. An earlier one may give a block an
   // older version than the adopted log did.
   uint64_t last_resent_seq = 0;
+  // The replica saves it before any entry. It is empty, or of the writer's epoch.
+  OwnershipRecord ownership;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.marks, self.epochs, self.last_resent_seq);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
 };
 
 // Entries arrive in order. The replica ignores one that it already fetched from a peer.

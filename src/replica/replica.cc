@@ -4,6 +4,9 @@
 
 #include <utility>
 
+#include "base/codec.h"
+#include "protocol/attachment_text.h"
+#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/log_matching.h"
 
@@ -12,6 +15,7 @@ namespace {
 
 // Several times what a writer has outstanding.
 constexpr uint64_t kMaxReadingBlocks = 16384;
+constexpr size_t kMaxEncodedOwnershipSize = 4 * kKiB;
 
 }  // namespace
 
@@ -30,6 +34,7 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
     unconfirmed_grace_ = kUnconfirmedPromiseGrace;
   }
   log.SetObserver(this);
+  if (!CanSaveOwnership()) tasks_.Spawn(RestartWriterAfterUpgrade());
 }
 
 Replica::~Replica() {
@@ -56,7 +61,8 @@ ReplicaStatus Replica::GetStatus() const {
           static_cast<uint64_t>(core_.overruns.GetDuration(core_.loop.GetTime()) / 1ms),
       .layout_hash = layout_hash_,
       .is_layout_durable = durable_generation_ == core_.metadata.layout.generation,
-      .is_resyncing = core_.IsResyncing()};
+      .is_resyncing = core_.IsResyncing(),
+      .ownership = core_.metadata.ownership};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -103,8 +109,11 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
       (claim_->is_client || request.mode == AttachMode::kMaintenance)) {
     return RejectionReason::kOwned;
   }
+  // A record is saved only with the first match, so an epoch that lacks one must be replaced.
+  const bool lacks_record = CanSaveOwnership() && metadata.matched_epoch == request.epoch &&
+                            metadata.ownership.epoch != request.epoch;
   const bool is_repeated = request.epoch != 0 && request.epoch == metadata.promised_epoch &&
-                           request.session_id == metadata.promised_session_id;
+                           request.session_id == metadata.promised_session_id && !lacks_record;
   if (request.epoch <= metadata.promised_epoch && !is_repeated) return RejectionReason::kStaleEpoch;
   return std::nullopt;
 }
@@ -114,6 +123,9 @@ Rejection Replica::MakeRejection(uint64_t request_id, RejectionReason reason) co
       .request_id = request_id, .reason = reason, .promised_epoch = core_.metadata.promised_epoch};
   if (!core_.log.GetEpochs().empty()) rejection.last_epoch = core_.log.GetEpochs().back();
   if (reason == RejectionReason::kStaleLayout) rejection.layout = core_.metadata.layout;
+  if (reason == RejectionReason::kStaleEpoch || reason == RejectionReason::kOwned) {
+    rejection.ownership = core_.metadata.ownership;
+  }
   if (reason == RejectionReason::kOwned && claim_) {
     rejection.owner_name = claim_->owner_name;
     rejection.is_owner_established = claim_->is_established;
@@ -126,6 +138,21 @@ void Replica::RejectWriter(RejectionReason reason) {
   if (!claim_) return;
   claim_->may_follow = false;
   claim_->writer.Send(MakeRejection(claim_->request_id, reason));
+}
+
+void Replica::RestartWriter(RejectionReason reason) {
+  RejectWriter(reason);
+  if (claim_) claim_->request_id = 0;
+}
+
+bool Replica::CanSaveOwnership() const {
+  return core_.context.GetStore().GetFormatVersion() >= kExtensibleFormatVersion;
+}
+
+// A VM that is running when the store's format version rises gets its record with a new epoch.
+Task<> Replica::RestartWriterAfterUpgrade() {
+  co_await core_.context.GetStore().WaitForFormatVersion(kExtensibleFormatVersion);
+  RestartWriter(RejectionReason::kStaleEpoch);
 }
 
 void Replica::ReleaseClaim() {
@@ -198,7 +225,9 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .epochs = core_.log.GetEpochs(),
                           .is_resyncing = core_.IsResyncing(),
                           .is_unconfirmed = unconfirmed_grace_ > Duration::zero(),
-                          .run_id = core_.context.GetRunId()});
+                          .run_id = core_.context.GetRunId(),
+                          .can_save_ownership = CanSaveOwnership(),
+                          .ownership = core_.metadata.ownership});
 }
 
 // Messages that were sent before the writer learned of a rejection are dropped.
@@ -233,6 +262,12 @@ void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
     claim.writer.Fail({ErrorCode::kCorruption, "the epoch history does not end with the promise"});
     return;
   }
+  if (request.ownership != OwnershipRecord() &&
+      (!CanSaveOwnership() || request.ownership.epoch != epoch ||
+       GetEncodedSize(request.ownership) > kMaxEncodedOwnershipSize)) {
+    claim.writer.Fail({ErrorCode::kCorruption, "malformed ownership record"});
+    return;
+  }
   if (core_.metadata.matched_epoch != epoch) {
     const uint64_t last_seq = log.GetLastPosition().seq;
     const std::optional<uint64_t> match_seq =
@@ -250,6 +285,7 @@ void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
       log.Truncate(*match_seq);
     }
     core_.metadata.matched_epoch = epoch;
+    core_.metadata.ownership = request.ownership;
     core_.SaveMetadata();
   }
   claim.is_established = true;
@@ -322,10 +358,13 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     claim_->writer.Send(GetLayoutReply{request.layout});  // It precedes every later Progress.
     return {};
   }
-  if (request.clear_suspect) core_.log.SetSuspect(false);
-  RejectWriter(RejectionReason::kStaleLayout);
-  if (claim_)
-    claim_->request_id = 0;  // A promise under the older layout must not be sent any more.
+  if (request.clear_suspect) {
+    OwnershipRecord& ownership = core_.metadata.ownership;
+    ownership.may_have_lost_writes = ownership.attachment.has_value();
+    core_.SaveMetadata();
+    core_.log.SetSuspect(false);
+  }
+  RestartWriter(RejectionReason::kStaleLayout);
   return {};
 }
 
@@ -337,6 +376,12 @@ Status Replica::PrepareDeletion(const DeleteReplicaRequest& request) {
   if (claim_ && claim_->is_client && !request.force) {
     return MakeError(ErrorCode::kConflict, "volume {} is attached by {}",
                      core_.metadata.layout.name, claim_->owner_name);
+  }
+  const OwnershipRecord& ownership = core_.metadata.ownership;
+  const Attachment* holder = ownership.FindHolder();
+  if (holder != nullptr && ownership.epoch > request.ownership_epoch && !request.force) {
+    return MakeError(ErrorCode::kConflict, "volume {} is attached by {}",
+                     core_.metadata.layout.name, FormatAttachment(*holder));
   }
   RejectWriter(RejectionReason::kUnknownReplica);
   return {};

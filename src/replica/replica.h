@@ -26,6 +26,7 @@ struct ReplicaActivity {
 //
 // - It promises each epoch to one session, durably, and then obeys no lower epoch or membership.
 // - Its log changes only while it follows the writer of its promised epoch, or through a resync.
+// - It saves that writer's ownership record before any entry of the epoch.
 // - A suspect replica neither promises nor answers.
 class Replica : private ReplicaLog::Observer {
  public:
@@ -87,6 +88,10 @@ class Replica : private ReplicaLog::Observer {
   Rejection MakeRejection(uint64_t request_id, RejectionReason reason) const;
   // Stops obeying the claim's writer and tells it why. The claim stays.
   void RejectWriter(RejectionReason reason);
+  // Likewise, and a promise that is not yet durable is never sent.
+  void RestartWriter(RejectionReason reason);
+  bool CanSaveOwnership() const;
+  Task<> RestartWriterAfterUpgrade();
   Status AdoptLayout(const VolumeLayout& layout);
   void ReportInvalidSignature(const VolumeLayout& layout);
   void SendPromise(const ReplyAddress& writer, uint64_t request_id);
@@ -108,6 +113,7 @@ class Replica : private ReplicaLog::Observer {
   // Callbacks of the log hold it weakly: the store outlives a server that is stopping.
   std::shared_ptr<Replica*> self_ = std::make_shared<Replica*>(this);
   bool has_logged_invalid_signature_ = false;
+  TaskGroup tasks_;
 };
 
 }  // namespace walbd

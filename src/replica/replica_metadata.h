@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
 
@@ -30,11 +31,13 @@ struct ReplicaMetadata {
   std::optional<ResyncRecord> resync;
   // Its id, if it was built in the log of an earlier replica, whose id the store keeps using.
   std::optional<uint64_t> seeded_replica_id;
+  OwnershipRecord ownership;  // From the writer of `matched_epoch`.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
           self.resync, self.seeded_replica_id);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
 };
 
 }  // namespace walbd

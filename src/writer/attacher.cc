@@ -23,25 +23,6 @@ constexpr Duration kMaxStartTimeout = 20s;
 constexpr Duration kMinLayoutCheckDelay = 1s;
 constexpr Duration kMaxLayoutCheckDelay = 8s;
 
-// The high bits of a session id are the tag of the handover that permitted the session, or zero.
-// Epoch-start entries name the session, so the log records that a destination has taken the volume.
-constexpr int kHandoverTagShift = 44;
-constexpr uint64_t kMaxHandoverTag = UINT64_MAX >> kHandoverTagShift;
-
-uint64_t GetHandoverTag(const VolumeSettings& settings) {
-  return settings.handover ? settings.handover->generation % kMaxHandoverTag + 1 : 0;
-}
-
-uint64_t GetSessionTag(uint64_t session_id) { return session_id >> kHandoverTagShift; }
-
-uint64_t GenerateSessionId(EventLoop& loop, const WriterOptions& options) {
-  const VolumeSettings& settings = options.layout.settings;
-  const bool is_tagged =
-      options.mode == AttachMode::kForced && settings.IsHandoverDestination(options.owner_name);
-  const uint64_t random_bits = loop.GenerateRandom() % (uint64_t{1} << kHandoverTagShift);
-  return (is_tagged ? GetHandoverTag(settings) << kHandoverTagShift : 0) | random_bits | 1;
-}
-
 bool IsRejectedFor(const MemberSession& member, RejectionReason reason) {
   return member.GetRejection() != nullptr && member.GetRejection()->reason == reason;
 }
@@ -57,6 +38,32 @@ bool IsHeldByEstablishedOwner(const MemberSession& member) {
 
 bool HasPromised(const MemberSession& member) { return member.GetState() >= State::kPromised; }
 
+// The member has answered a probe with its ownership record.
+bool HasReportedOwnership(const MemberSession& member) {
+  return IsRejectedFor(member, RejectionReason::kStaleEpoch) ||
+         IsRejectedFor(member, RejectionReason::kOwned);
+}
+
+OwnershipState MergeProbes(const MemberSessions& members) {
+  OwnershipRecord record;
+  EpochRecord last_epoch;
+  for (const auto& member : members) {
+    if (!HasReportedOwnership(*member)) continue;
+    const Rejection& rejection = *member->GetRejection();
+    record.KeepNewer(rejection.ownership);
+    if (rejection.last_epoch.epoch > last_epoch.epoch) last_epoch = rejection.last_epoch;
+  }
+  return {record.epoch != 0 ? std::optional(record) : std::nullopt, last_epoch.session_id};
+}
+
+OwnershipRecord MergePromises(const MemberSessions& members) {
+  OwnershipRecord record;
+  for (const auto& member : members) {
+    if (HasPromised(*member)) record.KeepNewer(member->GetPromise().ownership);
+  }
+  return record;
+}
+
 }  // namespace
 
 Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& members,
@@ -65,13 +72,14 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
       options_(options),
       members_(members),
       handler_(handler),
-      session_id_(GenerateSessionId(loop, options)),
+      session_id_(GenerateSessionId(options, loop.GenerateRandom())),
       contention_timeout_(kMinContentionTimeout, kMaxContentionTimeout),
       start_timeout_(kMinStartTimeout, kMaxStartTimeout),
       layout_check_delay_(kMinLayoutCheckDelay, kMaxLayoutCheckDelay),
       evaluation_timer_(loop, [this] { Evaluate(); }),
       phase_timer_(loop, [this] { OnPhaseTimer(); }),
       layout_timer_(loop, [this] { CheckLayout(); }),
+      recorded_timer_(loop, [this] { std::exchange(options_.on_attachment_recorded, nullptr)(); }),
       attached_timer_(loop, [this] { std::exchange(options_.on_attached, nullptr)(); }),
       stopped_timer_(loop, [this] {
         std::exchange(options_.on_stopped, nullptr)(stop_error_.value_or(Error()));
@@ -80,8 +88,7 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
 void Attacher::Restart() {
   if (phase_ == Phase::kStopped) return;
   if (committed_epoch_ != 0) loop_.CountEvent("writer.reattach");
-  const uint64_t tag = GetSessionTag(session_id_);
-  if (tag != 0 && tag != GetHandoverTag(options_.layout.settings)) StopForcing();
+  if (HasExpiredHandoverTag(options_.layout.settings, session_id_)) StopForcing();
   handler_.OnAttachStarted();
   SendRequests(Phase::kProbing, 0);
 }
@@ -105,6 +112,9 @@ void Attacher::SendRequests(Phase phase, uint64_t epoch) {
 void Attacher::OnStartCommitted() {
   phase_ = Phase::kActive;
   phase_timer_.Stop();
+  if (options_.on_attachment_recorded && IsRecordedVm(options_, ownership_)) {
+    recorded_timer_.Defer();
+  }
   if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
   avoided_replica_id_ = 0;
@@ -125,6 +135,14 @@ void Attacher::Evaluate() {
   for (const auto& member : members_) {
     if (member->GetRejection() != nullptr && HandleRejection(*member->GetRejection())) return;
   }
+  if (!HasQuorum(
+          [](auto& member) { return !IsRejectedFor(member, RejectionReason::kNotGranted); })) {
+    Stop({ErrorCode::kPermissionDenied,
+          fmt::format(
+              "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
+              options_.layout.name, options_.owner_name)});
+    return;
+  }
   if (!layout_timer_.IsPending()) layout_timer_.Start(layout_check_delay_.GetDelay());
   if (phase_ == Phase::kProbing) {
     EvaluateProbes();
@@ -144,34 +162,21 @@ bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
          last_epoch.epoch > committed_epoch_ && last_epoch.session_id != session_id_;
 }
 
-bool Attacher::StopIfHandedOver(const EpochRecord& last_epoch) {
-  const VolumeLayout& layout = options_.layout;
-  const uint64_t tag = GetHandoverTag(layout.settings);
-  if (!layout.settings.handover || options_.mode == AttachMode::kMaintenance ||
-      GetSessionTag(last_epoch.session_id) != tag || GetSessionTag(session_id_) == tag) {
-    return false;
-  }
-  loop_.CountEvent("writer.handed_over");
-  Stop({ErrorCode::kConflict, fmt::format("volume {} was handed over to {}", layout.name,
-                                          layout.settings.handover->destination_name)});
-  return true;
+Result<OwnershipDecision> Attacher::Decide(const OwnershipState& state) {
+  return DecideOwnership(options_, {.id = session_id_, .has_attached = committed_epoch_ != 0},
+                         state);
 }
 
-bool Attacher::StopIfResendIsUnsafe(const EpochRecord& last_epoch) {
-  const LogWindow& window = handler_.GetWindow();
-  if (window.GetCompletedSeq() >= window.GetLastResentSeq()) is_resend_exposed_ = false;
-  const bool follows_maintenance = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
-  if (!follows_maintenance) return false;
-  if (!is_resend_exposed_) {
-    is_resend_exposed_ = options_.layout.settings.handover && window.HasOverlappingPendingEntries();
-    return false;
+bool Attacher::Proceed(const Result<OwnershipDecision>& decision) {
+  if (!decision) {
+    loop_.CountEvent(options_.layout.settings.handover ? "writer.handed_over"
+                                                       : "writer.refused_by_record");
+    Stop(decision.error());
+  } else if (!decision->needs_attach) {
+    Close();
+    if (options_.on_attached) attached_timer_.Defer();
   }
-  loop_.CountEvent("writer.resend_abandoned");
-  Stop({ErrorCode::kConflict,
-        fmt::format(
-            "volume {} lost its quorum twice during a handover, with overlapping writes in flight",
-            options_.layout.name)});
-  return true;
+  return phase_ != Phase::kStopped;
 }
 
 bool Attacher::HandleRejection(const Rejection& rejection) {
@@ -192,8 +197,6 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
     handler_.OnNewerLayout(layout);
     return true;
   }
-  // AdoptHighestLog would refuse too, but only after this session has claimed the replicas.
-  if (committed_epoch_ == 0 && StopIfHandedOver(rejection.last_epoch)) return true;
   if (rejection.reason == RejectionReason::kStaleEpoch && phase_ != Phase::kProbing) {
     Restart();
     return true;
@@ -201,11 +204,23 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
   return false;
 }
 
+// AdoptHighestLog decides again. A refusal here leaves the replicas and their owner undisturbed.
 void Attacher::EvaluateProbes() {
-  if (HasQuorum([](auto& member) { return IsRejectedFor(member, RejectionReason::kStaleEpoch); })) {
-    SendRequests(Phase::kPromising, ++highest_epoch_);
+  const Result<OwnershipDecision> decision = Decide(MergeProbes(members_));
+  const bool has_quorum = HasQuorum(HasReportedOwnership);
+  if (has_quorum && !Proceed(decision)) return;
+  if (has_quorum && decision->contention_rule == ContentionRule::kDisplace) {
+    options_.mode = AttachMode::kForced;
+  } else if (!HasQuorum([](auto& member) {
+               return IsRejectedFor(member, RejectionReason::kStaleEpoch);
+             })) {
+    EvaluateContention(decision ? decision->contention_rule : ContentionRule::kRefuse);
     return;
   }
+  SendRequests(Phase::kPromising, ++highest_epoch_);
+}
+
+void Attacher::EvaluateContention(ContentionRule rule) {
   const auto owned = std::ranges::find_if(
       members_, [](const auto& member) { return IsHeldByEstablishedOwner(*member); });
   // Two new sessions may each have kept part of a quorum from their last requests.
@@ -217,6 +232,12 @@ void Attacher::EvaluateProbes() {
   // A session that has attached before waits: the other one is established only if it committed
   // an epoch, which IsSuperseded reports.
   if (owned == members_.end() || committed_epoch_ != 0) return;
+  if (rule != ContentionRule::kRefuse) {
+    if (rule == ContentionRule::kSkip && HasQuorum(HasReportedOwnership)) {
+      Proceed(OwnershipDecision{.needs_attach = false});
+    }
+    return;
+  }
   const TimePoint first_refusal_time = phase_event_time_.value_or(loop_.GetTime());
   phase_event_time_ = first_refusal_time;
   if (!HasQuorum([](auto& member) { return !IsHeldByEstablishedOwner(member); }) ||
@@ -279,7 +300,13 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
-  if (StopIfHandedOver(last_epoch)) return;
+  OwnershipState state{.record = MergePromises(members_), .last_session_id = last_epoch.session_id};
+  const auto can_save_record = [](const MemberSession& member) {
+    return HasPromised(member) && member.GetPromise().can_save_ownership;
+  };
+  if (state.record->epoch == 0 && !HasQuorum(can_save_record)) state.record.reset();
+  const Result<OwnershipDecision> decision = Decide(state);
+  if (!Proceed(decision)) return;
   if (IsSuperseded(last_epoch)) {
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was written by another session", options_.layout.name)});
@@ -291,13 +318,18 @@ void Attacher::AdoptHighestLog() {
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
     return;
   }
-  if (StopIfResendIsUnsafe(last_epoch)) return;
-  const bool is_client = options_.mode != AttachMode::kMaintenance;
+  const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
+  if (Status safe = handler_.CheckResend(follows_other_writer); !safe) {
+    Stop(std::move(safe.error()));
+    return;
+  }
+  ownership_ = decision->state.record.value_or(OwnershipRecord());
+  if (decision->state.record) ownership_.epoch = requested_epoch_;
   source_replica_id_ = source->GetMember().replica_id;
   epochs_ = promise.epochs;
   epochs_.push_back({.epoch = requested_epoch_,
                      .first_seq = promise.last_position.seq + 1,
-                     .session_id = is_client ? session_id_ : last_epoch.session_id,
+                     .session_id = decision->state.last_session_id,
                      .generation = options_.layout.generation});
   phase_ = Phase::kStarting;
   phase_timer_.Start(start_timeout_.GetDelay());
@@ -308,7 +340,8 @@ void Attacher::AdoptHighestLog() {
 void Attacher::FollowPromisedMembers() {
   for (const auto& member : members_) {
     if (member->GetState() != State::kPromised) continue;
-    member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq()});
+    member->Follow(
+        {handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(), ownership_});
   }
 }
 
@@ -359,12 +392,15 @@ void Attacher::BackOff() {
 void Attacher::Stop(Error error) {
   spdlog::debug("writer stops: {}", error.message);
   loop_.CountEvent(committed_epoch_ != 0 ? "writer.fenced" : "writer.refused");
-  phase_ = Phase::kStopped;
+  Close();
   stop_error_ = std::move(error);
-  phase_timer_.Stop();
-  attached_timer_.Stop();
-  for (const auto& member : members_) member->Detach(handler_.GetMarks());
   if (options_.on_stopped) stopped_timer_.Defer();
+}
+
+void Attacher::Close() {
+  phase_ = Phase::kStopped;
+  for (Timer* timer : {&phase_timer_, &attached_timer_, &stopped_timer_}) timer->Stop();
+  for (const auto& member : members_) member->Detach(handler_.GetMarks());
 }
 
 }  // namespace walbd

@@ -7,6 +7,7 @@
 #include "base/backoff.h"
 #include "io/event_loop.h"
 #include "writer/member_session.h"
+#include "writer/ownership_policy.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -18,6 +19,8 @@ namespace walbd {
 //   kStarting   waits until the epoch-start entry is committed
 //   kActive     members that rejoin are asked for the same promise again
 //
+// The epoch also commits an ownership record, which writer/ownership_policy.h decides.
+//
 // Safety rests on the promises alone. The timers only decide when to try again.
 class Attacher {
  public:
@@ -28,6 +31,8 @@ class Attacher {
     virtual ~Handler() = default;
     // The writer has no epoch until the next OnLogAdopted.
     virtual void OnAttachStarted() = 0;
+    // Fails if the pending entries may not be resent after the epoch of a writer that served reads.
+    virtual Status CheckResend(bool follows_other_writer) = 0;
     // The writer's log now ends with `epochs.back()`, whose epoch-start entry it must append.
     virtual void OnLogAdopted(const EpochHistory& epochs) = 0;
     virtual void OnNewerLayout(const VolumeLayout& layout) = 0;
@@ -44,8 +49,12 @@ class Attacher {
   // The writer's own epoch. Requires HasLog().
   const EpochRecord& GetEpoch() const { return epochs_.back(); }
   uint64_t GetSourceReplicaId() const { return source_replica_id_; }
+  // Of the last epoch that it has started. Empty if the stores cannot save one.
+  const OwnershipRecord& GetOwnership() const { return ownership_; }
 
   void Restart();
+  // Releases the replicas for good. Neither on_attached nor on_stopped runs afterwards.
+  void Close();
   // A member's attach state changed.
   void ScheduleEvaluation() { evaluation_timer_.Defer(); }
   // A member's log grew while the phase was kStarting.
@@ -57,6 +66,7 @@ class Attacher {
   // Returns true if the rejection ended the current phase.
   bool HandleRejection(const Rejection& rejection);
   void EvaluateProbes();
+  void EvaluateContention(ContentionRule rule);
   void EvaluatePromises();
   void AdoptHighestLog();
   void FollowPromisedMembers();
@@ -67,12 +77,9 @@ class Attacher {
   void StopForcing();
   void Stop(Error error);
   bool IsSuperseded(const EpochRecord& last_epoch) const;
-  // Returns true, after stopping, if the open handover's destination has taken the volume and this
-  // is not a session of that handover.
-  bool StopIfHandedOver(const EpochRecord& last_epoch);
-  // Returns true, after stopping, if resending could show a handover's destination a version of a
-  // block for the second time, after another one (journal/handover.md).
-  bool StopIfResendIsUnsafe(const EpochRecord& last_epoch);
+  Result<OwnershipDecision> Decide(const OwnershipState& state);
+  // Stops or closes unless `decision` needs an attach, and returns whether it does.
+  bool Proceed(const Result<OwnershipDecision>& decision);
   bool HasQuorum(auto includes_member) const {
     return options_.layout.HasQuorum(
         [&](size_t index) { return includes_member(*members_[index]); });
@@ -89,8 +96,7 @@ class Attacher {
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
   EpochHistory epochs_;
-  // The entries that it resends overlap, and a maintenance writer may have served reads of them.
-  bool is_resend_exposed_ = false;
+  OwnershipRecord ownership_;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
   std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.
@@ -102,6 +108,7 @@ class Attacher {
   Timer evaluation_timer_;
   Timer phase_timer_;
   Timer layout_timer_;
+  Timer recorded_timer_;
   Timer attached_timer_;
   Timer stopped_timer_;
 };

@@ -14,7 +14,7 @@ constexpr Duration kMaxRetryDelay = 500ms;
 
 bool IsValidPromise(const AttachReply& reply, uint64_t epoch) {
   if (!IsValidHistory(reply.epochs) || reply.last_position.seq > kMaxLogCounter ||
-      reply.last_position.epoch > epoch) {
+      reply.last_position.epoch > epoch || reply.ownership.epoch > epoch) {
     return false;
   }
   if (reply.is_resyncing) return true;
@@ -41,7 +41,8 @@ std::string MemberSession::Describe() const {
                                              "catching up", "streaming"};
   static constexpr std::array kReasonNames = {
       "stale epoch", "stale layout", "owned",    "unknown replica",
-      "suspect",     "no space",     "diverged", "invalid layout signature"};
+      "suspect",     "no space",     "diverged", "invalid layout signature",
+      "not granted"};
   std::string text =
       fmt::format("{} {}", member_.store.address, kStateNames.at(std::to_underlying(state_)));
   if (state_ == State::kUnreachable) text += fmt::format(" ({})", connection_error_);
@@ -97,8 +98,10 @@ void MemberSession::Detach(const LogMarks& marks) {
   state_ = State::kIdle;
 }
 
-void MemberSession::Follow(const FollowRequest& request) {
+void MemberSession::Follow(FollowRequest request) {
   WALBD_CHECK(state_ == State::kPromised);
+  lacks_record_ = request.ownership.epoch != 0 && !promise_.can_save_ownership;
+  if (lacks_record_) request.ownership = {};
   state_ = State::kMatching;
   RecordSentMarks(request.marks);
   exchange_->Send(request);

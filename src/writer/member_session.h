@@ -58,7 +58,7 @@ class MemberSession : private Exchange::Handler {
   const Progress& GetProgress() const { return progress_; }
   // The seq up to which this member counts toward commit and can serve reads.
   uint64_t GetCountedSeq() const {
-    return IsFollowing() && !progress_.is_resyncing ? progress_.durable_seq : 0;
+    return IsFollowing() && !progress_.is_resyncing && !lacks_record_ ? progress_.durable_seq : 0;
   }
   LagLimiter& GetLagLimiter() { return lag_limiter_; }
   std::string Describe() const;
@@ -77,8 +77,9 @@ class MemberSession : private Exchange::Handler {
   void Detach(const LogMarks& marks);
   // Treats the member as unreachable, because of `error`.
   void Disconnect(const Error& error);
-  // Requires kPromised.
-  void Follow(const FollowRequest& request);
+  // Requires kPromised. A member that cannot save the request's ownership record follows without
+  // it, and does not count toward commit.
+  void Follow(FollowRequest request);
 
   // Sends the entries that the member's window allows. Returns true if the member needs a
   // SendCatchUp instead.
@@ -124,6 +125,7 @@ class MemberSession : private Exchange::Handler {
   LogMarks sent_marks_;
   TimePoint marks_time_;
   bool is_catch_up_current_ = false;
+  bool lacks_record_ = false;
   LagLimiter lag_limiter_;
   Backoff retry_delay_;
   Timer retry_timer_;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 
-enum class MemberState : uint8_t { kPending, kFollowsWriter, kUnusable };
+enum class MemberState : uint8_t { kPending, kFollowsWriter, kHasNoWriter, kUnusable };
 
 struct SampleState {
   StoreClient& client;
@@ -19,6 +19,7 @@ struct SampleState {
   uint64_t layout_hash = 0;
   std::vector<MemberState> member_states;
   uint64_t highest_seq = 0;
+  OwnershipRecord ownership;
   std::optional<VolumeLayout> newer_layout;
   Condition changed;
 };
@@ -35,8 +36,12 @@ Task<MemberState> QueryMember(SampleState& state, const Member& member) {
     co_return MemberState::kUnusable;
   }
   if (replica.ConflictsWith(state.layout.generation, state.layout_hash) ||
-      (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying)) {
+      replica.state == ReplicaState::kSuspect) {
     co_return MemberState::kUnusable;
+  }
+  state.ownership.KeepNewer(replica.ownership);
+  if (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying) {
+    co_return MemberState::kHasNoWriter;
   }
   state.highest_seq = std::max(state.highest_seq, replica.last_position.seq);
   co_return MemberState::kFollowsWriter;
@@ -95,15 +100,21 @@ Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
   const auto follows_writer = [&state](size_t index) {
     return state.member_states[index] == MemberState::kFollowsWriter;
   };
-  const auto may_follow_writer = [&state](size_t index) {
-    return state.member_states[index] != MemberState::kUnusable;
+  const auto has_answered = [&](size_t index) {
+    return follows_writer(index) || state.member_states[index] == MemberState::kHasNoWriter;
   };
-  while (!state.newer_layout && !layout.HasQuorum(follows_writer) &&
-         layout.HasQuorum(may_follow_writer)) {
+  const auto is_undecided = [&](auto predicate) {
+    return !layout.HasQuorum(predicate) && layout.HasQuorum([&](size_t index) {
+      return predicate(index) || state.member_states[index] == MemberState::kPending;
+    });
+  };
+  while (!state.newer_layout && (is_undecided(follows_writer) || is_undecided(has_answered))) {
     co_await state.changed.Wait();
   }
   QuorumSample sample{.newer_layout = std::move(state.newer_layout)};
-  if (sample.newer_layout || !layout.HasQuorum(follows_writer)) co_return sample;
+  if (sample.newer_layout || !layout.HasQuorum(has_answered)) co_return sample;
+  sample.ownership = std::move(state.ownership);
+  if (!layout.HasQuorum(follows_writer)) co_return sample;
   sample.barrier_seq = state.highest_seq;
   for (size_t index = 0; index < layout.members.size(); ++index) {
     if (layout.members[index].role == MemberRole::kLearner) continue;

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/task.h"
+#include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/store_client.h"
 
@@ -21,7 +22,8 @@ struct QuorumSample {
   // The seq that a read must wait for. Absent unless a quorum follows a writer.
   std::optional<uint64_t> barrier_seq;
   std::vector<Member> sources;               // The voters. Those that follow a writer come first.
-  std::optional<VolumeLayout> newer_layout;  // Valid. It excludes `barrier_seq`.
+  std::optional<VolumeLayout> newer_layout;  // Valid. It excludes the other results.
+  std::optional<OwnershipRecord> ownership;  // The newest, if a quorum has answered.
 };
 
 // Asks every member for its status, and returns once the replies decide the result.

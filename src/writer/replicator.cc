@@ -39,7 +39,7 @@ Replicator::Replicator(StoreClient& client, WriterOptions options)
   attacher_.Restart();
 }
 
-Replicator::~Replicator() {
+void Replicator::Close() {
   // A member that gets the final commit mark with its DetachRequest needs nothing more, so the
   // others need not retain the last entries for it.
   LogMarks final_marks{.commit_seq = marks_.commit_seq, .released_seq = marks_.commit_seq};
@@ -49,6 +49,7 @@ Replicator::~Replicator() {
                  std::max(member->GetCountedSeq(), member->GetProgress().stable_seq));
   }
   for (const auto& member : members_) member->Detach(final_marks);
+  attacher_.Close();
 }
 
 void Replicator::CreateSessions() {
@@ -127,6 +128,23 @@ void Replicator::OnAttachEvent(MemberSession& member) {
   for (const auto& other : members_) other->InvalidateCatchUp();  // Their sources changed.
   attacher_.ScheduleEvaluation();  // It runs first, so a member that promised is already a source.
   send_timer_.Defer();
+}
+
+// A resend could show a handover's destination a version of a block for the second time, after
+// another one (journal/handover.md).
+Status Replicator::CheckResend(bool follows_other_writer) {
+  if (window_.GetCompletedSeq() >= window_.GetLastResentSeq()) is_resend_exposed_ = false;
+  if (!follows_other_writer) return {};
+  if (!is_resend_exposed_) {
+    is_resend_exposed_ =
+        options_.layout.settings.handover && window_.HasOverlappingPendingEntries();
+    return {};
+  }
+  loop_.CountEvent("writer.resend_abandoned");
+  return MakeError(
+      ErrorCode::kConflict,
+      "volume {} lost its quorum twice during a handover, with overlapping writes in flight",
+      options_.layout.name);
 }
 
 void Replicator::OnLogAdopted(const EpochHistory& epochs) {

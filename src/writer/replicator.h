@@ -22,8 +22,12 @@ namespace walbd {
 class Replicator : private MemberSession::Handler, private Attacher::Handler {
  public:
   Replicator(StoreClient& client, WriterOptions options);
-  ~Replicator() override;
+  ~Replicator() override { Close(); }
 
+  // Releases the replicas for good. Outstanding requests never complete.
+  void Close();
+  WriterOptions& GetOptions() { return options_; }
+  const OwnershipRecord& GetOwnership() const { return attacher_.GetOwnership(); }
   const VolumeLayout& GetLayout() const { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout);
   std::string DescribeState() const;
@@ -47,6 +51,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   }
   void OnSettingsChanged(const VolumeLayout& layout) override;
   void OnAttachStarted() override { reads_.SetEnabled(false); }
+  Status CheckResend(bool follows_other_writer) override;
   void OnLogAdopted(const EpochHistory& epochs) override;
   void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
   const LogMarks& GetMarks() const override { return marks_; }
@@ -68,6 +73,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   WriterOptions options_;
   LogWindow window_;
   LogMarks marks_;
+  // The entries that it resends overlap, and a maintenance writer may have served reads of them.
+  bool is_resend_exposed_ = false;
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;

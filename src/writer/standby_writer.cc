@@ -8,13 +8,15 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "writer/direct_writer.h"
+#include "writer/ownership_policy.h"
 #include "writer/quorum_reader.h"
 
 namespace walbd {
 namespace {
 
-// No replica pushes layouts to a session without a claim.
-constexpr Duration kLayoutPollInterval = 1s;
+// No replica pushes layouts or records to a session without a claim.
+constexpr Duration kPollInterval = 1s;
 constexpr Duration kProbePollInterval = 5ms;
 
 class StandbyWriter final : public Writer {
@@ -25,10 +27,9 @@ class StandbyWriter final : public Writer {
         options_(std::move(options)),
         handover_(options_.layout.settings.handover),
         attached_timer_(loop_, [this] { std::exchange(options_.on_attached, nullptr)(); }),
-        layout_timer_(loop_, [this] { LeaveStandbyIfHandoverEnded(); }) {
+        update_timer_(loop_, [this] { Update(); }) {
     loop_.CountEvent("writer.standby");
-    if (options_.on_attached) attached_timer_.Defer();
-    standby_tasks_.Spawn(PollLayout());
+    standby_tasks_.Spawn(PollReplicas());
   }
 
   const VolumeLayout& GetLayout() const override { return options_.layout; }
@@ -38,8 +39,22 @@ class StandbyWriter final : public Writer {
     if (!layout.Supersedes(options_.layout)) return;
     options_.layout = layout;
     if (writer_) writer_->UpdateLayout(layout);
-    if (!IsOwner()) layout_timer_.Defer();
+    if (release_writer_) release_writer_->UpdateLayout(layout);
+    update_timer_.Defer();
     if (options_.on_layout_changed) options_.on_layout_changed();
+  }
+
+  // It may run inside a callback of `writer_`, which Close destroys.
+  void EndAttachment(Callback<> done) override {
+    attached_timer_.Stop();
+    options_.on_attached = nullptr;
+    options_.on_stopped = nullptr;
+    on_released_ = std::move(done);
+    update_timer_.Defer();
+  }
+
+  uint64_t GetLastWriterSessionId() const override {
+    return IsOwner() ? writer_->GetLastWriterSessionId() : ownership_.last_writer_session_id;
   }
 
   std::string DescribeState() const override {
@@ -99,12 +114,62 @@ class StandbyWriter final : public Writer {
     done({{.size = size, .is_hole = false}});
   }
 
-  Task<> PollLayout() {
+  Task<> PollReplicas() {
     while (true) {
-      co_await Sleep(loop_, kLayoutPollInterval);
       const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
-      if (sample.newer_layout) UpdateLayout(*sample.newer_layout);
+      ApplySample(sample);
+      if (sample.newer_layout) continue;
+      co_await Sleep(loop_, kPollInterval);
+      if (!sample.ownership && options_.on_layout_doubtful) options_.on_layout_doubtful();
     }
+  }
+
+  // Returns false if the session may not read.
+  bool ApplySample(const QuorumSample& sample) {
+    if (sample.newer_layout) UpdateLayout(*sample.newer_layout);
+    if (!sample.ownership) return false;
+    ownership_.KeepNewer(*sample.ownership);
+    has_sample_ = true;
+    update_timer_.Defer();
+    return DecideRegistration().has_value();
+  }
+
+  // Returns the record that a registration would write, or why the session may not stay.
+  Result<OwnershipRecord> DecideRegistration() {
+    if (ownership_.epoch == 0) return ownership_;
+    WriterOptions options =
+        DeriveOptions(options_, AttachMode::kClient, AttachPurpose::kRegisterDestination);
+    const Result<OwnershipDecision> decision = DecideOwnership(options, {}, {.record = ownership_});
+    if (!decision) return std::unexpected(decision.error());
+    return decision->state.record.value_or(OwnershipRecord());
+  }
+
+  // Acts on a change of the layout or the record. May destroy this object.
+  void Update() {
+    if (on_released_) {
+      Close();
+      release_writer_ =
+          CreateReleaseWriter(client_, options_, std::exchange(on_released_, nullptr));
+      return;
+    }
+    if (HasHandoverEnded() && !IsOwner()) return LeaveStandby();
+    if (!is_standby_ || !has_sample_ || is_registering_) return;
+    const Result<OwnershipRecord> record = DecideRegistration();
+    if (!record) return Stop(record.error());
+    if (IsRecordedVm(options_, *record)) {
+      is_vm_recorded_ = true;
+      LeaveStandby(/*takes_volume=*/false);
+    } else if (options_.vm && record->destination != ownership_.destination) {
+      loop_.CountEvent("writer.destination_registered");
+      CreateWriter(AttachMode::kClient, AttachPurpose::kRegisterDestination);
+    } else {
+      is_vm_recorded_ = options_.vm && record->destination;
+      ReportAttached();
+    }
+  }
+
+  void ReportAttached() {
+    if (options_.on_attached) attached_timer_.Defer();
   }
 
   void StartRead(uint64_t read_id) {
@@ -133,7 +198,7 @@ class StandbyWriter final : public Writer {
   Task<> ReadBesideOwner(uint64_t read_id, uint64_t offset, uint64_t size) {
     while (!writer_) {
       const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
-      if (sample.barrier_seq) {
+      if (ApplySample(sample) && sample.barrier_seq) {
         Result<Buffer> data = co_await ReadAfterBarrier(client_, sample, offset, size);
         if (data || data.error().code == ErrorCode::kCorruption) {
           loop_.CountEvent("writer.read_beside_owner");
@@ -141,8 +206,6 @@ class StandbyWriter final : public Writer {
                                      : std::unexpected(std::move(data.error())));
           co_return;
         }
-      } else if (sample.newer_layout) {
-        UpdateLayout(*sample.newer_layout);
       }
       co_await Sleep(loop_, read_backoff_.TakeDelay());
       if (!sample.barrier_seq && !sample.newer_layout && !writer_ && is_standby_) {
@@ -158,13 +221,15 @@ class StandbyWriter final : public Writer {
     if (is_standby_) takeover_timer_.Defer();
   }
 
-  void LeaveStandbyIfHandoverEnded() {
-    if (HasHandoverEnded() && !IsOwner()) LeaveStandby();
+  // Whether the queued writes needed the handover, which has ended.
+  bool HasExpiredWrites() const {
+    return HasHandoverEnded() && !is_ordinary_client_ && !is_vm_recorded_ &&
+           !queued_writes_.empty();
   }
 
-  void LeaveStandby() {
+  void LeaveStandby(bool takes_volume = true) {
     takeover_timer_.Stop();
-    if (HasHandoverEnded() && !is_plain_client_ && !queued_writes_.empty()) {
+    if (HasExpiredWrites()) {
       loop_.CountEvent("writer.handover_ended_before_write");
       Stop({ErrorCode::kConflict,
             fmt::format("the handover of volume {} has ended", options_.layout.name)});
@@ -173,9 +238,9 @@ class StandbyWriter final : public Writer {
     if (StopIfWriteWasAbandoned() || !std::exchange(is_standby_, false)) return;
     standby_tasks_.CancelAll();
     read_tasks_.CancelAll();
-    is_plain_client_ = HasHandoverEnded();
-    loop_.CountEvent(is_plain_client_ ? "writer.attach_after_handover" : "writer.takeover");
-    CreateWriter(is_plain_client_ ? AttachMode::kClient : AttachMode::kForced);
+    is_ordinary_client_ = !takes_volume || HasHandoverEnded();
+    loop_.CountEvent(is_ordinary_client_ ? "writer.attach_after_handover" : "writer.takeover");
+    CreateWriter(is_ordinary_client_ ? AttachMode::kClient : AttachMode::kForced);
   }
 
   bool StopIfWriteWasAbandoned() {
@@ -187,22 +252,34 @@ class StandbyWriter final : public Writer {
     return true;
   }
 
-  void CreateWriter(AttachMode mode) {
-    writer_.reset();
-    is_writer_attached_ = false;
-    WriterOptions options{.layout = options_.layout, .mode = mode};
-    options.owner_name = options_.owner_name;
+  void CreateWriter(AttachMode mode, AttachPurpose purpose = AttachPurpose::kServe) {
+    DestroyWriter();
+    is_registering_ = purpose == AttachPurpose::kRegisterDestination;
+    WriterOptions options = DeriveOptions(options_, mode, purpose);
     options.on_attached = [this] { OnWriterAttached(); };
     options.on_stopped = [this](Error error) { OnWriterStopped(std::move(error)); };
     options.on_layout_changed = [this] { UpdateLayout(VolumeLayout(writer_->GetLayout())); };
-    options.on_layout_doubtful = [this] {
-      if (options_.on_layout_doubtful) options_.on_layout_doubtful();
-    };
-    writer_ = Writer::Create(client_, std::move(options));
+    if (!is_standby_)
+      options.on_attachment_recorded = std::exchange(options_.on_attachment_recorded, nullptr);
+    writer_ = CreateDirectWriter(client_, std::move(options));
+  }
+
+  void DestroyWriter() {
+    writer_.reset();
+    is_writer_attached_ = false;
+    is_registering_ = false;
   }
 
   void OnWriterAttached() {
-    if (!is_standby_ && HasHandoverEnded() && !is_plain_client_) return LeaveStandby();
+    if (is_registering_) {
+      DestroyWriter();
+      ownership_ = {};
+      has_sample_ = false;
+      standby_tasks_.CancelAll();
+      standby_tasks_.Spawn(PollReplicas());
+      return RestartReads();
+    }
+    if (!is_standby_ && HasExpiredWrites()) return LeaveStandby();
     if (!is_standby_ && options_.start_client_probes) options_.start_client_probes();
     FinishAttach();
   }
@@ -215,25 +292,30 @@ class StandbyWriter final : public Writer {
     is_writer_attached_ = true;
     RestartReads();
     if (is_standby_) return;
-    if (!is_plain_client_) spdlog::info("volume {}: taken by handover", options_.layout.name);
+    ReportAttached();
+    if (!is_ordinary_client_) spdlog::info("volume {}: taken by handover", options_.layout.name);
     for (Callback<>& submit : std::exchange(queued_writes_, {})) submit();
   }
 
   void OnWriterStopped(Error error) {
-    if (!is_standby_) return Stop(std::move(error));
-    writer_.reset();
-    is_writer_attached_ = false;
+    if (!is_standby_ || is_registering_ || error.code == ErrorCode::kPermissionDenied) {
+      return Stop(std::move(error));
+    }
+    DestroyWriter();
     RestartReads();
+  }
+
+  void Close() {
+    is_standby_ = false;
+    DestroyWriter();
+    queued_writes_.clear();
+    for (Timer* timer : {&attached_timer_, &takeover_timer_, &probe_timer_}) timer->Stop();
+    for (TaskGroup* tasks : {&standby_tasks_, &read_tasks_, &allocation_tasks_}) tasks->CancelAll();
   }
 
   // May destroy this object.
   void Stop(Error error) {
-    is_standby_ = false;
-    is_writer_attached_ = false;
-    writer_.reset();
-    probe_timer_.Stop();
-    standby_tasks_.CancelAll();
-    read_tasks_.CancelAll();
+    Close();
     if (options_.on_stopped) std::exchange(options_.on_stopped, nullptr)(std::move(error));
   }
 
@@ -242,15 +324,21 @@ class StandbyWriter final : public Writer {
   WriterOptions options_;
   const std::optional<Handover> handover_;  // That the session started under.
   bool is_standby_ = true;
-  bool is_plain_client_ = false;    // It left standby because the handover had ended.
-  std::unique_ptr<Writer> writer_;  // In standby, null or a maintenance writer.
+  bool is_ordinary_client_ = false;  // It left standby without taking the volume by force.
+  OwnershipRecord ownership_;        // The newest that a sample has shown.
+  bool has_sample_ = false;          // A quorum has answered since the start or the registration.
+  bool is_vm_recorded_ = false;      // As the owner or as the destination.
+  std::unique_ptr<Writer> writer_;   // In standby: null, a maintenance writer or a registration.
   bool is_writer_attached_ = false;
+  bool is_registering_ = false;
+  Callback<> on_released_;
+  std::unique_ptr<Writer> release_writer_;
   absl::btree_map<uint64_t, PendingRead> reads_;
   uint64_t next_read_id_ = 0;
   Backoff read_backoff_{1ms, 200ms};
   std::vector<Callback<>> queued_writes_;
   Timer attached_timer_;
-  Timer layout_timer_;
+  Timer update_timer_;
   Timer takeover_timer_{loop_, [this] { LeaveStandby(); }};
   Timer probe_timer_{loop_, [this] { FinishAttach(); }};
   TaskGroup standby_tasks_;

@@ -6,8 +6,9 @@
 
 namespace walbd {
 
-// Returns the session of a handover's destination. It reports that it is attached at once, but
-// starts in standby, where it owns nothing and leaves the source's session undisturbed:
+// Returns a session at a handover's destination. If the ownership record names its VM, it attaches
+// as any other client does. Otherwise it registers its VM as the destination and reports that it
+// is attached, but starts in standby, where it owns nothing and the source's session continues:
 //
 //   a read              is served by the replicas that follow the source (quorum_reader.h). If no
 //                       writer is attached, it is served by a maintenance writer, which yields.
@@ -16,7 +17,8 @@ namespace walbd {
 //
 // A write that was submitted under a handover takes effect only if the session takes the volume
 // under that handover, and while the connection of the write is open: a client that has closed it
-// may have written through the source since. Otherwise the session stops.
+// may have written through the source since. Otherwise the session stops. A VM that the record
+// names needs no open handover.
 std::unique_ptr<Writer> CreateStandbyWriter(StoreClient& client, WriterOptions options);
 
 }  // namespace walbd

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "writer/direct_writer.h"
 #include "writer/partial_writer.h"
 #include "writer/replicator.h"
 #include "writer/standby_writer.h"
@@ -75,10 +76,20 @@ std::vector<AllocationExtent> ConvertToExtents(const BlockList& blocks, uint64_t
 class ByteWriter final : public Writer {
  public:
   ByteWriter(StoreClient& client, WriterOptions options)
-      : replicator_(client, std::move(options)), partial_writer_(replicator_) {}
+      : client_(client), replicator_(client, std::move(options)), partial_writer_(replicator_) {}
 
   const VolumeLayout& GetLayout() const override { return replicator_.GetLayout(); }
-  void UpdateLayout(const VolumeLayout& layout) override { replicator_.UpdateLayout(layout); }
+  void UpdateLayout(const VolumeLayout& layout) override {
+    if (release_writer_) release_writer_->UpdateLayout(layout);
+    replicator_.UpdateLayout(layout);
+  }
+  void EndAttachment(Callback<> done) override {
+    replicator_.Close();
+    release_writer_ = CreateReleaseWriter(client_, replicator_.GetOptions(), std::move(done));
+  }
+  uint64_t GetLastWriterSessionId() const override {
+    return replicator_.GetOwnership().last_writer_session_id;
+  }
   std::string DescribeState() const override { return replicator_.DescribeState(); }
   uint64_t CountLaggingEntries() const override { return replicator_.CountLaggingEntries(); }
   void ReportActivity(const VolumeActivity& activity) override {
@@ -179,18 +190,53 @@ class ByteWriter final : public Writer {
     }
   }
 
+  StoreClient& client_;
   Replicator replicator_;
   PartialWriter partial_writer_;
+  std::unique_ptr<Writer> release_writer_;
 };
 
 }  // namespace
+
+std::unique_ptr<Writer> CreateDirectWriter(StoreClient& client, WriterOptions options) {
+  return std::make_unique<ByteWriter>(client, std::move(options));
+}
+
+WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose purpose) {
+  WriterOptions options{.layout = outer.layout,
+                        .mode = mode,
+                        .owner_name = outer.owner_name,
+                        .vm = outer.vm,
+                        .resumes_attachment = outer.resumes_attachment,
+                        .is_read_only = outer.is_read_only,
+                        .purpose = purpose};
+  options.is_vm_gone = [&outer](const VmIdentity& vm) {
+    return outer.is_vm_gone && outer.is_vm_gone(vm);
+  };
+  options.on_layout_doubtful = [&outer] {
+    if (outer.on_layout_doubtful) outer.on_layout_doubtful();
+  };
+  return options;
+}
+
+// A session of its own cannot resend a write of the VM after the record has ended.
+std::unique_ptr<Writer> CreateReleaseWriter(StoreClient& client, WriterOptions& outer,
+                                            Callback<> done) {
+  WriterOptions options = DeriveOptions(outer, AttachMode::kClient, AttachPurpose::kRelease);
+  const auto shared_done = std::make_shared<Callback<>>(std::move(done));
+  options.on_attached = [shared_done] { std::exchange(*shared_done, nullptr)(); };
+  options.on_stopped = [shared_done](const Error&) {
+    if (*shared_done) std::exchange(*shared_done, nullptr)();
+  };
+  return CreateDirectWriter(client, std::move(options));
+}
 
 std::unique_ptr<Writer> Writer::Create(StoreClient& client, WriterOptions options) {
   if (options.mode == AttachMode::kClient &&
       options.layout.settings.IsHandoverDestination(options.owner_name)) {
     return CreateStandbyWriter(client, std::move(options));
   }
-  return std::make_unique<ByteWriter>(client, std::move(options));
+  return CreateDirectWriter(client, std::move(options));
 }
 
 }  // namespace walbd

@@ -14,6 +14,14 @@
 
 namespace walbd {
 
+// What a session does with the ownership record. Only a kServe session takes requests.
+enum class AttachPurpose : uint8_t {
+  kServe,
+  kRegisterDestination,  // Records `vm` as the destination of the open handover.
+  kRelease,              // Ends the record of `vm`.
+  kRevoke,               // Ends the record, and fences the VM or the plain client that has it.
+};
+
 // The callbacks run from the event loop. on_attached and on_stopped may destroy the writer.
 struct WriterOptions {
   VolumeLayout layout;  // Valid.
@@ -24,13 +32,17 @@ struct WriterOptions {
   std::optional<VmIdentity> vm;
   // `vm` has had the record before, so the session attaches only if the record still names it.
   bool resumes_attachment = false;
+  bool is_read_only = false;  // It never writes. See Writer::GetLastWriterSessionId.
+  AttachPurpose purpose = AttachPurpose::kServe;
+  std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.
 
   // The first attach has committed. Requests may be submitted from now on. Without a quorum the
   // writer keeps trying, and neither callback runs.
   Callback<> on_attached;
-  // The writer has stopped for good with kConflict: another client session owns the volume (the
-  // message names it) or has written to it since. Outstanding requests never complete. The owner
-  // closes its client connections and destroys the writer.
+  // The writer has stopped for good. With kConflict, another client has the volume (the message
+  // names it) or has written to it since. With kPermissionDenied, a new session would be refused
+  // too: `vm` has lost the volume, or the gateway has no grant. Outstanding requests never
+  // complete. The owner closes its client connections and destroys the writer.
   Callback<Error> on_stopped;
   // Optional. The replicas' record names `vm`. It runs before on_attached, or later for a
   // handover's destination and in a cluster that does not keep records yet.
@@ -62,10 +74,14 @@ class Writer : public Volume {
   virtual const VolumeLayout& GetLayout() const = 0;
   // `layout` is valid. It is ignored unless it supersedes the present one.
   virtual void UpdateLayout(const VolumeLayout& layout) = 0;
-  // Ends the record of the session's VM, which has exited or unplugged the disk. No request may be
-  // outstanding or follow. Either `done` runs, once that is durable, or on_stopped does. Both may
-  // destroy the writer. Destroying the writer without this call keeps the record.
-  virtual void EndAttachment(Callback<> done) { done(); }
+  // Ends the record of the session's VM, which has exited or unplugged the disk. It may be called
+  // once, in any state. Outstanding requests are dropped, none may follow, and on_attached and
+  // on_stopped no longer run. `done` runs when the record does not name the VM, or the gateway has
+  // no grant, and may destroy the writer. Destroying the writer without this call keeps the record.
+  virtual void EndAttachment(Callback<> done) = 0;
+  // Changes whenever a client session without `is_read_only` attaches. Valid after on_attached. It
+  // is 0 while the volume has no ownership record.
+  virtual uint64_t GetLastWriterSessionId() const = 0;
   // Describes what outstanding requests are waiting for, for a slow-request log line.
   virtual std::string DescribeState() const = 0;
   // The most committed entries that one voter has not reported as durable. It ignores a voter that

@@ -3,6 +3,7 @@
 #include "cli/volume/commands.h"
 #include "cli/volume/settings_format.h"
 #include "cli/volume/settings_options.h"
+#include "controller/attachment_admin.h"
 #include "controller/settings_update.h"
 #include "metadata/keys.h"
 
@@ -36,10 +37,11 @@ Status CheckGatewayExists(ClusterClient& client, const std::string& name) {
 
 Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
   const auto edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
-    if (arguments.settings.is_read_only == true && !settings.is_read_only && volume.owner_name) {
+    const std::optional<std::string> owner = DescribeOwner(volume);
+    if (arguments.settings.is_read_only == true && !settings.is_read_only && owner) {
       return MakeError(ErrorCode::kConflict,
                        "volume {} is attached by {}, whose writes would fail; detach it first",
-                       arguments.name, *volume.owner_name);
+                       arguments.name, *owner);
     }
     return arguments.settings.ApplyTo(settings);
   };
@@ -53,16 +55,15 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
 Status RunStartHandover(ClusterClient& client, const SettingsArguments& arguments) {
   if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
   return PrintLayout(
-      client.Run(StartHandover, arguments.name, arguments.gateway_name, false), arguments,
+      client.Run(StartHandover, arguments.name, arguments.gateway_name), arguments,
       fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
                   "When one of the two VMs has exited, run: walbd volume handover end {0}",
                   arguments.name, arguments.gateway_name));
 }
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  return PrintLayout(
-      client.Run(EndHandover, arguments.name), arguments,
-      fmt::format("Any gateway can now attach volume {} while it is free", arguments.name));
+  return PrintLayout(client.Run(EndHandover, arguments.name), arguments,
+                     fmt::format("Volume {} has no open handover", arguments.name));
 }
 
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
@@ -72,13 +73,14 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
   Status confirmed =
       Confirm(arguments.is_confirmed,
               fmt::format("take volume '{}' from {} and drop its unacknowledged writes",
-                          arguments.name, volume->owner_name.value_or("its last owner")));
+                          arguments.name, DescribeOwner(*volume).value_or("its last owner")));
   if (!confirmed) return confirmed;
   return PrintLayout(
       client.Run(TakeOverVolume, arguments.name, arguments.gateway_name), arguments,
-      fmt::format("Only {1} can attach volume {0} now.\n"
-                  "When the old VM is certain to be gone, run: walbd volume handover end {0}",
-                  arguments.name, arguments.gateway_name));
+      fmt::format(
+          "Only {1} can attach volume {0} now.\n"
+          "When the new VM runs and the old one is gone, run: walbd volume handover end {0}",
+          arguments.name, arguments.gateway_name));
 }
 
 }  // namespace

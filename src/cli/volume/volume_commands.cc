@@ -33,6 +33,7 @@ struct VolumeArguments {
   bool prints_json = false;
   bool is_confirmed = false;
   bool ignores_unreachable = false;
+  bool is_forced = false;
 };
 
 Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments,
@@ -135,6 +136,7 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
         const VolumeLayout& layout = (*layouts)[index];
         const DeleteOptions options{.volume_id = layout.volume_id,
                                     .ignores_unreachable = arguments.ignores_unreachable,
+                                    .is_forced = arguments.is_forced,
                                     .detach_timeout = kDetachTimeout};
         return AssignResult(DeleteVolume(client.GetAccess(), layout.name, options), results[index]);
       }));
@@ -267,6 +269,8 @@ void AddVolumeCommands(CommandLine& command_line) {
   create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
       ->check(CLI::Range(1U, kMaxCreateCount));
   arguments->settings.AddTo(create);
+  remove.add_flag("--force", arguments->is_forced,
+                  "Delete even if it is attached. Its client loses the disk");
   remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
                   "Delete even if too few replicas answer to show that it is not attached");
   uri.add_option("--gateway", arguments->gateway_name, "Gateway name (default: the first running)");

@@ -7,7 +7,7 @@
 #include <optional>
 #include <utility>
 
-#include "controller/settings_update.h"
+#include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/random_options.h"

@@ -1,6 +1,6 @@
 // Handovers between gateways, and other changes of a volume's settings.
 
-#include "controller/settings_update.h"
+#include "controller/attachment_admin.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {

@@ -1,6 +1,6 @@
 // etcd was restored from a backup, so a volume's record is older than its replicas.
 
-#include "controller/settings_update.h"
+#include "controller/attachment_admin.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {

@@ -39,6 +39,8 @@ class MemoryWriter final : public Writer {
                      Callback<std::vector<AllocationExtent>> done) override;
   const VolumeLayout& GetLayout() const override { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout) override;
+  void EndAttachment(Callback<> done) override { done(); }
+  uint64_t GetLastWriterSessionId() const override { return 0; }
   std::string DescribeState() const override { return "no quorum"; }
   uint64_t CountLaggingEntries() const override { return volume_.lag_entry_count; }
   void ReportActivity(const VolumeActivity& activity) override {

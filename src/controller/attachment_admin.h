@@ -1,0 +1,39 @@
+#pragma once
+
+// Administrative operations that move or end an attachment, with the contract of
+// controller/admin.h. Below kExtensibleFormatVersion they change no grant.
+
+#include <optional>
+#include <string>
+
+#include "controller/admin.h"
+
+namespace walbd {
+
+// Grants the volume to the gateway `destination_name`, and permits it to take the volume with its
+// first write. Fails with kConflict if another handover is open, or if a client of that gateway
+// owns the volume and no record tells it from the destination.
+Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
+                                         std::string destination_name);
+
+// Completes the handover if the destination has the volume or the source has exited, which leaves
+// only the destination's grant. Otherwise it cancels the handover, which fences the destination's
+// VM. Fails with kConflict if both VMs are recorded and the source is not connected, because either
+// may be the one that runs. Succeeds if no handover is open.
+Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
+
+// Opens a handover, in place of any to another gateway, and completes it at once: it fences the
+// owner, also at the same gateway, and leaves only the destination's grant. Until EndHandover, only
+// the destination can attach.
+Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string name,
+                                          std::string destination_name);
+
+// Ends the ownership record, and fences its VMs or a connected plain client. With `gateway_name`,
+// it affects only clients of that gateway. Succeeds if there is none.
+Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
+                              std::optional<std::string> gateway_name);
+
+// Returns who has the volume, connected or not, such as "host1 (VM process 4242)".
+std::optional<std::string> DescribeOwner(const VolumeStatus& volume);
+
+}  // namespace walbd

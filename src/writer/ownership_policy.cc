@@ -1,0 +1,259 @@
+#include "writer/ownership_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/attachment_text.h"
+
+namespace walbd {
+namespace {
+
+// The high bits of a session id are the tag of the handover that permitted the session, or zero.
+constexpr int kHandoverTagShift = 44;
+constexpr uint64_t kMaxHandoverTag = UINT64_MAX >> kHandoverTagShift;
+
+uint64_t GetHandoverTag(const VolumeSettings& settings) {
+  return settings.handover ? settings.handover->generation % kMaxHandoverTag + 1 : 0;
+}
+
+bool HasOpenHandoverTag(const VolumeSettings& settings, uint64_t session_id) {
+  return settings.handover && session_id >> kHandoverTagShift == GetHandoverTag(settings);
+}
+
+// Applies the rules to one session. Without a record they run on an empty one, which is discarded.
+class Decider {
+ public:
+  Decider(WriterOptions& options, SessionState session, const OwnershipState& state)
+      : options_(options),
+        settings_(options.layout.settings),
+        name_(options.layout.name),
+        session_(session),
+        has_record_(state.record.has_value()),
+        record_(state.record.value_or(OwnershipRecord())),
+        decision_{.state = state} {
+    if (options.vm && has_record_) self_ = Attachment{options.owner_name, *options.vm};
+  }
+
+  Result<OwnershipDecision> Decide() {
+    UpdateRecord();
+    if (options_.purpose == AttachPurpose::kRelease) {
+      Release();
+    } else if (options_.purpose == AttachPurpose::kRevoke) {
+      Revoke();
+    } else if (Status admitted = Admit(); !admitted) {
+      return std::unexpected(std::move(admitted.error()));
+    }
+    if (has_record_) decision_.state.record = std::move(record_);
+    return std::move(decision_);
+  }
+
+ private:
+  bool IsClient() const {
+    return options_.purpose == AttachPurpose::kServe && options_.mode != AttachMode::kMaintenance;
+  }
+  bool IsAtDestination() const { return settings_.IsHandoverDestination(options_.owner_name); }
+  bool IsOwner() const { return self_ && record_.attachment == self_; }
+  bool IsRegistered() const {
+    return record_.destination && record_.destination->attachment == self_;
+  }
+  bool IsGone(const Attachment& attachment) const {
+    return attachment.gateway_name == options_.owner_name && attachment.vm != options_.vm &&
+           options_.is_vm_gone && options_.is_vm_gone(attachment.vm);
+  }
+  // Whether the session acts for the destination of the open handover.
+  bool IsDestinationSession() const {
+    return HasOpenHandoverTag(settings_, session_.id) ||
+           (options_.purpose == AttachPurpose::kRegisterDestination && IsAtDestination());
+  }
+
+  // Adds what has happened since the record was written. Every session does so.
+  void UpdateRecord() {
+    const uint64_t last_session_id = decision_.state.last_session_id;
+    if (record_.epoch == 0) record_.has_unrecorded_client = last_session_id != 0;
+    if (HasOpenHandoverTag(settings_, last_session_id)) CompleteOpenHandover();
+    if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
+    if (record_.destination && settings_.handover.value_or(Handover()).generation !=
+                                   record_.destination->handover_generation) {
+      const bool has_source = record_.attachment || (IsClient() && session_.has_attached);
+      has_source ? FenceDestination() : EndAttachment();
+    }
+    if (record_.attachment && IsGone(*record_.attachment)) EndAttachment();
+  }
+
+  void CompleteOpenHandover() {
+    if (settings_.handover) record_.completed_handover_generation = settings_.handover->generation;
+  }
+
+  // A registered destination succeeds the VM that had the volume.
+  void EndAttachment() {
+    record_.attachment.reset();
+    record_.may_have_lost_writes = false;
+    if (!record_.destination) return;
+    record_.attachment = std::move(record_.destination->attachment);
+    record_.completed_handover_generation = record_.destination->handover_generation;
+    record_.destination.reset();
+  }
+
+  void Fence(const VmIdentity& vm) {
+    std::vector<VmIdentity>& fenced = record_.fenced_vms;
+    if (fenced.size() >= kMaxFencedVmCount) fenced.erase(fenced.begin());
+    fenced.push_back(vm);
+  }
+
+  void FenceAttachment() {
+    if (record_.attachment) Fence(record_.attachment->vm);
+    record_.has_unrecorded_client = false;
+    EndAttachment();
+  }
+
+  void FenceDestination() {
+    if (record_.destination) Fence(record_.destination->attachment.vm);
+    record_.destination.reset();
+  }
+
+  void Release() {
+    if (IsOwner()) {
+      EndAttachment();
+      decision_.contention_rule = ContentionRule::kWait;
+    } else if (IsRegistered()) {
+      record_.destination.reset();
+      decision_.contention_rule = ContentionRule::kDisplace;
+    } else {
+      // A replica outside the quorum may have the record of an attach that never finished. Any
+      // later epoch that commits replaces it.
+      decision_.needs_attach = !record_.attachment;
+      decision_.contention_rule = ContentionRule::kSkip;
+    }
+  }
+
+  void Revoke() {
+    decision_.contention_rule = ContentionRule::kDisplace;
+    if (session_.has_attached) return;
+    const auto is_revoked = [this](const Attachment& attachment) {
+      const std::optional<std::string>& gateway_name = options_.revoked_gateway_name;
+      return !gateway_name || attachment.gateway_name == *gateway_name;
+    };
+    // A plain client is not in the record. It stops when the log names another session.
+    if (record_.FindHolder() == nullptr || !options_.revoked_gateway_name) {
+      decision_.state.last_session_id = session_.id;
+    }
+    const bool is_takeover = IsDestinationSession();
+    if (!is_takeover && record_.destination && is_revoked(record_.destination->attachment)) {
+      FenceDestination();
+    }
+    if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) FenceAttachment();
+    if (is_takeover) CompleteOpenHandover();
+  }
+
+  Status Admit() {
+    if (self_ && std::ranges::count(record_.fenced_vms, self_->vm) > 0) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "volume {} was handed over, taken over or detached from this VM, which "
+                       "cannot attach it again; stop the VM",
+                       name_);
+    }
+    if (options_.mode == AttachMode::kMaintenance) return {};
+    Status admitted = self_ ? AdmitVm(*self_) : AdmitPlainClient();
+    if (!admitted || !IsClient()) return admitted;
+    decision_.state.last_session_id = session_.id;
+    if (!options_.is_read_only) record_.last_writer_session_id = session_.id;
+    record_.has_unrecorded_client = false;
+    if (IsDestinationSession()) CompleteOpenHandover();
+    return {};
+  }
+
+  Status AdmitPlainClient() const {
+    if (record_.attachment) return RefuseFor(*record_.attachment);
+    if (IsDestinationSession()) {
+      return record_.destination ? RefuseFor(record_.destination->attachment) : Status();
+    }
+    return record_.HasCompletedHandover(settings_) ? RefuseForHandover() : Status();
+  }
+
+  Status AdmitVm(const Attachment& self) {
+    if (IsOwner()) return ResumeAttachment();
+    // It may have had the volume since before the volume had a record.
+    const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
+    if (options_.resumes_attachment && !IsAtDestination() && !may_be_unrecorded_owner) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "volume {} is no longer attached to this VM, and may have been written "
+                       "since; stop the VM",
+                       name_);
+    }
+    const bool is_completed = record_.HasCompletedHandover(settings_);
+    if (!is_completed && IsDestinationSession()) return AdmitDestination(self);
+    if (record_.attachment) return RefuseFor(*record_.attachment);
+    if (settings_.handover && !(is_completed ? IsAtDestination() : may_be_unrecorded_owner)) {
+      return RefuseForHandover();
+    }
+    record_.attachment = self;
+    return {};
+  }
+
+  Status ResumeAttachment() {
+    if (record_.may_have_lost_writes && !session_.has_attached) {
+      return MakeError(ErrorCode::kPermissionDenied,
+                       "the forced recovery of volume {} may have lost writes of this VM; stop the "
+                       "VM and start it again",
+                       name_);
+    }
+    record_.may_have_lost_writes = false;
+    decision_.contention_rule = ContentionRule::kWait;
+    return {};
+  }
+
+  Status AdmitDestination(const Attachment& self) {
+    if (record_.destination && !IsRegistered()) return RefuseFor(record_.destination->attachment);
+    record_.destination = {self, settings_.handover.value_or(Handover()).generation};
+    if (IsClient()) FenceAttachment();
+    decision_.contention_rule = ContentionRule::kDisplace;
+    return {};
+  }
+
+  Status RefuseFor(const Attachment& holder) const {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} is attached by {}; stop that VM, or run `walbd volume takeover`",
+                     name_, FormatAttachment(holder));
+  }
+
+  Status RefuseForHandover() const {
+    return MakeError(
+        ErrorCode::kConflict, "volume {} {} to {}; `walbd volume handover end` ends the handover",
+        name_, record_.HasCompletedHandover(settings_) ? "was handed over" : "is being handed over",
+        settings_.handover.value_or(Handover()).destination_name);
+  }
+
+  WriterOptions& options_;
+  const VolumeSettings& settings_;
+  const std::string& name_;
+  const SessionState session_;
+  const bool has_record_;
+  std::optional<Attachment> self_;  // Absent for a plain client, and for a VM without a record.
+  OwnershipRecord record_;
+  OwnershipDecision decision_;
+};
+
+}  // namespace
+
+Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
+                                          const OwnershipState& state) {
+  return Decider(options, session, state).Decide();
+}
+
+bool IsRecordedVm(const WriterOptions& options, const OwnershipRecord& record) {
+  return options.vm && record.attachment == Attachment{options.owner_name, *options.vm};
+}
+
+uint64_t GenerateSessionId(const WriterOptions& options, uint64_t random_bits) {
+  const VolumeSettings& settings = options.layout.settings;
+  const bool is_tagged =
+      options.mode == AttachMode::kForced && settings.IsHandoverDestination(options.owner_name);
+  return (is_tagged ? GetHandoverTag(settings) << kHandoverTagShift : 0) |
+         random_bits % (uint64_t{1} << kHandoverTagShift) | 1;
+}
+
+bool HasExpiredHandoverTag(const VolumeSettings& settings, uint64_t session_id) {
+  return session_id >> kHandoverTagShift != 0 && !HasOpenHandoverTag(settings, session_id);
+}
+
+}  // namespace walbd

@@ -1,0 +1,62 @@
+#pragma once
+
+// Decides which session may have a volume, and how its attach changes the ownership record (P7).
+// The functions have no effects. Attacher supplies what a quorum reports, and commits the decision.
+//
+// - While the record names a VM, only that VM attaches as a client.
+// - The record ends by the VM's release, by proof at its gateway that it has exited, or by an
+//   operator's command. A VM that loses it while it runs is fenced, and never attaches again.
+// - Under an open handover, one VM at the destination registers, and takes the record with its
+//   first write or when the source ends. If the handover ends first, that VM is fenced.
+
+#include <cstdint>
+#include <optional>
+
+#include "base/result.h"
+#include "protocol/attachment.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+inline constexpr size_t kMaxFencedVmCount = 32;
+
+// What a session does about replicas that another client session has claimed.
+enum class ContentionRule : uint8_t {
+  kRefuse,    // It stops with kConflict.
+  kWait,      // The record entitles it, so the other claim is temporary.
+  kDisplace,  // It attaches by force.
+  kSkip,      // The other session's attach has made this one unnecessary.
+};
+
+struct OwnershipState {
+  // Absent while the stores have format version 1. Its epoch is 0 for the volume's first record.
+  std::optional<OwnershipRecord> record;
+  uint64_t last_session_id = 0;  // Of the last client session, as the log names it.
+};
+
+struct OwnershipDecision {
+  OwnershipState state;  // For the session's epoch.
+  ContentionRule contention_rule = ContentionRule::kRefuse;
+  bool needs_attach = true;  // False if the session has nothing to change.
+};
+
+struct SessionState {
+  uint64_t id = 0;
+  bool has_attached = false;  // It has committed an epoch, and no client session has come since.
+};
+
+// Fails with kConflict if the session may not have the volume now, and with kPermissionDenied if
+// its VM never may. It calls `options.is_vm_gone`, and changes no option.
+Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
+                                          const OwnershipState& state);
+
+// Whether `record` gives the volume to the VM of `options`.
+bool IsRecordedVm(const WriterOptions& options, const OwnershipRecord& record);
+
+// The id of a kForced session of a handover's destination carries a tag of that handover. So the
+// log shows that the destination has taken the volume, even without an ownership record.
+uint64_t GenerateSessionId(const WriterOptions& options, uint64_t random_bits);
+// Whether `session_id` carries the tag of a handover that is no longer open.
+bool HasExpiredHandoverTag(const VolumeSettings& settings, uint64_t session_id);
+
+}  // namespace walbd
