@@ -68,4 +68,52 @@ Task<Status> FormatUpgrader::RecordVersion1Leader(const FormatStatus& status) {
   co_return Status();
 }
 
+Task<> FormatUpgrader::RunNodeFencing() {
+  while (true) {
+    co_await FenceOutdatedNodes();
+    co_await Sleep(loop_, kPollInterval);
+  }
+}
+
+Task<> FormatUpgrader::FenceOutdatedNodes() {
+  const Result<ClusterRecord> cluster =
+      DecodeClusterEntry((co_await store_.Get(keys::kCluster)).value_or(KeyValue()));
+  if (!cluster || cluster->format_version == kFirstFormatVersion) co_return;
+  const Result<RangePage> page = co_await store_.ReadPrefix(keys::kNodePrefix);
+  if (!page) co_return;
+  // An earlier record may be from a snapshot, and describe a node that has been upgraded since.
+  for (const KeyValue& entry : page->entries) {
+    if (entry.revision > cluster->revision) co_await FenceIfOutdated(entry);
+  }
+  WatchHandler on_event = [this](const WatchEvent& event) {
+    if (event.value) tasks_.Spawn(FenceIfOutdated({event.key, *event.value, event.revision}));
+  };
+  std::ignore = co_await store_.Watch(keys::kNodePrefix, page->revision, std::move(on_event));
+}
+
+Task<> FormatUpgrader::FenceIfOutdated(KeyValue entry) {
+  const Result<ProcessRecord> process = DecodeRecord<ProcessRecord>(entry);
+  if (!process ||
+      std::max(process->max_format_version, process->record_version) > kFirstFormatVersion)
+    co_return;
+  Result<NodeRecord> node = DecodeRecord<NodeRecord>(entry);
+  if (!node || node->stores.empty()) co_return;
+  const std::string failure = fmt::format(
+      "node {} runs release {}, which is too old for the cluster; restart it with a later one",
+      node->name, process->release);
+  spdlog::warn("{}", failure);
+  for (StoreRecord& store : node->stores) {
+    store.failure = failure;
+    store.format_version = kExtensibleFormatVersion;
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({entry.key, entry.revision});
+  transaction.mutations.push_back({entry.key, EncodeRecord(*node)});
+  while (true) {
+    const Result<Revision> revision = co_await store_.Commit(transaction);
+    if (revision || !IsTransient(revision.error())) co_return;
+    co_await Sleep(loop_, kPollInterval);
+  }
+}
+
 }  // namespace walbd

@@ -12,10 +12,15 @@ namespace walbd {
 // Raises the cluster's format version once every process supports the next one, and at once if etcd
 // has lost an earlier switch. Every controller runs one, because the leader may be of an earlier
 // release. `store` outlives it.
+//
+// A node of release 0.1 checks the version only when it starts, so it may register after the
+// switch: it was starting, or was cut off and removed. Its stores are then recorded as failed, in a
+// record that it does not overwrite.
 class FormatUpgrader {
  public:
   explicit FormatUpgrader(KeyValueStore& store) : loop_(store.GetLoop()), store_(store) {
     tasks_.Spawn(Run());
+    tasks_.Spawn(RunNodeFencing());
   }
 
  private:
@@ -28,6 +33,10 @@ class FormatUpgrader {
   Task<> Run();
   Task<Status> TryUpgrade();
   Task<Status> RecordVersion1Leader(const FormatStatus& status);
+  Task<> RunNodeFencing();
+  // Returns when etcd cannot be watched, and at once before the switch.
+  Task<> FenceOutdatedNodes();
+  Task<> FenceIfOutdated(KeyValue entry);
 
   EventLoop& loop_;
   KeyValueStore& store_;

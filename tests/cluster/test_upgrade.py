@@ -208,6 +208,20 @@ def test_old_standby_controller_holds_the_switch_back_and_never_leads_after_it(u
     assert wait_for_leader(cluster) == leader
 
 
+def test_old_node_that_registers_after_the_switch_gets_no_replica(upgrade, cluster):
+    cluster.pause("node2")
+    upgrade.restart_new(*CONTROLLERS, *GATEWAYS, "node0", "node1")
+    upgrade.wait_for_blockers("node node2 is down")
+    cluster.run("node", "remove", "node2")
+    upgrade.wait_for_switch(["node0", "node1"])
+    cluster.resume("node2")
+    cluster.wait_until(lambda: "node node2 runs release 0.1, which is too old"
+                       in cluster.run("status").stdout, "the store of node2 counts as failed")
+    assert cluster.run("volume", "create", "vm1", "--size", "1M", check=False).returncode == 1
+    upgrade.restart_new("node2")
+    cluster.run("volume", "create", "vm1", "--size", "1M")
+
+
 def test_old_release_is_refused_after_the_switch(upgrade, cluster, create_volume):
     volume = create_volume(size=VOLUME_SIZE)
     volume.write_and_detach(MIB)

@@ -33,7 +33,7 @@ Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
     hosts_.push_back(&controllers_.emplace_back(simulation_, metadata_server_, controller));
   }
   admin_.Start();
-  checker_.Expect(simulation_.RunTask(Initialize(options.volume_block_counts)), "start-up");
+  checker_.Expect(simulation_.RunTask(Initialize(options)), "start-up");
 }
 
 Cluster::~Cluster() {
@@ -41,15 +41,16 @@ Cluster::~Cluster() {
   admin_.Kill(KillMode::kCrash);
 }
 
-Task<Status> Cluster::Initialize(std::vector<uint64_t> volume_block_counts) {
+Task<Status> Cluster::Initialize(ClusterOptions options) {
   Catalog catalog(admin_.GetMetadata());
-  const Result<uint64_t> cluster_id = co_await catalog.InitializeCluster(kClusterId);
+  const Result<uint64_t> cluster_id =
+      co_await catalog.InitializeCluster(kClusterId, options.initial_format_version);
   if (!cluster_id) co_return std::unexpected(cluster_id.error());
   for (Host* host : hosts_) host->Start();
   while (!std::ranges::all_of(nodes_, &NodeHost::IsServing)) {
     co_await Sleep(admin_.GetProcess(), 10ms);
   }
-  for (const uint64_t block_count : volume_block_counts) {
+  for (const uint64_t block_count : options.volume_block_counts) {
     const Status added = co_await AddVolume(block_count);
     if (!added) co_return added;
   }

@@ -15,6 +15,7 @@
 namespace walbd::sim {
 
 struct ClusterOptions {
+  uint32_t initial_format_version = kFormatVersion;  // A controller raises a lower one.
   size_t node_count = 3;
   size_t rack_count = 0;  // Node i is in rack i % rack_count. With 0, nodes have no rack.
   size_t gateway_count = 2;
@@ -86,7 +87,7 @@ class Cluster {
   }
 
  private:
-  Task<Status> Initialize(std::vector<uint64_t> volume_block_counts);
+  Task<Status> Initialize(ClusterOptions options);
 
   Simulation simulation_;
   SimulationLog log_{simulation_};
