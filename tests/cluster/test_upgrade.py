@@ -296,6 +296,21 @@ def test_loss_of_etcd_during_the_upgrade_causes_no_switch(upgrade, cluster, crea
     volume.check_promises()
 
 
+def test_stopped_dev_directory_starts_with_either_release_and_switches(upgrade, cluster,
+                                                                       create_volume):
+    volume = create_volume(size=VOLUME_SIZE)
+    volume.write_and_detach(MIB)
+    cluster.stop(*reversed(cluster.list_processes()))
+    cluster.run_dev("up", "--no-start")
+    with upgrade.use_old_release():
+        cluster.start_all()
+    volume.write_and_detach(MIB)
+    cluster.stop(*reversed(cluster.list_processes()))
+    cluster.start_all()
+    upgrade.wait_for_switch(NODES)
+    volume.check_promises()
+
+
 def test_new_cluster_starts_at_version_2(new_cluster):
     new_cluster.configure()
     new_cluster.start_all()
