@@ -23,10 +23,11 @@ KERNEL_DIRECTORY = Path("/var/cache/walbd-guest-kernel")
 MEMORY_SIZE = "512M"
 
 _QEMU_10_ROOT = Path("/var/cache/walbd-qemu-10")
-_QEMU_10_SCRIPT = f"""#!/bin/sh
+_QEMU_10_SCRIPT = f"""#!/bin/bash
 root={_QEMU_10_ROOT}/usr
 libraries=$root/lib/x86_64-linux-gnu
-QEMU_MODULE_DIR=$libraries/qemu exec $libraries/ld-linux-x86-64.so.2 --library-path $libraries \\
+export QEMU_MODULE_DIR=$libraries/qemu
+exec -a qemu-system-x86_64 $libraries/ld-linux-x86-64.so.2 --library-path $libraries \\
   $root/bin/qemu-system-x86_64 -L $root/share/qemu -L $root/share/seabios "$@"
 """
 # The timer check fails when the host is too busy to deliver interrupts on time.
