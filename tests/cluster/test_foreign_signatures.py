@@ -2,6 +2,7 @@
 
 import os
 import struct
+import zlib
 from functools import partial
 
 import pytest
@@ -14,6 +15,7 @@ from harness.volume import connect
 # Not a multiple of 4 KiB, so the last sector is outside every block of the store.
 DEVICE_SIZE = 256 * MIB + 512
 MD_MAGIC = 0xA92B4EFC
+LVM_CHECKSUM_SEED = 0xF597A6CF
 
 
 def write_bytes(path, offset, content):
@@ -35,6 +37,12 @@ def write_zfs_uberblocks(path):
                     128 * struct.pack("<QQ", 0x00BAB10C, 5000).ljust(1024, b"\0"))
 
 
+def write_lvm_label(path):
+    content = (struct.pack("<I", 32) + b"LVM2 001" + 32 * b"a").ljust(492, b"\0")
+    checksum = zlib.crc32(content, LVM_CHECKSUM_SEED ^ 0xFFFFFFFF) ^ 0xFFFFFFFF
+    write_bytes(path, 512, b"LABELONE" + struct.pack("<QI", 1, checksum) + content)
+
+
 SIGNATURE_WRITERS = {
     "md 0.90": lambda path: write_bytes(path, 256 * MIB - 65536,
                                         struct.pack("<III", MD_MAGIC, 0, 90)),
@@ -47,6 +55,7 @@ SIGNATURE_WRITERS = {
                                              b"Promise Technology, Inc."),
     "bcache": lambda path: write_bytes(path, 4096, struct.pack("<QQQ", 0, 8, 1) + bytes.fromhex(
         "c68573f64e1a45ca8265f57f48ba6d81")),
+    "LVM": write_lvm_label,
     "ZFS": write_zfs_uberblocks,
     "GPT": partial(run_command, "sh", "-c", 'printf "label: gpt\\n,\\n" | sfdisk "$0"'),
     "LUKS2": partial(run_command, "sh", "-c", 'echo password | cryptsetup luksFormat "$0" '

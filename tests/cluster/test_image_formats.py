@@ -132,6 +132,7 @@ def test_archive_is_refused_by_name_unless_it_is_declared_raw(cluster, directory
                           ("tar or OVA", make_tar("appliance.ovf", content)),
                           ("zstd", bytes.fromhex("28b52ffd") + content),
                           ("lz4", bytes.fromhex("04224d18") + content),
+                          ("DMG", content + b"koly\0\0\0\4\0\0\2\0".ljust(512, b"\0")),
                           ("7z", bytes.fromhex("377abcaf271c") + content)]:
         path.write_bytes(archive)
         assert_refused_by_name(cluster, path, name)

@@ -15,7 +15,6 @@ constexpr ImageFormat kVdi = {"VDI", "vdi"};
 constexpr ImageFormat kVhd = {"VHD", "vpc"};
 constexpr ImageFormat kVmdk = {"VMDK", "vmdk"};
 constexpr ImageFormat kVmdkDescriptor = {"VMDK descriptor", "vmdk"};
-constexpr ImageFormat kDmg = {"DMG", "dmg"};
 
 constexpr std::string_view kVhdMagic = "conectix";
 constexpr size_t kVhdCurrentSizeOffset = 48;
@@ -52,8 +51,8 @@ constexpr auto kHeaderSignatures = std::to_array<Signature>({
     {kVmdkDescriptor, "# Disk DescriptorFile"},
     {{"Parallels", "parallels"}, "WithoutFreeSpace"},
     {{"Parallels", "parallels"}, "WithouFreSpacExt"},
-    {{"Bochs", "bochs"}, "Bochs Virtual HD Image"},
-    {{"cloop", "cloop"}, "#!/bin/sh\n#V2.0 Format"},
+    {{"Bochs"}, "Bochs Virtual HD Image"},
+    {{"cloop"}, "#!/bin/sh\n#V2.0 Format"},
     {{"tar or OVA"}, "ustar", 257},
     {{"cpio"}, "07070"},
     {{"zip"}, "PK\3\4"},
@@ -103,12 +102,12 @@ std::optional<ImageFormat> DetectImageFormat(const ImageEnds& ends) {
       ReadBigEndian(ends.footer, kVhdCurrentSizeOffset, 8) == ends.size_bytes - kImageFooterSize) {
     return kVhd;
   }
-  if (ends.footer.starts_with("koly\0\0\0\4\0\0\2\0"sv)) return kDmg;
+  if (ends.footer.starts_with("koly\0\0\0\4\0\0\2\0"sv)) return ImageFormat{"DMG"};
   for (const auto& [format, magic, offset] : kHeaderSignatures) {
     if (GetField(ends.header, offset, magic.size()) == magic) return format;
   }
   // A descriptor's first comment is optional.
-  const std::string_view text = ends.header.c_str();
+  const std::string_view text = GetField(ends.header, 0, ends.header.find('\0'));
   if (text.contains("version=") && text.contains("\ncreateType=")) return kVmdkDescriptor;
   return std::nullopt;
 }
@@ -118,7 +117,7 @@ Status CheckImageIsRaw(const std::string& path, const ImageEnds& ends) {
   if (!format) return {};
   const std::string remedy =
       format->qemu_driver.empty()
-          ? "unpack it first"
+          ? "unpack or convert it first"
           : fmt::format("convert it from a file with --format {}", format->qemu_driver);
   return MakeError(
       ErrorCode::kInvalidArgument,
@@ -156,7 +155,7 @@ bool IsTruncatedVhdOrVdi(const ImageEnds& ends) {
 }
 
 std::vector<std::string> ListQemuDrivers() {
-  std::set drivers = {kDmg.qemu_driver};
+  std::set<std::string_view> drivers;
   for (const Signature& signature : kHeaderSignatures) drivers.insert(signature.format.qemu_driver);
   drivers.erase("");
   return {drivers.begin(), drivers.end()};

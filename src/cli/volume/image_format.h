@@ -25,7 +25,7 @@ struct ImageEnds {
 
 struct ImageFormat {
   std::string_view name;
-  std::string_view qemu_driver;  // Empty for an archive or a compressed file.
+  std::string_view qemu_driver;  // Empty if `--format` does not convert it.
 
   bool operator==(const ImageFormat&) const = default;
 };
