@@ -95,6 +95,8 @@ Json FormatFields(const NodeRecord& record) {
                       {"failure", store.failure}});
     if (store.format_version != kFirstFormatVersion)
       stores.back()["format_version"] = store.format_version;
+    if (store.boot_count != 0) stores.back()["boot_count"] = store.boot_count;
+    if (store.is_refused) stores.back()["refused"] = true;
   }
   return {{"name", record.name}, {"rack", record.rack}, {"stores", std::move(stores)}};
 }
@@ -110,6 +112,9 @@ void ParseFields(JsonView json, NodeRecord& record) {
     parsed.failure = ParseString(GetField(store, "failure"));
     if (const auto version = FindField(store, "format_version"))
       parsed.format_version = ParseUnsigned(*version);
+    if (const auto count = FindField(store, "boot_count"))
+      parsed.boot_count = ParseUnsigned(*count);
+    if (const auto refused = FindField(store, "refused")) parsed.is_refused = refused->get_bool();
   }
 }
 
@@ -145,19 +150,38 @@ void ParseFields(JsonView json, GatewayRecord& record) {
   }
 }
 
+Json FormatClaim(const StoreClaim& claim) {
+  return {{"address", claim.address},
+          {"device", claim.device_id},
+          {"boot_count", claim.boot_count},
+          {"adoption_count", claim.adoption_count}};
+}
+
+StoreClaim ParseClaim(JsonView json) {
+  return {.address = std::string(ParseString(GetField(json, "address"))),
+          .device_id = std::string(ParseString(GetField(json, "device"))),
+          .boot_count = ParseUnsigned(GetField(json, "boot_count")),
+          .adoption_count = ParseUnsigned(GetField(json, "adoption_count"))};
+}
+
 Json FormatFields(const ProgressRecord& record) {
   Json stores = Json::array();
   for (const auto& [store_id, progress] : record.stores) {
     stores.push_back({{"id", FormatId(store_id)},
                       {"boot_count", progress.boot_count},
                       {"durable_position", progress.durable_position}});
+    if (const auto claim = record.claims.find(store_id); claim != record.claims.end()) {
+      stores.back()["claim"] = FormatClaim(claim->second);
+    }
   }
   return {{"stores", std::move(stores)}};
 }
 
 void ParseFields(JsonView json, ProgressRecord& record) {
   for (const JsonView store : ParseArray(GetField(json, "stores"))) {
-    StoreProgress& progress = record.stores[ParseId(GetField(store, "id"))];
+    const uint64_t store_id = ParseId(GetField(store, "id"));
+    if (const auto claim = FindField(store, "claim")) record.claims[store_id] = ParseClaim(*claim);
+    StoreProgress& progress = record.stores[store_id];
     progress.boot_count = ParseUnsigned(GetField(store, "boot_count"));
     progress.durable_position = ParseUnsigned(GetField(store, "durable_position"));
   }
@@ -179,6 +203,7 @@ Json FormatSettings(const VolumeSettings& settings) {
   if (settings.handover) {
     json["handover"] = {{"destination", settings.handover->destination_name},
                         {"generation", settings.handover->generation}};
+    if (settings.handover->adds_grant) json["handover"]["adds_grant"] = true;
   }
   if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
   return json;
@@ -194,6 +219,7 @@ VolumeSettings ParseSettings(JsonView json) {
     Handover& parsed = settings.handover.emplace();
     parsed.destination_name = ParseString(GetField(*handover, "destination"));
     parsed.generation = ParseUnsigned(GetField(*handover, "generation"));
+    if (const auto adds = FindField(*handover, "adds_grant")) parsed.adds_grant = adds->get_bool();
   }
   if (const auto names = FindField(json, "granted_gateways")) {
     for (const JsonView name : ParseArray(*names)) {
@@ -298,6 +324,12 @@ Status ValidateName(std::string_view kind, std::string_view name) {
                    "with a letter or a digit",
                    kind, absl::CHexEscape(std::string(name.substr(0, kMaxNameLength + 1))),
                    kMaxNameLength);
+}
+
+void ProgressRecord::MergeProgress(uint64_t store_id, StoreProgress progress) {
+  StoreProgress& known = stores[store_id];
+  known = {std::max(known.boot_count, progress.boot_count),
+           std::max(known.durable_position, progress.durable_position)};
 }
 
 std::string_view GetMoveReasonName(MoveReason reason) {
