@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/backoff.h"
-#include "gateway/export_provider.h"
 #include "gateway/nbd/server.h"
 #include "io/address.h"
 #include "io/tls/certificate.h"
@@ -130,13 +129,13 @@ Result<GatewayRecord> ClusterClient::FindGateway(const std::string& name) {
 
 Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
                                                 const std::string& gateway_name, bool requires_tcp,
-                                                bool is_read_only) {
+                                                ExportAccess access) {
   Catalog catalog(*metadata_);
   const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
   if (!layout) return std::unexpected(layout.error());
   const Result<GatewayRecord> gateway = FindGateway(gateway_name);
   if (!gateway) return std::unexpected(gateway.error());
-  const std::string export_name = name + std::string(is_read_only ? kReadOnlySuffix : "");
+  const std::string export_name = ExportName{name, access}.Format();
   for (const std::string& text : gateway->nbd_addresses) {
     const Result<Address> address = ParseAddress(text);
     if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, export_name);

@@ -9,6 +9,7 @@
 #include "base/task.h"
 #include "cli/config.h"
 #include "controller/admin.h"
+#include "gateway/export_name.h"
 #include "io/uring_loop.h"
 #include "metadata/key_value_store.h"
 #include "protocol/store_client.h"
@@ -47,7 +48,8 @@ class ClusterClient {
   Result<GatewayRecord> FindGateway(const std::string& name);
   // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
   Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
-                                   bool requires_tcp = false, bool is_read_only = false);
+                                   bool requires_tcp = false,
+                                   ExportAccess access = ExportAccess::kReadWrite);
 
  private:
   ClusterClient(Config config, const LayoutKey& layout_key, std::unique_ptr<UringLoop> loop,

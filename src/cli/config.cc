@@ -1,9 +1,12 @@
 #include "cli/config.h"
 
 #include <simdjson.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
+#include <cstdlib>
+#include <cstring>
 #include <functional>
 
 #include "base/checksum.h"
@@ -158,7 +161,19 @@ class SectionReader {
       gateway.vhost_user_directory = directory_ / text;
       return ValidatePublishedPath(gateway.vhost_user_directory);
     });
+    gateway.state_directory = SelectStateDirectory(gateway);
+    table.ReadString("state_directory", StorePath(gateway.state_directory));
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
+  }
+
+  std::string SelectStateDirectory(const GatewayOptions& gateway) const {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+    if (const char* systemd_directories = std::getenv("STATE_DIRECTORY")) {
+      return {systemd_directories, std::strcspn(systemd_directories, ":")};
+    }
+    const bool is_writable = ::access(directory_.c_str(), W_OK) == 0;
+    return is_writable || gateway.vhost_user_directory.empty() ? directory_.native()
+                                                               : gateway.vhost_user_directory;
   }
 
   TomlReader::StringVisitor StorePath(std::string& path) const {

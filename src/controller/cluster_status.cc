@@ -1,6 +1,7 @@
 #include "controller/cluster_status.h"
 
 #include <algorithm>
+#include <span>
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
@@ -45,6 +46,22 @@ void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Survey& su
       status.warnings.push_back(
           fmt::format("a store of {} {}: {}", record.name,
                       store_record.failure.empty() ? "is unreachable" : "has failed", store.error));
+    }
+  }
+}
+
+// `volumes` are in ascending order of name.
+void AddWaitingVms(const std::vector<Registered<GatewayRecord>>& gateways,
+                   std::span<VolumeStatus> volumes) {
+  const auto get_name = [](const VolumeStatus& volume) -> const std::string& {
+    return volume.record.layout.name;
+  };
+  for (const auto& [gateway, is_live] : gateways) {
+    if (!is_live) continue;
+    for (const WaitingVm& vm : gateway.waiting_vms) {
+      for (VolumeStatus& volume : std::ranges::equal_range(volumes, vm.volume_name, {}, get_name)) {
+        if (volume.record.layout.volume_id == vm.volume_id) volume.waiting_vms.push_back(vm);
+      }
     }
   }
 }
@@ -130,6 +147,10 @@ Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string na
   Result<VolumeInspection> inspection = co_await InspectVolume(cluster, std::move(name));
   if (!inspection) co_return std::unexpected(inspection.error());
   co_await ReassessVolume(cluster, inspection->topology, inspection->status);
+  Catalog catalog(cluster.metadata);
+  const auto gateways = co_await catalog.ListGateways();
+  if (!gateways) co_return std::unexpected(gateways.error());
+  AddWaitingVms(*gateways, {&inspection->status, 1});
   co_return std::move(inspection->status);
 }
 
@@ -171,6 +192,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   for (const VolumeStatus& volume : status.volumes) {
     status.health = std::max(status.health, volume.health);
   }
+  AddWaitingVms(status.gateways, status.volumes);
   co_return status;
 }
 

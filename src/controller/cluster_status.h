@@ -54,6 +54,7 @@ struct VolumeStatus {
   uint32_t current_replica_count = 0;
   std::optional<std::string> owner_name;  // Of the client session, if it is attached.
   OwnershipRecord ownership;              // The newest that a member has. It outlasts that session.
+  std::vector<WaitingVm> waiting_vms;     // As their running gateways publish them.
   // Sums over the members that are resyncing.
   uint64_t resync_total_blocks = 0;
   uint64_t resync_remaining_blocks = 0;

@@ -22,10 +22,11 @@ Export::Views::Views(EventLoop& loop, Writer& writer)
 }
 
 Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
-               Callbacks callbacks)
+               SessionClients clients, Callbacks callbacks)
     : loop_(loop),
       create_writer_(create_writer),
       layout_(std::move(layout)),
+      clients_(clients),
       callbacks_(std::move(callbacks)),
       meter_(loop, [this](VolumeActivity& activity) { ReportActivity(activity); }),
       attach_timer_(loop, [this] { CreateWriter(); }),
@@ -33,9 +34,21 @@ Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout
       drain_timer_(loop, [this] {
         loop_.CountEvent("gateway.drain_timeout");
         Abort({ErrorCode::kTimeout,
-               fmt::format("requests of closed connections did not complete within {} s",
+               fmt::format("{} did not complete within {} s",
+                           is_ending_record_ ? "the detach" : "requests of closed connections",
                            kDrainTimeout / 1s)});
       }) {}
+
+void Export::EndAttachment(Callback<Status> done) {
+  WALBD_CHECK(clients_.vm && !on_attachment_ended_);
+  on_attachment_ended_ = std::move(done);
+  attach_timer_.Stop();
+  CloseConnections();
+  FailHandles({ErrorCode::kConflict, fmt::format("the VM has released volume {}", layout_.name)},
+              TimePoint::max());
+  drain_timer_.StartOrKeepEarlier(kDrainTimeout);
+  update_timer_.Defer();
+}
 
 void Export::AddHandle(uint64_t handle_id, bool is_read_only,
                        Callback<Result<ExportInfo>> on_attached) {
@@ -60,13 +73,15 @@ void Export::RemoveHandle(uint64_t handle_id) {
 }
 
 void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
-                           ConnectionFactory create_connection) {
+                           ConnectionFactory create_connection,
+                           std::unique_ptr<CloseNotifier> notifier) {
   const auto handle = handles_.extract(handle_id);
   if (!handle) return;
   WALBD_CHECK(views_.has_value());
   Volume& volume = handle.mapped().is_read_only ? views_->read_only : views_->restricted;
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
   connections_.push_back({create_connection({loop_, volume, *this, meter_}, std::move(stream))});
+  connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
 }
@@ -89,6 +104,8 @@ void Export::Abort(const Error& error) {
   attach_timer_.Stop();
   connections_.clear();
   FailHandles(error, TimePoint::max());
+  is_attachment_recorded_ = is_ending_record_ = false;
+  if (on_attachment_ended_) std::exchange(on_attachment_ended_, nullptr)(std::unexpected(error));
   update_timer_.Defer();
 }
 
@@ -128,6 +145,13 @@ void Export::CreateWriter() {
   attach_timer_.Stop();
   WriterOptions options;
   options.layout = layout_;
+  options.vm = clients_.vm;
+  options.is_read_only = clients_.is_read_only;
+  options.resumes_attachment = resumes_attachment_;
+  options.on_attachment_recorded = [this] {
+    resumes_attachment_ = is_attachment_recorded_ = true;
+    callbacks_.on_attachment_recorded();
+  };
   options.on_attached = [this] {
     spdlog::info("volume {}: attached", layout_.name);
     views_.emplace(loop_, *writer_);
@@ -167,7 +191,9 @@ void Export::OnAttachRefused(const Error& error) {
   FailHandles(error, loop_.GetTime());
   // The random part separates gateways that compete for the volume.
   const Duration delay = attach_backoff_.TakeDelay();
-  attach_timer_.Start(delay / 2 + Duration(loop_.GenerateRandom() % delay.count()));
+  if (!on_attachment_ended_) {
+    attach_timer_.Start(delay / 2 + Duration(loop_.GenerateRandom() % delay.count()));
+  }
   update_timer_.Defer();
 }
 
@@ -193,7 +219,9 @@ void Export::Update() {
   ApplyLayout();
   for (auto& [handle_id, handle] : handles_) {
     if (!views_ || !handle.on_attached) continue;
-    const ExportInfo info = DescribeExport(layout_, handle.is_read_only);
+    ExportInfo info = DescribeExport(layout_, handle.is_read_only);
+    info.is_attachment_recorded = is_attachment_recorded_;
+    info.last_writer_session_id = writer_->GetLastWriterSessionId();
     // A connection that was advertised as read-only stays so if the volume becomes writable.
     handle.is_read_only = info.is_read_only;
     std::exchange(handle.on_attached, nullptr)(info);
@@ -203,7 +231,7 @@ void Export::Update() {
   });
   StartConnections();
 
-  if (CountClients() > 0) return;
+  if (CountClients() > 0 || is_ending_record_) return;
   if (!connections_.empty()) {
     if (!drain_timer_.IsPending()) drain_timer_.Start(kDrainTimeout);
     return;
@@ -213,7 +241,20 @@ void Export::Update() {
     return;
   }
   if (views_) spdlog::info("volume {}: detached", layout_.name);
-  std::exchange(callbacks_.on_finished, nullptr)();
+  on_attachment_ended_ ? EndRecord() : std::exchange(callbacks_.on_finished, nullptr)();
+}
+
+void Export::EndRecord() {
+  is_ending_record_ = true;
+  views_.reset();
+  if (!writer_) CreateWriter();
+  writer_->EndAttachment([this] {
+    writer_.reset();
+    drain_timer_.Stop();
+    is_attachment_recorded_ = is_ending_record_ = resumes_attachment_ = false;
+    std::exchange(on_attachment_ended_, nullptr)({});
+    update_timer_.Defer();
+  });
 }
 
 // A replica discards the entries that it has not journaled when the session ends. The volume would

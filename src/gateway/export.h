@@ -20,6 +20,14 @@ namespace walbd {
 // Completes the options with the gateway's identity and creates the writer.
 using WriterFactory = std::function<std::unique_ptr<Writer>(WriterOptions)>;
 
+// The clients that share a session. By default they are all the plain clients of the volume.
+struct SessionClients {
+  std::optional<VmIdentity> vm;  // The one VM that may write.
+  bool is_read_only = false;     // Read-only VMs, which must not share with a client that writes.
+
+  auto operator<=>(const SessionClients&) const = default;
+};
+
 struct ExportSample {
   std::string volume_name;
   ClientTotals totals;
@@ -41,6 +49,8 @@ class Export : private ExportConnection::Owner {
     Callback<> on_finished;
     // See WriterOptions::on_layout_doubtful.
     std::move_only_function<void()> on_layout_doubtful;
+    // See WriterOptions::on_attachment_recorded. It may run again for a later writer.
+    std::move_only_function<void()> on_attachment_recorded;
   };
 
   // How long a refused attach is retried: the previous owner's release may still be in transit.
@@ -50,9 +60,17 @@ class Export : private ExportConnection::Owner {
   // its own: by the invariant, the replacements buffer no requests until those have drained.
   static constexpr size_t kMaxConnectionCount = 256;
 
-  // `create_writer` outlives the export. The caller adds a handle next.
+  // `create_writer` outlives the export. The caller adds a handle or ends the attachment next.
   Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
-         Callbacks callbacks);
+         SessionClients clients, Callbacks callbacks);
+
+  // Sets WriterOptions::resumes_attachment for all later writers.
+  void RequireAttachment() { resumes_attachment_ = true; }
+  // Whether the writer is attached, and will serve a new connection.
+  bool IsServing() const { return views_ && !on_attachment_ended_; }
+  // Closes every connection, ends the VM's record and then the session. No handle may be added.
+  // `done` runs within kDrainTimeout.
+  void EndAttachment(Callback<Status> done);
 
   // `on_attached` runs from the event loop. If it reports an error, the handle has been removed.
   // At kMaxConnectionCount it runs inside this call, with kConflict.
@@ -60,7 +78,7 @@ class Export : private ExportConnection::Owner {
   // Both ignore an unknown `handle_id`. AddConnection also removes the handle.
   void RemoveHandle(uint64_t handle_id);
   void AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
-                     ConnectionFactory create_connection);
+                     ConnectionFactory create_connection, std::unique_ptr<CloseNotifier> notifier);
 
   // Ignores a layout that is not newer.
   void UpdateLayout(const VolumeLayout& layout);
@@ -112,13 +130,19 @@ class Export : private ExportConnection::Owner {
   void ApplyLayout();
   void Update();
   bool ShouldWaitForReplicas();
+  void EndRecord();
   // Starts the waiting connections if the invariant permits it.
   void StartConnections();
 
   EventLoop& loop_;
   const WriterFactory& create_writer_;
   VolumeLayout layout_;
+  const SessionClients clients_;
   Callbacks callbacks_;
+  bool resumes_attachment_ = false;
+  bool is_attachment_recorded_ = false;
+  Callback<Status> on_attachment_ended_;  // Set while EndAttachment runs.
+  bool is_ending_record_ = false;
   absl::btree_map<uint64_t, Handle> handles_;
   ActivityMeter meter_;
   std::vector<Connection> connections_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "gateway/activity_meter.h"
@@ -11,6 +12,21 @@
 #include "writer/volume.h"
 
 namespace walbd {
+
+// What the end of a connection says about a VM's use of its disk.
+enum class Disconnection : uint8_t {
+  kInterrupted,  // Nothing. The VM may reconnect at any time.
+  kUnpluggedUnlessReconnected,
+  kUnplugged,
+};
+
+// Reports the end of a connection from its destructor, so also if the connection is never created.
+struct CloseNotifier {
+  ~CloseNotifier() { on_closed(disconnection); }
+
+  Callback<Disconnection> on_closed;
+  Disconnection disconnection = Disconnection::kInterrupted;
+};
 
 // One client connection of a front end to a volume. This base class tracks the requests that the
 // connection has submitted to the volume. Their callbacks refer to the connection, so its owner
@@ -60,6 +76,9 @@ class ExportConnection {
   // The volume's GetSize has increased. It is called on an open connection, started or not.
   virtual void OnSizeChanged() {}
 
+  void SetCloseNotifier(std::unique_ptr<CloseNotifier> notifier) {
+    close_notifier_ = std::move(notifier);
+  }
   // Drops the unread requests and all replies. Outstanding requests continue.
   void Close();
   bool IsClosed() const { return is_closed_; }
@@ -79,6 +98,9 @@ class ExportConnection {
 
   virtual void CloseTransport() = 0;
 
+  void SetDisconnection(Disconnection disconnection) {
+    if (close_notifier_) close_notifier_->disconnection = disconnection;
+  }
   Volume& GetVolume() const { return context_.volume; }
   EventLoop& GetLoop() const { return context_.loop; }
   Owner& GetOwner() const { return context_.owner; }
@@ -95,6 +117,7 @@ class ExportConnection {
   void ReportSlowRequest();
 
   Context context_;
+  std::unique_ptr<CloseNotifier> close_notifier_;  // May be null.
   bool is_closed_ = false;
   std::vector<Request> requests_;
   std::vector<size_t> free_indexes_;

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
 #include "gateway/export_connection.h"
+#include "gateway/export_name.h"
 #include "protocol/layout.h"
 
 namespace walbd {
@@ -17,20 +18,25 @@ struct ExportInfo {
   uint64_t size_bytes = 0;
   // For the front end to advertise. The volume itself fails writes with kReadOnly.
   bool is_read_only = false;
+  // The rest is known only to a handle.
+  bool is_attachment_recorded = false;  // The replicas' record names the client's VM.
+  uint64_t last_writer_session_id = 0;  // See Writer::GetLastWriterSessionId.
 };
 
-// Follows a volume's name in the name of its read-only export.
-inline constexpr std::string_view kReadOnlySuffix = "@ro";
-
-// Returns whether `export_name` had the suffix.
-inline bool RemoveReadOnlySuffix(std::string& export_name) {
-  if (!export_name.ends_with(kReadOnlySuffix)) return false;
-  export_name.resize(export_name.size() - kReadOnlySuffix.size());
-  return true;
-}
+struct ExportClient {
+  std::string export_name;  // Untrusted. See ExportName.
+  uint32_t process_id = 0;  // See Stream::GetPeerProcessId.
+  bool is_vhost_user = false;
+  bool has_completed_requests = false;  // Some back end has served its guest before.
+};
 
 inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {
   return {layout.size_bytes, has_read_only_suffix || layout.settings.is_read_only};
+}
+
+// Whether ExportProvider::Open failed because of who the client is or who has the volume.
+inline bool IsRefusal(const Error& error) {
+  return error.code == ErrorCode::kConflict || error.code == ErrorCode::kPermissionDenied;
 }
 
 // Keeps a volume attached on behalf of a client that has no connection to it yet.
@@ -39,24 +45,31 @@ class ExportHandle {
   virtual ~ExportHandle() = default;
 
   virtual ExportInfo GetInfo() const = 0;
+  // `on_closed` runs once, on the provider's thread: when the connection from Serve has closed and
+  // has no outstanding request, or when it is certain that there will be none.
+  virtual void SetCloseHandler(std::function<void(Disconnection)> on_closed) = 0;
   // Moves `stream` to the volume's thread, where `create_connection` runs. The stream is closed if
   // the volume has been detached meanwhile. It is called at most once, from a timer, with the
   // stream's receive paused. `stream` is null if `create_connection` has its own transport.
   virtual void Serve(std::unique_ptr<Stream> stream, ConnectionFactory create_connection) = 0;
 };
 
-// The volumes, as a front end sees them during negotiation. `name` is untrusted, and may end
-// with kReadOnlySuffix. The provider outlives its tasks and handles.
+// The volumes, as a front end sees them during negotiation. The provider outlives its tasks and
+// handles.
 class ExportProvider {
  public:
   virtual ~ExportProvider() = default;
 
   virtual Task<Result<std::vector<std::string>>> ListNames() = 0;
   // Does not attach the volume.
-  virtual Task<Result<ExportInfo>> GetInfo(std::string name) = 0;
+  virtual Task<Result<ExportInfo>> GetInfo(ExportClient client) = 0;
   // Resumes when the volume is attached, which takes as long as it has no quorum. Fails with
-  // kConflict if another session owns it.
-  virtual Task<Result<std::unique_ptr<ExportHandle>>> Open(std::string name) = 0;
+  // kConflict if another client has it, and with kPermissionDenied if this one may not.
+  virtual Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) = 0;
+  // Whether `client` is a VM that has obtained the volume's record, and has not unplugged it.
+  virtual bool HasAttachment(const ExportClient& /*client*/) const { return false; }
+  // For a connection that closes while no handle serves it.
+  virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}
 };
 
 }  // namespace walbd

@@ -2,21 +2,36 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 namespace walbd {
 namespace {
 
-// Runs `function` on the worker's thread if the volume has an export there.
-void PostToExport(ExportWorker& worker, uint64_t volume_id, Callback<Export&> function) {
-  worker.Post([volume_id, function = std::move(function)](ExportTable& table) mutable {
-    if (Export* volume_export = table.FindExport(volume_id)) function(*volume_export);
+// Runs `function` on the worker's thread if the export exists.
+void PostToExport(ExportWorker& worker, const SessionKey& key, Callback<Export&> function) {
+  worker.Post([key, function = std::move(function)](ExportTable& table) mutable {
+    if (Export* volume_export = table.FindExport(key)) function(*volume_export);
   });
+}
+
+// Returns a callback for the worker's thread that completes `future` on the router's.
+template <typename T>
+Callback<T> MakeWorkerCallback(ExportWorker& worker, Future<T>& future) {
+  return [&worker, done = future.MakeCallback()](T value) {
+    worker.PostToRouter([done, value = std::move(value)] { done(value); });
+  };
 }
 
 Task<> NotifyWhenFinished(Task<> task, Condition& finished) {
   co_await std::move(task);
   finished.NotifyAll();
+}
+
+auto FindRoutes(const auto& routes, const std::string& name) {
+  // No valid name sorts between these two.
+  return std::ranges::subrange(routes.lower_bound(std::pair(name, SessionKey())),
+                               routes.lower_bound(std::pair(name + '\0', SessionKey())));
 }
 
 bool IsCatalogUnreachable(const Error& error) {
@@ -27,12 +42,12 @@ bool IsCatalogUnreachable(const Error& error) {
 
 class ExportRouter::Handle final : public ExportHandle {
  public:
-  Handle(ExportWorker& worker, uint64_t volume_id, uint64_t handle_id)
-      : worker_(worker), volume_id_(volume_id), handle_id_(handle_id) {}
+  Handle(ExportRouter& router, ExportWorker& worker, const SessionKey& key, uint64_t handle_id)
+      : router_token_(router.lifetime_token_), worker_(worker), key_(key), handle_id_(handle_id) {}
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
   ~Handle() override {
-    PostToExport(worker_, volume_id_, [handle_id = handle_id_](Export& volume_export) {
+    PostToExport(worker_, key_, [handle_id = handle_id_](Export& volume_export) {
       volume_export.RemoveHandle(handle_id);
     });
   }
@@ -40,33 +55,48 @@ class ExportRouter::Handle final : public ExportHandle {
   void SetInfo(ExportInfo info) { info_ = info; }
   ExportInfo GetInfo() const override { return info_; }
 
+  void SetCloseHandler(std::function<void(Disconnection)> on_closed) override {
+    close_notifier_ = std::make_unique<CloseNotifier>();
+    close_notifier_->on_closed = [&worker = worker_, token = router_token_,
+                                  on_closed = std::move(on_closed)](Disconnection disconnection) {
+      if (token.expired()) return;  // The worker may be gone too.
+      worker.PostToRouter([=] {
+        if (!token.expired()) on_closed(disconnection);
+      });
+    };
+  }
+
   void Serve(std::unique_ptr<Stream> stream, ConnectionFactory create_connection) override {
     const bool has_stream = stream != nullptr;
-    auto add_connection = [volume_id = volume_id_, handle_id = handle_id_, has_stream,
-                           create = std::move(create_connection)](
-                              ExportTable& table,
-                              std::unique_ptr<Stream> moved_stream = {}) mutable {
-      Export* volume_export = table.FindExport(volume_id);
-      if (volume_export == nullptr || (has_stream && !moved_stream)) return;
-      volume_export->AddConnection(handle_id, std::move(moved_stream), std::move(create));
-    };
+    auto add_connection =
+        [key = key_, handle_id = handle_id_, has_stream, create = std::move(create_connection),
+         notifier = std::move(close_notifier_)](ExportTable& table,
+                                                std::unique_ptr<Stream> moved_stream = {}) mutable {
+          Export* volume_export = table.FindExport(key);
+          if (volume_export == nullptr || (has_stream && !moved_stream)) return;
+          volume_export->AddConnection(handle_id, std::move(moved_stream), std::move(create),
+                                       std::move(notifier));
+        };
     has_stream ? worker_.PostWithStream(std::move(stream), std::move(add_connection))
                : worker_.Post(std::move(add_connection));
   }
 
  private:
+  std::weak_ptr<const bool> router_token_;
   ExportWorker& worker_;
-  uint64_t volume_id_;
+  SessionKey key_;
   uint64_t handle_id_;
   ExportInfo info_;
+  std::unique_ptr<CloseNotifier> close_notifier_;
 };
 
 ExportRouter::ExportRouter(EventLoop& loop, KeyValueStore& store,
-                           std::vector<ExportWorker*> workers)
+                           std::vector<ExportWorker*> workers, std::string confined_name)
     : loop_(loop),
       store_(store),
       catalog_(store_),
       workers_(std::move(workers)),
+      confined_name_(std::move(confined_name)),
       route_counts_(workers_.size()),
       route_removed_(loop) {
   WALBD_CHECK(!workers_.empty());
@@ -78,50 +108,105 @@ Task<Result<std::vector<std::string>>> ExportRouter::ListNames() {
   std::vector<std::string> names;
   for (VolumeRecord& record : *records) {
     if (record.state != VolumeState::kActive || record.layout.settings.is_importing) continue;
-    names.push_back(std::move(record.layout.name));
+    if (IsGranted(record.layout)) names.push_back(std::move(record.layout.name));
   }
   co_return names;
 }
 
-Task<Result<ExportInfo>> ExportRouter::GetInfo(std::string name) {
-  const bool is_read_only = RemoveReadOnlySuffix(name);
-  Result<VolumeLayout> layout = co_await LookUpLayout(std::move(name));
+Task<Result<ExportInfo>> ExportRouter::GetInfo(ExportClient client) {
+  const Result<ExportName> name = ExportName::Parse(client.export_name);
+  if (!name) co_return std::unexpected(name.error());
+  Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
-  co_return DescribeExport(*layout, is_read_only);
+  co_return DescribeExport(*layout, name->IsReadOnly());
 }
 
-Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(std::string name) {
-  const bool is_read_only = RemoveReadOnlySuffix(name);
-  Result<VolumeLayout> layout = co_await LookUpLayout(name);
+Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient client) {
+  const Result<ExportName> name = ExportName::Parse(client.export_name);
+  if (!name) co_return std::unexpected(name.error());
+  Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
+  const SessionClients session = SelectSession(*layout, name->access);
+  const bool is_beside_vm = SelectSession(*layout, ExportAccess::kLive).vm.has_value();
+  OpenRequest request{.layout = std::move(*layout),
+                      .session = session,
+                      .is_read_only = name->IsReadOnly() || session.is_read_only,
+                      .is_observer = session.vm.has_value()};
+  Result<std::unique_ptr<ExportHandle>> handle = co_await OpenSession(std::move(request));
+  if (!handle && name->access == ExportAccess::kReadOnly && is_beside_vm) {
+    handle.error().message += fmt::format(
+        "; `walbd volume uri {} --live` reads beside the VM, but gives no consistent image",
+        name->volume_name);
+  }
+  co_return handle;
+}
+
+Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name) {
+  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name);
+  if (!layout) co_return layout;
+  if (name.volume_id != 0 && layout->volume_id != name.volume_id) {
+    co_return MakeError(ErrorCode::kNotFound,
+                        "volume {0} with id {1:016x} no longer exists, and the name belongs to "
+                        "another volume; to use that, restart the VM with the output of `walbd "
+                        "volume attach-args {0}`",
+                        name.volume_name, name.volume_id);
+  }
+  if (IsGranted(*layout)) co_return layout;
+  co_return MakeError(
+      ErrorCode::kPermissionDenied,
+      "volume {0} is not granted to gateway {1}; run `walbd volume attach {0} --to {1}`",
+      name.volume_name, confined_name_);
+}
+
+Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenRequest request) {
+  const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
   std::optional<AttachLimiter::Permit> permit;
-  if (!routes_.contains(name)) co_await permit.emplace(attach_limiter_).WaitUntilAdmitted();
-  Route& route = AddRoute(*layout);
+  if (!routes_.contains(key)) co_await permit.emplace(attach_limiter_).WaitUntilAdmitted();
+  const Route& route = AddRoute(key, request.layout);
   ExportWorker& worker = *workers_[route.worker_index];
-  const uint64_t volume_id = layout->volume_id;
-  const uint64_t handle_id = route.last_handle_id;
+  const uint64_t handle_id = route.last_request_id;
 
   Future<Result<ExportInfo>> attached;
-  ExportTable::OpenRequest request{
-      .layout = std::move(*layout), .handle_id = handle_id, .is_read_only = is_read_only};
-  request.on_attached = [&worker, done = attached.MakeCallback()](Result<ExportInfo> info) {
-    worker.PostToRouter([done, info = std::move(info)] { done(info); });
+  auto add_handle = [name = key.first, handle_id, is_read_only = request.is_read_only,
+                     is_observer = request.is_observer, resumes = request.resumes_attachment,
+                     done = MakeWorkerCallback(worker, attached)](Export& volume_export) mutable {
+    if (resumes) volume_export.RequireAttachment();
+    if (is_observer && !volume_export.IsServing()) {
+      done(MakeError(ErrorCode::kConflict, "the VM of volume {} is not connected", name));
+      volume_export.RemoveHandle(handle_id);  // An export that was just created ends.
+    } else {
+      volume_export.AddHandle(handle_id, is_read_only, std::move(done));
+    }
   };
-  request.on_removed =
-      BindToRouter(worker, [this, name, handle_id] { OnExportRemoved(name, handle_id); });
-  request.on_layout_doubtful = BindToRouter(worker, [this, &worker, name, volume_id] {
-    tasks_.Spawn(RefreshLayout(worker, name, volume_id));
-  });
-  worker.Post([request = std::move(request)](ExportTable& table) mutable {
-    table.Open(std::move(request));
-  });
+  PostToRoute(route, std::move(request), std::move(add_handle));
 
   // Created before the wait, so that cancelling this task removes the handle from the export.
-  auto handle = std::make_unique<Handle>(worker, volume_id, handle_id);
+  auto handle = std::make_unique<Handle>(*this, worker, key.second, handle_id);
   Result<ExportInfo> info = co_await attached;
+  if (const auto entry = routes_.find(key); entry != routes_.end()) {
+    entry->second.has_attached = info.has_value();
+  }
   if (!info) co_return std::unexpected(std::move(info.error()));
   handle->SetInfo(*info);
   co_return std::move(handle);
+}
+
+Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm) {
+  Result<VolumeLayout> layout = co_await LookUpLayout(name);
+  if (!layout) {
+    const Result<bool> is_deleted = co_await catalog_.HasTombstone(name.volume_id);
+    co_return is_deleted.value_or(false) ? Status() : std::unexpected(std::move(layout.error()));
+  }
+  AttachLimiter::Permit permit(attach_limiter_);
+  co_await permit.WaitUntilAdmitted();
+  OpenRequest request{.layout = std::move(*layout), .session = {.vm = vm}};
+  Route& route = AddRoute({name.volume_name, {name.volume_id, request.session}}, request.layout);
+  route.has_attached = false;
+  Future<Status> ended;
+  PostToRoute(route, std::move(request),
+              [done = MakeWorkerCallback(*workers_[route.worker_index], ended)](
+                  Export& volume_export) mutable { volume_export.EndAttachment(std::move(done)); });
+  co_return co_await ended;
 }
 
 Task<> ExportRouter::CloseExports() {
@@ -131,57 +216,103 @@ Task<> ExportRouter::CloseExports() {
   while (!routes_.empty()) co_await route_removed_.Wait();
 }
 
-Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(std::string name) {
+bool ExportRouter::IsGranted(const VolumeLayout& layout) const {
+  return confined_name_.empty() ||
+         std::ranges::binary_search(layout.settings.granted_gateways, confined_name_);
+}
+
+Task<Result<VolumeLayout>> ExportRouter::LookUpName(std::string name) {
   std::optional<Result<VolumeLayout>> result;
   Condition finished(loop_);
   TaskGroup lookup;
   lookup.Spawn(NotifyWhenFinished(StoreResult(catalog_.LookUpVolume(name), result), finished));
   if (!result) co_await finished.Wait(kCachedLookupTimeout);
-  while (!result && !routes_.contains(name)) co_await finished.Wait();
+  while (!result && FindCachedLayout(name) == nullptr) co_await finished.Wait();
 
-  const auto route = routes_.find(name);
-  if (route == routes_.end() || (result && (*result || !IsCatalogUnreachable(result->error())))) {
+  const VolumeLayout* cached_layout = FindCachedLayout(name);
+  if (cached_layout == nullptr || (result && (*result || !IsCatalogUnreachable(result->error())))) {
     co_return std::move(*result);
   }
   loop_.CountEvent("gateway.cached_layout");
-  co_return route->second.layout;
+  co_return *cached_layout;
 }
 
-ExportRouter::Route& ExportRouter::AddRoute(const VolumeLayout& layout) {
-  const auto [position, is_new] = routes_.try_emplace(layout.name);
+const VolumeLayout* ExportRouter::FindCachedLayout(const std::string& name) const {
+  const Route* newest_route = nullptr;
+  for (const auto& [key, route] : FindRoutes(routes_, name)) {
+    if (newest_route == nullptr || route.last_request_id > newest_route->last_request_id) {
+      newest_route = &route;
+    }
+  }
+  return newest_route != nullptr ? &newest_route->layout : nullptr;
+}
+
+SessionClients ExportRouter::SelectSession(const VolumeLayout& layout, ExportAccess access) const {
+  for (const auto& [key, route] : FindRoutes(routes_, layout.name)) {
+    const auto& [volume_id, clients] = key.second;
+    if (volume_id != layout.volume_id || !route.has_attached) continue;
+    const bool is_reader = access == ExportAccess::kReadOnly || layout.settings.is_read_only;
+    if (access == ExportAccess::kLive || (is_reader && !clients.vm)) return clients;
+  }
+  return {};
+}
+
+ExportRouter::Route& ExportRouter::AddRoute(const RouteKey& key, const VolumeLayout& layout) {
+  const auto [position, is_new] = routes_.try_emplace(key);
   Route& route = position->second;
   if (is_new) {
     route.worker_index = std::ranges::min_element(route_counts_) - route_counts_.begin();
     ++route_counts_[route.worker_index];
   }
   route.layout = layout;
-  route.last_handle_id = ++last_handle_id_;
+  route.last_request_id = ++last_request_id_;
   return route;
 }
 
-void ExportRouter::OnExportRemoved(const std::string& name, uint64_t handle_id) {
-  const auto route = routes_.find(name);
-  if (route == routes_.end() || route->second.last_handle_id != handle_id) return;
+void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
+                               Callback<Export&> function) {
+  ExportWorker& worker = *workers_[route.worker_index];
+  const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
+  ExportTable::OpenRequest table_request{.layout = std::move(request.layout),
+                                         .clients = request.session};
+  table_request.on_removed = BindToRouter(worker, [this, key, request_id = route.last_request_id] {
+    OnExportRemoved(key, request_id);
+  });
+  table_request.on_layout_doubtful =
+      BindToRouter(worker, [this, &worker, key] { tasks_.Spawn(RefreshLayout(worker, key)); });
+  if (request.on_attachment_recorded) {
+    table_request.on_attachment_recorded =
+        BindToRouter(worker, std::move(request.on_attachment_recorded));
+  }
+  worker.Post([table_request = std::move(table_request), function = std::move(function)](
+                  ExportTable& table) mutable { function(table.Open(std::move(table_request))); });
+}
+
+void ExportRouter::OnExportRemoved(const RouteKey& key, uint64_t request_id) {
+  const auto route = routes_.find(key);
+  if (route == routes_.end() || route->second.last_request_id != request_id) return;
   --route_counts_[route->second.worker_index];
   routes_.erase(route);
   route_removed_.NotifyAll();
 }
 
-Task<> ExportRouter::RefreshLayout(ExportWorker& worker, std::string name, uint64_t volume_id) {
-  if (!refreshing_volume_ids_.insert(volume_id).second) co_return;
+Task<> ExportRouter::RefreshLayout(ExportWorker& worker, RouteKey key) {
+  const std::string& name = key.first;
+  const SessionKey& session = key.second;
+  if (!refreshing_keys_.insert(session).second) co_return;
   Result<VolumeLayout> layout = co_await catalog_.LookUpVolume(name);
-  if (layout && layout->volume_id == volume_id) {
-    PostToExport(worker, volume_id, [layout = std::move(*layout)](Export& volume_export) {
+  if (layout && layout->volume_id == session.volume_id) {
+    PostToExport(worker, session, [layout = std::move(*layout)](Export& volume_export) {
       volume_export.UpdateLayout(layout);
     });
-  } else if (const Result<bool> is_deleted = co_await catalog_.HasTombstone(volume_id);
+  } else if (const Result<bool> is_deleted = co_await catalog_.HasTombstone(session.volume_id);
              is_deleted.value_or(false)) {
     loop_.CountEvent("gateway.volume_deleted");
-    PostToExport(worker, volume_id, [name](Export& volume_export) {
+    PostToExport(worker, session, [name](Export& volume_export) {
       volume_export.Abort({ErrorCode::kNotFound, fmt::format("volume '{}' was deleted", name)});
     });
   }
-  refreshing_volume_ids_.erase(volume_id);
+  refreshing_keys_.erase(session);
 }
 
 std::move_only_function<void()> ExportRouter::BindToRouter(ExportWorker& worker,

@@ -4,8 +4,10 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "gateway/attach_limiter.h"
@@ -16,20 +18,41 @@
 
 namespace walbd {
 
-// Resolves volume names in the catalog and assigns each volume to the worker that has the fewest.
-// A volume stays with its worker while it has an export there. Only that worker's thread touches
+// Resolves volume names in the catalog and assigns each session to the worker that has the fewest.
+// A session stays with its worker while it has an export there. Only that worker's thread touches
 // the export, and only the router's thread touches the router.
+//
+// As an ExportProvider it treats every client as a plain one. See VmTracker.
 class ExportRouter final : public ExportProvider {
  public:
   // How long a lookup of an attached volume waits for the catalog before it uses the known layout.
   static constexpr Duration kCachedLookupTimeout = 250ms;
 
-  // `store` and `workers` outlive the router.
-  ExportRouter(EventLoop& loop, KeyValueStore& store, std::vector<ExportWorker*> workers);
+  struct OpenRequest {
+    VolumeLayout layout;
+    SessionClients session;
+    bool is_read_only = false;  // Of this handle.
+    bool is_observer = false;   // It joins a VM's session only while that is attached.
+    // See WriterOptions. The callback runs on the router's thread.
+    bool resumes_attachment = false;
+    std::function<void()> on_attachment_recorded;
+  };
+
+  // `store` and `workers` outlive the router. If `confined_name` is not empty, it offers only the
+  // volumes that are granted to that gateway. The stores enforce that, so this only explains it.
+  ExportRouter(EventLoop& loop, KeyValueStore& store, std::vector<ExportWorker*> workers,
+               std::string confined_name = "");
 
   Task<Result<std::vector<std::string>>> ListNames() override;
-  Task<Result<ExportInfo>> GetInfo(std::string name) override;
-  Task<Result<std::unique_ptr<ExportHandle>>> Open(std::string name) override;
+  Task<Result<ExportInfo>> GetInfo(ExportClient client) override;
+  Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
+
+  // Fails with kNotFound if `name` has the id of another volume than the one that has the name.
+  Task<Result<VolumeLayout>> LookUpLayout(ExportName name);
+  Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
+  // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
+  // `name` has an id. It succeeds if the volume has been deleted.
+  Task<Status> EndAttachment(ExportName name, VmIdentity vm);
 
   // Closes every connection, and resumes when every session has ended. No handle may exist.
   Task<> CloseExports();
@@ -38,16 +61,27 @@ class ExportRouter final : public ExportProvider {
   class Handle;
 
   struct Route {
-    VolumeLayout layout;  // As of the last Open.
+    VolumeLayout layout;  // As of the last request.
     size_t worker_index = 0;
-    // An export that ended before it received this handle is about to be created again.
-    uint64_t last_handle_id = 0;
+    // An export that ended before it received this request is about to be created again.
+    uint64_t last_request_id = 0;
+    bool has_attached = false;
   };
 
-  Task<Result<VolumeLayout>> LookUpLayout(std::string name);
-  Route& AddRoute(const VolumeLayout& layout);
-  void OnExportRemoved(const std::string& name, uint64_t handle_id);
-  Task<> RefreshLayout(ExportWorker& worker, std::string name, uint64_t volume_id);
+  // The name comes first, so that the routes of a volume are adjacent.
+  using RouteKey = std::pair<std::string, SessionKey>;
+
+  bool IsGranted(const VolumeLayout& layout) const;
+  Task<Result<VolumeLayout>> LookUpName(std::string name);
+  // Returns the last layout that a session of that name was given, or null.
+  const VolumeLayout* FindCachedLayout(const std::string& name) const;
+  // Selects the session that a client which is no VM joins.
+  SessionClients SelectSession(const VolumeLayout& layout, ExportAccess access) const;
+  Route& AddRoute(const RouteKey& key, const VolumeLayout& layout);
+  // Runs `function` on the worker's thread, with an export that is created if there is none.
+  void PostToRoute(const Route& route, OpenRequest request, Callback<Export&> function);
+  void OnExportRemoved(const RouteKey& key, uint64_t request_id);
+  Task<> RefreshLayout(ExportWorker& worker, RouteKey key);
   // Returns a function for `worker`'s thread that runs `function` on the router's, unless the
   // router has been destroyed.
   std::move_only_function<void()> BindToRouter(ExportWorker& worker,
@@ -58,10 +92,11 @@ class ExportRouter final : public ExportProvider {
   Catalog catalog_;
   AttachLimiter attach_limiter_{loop_};
   std::vector<ExportWorker*> workers_;
+  const std::string confined_name_;
   std::vector<size_t> route_counts_;  // By worker index.
-  absl::btree_map<std::string, Route> routes_;
-  absl::btree_set<uint64_t> refreshing_volume_ids_;
-  uint64_t last_handle_id_ = 0;
+  absl::btree_map<RouteKey, Route> routes_;
+  absl::btree_set<SessionKey> refreshing_keys_;
+  uint64_t last_request_id_ = 0;
   Condition route_removed_;
   std::shared_ptr<const bool> lifetime_token_ = std::make_shared<bool>();
   TaskGroup tasks_;

@@ -10,26 +10,32 @@
 
 namespace walbd {
 
-// The exports of one thread, by volume id. An export removes itself when its session ends.
+struct SessionKey {
+  uint64_t volume_id = 0;
+  SessionClients clients;
+
+  auto operator<=>(const SessionKey&) const = default;
+};
+
+// The exports of one thread. An export removes itself when its session ends.
 class ExportTable {
  public:
+  // The callbacks must not call the table or its exports.
   struct OpenRequest {
     VolumeLayout layout;
-    uint64_t handle_id = 0;  // Higher than that of every earlier request.
-    bool is_read_only = false;
-    Callback<Result<ExportInfo>> on_attached;
-    // These two replace the callbacks of earlier requests for the same export.
+    SessionClients clients;
+    // They replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_doubtful;
+    std::move_only_function<void()> on_attachment_recorded;  // Null keeps the earlier one.
   };
 
   ExportTable(EventLoop& loop, WriterFactory create_writer);
 
-  // Adds a handle to the volume's export, which is created if there is none. The callbacks must not
-  // call the table or its exports.
-  void Open(OpenRequest request);
-  // Returns null if the volume has no export.
-  Export* FindExport(uint64_t volume_id);
+  // Returns the export, which is created if there is none.
+  Export& Open(OpenRequest request);
+  // Returns null if there is no such export.
+  Export* FindExport(const SessionKey& key);
   void CloseConnections();
 
   std::vector<ExportSample> SampleExports() const;
@@ -41,13 +47,14 @@ class ExportTable {
     std::unique_ptr<Export> volume_export;
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_doubtful;
+    std::move_only_function<void()> on_attachment_recorded = [] {};
   };
 
-  void RemoveExport(uint64_t volume_id);
+  void RemoveExport(const SessionKey& key);
 
   EventLoop& loop_;
   WriterFactory create_writer_;
-  absl::btree_map<uint64_t, Entry> entries_;
+  absl::btree_map<SessionKey, Entry> entries_;
   ClientTotals ended_totals_;
 };
 

@@ -1,8 +1,11 @@
 #include "gateway/gateway.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
+#include <filesystem>
 #include <optional>
 #include <thread>
 #include <utility>
@@ -12,7 +15,9 @@
 #include "gateway/nbd/server.h"
 #include "gateway/vhost_user/server.h"
 #include "gateway/vhost_user/socket_directory.h"
+#include "gateway/vm_tracker.h"
 #include "io/loop_pool.h"
+#include "io/system_error.h"
 #include "metadata/catalog.h"
 #include "metadata/registration.h"
 
@@ -65,22 +70,24 @@ class ThreadedGateway final : public Gateway {
   Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options) {
     const Result<uint64_t> cluster_id = co_await WaitForClusterId(loop, store);
     if (!cluster_id) co_return std::unexpected(cluster_id.error());
+    processes_ = ProcessMonitor::Create(loop);
     if (Status started = StartWorkers(loop, options, *cluster_id); !started) co_return started;
     std::vector<ExportWorker*> workers;
     workers.reserve(workers_.size());
     for (const auto& worker : workers_) workers.push_back(worker.get());
-    router_.emplace(loop, store, std::move(workers));
+    router_.emplace(loop, store, std::move(workers), options.is_confined ? options.name : "");
+    record_ = {.name = options.name,
+               .nbd_addresses = options.nbd_addresses,
+               .vhost_user_directory = options.vhost_user_directory};
+    if (Status started = StartTracker(loop, options, *cluster_id); !started) co_return started;
 
-    nbd_server_.emplace(loop, *router_);
+    nbd_server_.emplace(loop, *tracker_);
     for (const std::string& address : options.nbd_addresses) {
       if (Status listening = nbd_server_->Listen(address); !listening) co_return listening;
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
-    const GatewayRecord record{.name = options.name,
-                               .nbd_addresses = options.nbd_addresses,
-                               .vhost_user_directory = options.vhost_user_directory};
-    registration_.emplace(loop, store, record);
+    registration_.emplace(loop, store, record_);
     co_await registration_->WaitUntilRegistered();
     co_return Status();
   }
@@ -90,6 +97,8 @@ class ThreadedGateway final : public Gateway {
     vhost_user_sockets_.reset();
     vhost_user_server_.reset();
     co_await router_->CloseExports();
+    // When a host shuts down, its VMs exit just before the gateway.
+    co_await tracker_->WaitForEndingAttachments(Export::kAttachRetryTimeout);
     if (const Status stopped = co_await registration_->Stop(); !stopped) {
       spdlog::warn("cannot revoke the gateway's lease: {}", stopped.error().message);
     }
@@ -98,9 +107,25 @@ class ThreadedGateway final : public Gateway {
   const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
 
  private:
+  Status StartTracker(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
+    if (::mkdir(options.state_directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+      return MakeSystemError(
+          errno, fmt::format("cannot create state_directory '{}'", options.state_directory));
+    }
+    VmTracker::Options tracker_options{
+        .list_path = std::filesystem::path(options.state_directory) /
+                     fmt::format("vms-{:016x}-{}.json", cluster_id, options.name)};
+    tracker_options.on_waiting_changed = [this](std::vector<WaitingVm> waiting_vms) {
+      record_.waiting_vms = std::move(waiting_vms);
+      if (registration_) registration_->UpdateRecord(record_);
+    };
+    tracker_.emplace(loop, *router_, *processes_, std::move(tracker_options));
+    return {};
+  }
+
   Status StartVhostUser(UringLoop& loop, const GatewayOptions& options) {
     if (options.vhost_user_directory.empty()) return {};
-    vhost_user_server_.emplace(loop, *router_);
+    vhost_user_server_.emplace(loop, *tracker_);
     auto sockets = vhost_user::SocketDirectory::Open(
         loop, options.vhost_user_directory,
         std::bind_front(&vhost_user::Server::AddFrontEnd, &*vhost_user_server_));
@@ -115,8 +140,8 @@ class ThreadedGateway final : public Gateway {
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
     std::vector<UringLoop*> loops;
     while (workers_.size() < count) {
-      Result<std::unique_ptr<LoopWorker>> worker =
-          LoopWorker::Create(loop, {.cluster_id = cluster_id, .owner_name = options.name});
+      Result<std::unique_ptr<LoopWorker>> worker = LoopWorker::Create(
+          loop, {.cluster_id = cluster_id, .owner_name = options.name, .processes = *processes_});
       if (!worker) return std::unexpected(std::move(worker.error()));
       loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));
@@ -127,9 +152,12 @@ class ThreadedGateway final : public Gateway {
     return {};
   }
 
+  GatewayRecord record_;
+  std::unique_ptr<ProcessMonitor> processes_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopPool> pool_;
   std::optional<ExportRouter> router_;
+  std::optional<VmTracker> tracker_;
   std::optional<nbd::Server> nbd_server_;
   std::optional<vhost_user::Server> vhost_user_server_;
   std::unique_ptr<vhost_user::SocketDirectory> vhost_user_sockets_;

@@ -20,7 +20,9 @@ struct GatewayOptions {
   std::vector<std::string> nbd_addresses;
   // An absolute path. It holds the vhost-user sockets. Empty disables vhost-user.
   std::string vhost_user_directory;
-  size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
+  std::string state_directory = ".";  // Where it keeps the list of its VMs.
+  bool is_confined = false;  // Its certificate reaches only the volumes that are granted to it.
+  size_t thread_count = 0;   // Threads that serve I/O. Zero derives it from the number of cores.
 };
 
 // Exports the cluster's volumes to the clients on this host. Connections are accepted and

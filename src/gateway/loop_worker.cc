@@ -1,5 +1,6 @@
 #include "gateway/loop_worker.h"
 
+#include <functional>
 #include <utility>
 
 namespace walbd {
@@ -16,8 +17,9 @@ LoopWorker::LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop,
     : router_loop_(router_loop),
       loop_(std::move(loop)),
       client_(*loop_, options.cluster_id),
-      table_(*loop_, [this, owner_name = options.owner_name](WriterOptions writer_options) {
-        writer_options.owner_name = owner_name;
+      table_(*loop_, [this, options](WriterOptions writer_options) {
+        writer_options.owner_name = options.owner_name;
+        writer_options.is_vm_gone = std::bind_front(&ProcessMonitor::HasExited, &options.processes);
         return Writer::Create(client_, std::move(writer_options));
       }) {}
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/export_worker.h"
+#include "gateway/process_monitor.h"
 #include "io/uring_loop.h"
 #include "protocol/store_client.h"
 
@@ -16,7 +17,8 @@ class LoopWorker final : public ExportWorker {
  public:
   struct Options {
     uint64_t cluster_id = 0;
-    std::string owner_name;  // See WriterOptions.
+    std::string owner_name;           // See WriterOptions.
+    const ProcessMonitor& processes;  // It outlives the worker.
   };
 
   // `router_loop` outlives the worker.

@@ -57,6 +57,8 @@ Status TargetSet::DeleteCreatedVolumes() {
   Status first_failure;
   for (const VolumeLayout& layout : created_volumes_) {
     const DeleteOptions options{.volume_id = layout.volume_id,
+                                // This process is the VM of a volume that it used by vhost-user.
+                                .is_forced = !created_sockets_.empty(),
                                 .detach_timeout = deadline - ReadClock()};
     const Status status = cluster_->Run(DeleteVolume, layout.name, options);
     if (first_failure) first_failure = status;

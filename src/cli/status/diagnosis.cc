@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <ranges>
 #include <set>
 #include <string_view>
 #include <utility>
 
+#include "cli/status/attachment_output.h"
 #include "cli/text_table.h"
 #include "controller/assessment.h"
 
@@ -96,6 +98,7 @@ class Diagnoser {
     for (size_t index = 0; index < occurrences_.size(); ++index) {
       if (occurrences_[index].count > 0) AddProblem(index);
     }
+    std::ranges::move(ListAttachmentProblems(cluster_), std::back_inserter(diagnosis_.problems));
     const HealthSummary& summary = diagnosis_.summary;
     RepairProgress& repair = diagnosis_.repair;
     if (repair.running_count > 0 && summary.resync_bytes_per_second > 0) {

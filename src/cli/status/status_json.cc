@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "cli/config.h"
+#include "cli/status/attachment_output.h"
 #include "cli/volume/settings_format.h"
 
 namespace walbd {
@@ -34,7 +35,9 @@ void AppendVolume(const VolumeStatus& volume, std::string& text) {
   Json fields = ToJson(volume.record.layout);
   fields["health"] = GetHealthName(volume.health);
   fields["problem"] = volume.problem;
-  fields["owner"] = volume.owner_name ? Json(*volume.owner_name) : Json();
+  const std::optional<std::string> owner_name = GetOwnerName(volume);
+  fields["owner"] = owner_name ? Json(*owner_name) : Json();
+  AddAttachmentFields(volume, fields);
   fields["move"] = nullptr;
   if (const std::optional<ReplicaMove>& move = volume.record.move) {
     fields["move"] = {{"replica_id", FormatId(move->replica_id)},

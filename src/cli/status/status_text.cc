@@ -7,6 +7,7 @@
 
 #include "cli/config.h"
 #include "cli/size.h"
+#include "cli/status/attachment_output.h"
 #include "cli/status/diagnosis.h"
 #include "cli/status/status_json.h"
 #include "cli/text_table.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kMaxSummaryRows = 10;
 constexpr size_t kMaxWarningCount = 3;
+constexpr std::string_view kAttachmentNote = " (storage); a VM is waiting or has not reconnected";
 
 std::string FormatResync(uint64_t total_blocks, uint64_t remaining_blocks) {
   if (total_blocks == 0) return "";
@@ -77,13 +79,13 @@ std::string FormatSpace(const std::vector<NodeStatus>& nodes) {
 std::string FormatCounts(const ClusterStatus& cluster, const HealthSummary& summary) {
   const auto is_live = [](const auto& gateway) { return gateway.is_live; };
   return fmt::format(
-      "Health:      {}\nVolumes:     {} ok, {} degraded, {} unavailable\n"
+      "Health:      {}{}\nVolumes:     {} ok, {} degraded, {} unavailable\n"
       "Nodes:       {}\nGateways:    {} of {} up\nController:  {}\nSpace:       {}\n",
-      GetHealthName(cluster.health), summary.CountVolumes(Health::kOk),
-      summary.CountVolumes(Health::kDegraded), summary.CountVolumes(Health::kUnavailable),
-      FormatNodeCounts(cluster.nodes), std::ranges::count_if(cluster.gateways, is_live),
-      cluster.gateways.size(), cluster.controller_name.value_or("none"),
-      FormatSpace(cluster.nodes));
+      GetHealthName(cluster.health), ListAttachmentProblems(cluster).empty() ? "" : kAttachmentNote,
+      summary.CountVolumes(Health::kOk), summary.CountVolumes(Health::kDegraded),
+      summary.CountVolumes(Health::kUnavailable), FormatNodeCounts(cluster.nodes),
+      std::ranges::count_if(cluster.gateways, is_live), cluster.gateways.size(),
+      cluster.controller_name.value_or("none"), FormatSpace(cluster.nodes));
 }
 
 std::string FormatRepair(const Diagnosis& diagnosis) {
@@ -121,7 +123,8 @@ std::string FormatStoreState(const NodeStatus& node, const StoreStatus& store) {
 }
 
 std::string DescribeVolume(const VolumeStatus& volume) {
-  if (!volume.record.move || !volume.problem.empty()) return volume.problem;
+  if (!volume.problem.empty()) return volume.problem;
+  if (!volume.record.move || HasAttachmentProblem(volume)) return DescribeAttachmentProblem(volume);
   return fmt::format("none: a replica is moving ({})",
                      GetMoveReasonName(volume.record.move->reason));
 }
@@ -142,8 +145,10 @@ std::string FormatClusterStatus(const ClusterStatus& cluster) {
   if (!nodes.empty()) text += "\n" + FormatNodeList(GetSummaryRows(nodes));
   text += FormatOmittedCount(nodes.size(), "node list");
 
-  std::vector<VolumeStatus> volumes = SelectForSummary(
-      cluster.volumes, [](const VolumeStatus& volume) { return volume.health != Health::kOk; });
+  std::vector<VolumeStatus> volumes =
+      SelectForSummary(cluster.volumes, [](const VolumeStatus& volume) {
+        return volume.health != Health::kOk || HasAttachmentProblem(volume);
+      });
   std::ranges::stable_sort(volumes, std::greater(), [](const VolumeStatus& volume) {
     return std::tuple(volume.health, -int64_t{volume.current_replica_count},
                       volume.resync_total_blocks > 0);
@@ -178,7 +183,7 @@ std::string FormatVolumeList(std::span<const VolumeStatus> volumes) {
     rows.push_back({volume.record.layout.name, FormatSize(volume.record.layout.size_bytes),
                     std::string(GetHealthName(volume.health)),
                     fmt::format("{}/{}", volume.current_replica_count, kReplicaCount),
-                    volume.owner_name.value_or("-"),
+                    GetOwnerName(volume).value_or("-"),
                     FormatSettings(volume.record.layout.settings, "-"),
                     FormatResync(volume.resync_total_blocks, volume.resync_remaining_blocks),
                     DescribeVolume(volume)});
@@ -190,10 +195,12 @@ std::string FormatVolumeDetails(const VolumeStatus& volume) {
   const VolumeLayout& layout = volume.record.layout;
   const std::string text = fmt::format(
       "Name:        {}\nId:          {}\nSize:        {} ({} bytes)\nGeneration:  {}\n"
-      "Health:      {}{}\nOwner:       {}\nSettings:    {}\n\n",
+      "Health:      {}{}\nOwner:       {}\n{}Settings:    {}\n\n",
       layout.name, FormatId(layout.volume_id), FormatSize(layout.size_bytes), layout.size_bytes,
       layout.generation, GetHealthName(volume.health),
-      volume.problem.empty() ? "" : ": " + volume.problem, volume.owner_name.value_or("none"),
+      volume.problem.empty() ? (HasAttachmentProblem(volume) ? std::string(kAttachmentNote) : "")
+                             : ": " + volume.problem,
+      GetOwnerName(volume).value_or("none"), FormatAttachmentDetails(volume),
       FormatSettings(layout.settings, "default"));
   std::vector<TableRow> rows = {
       {"REPLICA", "NODE", "ADDRESS", "ROLE", "CONDITION", "COMMIT", "RESYNC"}};

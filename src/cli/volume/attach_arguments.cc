@@ -9,7 +9,6 @@
 #include "base/units.h"
 #include "cli/shell_quoting.h"
 #include "gateway/disk_serial.h"
-#include "gateway/export_provider.h"
 
 namespace walbd {
 namespace {
@@ -58,7 +57,7 @@ std::vector<std::string> MakeNbdArguments(const DiskAttachment& disk) {
   return {"-blockdev",
           fmt::format("driver=nbd,node-name={},{},export={},reconnect-delay={},{}", node_name,
                       server, disk.GetExportName(), kNbdReconnectDelaySeconds,
-                      disk.is_read_only ? "read-only=on" : "discard=unmap"),
+                      disk.IsReadOnly() ? "read-only=on" : "discard=unmap"),
           "-device",
           fmt::format("virtio-blk-pci,id=walbd-{},drive={},serial={},physical_block_size={},"
                       "write-cache=off",
@@ -68,7 +67,7 @@ std::vector<std::string> MakeNbdArguments(const DiskAttachment& disk) {
 }  // namespace
 
 std::string DiskAttachment::GetExportName() const {
-  return volume_name + std::string(is_read_only ? kReadOnlySuffix : "");
+  return ExportName{volume_name, access, has_id_in_name ? volume_id : 0}.Format();
 }
 
 std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
@@ -118,7 +117,7 @@ std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& tar
 )",
                      disk.GetExportName(), host, kNbdReconnectDelaySeconds, kBlockSize,
                      MakeDiskSerial(disk.volume_name), target,
-                     disk.is_read_only ? "\n  <readonly/>" : "");
+                     disk.IsReadOnly() ? "\n  <readonly/>" : "");
 }
 
 }  // namespace walbd

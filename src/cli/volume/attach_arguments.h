@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/volume/qemu_version.h"
+#include "gateway/export_name.h"
 #include "io/address.h"
 
 namespace walbd {
@@ -14,10 +15,12 @@ enum class FrontEnd : uint8_t { kVhostUser, kNbd };
 struct DiskAttachment {
   std::string volume_name;  // A valid name.
   uint64_t volume_id = 0;
-  bool is_read_only = false;
+  ExportAccess access = ExportAccess::kReadWrite;
+  bool has_id_in_name = false;  // Whether the export's name has `volume_id`.
   FrontEnd front_end = FrontEnd::kVhostUser;
   Address address;  // The vhost-user socket or the NBD server.
 
+  bool IsReadOnly() const { return access != ExportAccess::kReadWrite; }
   std::string GetExportName() const;
 };
 

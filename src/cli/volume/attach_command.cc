@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <filesystem>
 #include <thread>
@@ -28,7 +29,7 @@ struct AttachArguments {
   std::string target_device = "vdb";
   std::string qemu_version;
   uint64_t memory_bytes = 0;
-  bool is_read_only = false;
+  ExportAccess access = ExportAccess::kReadWrite;
 };
 
 Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
@@ -63,11 +64,16 @@ Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& 
     if (!path) return std::unexpected(path.error());
     return Address{.unix_path = *path};
   }
+  std::optional<Address> loopback_address;
   for (const std::string& text : gateway.nbd_addresses) {
     Result<Address> address = ParseAddress(text);
-    if (address && address->IsLoopback()) return address;
+    if (address && address->IsUnix()) return address;
+    if (address && address->IsLoopback() && !loopback_address) loopback_address = *address;
   }
-  return MakeError(ErrorCode::kNotFound, "gateway '{}' has no Unix or loopback NBD address",
+  if (loopback_address && !disk.has_id_in_name) return *loopback_address;
+  return MakeError(ErrorCode::kNotFound,
+                   "gateway '{}' has no Unix socket for NBD, which it needs to tell VMs apart; add "
+                   "\"unix:PATH\" to its `listen`",
                    gateway.name);
 }
 
@@ -86,7 +92,7 @@ QemuVersion ChooseQemuVersion(const AttachArguments& arguments) {
 Status RunAttachArguments(ClusterClient& client, const AttachArguments& arguments) {
   const FrontEnd front_end = arguments.front_end == "nbd" ? FrontEnd::kNbd : FrontEnd::kVhostUser;
   const Result<DiskAttachment> disk = PrepareAttachment(
-      client, arguments.name, arguments.gateway_name, front_end, arguments.is_read_only);
+      client, arguments.name, arguments.gateway_name, front_end, arguments.access);
   if (!disk) return std::unexpected(disk.error());
   const bool is_libvirt = arguments.format == "libvirt";
   fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
@@ -121,7 +127,7 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
       ->capture_default_str();
   command.add_option("--gateway", arguments->gateway_name,
                      "Gateway name (default: the first running)");
-  command.add_flag("--read-only", arguments->is_read_only, "Attach the read-only export");
+  AddAccessFlags(command, arguments->access);
   AddSizeOption(command, "--memory", arguments->memory_bytes,
                 "For qemu: also give the guest this much shared memory, such as 4G");
   SetUsageCheck(command, [arguments]() -> Status {
@@ -140,18 +146,37 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
       ->capture_default_str();
 }
 
+void AddAccessFlags(CLI::App& command, ExportAccess& access) {
+  command.add_flag_callback(
+      "--read-only", [&access] { access = std::max(access, ExportAccess::kReadOnly); },
+      "Refuse writes. The volume must not be attached to a VM that may write");
+  command.add_flag_callback(
+      "--live", [&access] { access = ExportAccess::kLive; },
+      "Refuse writes, and read beside a VM on its gateway. A copy is then inconsistent");
+}
+
 Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::string& volume_name,
                                          const std::string& gateway_name, FrontEnd front_end,
-                                         bool is_read_only) {
+                                         ExportAccess access) {
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(volume_name));
   if (!layout) return std::unexpected(layout.error());
   const Result<GatewayRecord> gateway = client.FindGateway(gateway_name);
   if (!gateway) return std::unexpected(gateway.error());
+  const Result<uint32_t> format_version = client.GetLoop().RunTask(catalog.GetFormatVersion());
+  if (!format_version) return std::unexpected(format_version.error());
+  if (layout->settings.is_read_only) access = std::max(access, ExportAccess::kReadOnly);
   DiskAttachment disk{.volume_name = volume_name,
                       .volume_id = layout->volume_id,
-                      .is_read_only = is_read_only || layout->settings.is_read_only,
+                      .access = access,
+                      // A gateway of release 0.1 knows only names.
+                      .has_id_in_name = *format_version >= kExtensibleFormatVersion,
                       .front_end = front_end};
+  // The gateway then ties the name to the id when the VM first connects.
+  if (front_end == FrontEnd::kVhostUser &&
+      !vhost_user::GetSocketPath(gateway->vhost_user_directory, disk.GetExportName())) {
+    disk.has_id_in_name = false;
+  }
   const Result<Address> address = FindAddress(*gateway, disk);
   if (!address) return std::unexpected(address.error());
   disk.address = *address;

@@ -12,10 +12,13 @@ namespace walbd {
 // Adds `attach-args` to `volume`, which is `walbd volume`.
 void AddAttachCommand(CommandLine& command_line, CLI::App& volume);
 
+// Adds --read-only and --live to `command`. `access` outlives it.
+void AddAccessFlags(CLI::App& command, ExportAccess& access);
+
 // Returns where a client on this host reaches an existing volume, through the gateway that
 // ClusterClient::FindGateway selects. For vhost-user it has the gateway create the socket.
 Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::string& volume_name,
                                          const std::string& gateway_name, FrontEnd front_end,
-                                         bool is_read_only = false);
+                                         ExportAccess access = ExportAccess::kReadWrite);
 
 }  // namespace walbd

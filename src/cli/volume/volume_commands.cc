@@ -28,7 +28,7 @@ struct VolumeArguments {
   uint32_t count = 0;
   std::string gateway_name;
   SettingsOptions settings;
-  bool is_read_only = false;
+  ExportAccess access = ExportAccess::kReadWrite;
   bool requires_tcp = false;
   bool prints_json = false;
   bool is_confirmed = false;
@@ -158,8 +158,8 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<std::string> uri = client.GetVolumeUri(
-      arguments.name, arguments.gateway_name, arguments.requires_tcp, arguments.is_read_only);
+  const Result<std::string> uri = client.GetVolumeUri(arguments.name, arguments.gateway_name,
+                                                      arguments.requires_tcp, arguments.access);
   if (!uri) return std::unexpected(uri.error());
   fmt::print("{}\n", *uri);
   return {};
@@ -274,7 +274,7 @@ void AddVolumeCommands(CommandLine& command_line) {
   remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
                   "Delete even if too few replicas answer to show that it is not attached");
   uri.add_option("--gateway", arguments->gateway_name, "Gateway name (default: the first running)");
-  uri.add_flag("--read-only", arguments->is_read_only, "Name the export that refuses writes");
+  AddAccessFlags(uri, arguments->access);
   uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
 }
 

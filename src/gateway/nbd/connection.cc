@@ -178,6 +178,7 @@ void Connection::HandleRequest(const Header& header, Buffer payload) {
       SendSimpleReply(header.cookie, ReplyError::kNone);
       break;
     case Command::kDisconnect:
+      SetDisconnection(Disconnection::kUnplugged);
       PauseReceive(State::kDisconnecting);
       break;
   }

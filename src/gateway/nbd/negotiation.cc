@@ -21,6 +21,7 @@ Negotiation::Negotiation(EventLoop& loop, std::unique_ptr<Stream> stream, Export
                          bool requires_tls, Callback<> on_finished)
     : loop_(loop),
       stream_(std::move(stream)),
+      process_id_(stream_->GetPeerProcessId()),
       provider_(provider),
       on_finished_(std::move(on_finished)),
       awaits_tls_(requires_tls),
@@ -201,7 +202,7 @@ Task<> Negotiation::HandleInfoOrGo(Buffer data) {
     co_return;
   }
   Task<Result<ExportInfo>> get_info =
-      option_ == Option::kGo ? OpenExport(name) : provider_.GetInfo(name);
+      option_ == Option::kGo ? OpenExport(name) : provider_.GetInfo({name, process_id_});
   const Result<ExportInfo> info = co_await get_info;
   if (!info) {
     SendProviderError(info.error());
@@ -250,7 +251,8 @@ void Negotiation::HandleMetaContext(const Buffer& data) {
 }
 
 Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
-  Result<std::unique_ptr<ExportHandle>> handle = co_await provider_.Open(name);
+  const ExportClient client{name, process_id_};
+  Result<std::unique_ptr<ExportHandle>> handle = co_await provider_.Open(client);
   if (!handle) co_return std::unexpected(std::move(handle.error()));
   features_.has_allocation_context = allocation_context_export_name_ == name;
   handle_ = std::move(*handle);
@@ -275,9 +277,8 @@ void Negotiation::SendError(OptionReply type, std::string_view message) {
 void Negotiation::SendProviderError(const Error& error) {
   // Some clients do not show the message of an error reply.
   spdlog::info("refusing an NBD client: {}", SanitizeMessage(error.message));
-  SendError(
-      error.code == ErrorCode::kConflict ? OptionReply::kErrorPolicy : OptionReply::kErrorUnknown,
-      error.message);
+  SendError(IsRefusal(error) ? OptionReply::kErrorPolicy : OptionReply::kErrorUnknown,
+            error.message);
 }
 
 void Negotiation::OnTimeout() {

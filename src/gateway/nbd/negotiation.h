@@ -65,6 +65,7 @@ class Negotiation : private StreamHandler {
 
   EventLoop& loop_;
   std::unique_ptr<Stream> stream_;
+  const uint32_t process_id_;  // Of the client.
   ExportProvider& provider_;
   Callback<> on_finished_;
   bool awaits_tls_;  // TLS is required and has not started.

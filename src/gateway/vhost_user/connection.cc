@@ -19,9 +19,8 @@ constexpr Duration kRefusalLogInterval = 10s;
 
 bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->CanFetch(); }
 
-Buffer MakeId(std::string export_name, size_t size) {
-  RemoveReadOnlySuffix(export_name);
-  std::string serial = MakeDiskSerial(export_name);
+Buffer MakeId(const std::string& volume_name, size_t size) {
+  std::string serial = MakeDiskSerial(volume_name);
   serial.resize(size);
   return Buffer::CopyFrom({reinterpret_cast<const uint8_t*>(serial.data()), size});
 }
@@ -53,7 +52,9 @@ void Connection::CloseTransport() {
   message_timer_.Stop();
   publish_timer_.Stop();
   watches_.clear();
-  if (lease_ && (has_failed_ || GetDevice().NeedsVolume())) lease_->device.reset();
+  if (!lease_) return;
+  SetDisconnection(is_unplugged_ ? Disconnection::kUnplugged : GetDevice().ClassifyDisconnection());
+  if (has_failed_ || GetDevice().NeedsVolume()) lease_->device.reset();
   lease_.reset();
 }
 
@@ -89,7 +90,7 @@ void Connection::SetNotificationsEnabled(bool is_enabled) {
 }
 
 void Connection::Fail(const Error& error) {
-  LogDisconnection(GetDevice().GetExportName(), error);
+  LogDisconnection(GetDevice().GetVolumeName(), error);
   has_failed_ = true;
   Close();
 }
@@ -104,6 +105,8 @@ bool Connection::FailIfMemoryFaulted() {
 void Connection::HandleMessages() {
   watches_.clear();  // A message may close a descriptor.
   Status status = GetDevice().HandleMessages();
+  is_unplugged_ = status && GetDevice().PollUnplug();
+  if (is_unplugged_) return Close();
   if (status) status = WatchDescriptors();
   if (!status) {
     Fail(status.error());
@@ -123,8 +126,11 @@ Status Connection::WatchDescriptors() {
     watches_.push_back(std::move(*watch));
     return {};
   };
-  Status status =
-      add_watch(GetDevice().GetSocket().GetDescriptor(), [this] { message_timer_.Defer(); });
+  const auto on_message = [this] { message_timer_.Defer(); };
+  Status status = add_watch(GetDevice().GetSocket().GetDescriptor(), on_message);
+  if (const auto& channel = GetDevice().GetBackendChannel(); status && channel) {
+    status = add_watch(channel->GetDescriptor(), on_message);
+  }
   for (const Device::Queue& queue : GetDevice().GetQueues()) {
     if (!status || !queue.ring) continue;
     status = add_watch(queue.kick.Get(), [this, kick = queue.kick.Get()] {
@@ -136,10 +142,8 @@ Status Connection::WatchDescriptors() {
   return status;
 }
 
-// Queues also stop when the guest pauses or reboots. If that released the volume, another guest
-// could change it underneath this one's caches.
 void Connection::CloseIfSwitchedOver() {
-  if (GetDevice().IsMigrationSource() && !GetDevice().NeedsVolume()) Close();
+  if (GetDevice().MustReleaseVolume()) Close();
 }
 
 void Connection::FetchRequest(size_t queue_index) {
@@ -149,7 +153,7 @@ void Connection::FetchRequest(size_t queue_index) {
     if (FailIfMemoryFaulted()) return;
     GetLoop().CountEvent("vhost_user.queue_failed");
     spdlog::warn("volume {}: ignoring vhost-user queue {} until the guest resets it: {}",
-                 GetDevice().GetExportName(), queue_index, status.error().message);
+                 GetDevice().GetVolumeName(), queue_index, status.error().message);
     SignalEvent(queue.error);
     publish_timer_.Defer();  // The queue may count as drained now.
     return;
@@ -167,7 +171,7 @@ void Connection::FetchRequest(size_t queue_index) {
 void Connection::RefuseRequest(const FetchedRequest& fetched, const Error& error) {
   if (GetLoop().GetTime() >= next_refusal_log_time_) {
     next_refusal_log_time_ = GetLoop().GetTime() + kRefusalLogInterval;
-    spdlog::warn("volume {}: refusing a vhost-user request: {}", GetDevice().GetExportName(),
+    spdlog::warn("volume {}: refusing a vhost-user request: {}", GetDevice().GetVolumeName(),
                  error.message);
   }
   CompleteRequest(fetched,
@@ -208,7 +212,7 @@ void Connection::SubmitNextPart(FetchedRequest&& fetched) {
       GetVolume().WriteZeroes(part.offset, part.size, make_write_callback(RequestKind::kZeroing));
       break;
     case Operation::kGetId:
-      WALBD_CHECK(ReturnData(fetched, {MakeId(GetDevice().GetExportName(), part.size)}));
+      WALBD_CHECK(ReturnData(fetched, {MakeId(GetDevice().GetVolumeName(), part.size)}));
       [[fallthrough]];
     case Operation::kNone:
       CompleteRequest(fetched, VIRTIO_BLK_S_OK);

@@ -21,8 +21,8 @@ struct DeviceLease {
   Callback<std::unique_ptr<Device>> on_returned;
 };
 
-// Serves a device's queues from a volume, from when one starts until all stop for a migration's
-// switchover. When it closes, it returns a device whose queues are stopped and destroys any other:
+// Serves a device's queues from a volume, until the device is unplugged or must release the
+// volume. When it closes, it returns a device whose queues are stopped and destroys any other:
 // the front end reconnects, and the in-flight tables name the requests to submit again.
 //
 // A write's data is copied once, before anything reads it. Checksums and all replicas use that
@@ -80,6 +80,7 @@ class Connection final : public ExportConnection, private PolledSource {
   size_t next_queue_index_ = 0;
   bool is_started_ = false;
   bool has_failed_ = false;
+  bool is_unplugged_ = false;
   Timer message_timer_;
   Timer publish_timer_;
 };

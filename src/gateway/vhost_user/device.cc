@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <tuple>
 #include <utility>
 
 #include "gateway/vhost_user/block_request.h"
@@ -61,10 +62,10 @@ Result<uint64_t> ValidateInflightDescription(const InflightDescription& descript
 
 }  // namespace
 
-Device::Device(FileDescriptor socket, std::string export_name)
+Device::Device(FileDescriptor socket, const ExportName& export_name)
     : socket_(std::move(socket)),
-      export_name_(std::move(export_name)),
-      info_{.is_read_only = export_name_.ends_with(kReadOnlySuffix)} {}
+      volume_name_(export_name.volume_name),
+      info_{.is_read_only = export_name.IsReadOnly()} {}
 
 Status Device::HandleMessages() {
   Status status = HandleQueuedMessages();
@@ -90,6 +91,23 @@ bool Device::NeedsVolume() const {
   });
 }
 
+bool Device::HasCompletedRequests() const {
+  return std::ranges::any_of(
+      queues_, [](const Queue& queue) { return queue.ring && queue.ring->GetUsedIndex() != 0; });
+}
+
+bool Device::PollUnplug() {
+  if (!backend_channel_ || backend_channel_->Receive()) return false;
+  const bool has_peer_closed = std::exchange(backend_channel_, std::nullopt)->HasPeerClosed();
+  return has_peer_closed && has_stopped_queue_ && IsSuspended() && !socket_.HasPeerClosed();
+}
+
+// QEMU stops the queues before it removes a device, but also when the guest pauses.
+Disconnection Device::ClassifyDisconnection() const {
+  return IsSuspended() && socket_.HasPeerClosed() ? Disconnection::kUnpluggedUnlessReconnected
+                                                  : Disconnection::kInterrupted;
+}
+
 void Device::UpdateSize(uint64_t size_bytes) {
   info_.size_bytes = size_bytes;
   is_size_change_pending_ = reported_size_bytes_ != size_bytes;
@@ -102,7 +120,8 @@ bool Device::IsSuspended() const {
 
 void Device::AnnounceSizeChange() {
   if (!backend_channel_ || !is_size_change_pending_) return;
-  if (!backend_channel_->Send({RequestType::kConfigChanged}, {})) backend_channel_.reset();
+  // A front end that has closed the channel or does not read it misses the change.
+  std::ignore = backend_channel_->Send({RequestType::kConfigChanged}, {});
 }
 
 Status Device::HandleQueuedMessages() {
@@ -200,6 +219,7 @@ Status Device::HandleQueueMessage(Message& message) {
       queue.base = value;
       return {};
     case RequestType::kGetQueueBase:
+      has_stopped_queue_ |= queue.ring != nullptr;
       if (queue.ring) queue.base = std::exchange(queue.ring, nullptr)->Stop();
       return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));
     case RequestType::kSetQueueAddresses:
@@ -360,9 +380,9 @@ void SignalEvent(const FileDescriptor& event) {
   if (event.IsValid()) ::eventfd_write(event.Get(), 1);
 }
 
-void LogDisconnection(const std::string& export_name, const Error& error) {
+void LogDisconnection(const std::string& volume_name, const Error& error) {
   spdlog::log(error.code == ErrorCode::kUnavailable ? spdlog::level::info : spdlog::level::warn,
-              "volume {}: closing a vhost-user connection: {}", export_name, error.message);
+              "volume {}: closing a vhost-user connection: {}", volume_name, error.message);
 }
 
 }  // namespace walbd::vhost_user

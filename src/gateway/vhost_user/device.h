@@ -32,7 +32,7 @@ class Device {
     std::unique_ptr<Virtqueue> ring;  // Null while the queue is stopped.
   };
 
-  Device(FileDescriptor socket, std::string export_name);
+  Device(FileDescriptor socket, const ExportName& export_name);
 
   // Until the first call, only the export's name says whether it is read-only.
   void SetInfo(ExportInfo info) { info_ = info; }
@@ -44,14 +44,26 @@ class Device {
   bool HasWaitingMessage() const { return !messages_.empty(); }
   // True if a queue may fetch requests or has unfinished ones.
   bool NeedsVolume() const;
-  // True while the front end logs dirty pages, as the source of a live migration does.
-  bool IsMigrationSource() const { return (features_ & kFeatureLogAll) != 0; }
+  // True if the queues have stopped as at a live migration's switchover, and the destination has
+  // no other way to get the volume: without a record, a handover is optional.
+  bool MustReleaseVolume() const {
+    return (features_ & kFeatureLogAll) != 0 && !NeedsVolume() && !info_.is_attachment_recorded;
+  }
+  // Whether this or another back end has completed a request of a started queue.
+  bool HasCompletedRequests() const;
+
+  // Reads the back-end channel. Returns true, once, if the front end has removed the device: it has
+  // stopped the queues and closed the channel, and keeps the socket.
+  bool PollUnplug();
+  // Says what it means if the connection ends now.
+  Disconnection ClassifyDisconnection() const;
 
   // Tells the front end of a size that it has not read yet, now or when a queue next starts.
   void UpdateSize(uint64_t size_bytes);
 
   const MessageSocket& GetSocket() const { return socket_; }
-  const std::string& GetExportName() const { return export_name_; }
+  const std::optional<MessageSocket>& GetBackendChannel() const { return backend_channel_; }
+  const std::string& GetVolumeName() const { return volume_name_; }
   bool IsReadOnly() const { return info_.is_read_only || has_read_only_feature_; }
   GuestMemory& GetMemory() { return memory_; }
   // Ends with the highest queue that a message has named.
@@ -82,12 +94,13 @@ class Device {
   std::optional<MessageSocket> backend_channel_;
   std::deque<Message> messages_;
 
-  const std::string export_name_;
+  const std::string volume_name_;
   ExportInfo info_;  // The size is 0 until SetInfo.
   std::optional<uint64_t> reported_size_bytes_;
   bool is_size_change_pending_ = false;
   bool has_read_only_feature_ = false;  // It was offered to or negotiated by the guest.
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
+  bool has_stopped_queue_ = false;
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;
 
@@ -101,6 +114,6 @@ class Device {
 void SignalEvent(const FileDescriptor& event);
 
 // Logs why a device is being destroyed.
-void LogDisconnection(const std::string& export_name, const Error& error);
+void LogDisconnection(const std::string& volume_name, const Error& error);
 
 }  // namespace walbd::vhost_user

@@ -7,6 +7,7 @@
 #include "base/backoff.h"
 #include "gateway/vhost_user/connection.h"
 #include "io/lifetime.h"
+#include "io/local_peer.h"
 
 namespace walbd::vhost_user {
 namespace {
@@ -27,8 +28,10 @@ class Server::Session {
  public:
   Session(Server& server, uint64_t id, std::string export_name, FileDescriptor socket)
       : server_(server),
-        export_name_(std::move(export_name)),
-        device_(std::make_unique<Device>(std::move(socket), export_name_)),
+        name_(ExportName::Parse(export_name).value()),
+        client_{std::move(export_name), GetPeerProcessId(socket), /*is_vhost_user=*/true},
+        attaches_while_stopped_(server.provider_.HasAttachment(client_)),
+        device_(std::make_unique<Device>(std::move(socket), name_)),
         handshake_timer_(server.loop_, [this] { WatchSocket(); }),
         removal_timer_(server.loop_, [&server, id] { server.sessions_.erase(id); }) {
     handshake_timer_.Start(kLookupTimeout);
@@ -38,7 +41,7 @@ class Server::Session {
  private:
   Task<> LookUpVolume() {
     for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
-      const Result<ExportInfo> info = co_await server_.provider_.GetInfo(export_name_);
+      const Result<ExportInfo> info = co_await server_.provider_.GetInfo(client_);
       if (!device_) co_return;
       // The timer also handles a message that has waited for the size.
       handshake_timer_.Start(Duration::zero());
@@ -50,12 +53,14 @@ class Server::Session {
   Task<> Attach() {
     for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
       Result<std::unique_ptr<ExportHandle>> handle;
-      if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(export_name_);
+      if (!device_) co_return;
+      client_.has_completed_requests = device_->HasCompletedRequests();
+      if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(client_);
       if (!device_) co_return;
       if (handle && *handle) device_->SetInfo((*handle)->GetInfo());
       if (IsUsedByOtherDevice()) {
         handle =
-            MakeError(ErrorCode::kConflict, "another vhost-user device of this gateway uses it");
+            MakeError(ErrorCode::kConflict, "another vhost-user device of the process uses it");
       }
       if (handle) co_return LendDevice(**handle);
       if (!PrepareRetry(handle.error())) co_return;
@@ -73,7 +78,8 @@ class Server::Session {
         now >= next_warning_time_) {
       next_warning_time_ = now + kWarningInterval;
       server_.loop_.CountEvent("vhost_user.device_waiting");
-      spdlog::warn("volume {}: a vhost-user device is waiting: {}", export_name_, error.message);
+      spdlog::warn("volume {}: the vhost-user device of process {} is waiting: {}",
+                   name_.volume_name, client_.process_id, error.message);
     }
     return true;
   }
@@ -97,7 +103,7 @@ class Server::Session {
 
   void HandleMessages() {
     const Status status = device_->HandleMessages();
-    if (!status || !device_->NeedsVolume()) {
+    if (!status || !(device_->NeedsVolume() || attaches_while_stopped_)) {
       attach_task_.CancelAll();
       if (!status) Fail(status.error());
     } else if (attach_task_.GetTaskCount() == 0) {
@@ -106,14 +112,20 @@ class Server::Session {
   }
 
   bool IsUsedByOtherDevice() const {
-    return device_ && !device_->IsReadOnly() && server_.attached_names_.contains(export_name_);
+    return device_ && !device_->IsReadOnly() && server_.writable_disks_.contains(GetDisk());
+  }
+
+  std::pair<uint32_t, std::string> GetDisk() const {
+    return {client_.process_id, name_.volume_name};
   }
 
   void LendDevice(ExportHandle& handle) {
     StopWatchingSocket();
     lookup_task_.CancelAll();
     last_error_message_.clear();
-    server_.attached_names_.insert(export_name_);
+    attaches_while_stopped_ = false;
+    is_writable_ = !device_->IsReadOnly();
+    if (is_writable_) server_.writable_disks_.insert(GetDisk());
     auto lease = std::make_unique<DeviceLease>();
     lease->device = std::move(device_);
     lease->on_returned = [this, &loop = server_.loop_,
@@ -129,20 +141,25 @@ class Server::Session {
   }
 
   void OnDeviceReturned(std::unique_ptr<Device> device) {
-    server_.attached_names_.erase(server_.attached_names_.find(export_name_));
+    if (is_writable_) server_.writable_disks_.erase(GetDisk());
     device_ = std::move(device);
     device_ ? WatchSocket() : removal_timer_.Defer();
   }
 
   void Fail(const Error& error) {
-    LogDisconnection(export_name_, error);
+    LogDisconnection(name_.volume_name, error);
+    server_.provider_.OnDisconnected(client_, device_->ClassifyDisconnection());
     StopWatchingSocket();
     device_.reset();
     removal_timer_.Defer();
   }
 
   Server& server_;
-  const std::string export_name_;
+  const ExportName name_;
+  ExportClient client_;
+  // A VM that has the volume is served again as soon as it reconnects, even if it is paused.
+  bool attaches_while_stopped_;
+  bool is_writable_ = false;        // As of the last loan of the device.
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
   std::unique_ptr<Watch> watch_;
   std::string last_error_message_;

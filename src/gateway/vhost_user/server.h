@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "gateway/export_provider.h"
 #include "io/file_descriptor.h"
@@ -17,7 +18,7 @@ namespace walbd::vhost_user {
 // destination of a live migration can connect while the source still uses the volume.
 //
 // A device whose volume is in use waits, with its requests in the rings. That includes use by
-// another device of this server, unless the volume is read-only.
+// another device of the same process, unless the volume is read-only.
 class Server {
  public:
   // `provider` outlives the server. Destroying the server closes the devices that are not attached.
@@ -26,7 +27,7 @@ class Server {
   Server& operator=(const Server&) = delete;
   ~Server();
 
-  // `socket` is a front end's connection. It can reach no volume but `export_name`.
+  // `socket` is a front end's connection. It can reach no volume but the valid `export_name`.
   void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
 
  private:
@@ -35,7 +36,8 @@ class Server {
   UringLoop& loop_;
   ExportProvider& provider_;
   uint64_t next_session_id_ = 0;
-  absl::btree_multiset<std::string> attached_names_;
+  // The process id and the volume's name of each attached device that may write.
+  absl::btree_set<std::pair<uint32_t, std::string>> writable_disks_;
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
 };
 

@@ -13,9 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/export_provider.h"
+#include "gateway/export_name.h"
 #include "io/system_error.h"
-#include "metadata/records.h"
 
 namespace walbd::vhost_user {
 namespace {
@@ -104,9 +103,7 @@ void SocketDirectory::UpdateAllSockets() {
 
 void SocketDirectory::UpdateSocket(const fs::path& file_name) {
   const std::string export_name = file_name.stem();
-  std::string volume_name = export_name;
-  RemoveReadOnlySuffix(volume_name);
-  if (file_name.extension() != kSocketExtension || !ValidateName("volume", volume_name)) return;
+  if (file_name.extension() != kSocketExtension || !ExportName::Parse(export_name)) return;
   if (const Status status = UpdateListener(export_name); !status) {
     spdlog::warn("volume {}: no vhost-user socket: {}", export_name, status.error().message);
   }

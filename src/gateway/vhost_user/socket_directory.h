@@ -17,11 +17,11 @@ namespace walbd::vhost_user {
 Result<std::filesystem::path> GetSocketPath(const std::filesystem::path& directory,
                                             const std::string& export_name);
 
-// Listens on each NAME.sock and NAME@ro.sock of a directory. The files are the only record of which
-// volumes have a socket (journal/vhost-user.md): creating an empty file requests one, deleting the
-// file removes it, and a socket that a previous process left is replaced by a live one. Replacement
-// is atomic. A new socket has mode 0600, and a replaced one keeps its mode, its group and, for
-// root, its owner.
+// Listens on each EXPORT.sock of a directory (see ExportName). The files are the only record of
+// which volumes have a socket (journal/vhost-user.md): creating an empty file requests one,
+// deleting the file removes it, and a socket that a previous process left is replaced by a live
+// one. Replacement is atomic. A new socket has mode 0600, and a replaced one keeps its mode, its
+// group and, for root, its owner.
 class SocketDirectory {
  public:
   using AcceptHandler =

@@ -1,9 +1,13 @@
 #include "gateway/vhost_user/virtqueue.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace walbd::vhost_user {
 namespace {
+
+constexpr int kReorderedCountShift = 1;  // Above VRING_USED_F_NO_NOTIFY.
+constexpr uint16_t kMaxReorderedCount = UINT16_MAX >> kReorderedCountShift;
 
 // Returns null unless the range is in one region and aligned.
 template <typename T>
@@ -22,7 +26,7 @@ Virtqueue::Virtqueue(GuestMemory& memory, const Options& options)
       inflight_(options.inflight),
       next_available_index_(options.base),
       known_available_index_(options.base),
-      is_head_fetched_(options.size) {}
+      fetch_numbers_(options.size) {}
 
 Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const Options& options) {
   WALBD_CHECK(std::has_single_bit(options.size));
@@ -32,14 +36,49 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
   }
   queue->published_index_ = LoadShared(queue->used_->idx);
   if (queue->inflight_) {
-    const Result<std::vector<uint16_t>> heads = queue->inflight_->Recover(queue->published_index_);
-    if (!heads) return std::unexpected(heads.error());
-    queue->recovered_heads_.assign(heads->begin(), heads->end());
-    // Requests are fetched in order, and each is either published or in the table.
-    queue->next_available_index_ = queue->published_index_ + heads->size();
-    queue->known_available_index_ = queue->next_available_index_;
+    if (Status status = queue->RecoverRequests(); !status) return std::unexpected(status.error());
   }
   return queue;
+}
+
+Status Virtqueue::RecoverRequests() {
+  flags_ = LoadShared(used_->flags);
+  reordered_count_ = flags_ >> kReorderedCountShift;
+  Result<std::vector<uint16_t>> heads = inflight_->Recover(published_index_);
+  if (heads && heads->empty() && reordered_count_ != 0) {
+    heads = FindUnfinishedHeads();
+    for (const uint16_t head : heads.value_or(std::vector<uint16_t>()))
+      inflight_->RecordFetch(head);
+  }
+  if (!heads) return std::unexpected(std::move(heads.error()));
+  recovered_heads_.assign(heads->begin(), heads->end());
+  highest_completed_number_ = heads->size();  // Later requests may have completed before them.
+  // Requests are fetched in order, and each is either published or in the table.
+  known_available_index_ = next_available_index_ = published_index_ + heads->size();
+  return {};
+}
+
+Result<std::vector<uint16_t>> Virtqueue::FindUnfinishedHeads() const {
+  const auto error = MakeError(
+      ErrorCode::kCorruption,
+      "the VM was migrated or saved while its gateway was down, and the requests that were in "
+      "flight cannot be determined; reset the guest");
+  // The requests before this index are exactly those that the used ring has before it.
+  const uint16_t first_index = published_index_ - reordered_count_;
+  const uint16_t available_count = LoadShared(available_->idx) - first_index;
+  if (available_count >= size_ || available_count < reordered_count_) return error;
+  std::vector<uint16_t> heads(available_count);
+  for (uint16_t offset = 0; offset < available_count; ++offset) {
+    heads[offset] = LoadShared(available_->ring[(first_index + offset) & (size_ - 1)]);
+    if (heads[offset] >= size_) return error;
+  }
+  for (uint16_t offset = 0; offset < reordered_count_; ++offset) {
+    const uint32_t head = LoadShared(used_->ring[(first_index + offset) & (size_ - 1)].id);
+    const auto oldest_request = std::ranges::find(heads, head);
+    if (oldest_request == heads.end()) return error;
+    heads.erase(oldest_request);
+  }
+  return heads;
 }
 
 uint16_t Virtqueue::Stop() {
@@ -81,7 +120,7 @@ Status Virtqueue::Fetch(DescriptorChain& chain) {
     has_failed_ = true;
     return status;
   }
-  is_head_fetched_[chain.head] = true;
+  fetch_numbers_[chain.head] = ++last_fetch_number_;
   ++fetched_count_;
   if (!recovered_heads_.empty()) {
     recovered_heads_.pop_front();
@@ -108,7 +147,7 @@ Status Virtqueue::FetchChain(DescriptorChain& chain) {
   if (Status status = ReadDescriptorChain(memory_, {descriptors_, size_}, head, chain); !status) {
     return status;
   }
-  if (is_head_fetched_[head]) {
+  if (fetch_numbers_[head] != 0) {
     return MakeError(ErrorCode::kInvalidArgument, "descriptor {} is already in flight", head);
   }
   if (chain.writable.GetSize() == 0) {
@@ -127,7 +166,11 @@ void Virtqueue::StoreUsed(T& field, std::type_identity_t<T> value) {
 }
 
 void Virtqueue::Complete(uint16_t head, uint32_t written_size) {
-  WALBD_CHECK(is_head_fetched_[head]);
+  WALBD_CHECK(fetch_numbers_[head] != 0);
+  highest_completed_number_ = std::max(highest_completed_number_, fetch_numbers_[head]);
+  reordered_count_ = highest_completed_number_ == ++completed_count_
+                         ? 0
+                         : std::min<uint16_t>(reordered_count_ + 1, kMaxReorderedCount);
   vring_used_elem& element =
       used_->ring[(published_index_ + completed_heads_.size()) & (size_ - 1)];
   StoreUsed(element.id, head);
@@ -139,9 +182,11 @@ bool Virtqueue::Publish() {
   const uint16_t old_index = published_index_;
   published_index_ += completed_heads_.size();
   if (inflight_) inflight_->BeginPublish(completed_heads_);
-  StoreUsed(used_->idx, published_index_);
+  flags_ = (flags_ & VRING_USED_F_NO_NOTIFY) | (reordered_count_ << kReorderedCountShift);
+  // The flags and the index change in one store.
+  StoreUsed(*reinterpret_cast<uint32_t*>(used_), flags_ | (uint32_t{published_index_} << 16));
   if (inflight_) inflight_->EndPublish(completed_heads_, published_index_);
-  for (const uint16_t head : completed_heads_) is_head_fetched_[head] = false;
+  for (const uint16_t head : completed_heads_) fetch_numbers_[head] = 0;
   fetched_count_ -= completed_heads_.size();
   completed_heads_.clear();
 
@@ -153,7 +198,8 @@ bool Virtqueue::Publish() {
 
 void Virtqueue::SetKicksEnabled(bool is_enabled) {
   if (!has_event_index_) {
-    StoreUsed(used_->flags, is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
+    flags_ = (flags_ & ~VRING_USED_F_NO_NOTIFY) | (is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
+    StoreUsed(used_->flags, flags_);
   } else {
     // The guest kicks when its index passes the event index, so one that it has passed disables.
     StoreUsed(GetAvailableEvent(*used_, size_), next_available_index_ - (is_enabled ? 0 : 1));

@@ -18,6 +18,10 @@ namespace walbd::vhost_user {
 // The indexes that govern memory accesses are private copies, so nothing that the guest stores in
 // the rings moves an access outside them. A guest that violates the specification makes the queue
 // fail: it then fetches nothing, and still publishes the requests that it has fetched.
+//
+// The in-flight table does not migrate. So the unused bits of the used ring's flags count the last
+// completions that were not all of the oldest requests. With that count, the rings in guest memory
+// determine the unfinished requests (journal/vhost-user.md).
 class Virtqueue {
  public:
   struct Options {
@@ -54,6 +58,7 @@ class Virtqueue {
   Status Fetch(DescriptorChain& chain);
   void Complete(uint16_t head, uint32_t written_size);
   bool HasCompletions() const { return !completed_heads_.empty(); }
+  uint16_t GetUsedIndex() const { return published_index_; }
   // Makes the completions visible. Returns whether the guest asked for an interrupt.
   bool Publish();
   // True if every request that this or a previous back end fetched has been published.
@@ -67,6 +72,9 @@ class Virtqueue {
  private:
   Virtqueue(GuestMemory& memory, const Options& options);
 
+  Status RecoverRequests();
+  // Returns the heads that are available and not used, oldest first.
+  Result<std::vector<uint16_t>> FindUnfinishedHeads() const;
   Status FetchChain(DescriptorChain& chain);
   // Stores to a field of the used ring, and logs that.
   template <typename T>
@@ -89,8 +97,14 @@ class Virtqueue {
   bool has_failed_ = false;
   std::deque<uint16_t> recovered_heads_;
   std::vector<uint16_t> completed_heads_;
-  std::vector<bool> is_head_fetched_;
-  size_t fetched_count_ = 0;  // Includes completed_heads_.
+  std::vector<uint64_t> fetch_numbers_;  // By head. They start at 1, and are 0 once published.
+  size_t fetched_count_ = 0;             // Includes completed_heads_.
+  uint64_t last_fetch_number_ = 0;
+  uint64_t completed_count_ = 0;
+  uint64_t highest_completed_number_ = 0;
+  // Completions since the completed requests were last exactly the oldest ones. It saturates.
+  uint16_t reordered_count_ = 0;
+  uint16_t flags_ = 0;  // Of the used ring.
 };
 
 }  // namespace walbd::vhost_user

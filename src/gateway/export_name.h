@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace walbd {
+
+enum class ExportAccess : uint8_t {
+  kReadWrite,
+  kReadOnly,  // "@ro". It is refused while a VM has the volume.
+  kLive,      // "@live". Read-only, and admitted beside a VM that writes through this gateway.
+};
+
+// An NBD export's name, or a vhost-user socket's without ".sock": NAME[@ro|@live][@ID].
+struct ExportName {
+  std::string volume_name;
+  ExportAccess access = ExportAccess::kReadWrite;
+  // If it is not 0, the client is a virtual machine and reaches no other volume of that name.
+  uint64_t volume_id = 0;
+
+  // `text` is untrusted. Fails with kInvalidArgument.
+  static Result<ExportName> Parse(std::string_view text);
+  std::string Format() const;
+  bool IsReadOnly() const { return access != ExportAccess::kReadWrite; }
+
+  bool operator==(const ExportName&) const = default;
+};
+
+}  // namespace walbd

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "io/uring_loop.h"
+#include "protocol/attachment.h"
+
+namespace walbd {
+
+// Tells the processes of this host apart, and when they exit (journal/vm-identity.md).
+class ProcessMonitor {
+ public:
+  // Needs no privilege, and works for processes that /proc hides. `loop` outlives the monitor.
+  static std::unique_ptr<ProcessMonitor> Create(UringLoop& loop);
+
+  virtual ~ProcessMonitor() = default;
+
+  // `process_id` is a Unix socket's peer. The token is 0 if the kernel does not reveal one.
+  virtual Result<VmIdentity> Identify(uint32_t process_id) const = 0;
+  // Whether the process is known to be a QEMU system emulator.
+  virtual bool IsEmulator(uint32_t process_id) const = 0;
+  // Thread-safe. True only with proof: the process is gone, or its host has rebooted. There is none
+  // for a process of another host or PID namespace.
+  virtual bool HasExited(const VmIdentity& vm) const = 0;
+  // Calls `on_exit` from the loop, until the watch is destroyed, once `vm` has exited. It may miss
+  // an earlier exit, so check HasExited afterwards. Returns null if `vm` cannot be watched.
+  virtual std::unique_ptr<Watch> WatchExit(const VmIdentity& vm,
+                                           std::move_only_function<void()> on_exit) = 0;
+};
+
+// False only if the two are certainly different processes. The host id and the visibility of the
+// token can change while a process runs.
+inline bool MayBeSameProcess(const VmIdentity& first, const VmIdentity& second) {
+  return first.boot_id == second.boot_id && first.process_id == second.process_id &&
+         (first.process_token == second.process_token || first.process_token == 0 ||
+          second.process_token == 0);
+}
+
+}  // namespace walbd

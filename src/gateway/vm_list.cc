@@ -1,0 +1,77 @@
+#include "gateway/vm_list.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "io/file_descriptor.h"
+#include "io/system_error.h"
+
+namespace walbd {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* kLastWriterKey = "last_writer_session_id";
+
+void VisitJsonFields(auto& disk, auto visit) {
+  visit("host_id", disk.vm.host_id);
+  visit("boot_id", disk.vm.boot_id);
+  visit("process_id", disk.vm.process_id);
+  visit("process_token", disk.vm.process_token);
+  visit("volume_name", disk.volume_name);
+  visit("volume_id", disk.volume_id);
+  visit("read_only", disk.is_read_only);
+  visit("has_seen_data", disk.has_seen_data);
+  visit("recorded", disk.is_recorded);
+  visit("superseded", disk.is_superseded);
+}
+
+}  // namespace
+
+Result<std::vector<VmDisk>> LoadVmList(const std::filesystem::path& path) {
+  std::vector<VmDisk> disks;
+  std::ifstream file(path);
+  if (!file && errno == ENOENT) return disks;
+  if (!file) return MakeSystemError(errno, fmt::format("cannot open '{}'", path.native()));
+  try {
+    const Json list = Json::parse(file);
+    for (const Json& json : list.at("disks")) {
+      VmDisk& disk = disks.emplace_back();
+      VisitJsonFields(disk, [&](const char* key, auto& field) { json.at(key).get_to(field); });
+      if (json.contains(kLastWriterKey)) {
+        disk.last_writer_session_id = json.at(kLastWriterKey).get<uint64_t>();
+      }
+    }
+  } catch (const std::exception& error) {
+    return MakeError(ErrorCode::kCorruption, "cannot read '{}': {}", path.native(), error.what());
+  }
+  return disks;
+}
+
+Status SaveVmList(const std::filesystem::path& path, const std::vector<VmDisk>& disks) {
+  Json list = Json::array();
+  for (const VmDisk& disk : disks) {
+    Json& json = list.emplace_back();
+    VisitJsonFields(disk, [&](const char* key, const auto& field) { json[key] = field; });
+    if (disk.last_writer_session_id) json[kLastWriterKey] = *disk.last_writer_session_id;
+  }
+  const std::string text = Json{{"disks", std::move(list)}}.dump() + "\n";
+  const std::string new_path = path.native() + ".new";
+  const FileDescriptor directory(
+      ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor file(::open(
+      new_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
+  if (file.IsValid()) errno = ENOSPC;  // A short write sets no error.
+  if (!file.IsValid() || ::write(file.Get(), text.data(), text.size()) != std::ssize(text) ||
+      ::fsync(file.Get()) != 0 || ::rename(new_path.c_str(), path.c_str()) != 0 ||
+      ::fsync(directory.Get()) != 0) {
+    return MakeSystemError(errno, fmt::format("cannot write '{}'", path.native()));
+  }
+  return {};
+}
+
+}  // namespace walbd

@@ -1,0 +1,38 @@
+#pragma once
+
+// A gateway's file of the VMs that use its volumes. It is advice: if it is lost, the replicas still
+// refuse the wrong VM, but a record may outlast its VM until an operator ends it.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/attachment.h"
+
+namespace walbd {
+
+// One VM's use of one volume.
+struct VmDisk {
+  VmIdentity vm;
+  std::string volume_name;
+  uint64_t volume_id = 0;
+  bool is_read_only = false;
+  bool has_seen_data = false;  // The guest may have cached the volume's content.
+  bool is_recorded = false;    // The replicas' record has named the VM.
+  // It has seen data, and was refused at its last attempt: another client has had the volume since.
+  bool is_superseded = false;
+  // See Writer::GetLastWriterSessionId. Set when a read-only VM first attaches.
+  std::optional<uint64_t> last_writer_session_id;
+
+  bool operator==(const VmDisk&) const = default;
+};
+
+// A missing file is an empty list.
+Result<std::vector<VmDisk>> LoadVmList(const std::filesystem::path& path);
+// Replaces the file atomically, and returns when it is durable.
+Status SaveVmList(const std::filesystem::path& path, const std::vector<VmDisk>& disks);
+
+}  // namespace walbd

@@ -1,0 +1,298 @@
+#include "gateway/vm_tracker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/backoff.h"
+
+namespace walbd {
+namespace {
+
+constexpr Backoff kEndBackoff(100ms, 10s);
+
+}  // namespace
+
+struct VmTracker::Entry {
+  bool IsOver() const { return use_count == 0 && (has_exited || is_unplugged); }
+
+  VmDisk disk;
+  size_t use_count = 0;  // Of running opens, handles and connections.
+  bool has_exited = false;
+  bool is_unplugged = false;
+  bool is_ending = false;
+  std::string refusal;  // Why the last open failed. Empty if it succeeded.
+  std::unique_ptr<Watch> exit_watch;
+  std::optional<Timer> unplug_timer;
+};
+
+// Counts a running open, which may be cancelled.
+class VmTracker::Use {
+ public:
+  Use(VmTracker& tracker, Entry& entry) : tracker_(tracker), entry_(entry) {
+    ++entry_.use_count;
+    entry_.is_unplugged = false;
+    entry_.unplug_timer.reset();
+  }
+  Use(const Use&) = delete;
+  Use& operator=(const Use&) = delete;
+  ~Use() {
+    --entry_.use_count;
+    tracker_.update_timer_.Defer();
+  }
+
+ private:
+  VmTracker& tracker_;
+  Entry& entry_;
+};
+
+VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& processes,
+                     Options options)
+    : loop_(loop), router_(router), processes_(processes), options_(std::move(options)) {
+  if (Result<std::vector<VmDisk>> disks = LoadVmList(options_.list_path)) {
+    saved_disks_ = std::move(*disks);
+  } else {
+    spdlog::warn("starting with an empty list of VMs: {}", disks.error().message);
+  }
+  for (const VmDisk& disk : saved_disks_) AddEntry(disk);
+}
+
+VmTracker::~VmTracker() = default;
+
+Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
+  if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
+    entry->unplug_timer.reset();
+    ExportName name = ExportName::Parse(client.export_name).value();
+    name.volume_id = entry->disk.volume_id;
+    client.export_name = name.Format();
+  }
+  co_return co_await router_.GetInfo(std::move(client));
+}
+
+Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client) {
+  Result<ExportName> name = ExportName::Parse(client.export_name);
+  if (name && IsVm(client, *name)) return OpenForVm(std::move(client), std::move(*name));
+  return router_.Open(std::move(client));
+}
+
+bool VmTracker::HasAttachment(const ExportClient& client) const {
+  const std::shared_ptr<Entry> entry = FindEntry(client);
+  return entry && entry->disk.is_recorded && !entry->IsOver();
+}
+
+void VmTracker::OnDisconnected(const ExportClient& client, Disconnection disconnection) {
+  if (const std::shared_ptr<Entry> entry = FindEntry(client)) OnDisconnected(*entry, disconnection);
+}
+
+Task<> VmTracker::WaitForEndingAttachments(Duration timeout) {
+  const TimePoint deadline = loop_.GetTime() + timeout;
+  while (std::ranges::any_of(entries_, &Entry::IsOver) && loop_.GetTime() < deadline) {
+    co_await entry_removed_.Wait(deadline - loop_.GetTime());
+  }
+  Save();
+}
+
+bool VmTracker::IsVm(const ExportClient& client, const ExportName& name) const {
+  if (name.access == ExportAccess::kLive) return false;
+  return client.is_vhost_user || name.volume_id != 0 || processes_.IsEmulator(client.process_id) ||
+         FindEntry(client) != nullptr;
+}
+
+std::shared_ptr<VmTracker::Entry> VmTracker::FindEntry(const VmIdentity& vm,
+                                                       const ExportName& name) const {
+  if (name.access == ExportAccess::kLive) return nullptr;
+  const auto entry = std::ranges::find_if(entries_, [&](const std::shared_ptr<Entry>& candidate) {
+    const VmDisk& disk = candidate->disk;
+    return MayBeSameProcess(disk.vm, vm) && disk.volume_name == name.volume_name &&
+           disk.is_read_only == name.IsReadOnly() &&
+           (name.volume_id == 0 || name.volume_id == disk.volume_id);
+  });
+  return entry != entries_.end() ? *entry : nullptr;
+}
+
+std::shared_ptr<VmTracker::Entry> VmTracker::FindEntry(const ExportClient& client) const {
+  const Result<ExportName> name = ExportName::Parse(client.export_name);
+  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  return name && vm ? FindEntry(*vm, *name) : nullptr;
+}
+
+std::shared_ptr<VmTracker::Entry> VmTracker::AddEntry(VmDisk disk) {
+  Entry& entry = *entries_.emplace_back(std::make_shared<Entry>(std::move(disk)));
+  entry.exit_watch = processes_.WatchExit(entry.disk.vm, [this, &entry] {
+    entry.has_exited = true;
+    update_timer_.Defer();
+    entry.exit_watch.reset();
+  });
+  entry.has_exited = processes_.HasExited(entry.disk.vm);
+  if (!entry.exit_watch && !entry.has_exited) {
+    spdlog::warn(
+        "volume {0}: cannot tell when process {1} exits, for example because it ran on another "
+        "host; if it has, run `walbd volume detach {0} --force`",
+        entry.disk.volume_name, entry.disk.vm.process_id);
+  }
+  update_timer_.Defer();
+  return entries_.back();
+}
+
+void VmTracker::RemoveEntry(Entry& entry) {
+  entry.exit_watch.reset();
+  entry.unplug_timer.reset();
+  SetRefusal(entry, "");
+  std::erase_if(entries_, [&](const auto& candidate) { return candidate.get() == &entry; });
+  entry_removed_.NotifyAll();
+  save_timer_.Defer();
+}
+
+Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient client,
+                                                                 ExportName name) {
+  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  if (!vm) co_return std::unexpected(vm.error());
+  std::shared_ptr<Entry> entry;
+  while ((entry = FindEntry(*vm, name)) && entry->is_ending) co_await entry_removed_.Wait();
+  std::optional<Use> use;
+  if (entry) {
+    use.emplace(*this, *entry);
+    name.volume_id = entry->disk.volume_id;
+  }
+  Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
+  if (!layout) {
+    if (entry) SetRefusal(*entry, layout.error().message);
+    co_return std::unexpected(std::move(layout.error()));
+  }
+  if (!entry) {
+    // Another connection of the VM may have listed the disk meanwhile.
+    if (FindEntry(*vm, name)) co_return co_await OpenForVm(std::move(client), std::move(name));
+    entry = AddEntry({*vm, name.volume_name, layout->volume_id, name.IsReadOnly()});
+    use.emplace(*this, *entry);
+  }
+  entry->disk.has_seen_data |= client.has_completed_requests;
+
+  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, std::move(*layout));
+  if (handle) {
+    SetRefusal(*entry, "");
+  } else if (client.is_vhost_user || entry->disk.has_seen_data) {
+    SetRefusal(*entry, handle.error().message);
+  } else if (IsRefusal(handle.error()) && entry->use_count == 1) {
+    RemoveEntry(*entry);  // QEMU does not retry the first open of an NBD disk.
+  }
+  co_return handle;
+}
+
+Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<Entry> entry,
+                                                              VolumeLayout layout) {
+  VmDisk& disk = entry->disk;
+  co_await WaitUntilSaved();
+  const bool is_reader = disk.is_read_only || disk.last_writer_session_id ||
+                         (layout.settings.is_read_only && !disk.is_recorded);
+  ExportRouter::OpenRequest request{.layout = std::move(layout),
+                                    .session = {.is_read_only = is_reader},
+                                    .is_read_only = is_reader};
+  if (!is_reader) {
+    request.session.vm = disk.vm;
+    request.resumes_attachment = disk.is_recorded || disk.is_superseded;
+    request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
+      if (const std::shared_ptr<Entry> owner = observer.lock()) owner->disk.is_recorded = true;
+      save_timer_.Defer();
+    };
+  }
+  Result<std::unique_ptr<ExportHandle>> handle = co_await router_.OpenSession(std::move(request));
+  if (!handle) {
+    disk.is_superseded |= disk.has_seen_data && IsRefusal(handle.error());
+    save_timer_.Defer();
+    co_return handle;
+  }
+  if (const uint64_t writer_id = (*handle)->GetInfo().last_writer_session_id; is_reader) {
+    if (disk.last_writer_session_id.value_or(writer_id) != writer_id) {
+      co_return MakeError(ErrorCode::kPermissionDenied,
+                          "volume {} has had a writer since process {} read it; restart the VM",
+                          disk.volume_name, disk.vm.process_id);
+    }
+    disk.last_writer_session_id = writer_id;
+  }
+  disk.has_seen_data = true;
+  disk.is_superseded = false;
+  co_await WaitUntilSaved();
+  ++entry->use_count;
+  (*handle)->SetCloseHandler([this, observer = std::weak_ptr(entry)](Disconnection disconnection) {
+    const std::shared_ptr<Entry> owner = observer.lock();  // A used entry stays listed.
+    --owner->use_count;
+    OnDisconnected(*owner, disconnection);
+  });
+  co_return handle;
+}
+
+void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
+  if (std::exchange(entry.refusal, reason) != reason) PublishWaitingVms();
+}
+
+void VmTracker::OnDisconnected(Entry& entry, Disconnection disconnection) {
+  update_timer_.Defer();
+  if (entry.use_count > 0) return;
+  entry.is_unplugged |= disconnection == Disconnection::kUnplugged;
+  if (disconnection != Disconnection::kUnpluggedUnlessReconnected) return;
+  entry.unplug_timer.emplace(loop_, [this, &entry] {
+    entry.is_unplugged = true;
+    update_timer_.Defer();
+  });
+  entry.unplug_timer->Start(kReconnectTimeout);
+}
+
+void VmTracker::Update() {
+  for (const std::shared_ptr<Entry>& entry : std::vector(entries_)) {
+    if (entry->IsOver() && !std::exchange(entry->is_ending, true)) {
+      tasks_.Spawn(EndAttachment(entry));
+    }
+  }
+}
+
+Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
+  const VmDisk& disk = entry->disk;
+  spdlog::info("volume {}: process {} has {}", disk.volume_name, disk.vm.process_id,
+               entry->has_exited ? "exited" : "unplugged the disk");
+  SetRefusal(*entry, "");
+  const ExportName name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
+  std::string logged_message;
+  for (Backoff backoff = kEndBackoff; !disk.is_read_only;) {
+    const Status status = co_await router_.EndAttachment(name, disk.vm);
+    if (status) break;
+    if (std::exchange(logged_message, status.error().message) != status.error().message) {
+      spdlog::warn("volume {}: cannot end the attachment of process {}: {}", disk.volume_name,
+                   disk.vm.process_id, logged_message);
+    }
+    if (status.error().code == ErrorCode::kPermissionDenied) break;
+    co_await Sleep(loop_, backoff.TakeDelay());
+  }
+  RemoveEntry(*entry);
+}
+
+Task<> VmTracker::WaitUntilSaved() {
+  save_timer_.Defer();
+  co_await saved_.Wait();
+}
+
+void VmTracker::Save() {
+  saved_.NotifyAll();
+  std::vector<VmDisk> disks(entries_.size());
+  std::ranges::transform(entries_, disks.begin(), &Entry::disk);
+  if (disks == saved_disks_) return;
+  // A full disk must not stop the VMs.
+  if (const Status status = SaveVmList(options_.list_path, disks); !status) {
+    loop_.CountEvent("gateway.vm_list_not_saved");
+    spdlog::warn("the list of VMs is not saved: {}", status.error().message);
+    return;
+  }
+  saved_disks_ = std::move(disks);
+}
+
+void VmTracker::PublishWaitingVms() {
+  std::vector<WaitingVm> waiting_vms;
+  for (const std::shared_ptr<Entry>& entry : entries_) {
+    if (entry->refusal.empty() || waiting_vms.size() == kMaxWaitingVmCount) continue;
+    const VmDisk& disk = entry->disk;
+    waiting_vms.push_back({disk.volume_name, disk.volume_id, disk.vm.process_id, entry->refusal});
+  }
+  options_.on_waiting_changed(std::move(waiting_vms));
+}
+
+}  // namespace walbd

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/export_router.h"
+#include "gateway/process_monitor.h"
+#include "gateway/vm_list.h"
+#include "metadata/records.h"
+
+namespace walbd {
+
+// Recognizes the clients that are virtual machines, opens their volumes under their identity, and
+// ends their attachments. Other clients pass through to the router.
+//
+// Invariants (P7):
+//   - A disk is saved in the list before it attaches, and its state before it is served.
+//   - While a disk is listed, its VM reaches no other volume by that name.
+//   - An attachment ends only when its VM has no connection to the volume, and has provably exited
+//     or has unplugged the disk.
+class VmTracker final : public ExportProvider {
+ public:
+  // How long a VM has to reconnect after Disconnection::kUnpluggedUnlessReconnected. QEMU, with
+  // the arguments of `volume attach-args`, tries every second.
+  static constexpr Duration kReconnectTimeout = 3s;
+
+  struct Options {
+    std::filesystem::path list_path;
+    // Called when the set of VMs that were refused at their last attempt changes.
+    std::function<void(std::vector<WaitingVm>)> on_waiting_changed;
+  };
+
+  // `router` and `processes` outlive the tracker, which starts with the disks in the list.
+  VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& processes, Options options);
+  ~VmTracker() override;
+
+  Task<Result<std::vector<std::string>>> ListNames() override { return router_.ListNames(); }
+  Task<Result<ExportInfo>> GetInfo(ExportClient client) override;
+  Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
+  bool HasAttachment(const ExportClient& client) const override;
+  void OnDisconnected(const ExportClient& client, Disconnection disconnection) override;
+
+  // Resumes when the attachments of the VMs that are gone have ended, or after `timeout`.
+  Task<> WaitForEndingAttachments(Duration timeout);
+
+ private:
+  struct Entry;
+  class Use;
+
+  bool IsVm(const ExportClient& client, const ExportName& name) const;
+  // Both return null if the disk is not listed. A name without an id finds the VM's oldest disk.
+  std::shared_ptr<Entry> FindEntry(const VmIdentity& vm, const ExportName& name) const;
+  std::shared_ptr<Entry> FindEntry(const ExportClient& client) const;
+  std::shared_ptr<Entry> AddEntry(VmDisk disk);
+  void RemoveEntry(Entry& entry);
+
+  Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
+  Task<Result<std::unique_ptr<ExportHandle>>> Attach(std::shared_ptr<Entry> entry,
+                                                     VolumeLayout layout);
+  void SetRefusal(Entry& entry, const std::string& reason);
+  void OnDisconnected(Entry& entry, Disconnection disconnection);
+  // Starts to end the attachments that are over.
+  void Update();
+  Task<> EndAttachment(std::shared_ptr<Entry> entry);
+
+  // Resumes when the list has the current state. The changes of one iteration share one write.
+  Task<> WaitUntilSaved();
+  void Save();
+  void PublishWaitingVms();
+
+  EventLoop& loop_;
+  ExportRouter& router_;
+  ProcessMonitor& processes_;
+  Options options_;
+  std::vector<std::shared_ptr<Entry>> entries_;  // Oldest first.
+  std::vector<VmDisk> saved_disks_;
+  Condition entry_removed_{loop_};
+  Condition saved_{loop_};
+  Timer update_timer_{loop_, [this] { Update(); }};
+  Timer save_timer_{loop_, [this] { Save(); }};
+  TaskGroup tasks_;
+};
+
+}  // namespace walbd
