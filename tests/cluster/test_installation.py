@@ -37,9 +37,10 @@ def prefix(request, executable, directory):
 
 def test_changelogs_start_with_the_version_of_the_executable(executable):
     version = run_command(executable, "--version").stdout.split()[1]
-    assert (REPOSITORY / "debian/changelog").read_text().startswith(f"walbd ({version}) ")
-    assert re.search(r"^## (?!Unreleased$)(.*)", (REPOSITORY / "CHANGELOG.md").read_text(),
-                     re.M)[1] == version
+    assert (REPOSITORY / "debian/changelog").read_text().startswith(
+        f"walbd ({version.replace('-', '~')}) ")
+    heading = re.search(r"^## (.*)", (REPOSITORY / "CHANGELOG.md").read_text(), re.M)[1]
+    assert heading == ("Unreleased" if version.endswith("-dev") else version)
 
 
 @pytest.mark.root

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/catalog.h"
+#include "metadata/format_status.h"
 #include "metadata/keys.h"
 
 namespace walbd::sim {
@@ -34,9 +35,11 @@ Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
   }
   admin_.Start();
   checker_.Expect(simulation_.RunTask(Initialize(options)), "start-up");
+  if (options.switch_delay) tasks_.Spawn(SwitchFormatVersion(*options.switch_delay));
 }
 
 Cluster::~Cluster() {
+  tasks_.CancelAll();
   for (Host* host : hosts_) host->Kill(KillMode::kCrash);
   admin_.Kill(KillMode::kCrash);
 }
@@ -55,6 +58,14 @@ Task<Status> Cluster::Initialize(ClusterOptions options) {
     if (!added) co_return added;
   }
   co_return Status();
+}
+
+Task<> Cluster::SwitchFormatVersion(Duration delay) {
+  co_await Sleep(admin_.GetProcess(), delay);
+  const Result<FormatStatus> status = co_await ReadFormatStatus(admin_.GetMetadata());
+  if (!status || !status->IsUpgradePending()) co_return;
+  const Status raised = co_await RaiseClusterFormatVersion(admin_.GetMetadata(), *status);
+  if (raised) simulation_.CountEvent("fault.format_switched");
 }
 
 Task<Status> Cluster::AddVolume(uint64_t block_count) {

@@ -16,6 +16,8 @@ namespace walbd::sim {
 
 struct ClusterOptions {
   uint32_t initial_format_version = kFormatVersion;  // A controller raises a lower one.
+  // If set, the administrator raises the version after this time, whichever hosts are down then.
+  std::optional<Duration> switch_delay;
   size_t node_count = 3;
   size_t rack_count = 0;  // Node i is in rack i % rack_count. With 0, nodes have no rack.
   size_t gateway_count = 2;
@@ -88,6 +90,7 @@ class Cluster {
 
  private:
   Task<Status> Initialize(ClusterOptions options);
+  Task<> SwitchFormatVersion(Duration delay);
 
   Simulation simulation_;
   SimulationLog log_{simulation_};
@@ -100,6 +103,7 @@ class Cluster {
   std::deque<GatewayHost> gateways_;
   std::deque<ControllerHost> controllers_;
   std::vector<Host*> hosts_;
+  TaskGroup tasks_;
 };
 
 }  // namespace walbd::sim

@@ -51,6 +51,10 @@ ClusterOptions GenerateClusterOptions(Random& random) {
   options.controller.survey_interval = ChooseValue<Duration>(random, {300ms, 1s});
   options.controller.rebalance_delay = ChooseValue<Duration>(random, {100ms, 2s, 60s});
   options.rack_count = ChooseValue(random, {0, 0, 2, 3});
+  if (random.GenerateBool(0.15)) {
+    options.initial_format_version = kFirstFormatVersion;
+    options.switch_delay = GenerateLogUniformDuration(random, 5ms, 30s);
+  }
   return options;
 }
 
