@@ -3,6 +3,8 @@
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "controller/node_admin.h"
+#include "controller/store_adoption.h"
+#include "io/address.h"
 
 namespace walbd {
 namespace {
@@ -160,6 +162,39 @@ Status RunSafeToStop(ClusterClient& client, const NodeArguments& arguments,
                    blockers->size());
 }
 
+struct AdoptArguments {
+  std::string store_id;
+  StoreAdoption adoption;
+};
+
+Status RunAdopt(ClusterClient& client, const AdoptArguments& arguments) {
+  StoreAdoption adoption = arguments.adoption;
+  adoption.store.store_id = ParseClusterId(arguments.store_id).value_or(0);
+  if (Status adopted = client.Run(AdoptStore, adoption); !adopted) return adopted;
+  fmt::print("Store {} now belongs to {} at {}. Start that node.\n",
+             FormatId(adoption.store.store_id), adoption.node_name, adoption.store.address);
+  return {};
+}
+
+void AddAdoptCommand(CommandLine& command_line, CLI::App& node) {
+  auto arguments = std::make_shared<AdoptArguments>();
+  StoreAdoption& adoption = arguments->adoption;
+  CLI::App& adopt =
+      *node.add_subcommand("adopt", "Give a store to another node after an unclean stop");
+  adopt.add_option("STORE_ID", arguments->store_id, "As the refused node prints it")->required();
+  adopt.add_option("--node", adoption.node_name, "The node that has the disk now")->required();
+  adopt.add_option("--address", adoption.store.address, "The store's advertised address there")
+      ->required();
+  adopt.add_flag("--force", adoption.is_forced, "Also if the old node cannot be fenced");
+  SetUsageCheck(adopt, [arguments]() -> Status {
+    const Result<uint64_t> store_id = ParseClusterId(arguments->store_id);
+    if (!store_id) return std::unexpected(store_id.error());
+    const Result<Address> address = ParseAddress(arguments->adoption.store.address);
+    return address ? Status() : std::unexpected(address.error());
+  });
+  SetClusterAction(command_line, adopt, arguments, RunAdopt);
+}
+
 using NodeAction = Status (*)(ClusterClient&, const NodeArguments&, const NodeNames&);
 
 template <NodeAction kAction>
@@ -205,6 +240,7 @@ void AddNodeCommands(CommandLine& command_line) {
   AddNodeCommand<RunUndrain>(command_line, node, arguments, "undrain", "End or undo a drain");
   AddNodeCommand<RunRemove>(command_line, node, arguments, "remove",
                             "Forget stopped nodes that hold no replica");
+  AddAdoptCommand(command_line, node);
 
   CLI::App& maintenance = *node.add_subcommand(
       "maintenance", "Keep the replicas of nodes in place while they are down");

@@ -161,11 +161,12 @@ RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cl
   return {.action = RepairAction::kAddLearner, .member = lost->member};
 }
 
-// An address changes only once the store has answered there.
+// An address changes only once the store has answered there. A node without a lease may have lost
+// the store to an adoption that it has not heard of.
 RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topology) {
   const auto get_address = [&](const MemberStatus& member) -> const StoreAddress& {
-    return member.replica ? topology.FindStore(member.member.store.store_id)->record.store
-                          : member.member.store;
+    const StoreLocation* location = topology.FindStore(member.member.store.store_id);
+    return member.replica && location->is_node_live ? location->record.store : member.member.store;
   };
   const auto has_moved = [&](const MemberStatus& member) {
     return get_address(member) != member.member.store;

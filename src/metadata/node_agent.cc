@@ -4,50 +4,30 @@
 
 #include <algorithm>
 
-#include "metadata/catalog.h"
 #include "metadata/keys.h"
 
 namespace walbd {
-namespace {
 
-constexpr Duration kRetryInterval = 250ms;
-
-}  // namespace
-
-Task<Result<std::optional<StoreProgress>>> WaitForPublishedProgress(EventLoop& loop,
-                                                                    KeyValueStore& store,
-                                                                    uint64_t store_id) {
-  Catalog catalog(store);
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
-    Result<std::optional<StoreProgress>> progress = co_await catalog.GetPublishedProgress(store_id);
-    if (progress || !IsTransient(progress.error())) co_return progress;
-    if (is_first_attempt) {
-      spdlog::warn("store {:016x} waits for etcd: {}", store_id, progress.error().message);
-    }
-    co_await Sleep(loop, kRetryInterval);
-  }
-}
-
-NodeAgent::NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record)
+NodeAgent::NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record,
+                     SupersessionHandler on_superseded)
     : loop_(loop),
       store_(store),
       record_(std::move(record)),
-      registration_(loop, store, record_),
-      changed_(loop) {
+      on_superseded_(std::move(on_superseded)),
+      changed_(loop),
+      registration_(loop, store, record_, [this] { return CheckClaims(); }) {
   tasks_.Spawn(RunPublisher());
 }
 
-bool NodeAgent::MergeProgress(uint64_t store_id, StoreProgress progress) {
-  StoreProgress& known = progress_.stores[store_id];
-  const StoreProgress merged{std::max(known.boot_count, progress.boot_count),
-                             std::max(known.durable_position, progress.durable_position)};
-  return std::exchange(known, merged) != merged;
+void NodeAgent::UpdateProgress(uint64_t store_id, StoreProgress progress, const StoreClaim& claim) {
+  if (yielded_store_ids_.contains(store_id)) return;
+  const auto [held, is_new_store] = held_stores_.try_emplace(store_id, claim);
+  if (std::exchange(held->second.progress, progress) != progress || is_new_store) {
+    SchedulePublication();
+  }
 }
 
-void NodeAgent::UpdateProgress(uint64_t store_id, StoreProgress progress) {
-  const bool is_new_store = served_store_ids_.insert(store_id).second;
-  if (is_new_store) progress_revision_.reset();
-  if (!MergeProgress(store_id, progress) && !is_new_store) return;
+void NodeAgent::SchedulePublication() {
   ++update_count_;
   changed_.NotifyAll();
 }
@@ -110,32 +90,94 @@ Task<> NodeAgent::RunPublisher() {
 
 // A compare-and-swap on a merged value, so that a delayed request never moves the key backwards.
 Task<Status> NodeAgent::PublishProgress() {
-  const std::string key = keys::kProgressPrefix + record_.name;
-  std::optional<Revision> expected_revision = std::exchange(progress_revision_, std::nullopt);
-  Transaction transaction;
-  if (!expected_revision) {
-    const Result<KeyValue> entry = co_await store_.Get(key);
-    if (!entry) co_return std::unexpected(entry.error());
-    expected_revision = entry->revision;
-    if (entry->revision != 0) {
-      const Result<ProgressRecord> published = DecodeRecord<ProgressRecord>(*entry);
-      if (!published) co_return std::unexpected(published.error());
-      for (const auto& [store_id, progress] : published->stores) MergeProgress(store_id, progress);
-    }
-    for (const uint64_t store_id : served_store_ids_) {
-      transaction.mutations.push_back({keys::GetPublisherKey(store_id), record_.name});
-    }
+  const auto is_unchecked = [](const auto& entry) { return !entry.second.publisher_revision; };
+  while (std::ranges::any_of(held_stores_, is_unchecked)) {
+    const Status checked = co_await CheckClaims();
+    if (!checked && checked.error().code != ErrorCode::kAlreadyExists) co_return checked;
   }
-  const size_t served_store_count = served_store_ids_.size();
-  const uint64_t update_count = update_count_;
-  transaction.comparisons.push_back({key, *expected_revision});
+  if (!progress_revision_) {
+    const Status read = co_await ReadProgressRecord();
+    if (!read) co_return read;
+  }
+  Transaction transaction;
+  std::vector<uint64_t> recorded_store_ids;
+  for (const auto& [store_id, held] : held_stores_) {
+    progress_.MergeProgress(store_id, held.progress);
+    progress_.claims[store_id] = held.claim;
+    const std::string key = keys::GetPublisherKey(store_id);
+    transaction.comparisons.push_back({key, held.publisher_revision.value_or(0)});
+    if (held.is_claim_recorded) continue;
+    transaction.mutations.push_back({key, record_.name});
+    recorded_store_ids.push_back(store_id);
+  }
+  const std::string key = keys::kProgressPrefix + record_.name;
+  transaction.comparisons.push_back({key, std::exchange(progress_revision_, {}).value_or(0)});
   transaction.mutations.push_back({key, EncodeRecord(progress_)});
+  const uint64_t update_count = update_count_;
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (!revision && revision.error().code == ErrorCode::kConflict) {
+    for (auto& [store_id, held] : held_stores_) held.publisher_revision.reset();
+  }
   if (!revision) co_return std::unexpected(revision.error());
-  if (served_store_ids_.size() == served_store_count) progress_revision_ = *revision;
+  for (auto& [store_id, held] : held_stores_) {
+    if (std::ranges::count(recorded_store_ids, store_id) == 0) continue;
+    held.publisher_revision = *revision;
+    held.is_claim_recorded = true;
+  }
+  progress_revision_ = *revision;
   published_update_count_ = update_count;
   changed_.NotifyAll();
   co_return Status{};
+}
+
+Task<Status> NodeAgent::ReadProgressRecord() {
+  const Result<KeyValue> entry = co_await store_.Get(keys::kProgressPrefix + record_.name);
+  if (!entry) co_return std::unexpected(entry.error());
+  Result<ProgressRecord> published = DecodeProgressEntry(*entry);
+  if (!published) co_return std::unexpected(published.error());
+  for (const auto& [store_id, progress] : published->stores) {
+    progress_.MergeProgress(store_id, progress);
+  }
+  progress_.claims = std::move(published->claims);
+  progress_revision_ = entry->revision;
+  co_return Status{};
+}
+
+// A claim that etcd lacks, and that no other supersedes, is written again by the next publication.
+// It may run concurrently with itself.
+Task<Status> NodeAgent::CheckClaims() {
+  const std::map<uint64_t, HeldStore> checked_stores = held_stores_;
+  for (const auto& [store_id, unused] : checked_stores) {
+    const Result<StoreHolder> holder = co_await ReadStoreHolder(store_, store_id);
+    if (!holder) co_return std::unexpected(holder.error());
+    if (!held_stores_.contains(store_id)) continue;
+    HeldStore& held = held_stores_.at(store_id);
+    held.publisher_revision = holder->revision;
+    held.is_claim_recorded = holder->node_name == record_.name && holder->claim == held.claim;
+    if (held.is_claim_recorded) continue;
+    if (IsSuperseded(held.claim, held.progress, *holder)) {
+      Yield(store_id, *holder);
+    } else {
+      loop_.CountEvent("node.store_claim_restored");
+      SchedulePublication();
+    }
+  }
+  co_return holding_status_;
+}
+
+void NodeAgent::Yield(uint64_t store_id, const StoreHolder& holder) {
+  const StoreClaim claim = held_stores_.extract(store_id).mapped().claim;
+  yielded_store_ids_.insert(store_id);
+  progress_revision_.reset();
+  const bool has_failed = std::ranges::any_of(record_.stores, [&](const StoreRecord& store) {
+    return store.store.store_id == store_id && !store.failure.empty();
+  });
+  if (has_failed) return;
+  loop_.CountEvent("node.store_superseded");
+  holding_status_ = MakeError(ErrorCode::kAlreadyExists, "store {:016x} of {} is now held by {}",
+                              store_id, DescribeHolder(record_.name, claim.address),
+                              DescribeHolder(holder.node_name, holder.claim.address));
+  on_superseded_(store_id, holding_status_.error());
 }
 
 }  // namespace walbd

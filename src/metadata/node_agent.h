@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,18 +13,12 @@
 #include "metadata/key_value_store.h"
 #include "metadata/records.h"
 #include "metadata/registration.h"
+#include "metadata/store_holder.h"
 
 namespace walbd {
 
-// Returns StoreOptions::published_progress for a store. It waits for as long as etcd is
-// unreachable, because a store must not serve before it has been compared with this value. It fails
-// only if the record is unreadable.
-Task<Result<std::optional<StoreProgress>>> WaitForPublishedProgress(EventLoop& loop,
-                                                                    KeyValueStore& store,
-                                                                    uint64_t store_id);
-
 // Registers a node and publishes the progress of its stores. A node starts in this order:
-//   1. For each store: ReadStoreIdentity, WaitForPublishedProgress, Store::Open.
+//   1. For each store: ReadStoreIdentity, claim its id (metadata/store_holder.h), Store::Open.
 //   2. Construct the agent, call UpdateProgress for each store, and await WaitUntilPublished.
 //   3. Serve, and call UpdateProgress for each store at least once a second.
 // An etcd outage only delays publication. `store` outlives the agent.
@@ -30,13 +26,19 @@ class NodeAgent {
  public:
   static constexpr Duration kPublishInterval = 1s;
 
+  // Another node now holds a store that has not failed here. The node's record is not written
+  // again.
+  using SupersessionHandler = std::move_only_function<void(uint64_t store_id, const Error& error)>;
+
   // `record` has a valid name and lists every store that the node has opened, fewer than
   // kMaxTransactionSize. The controller replaces the replicas of a store that is no longer listed.
-  NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record);
+  NodeAgent(
+      EventLoop& loop, KeyValueStore& store, NodeRecord record,
+      SupersessionHandler on_superseded = [](uint64_t, const Error&) {});
 
   // Schedules publication, at most once per kPublishInterval, if `progress` is ahead of the last
-  // value. A published value never decreases.
-  void UpdateProgress(uint64_t store_id, StoreProgress progress);
+  // value. A published value never decreases. `claim` is the same in each call for a store.
+  void UpdateProgress(uint64_t store_id, StoreProgress progress, const StoreClaim& claim = {});
   // Records that a store has failed, so that the controller replaces its replicas.
   void ReportStoreFailure(uint64_t store_id, const Error& error);
   // Records the format version that a store has reached.
@@ -49,23 +51,35 @@ class NodeAgent {
   Task<Status> Stop();
 
  private:
+  struct HeldStore {
+    StoreClaim claim;
+    StoreProgress progress;
+    std::optional<Revision> publisher_revision;  // Absent until the claim has been checked.
+    bool is_claim_recorded = false;              // As of that check.
+  };
+
   Task<> RunPublisher();
   Task<Status> PublishProgress();
-  // Returns whether `progress_` has changed.
-  bool MergeProgress(uint64_t store_id, StoreProgress progress);
+  Task<Status> ReadProgressRecord();
+  Task<Status> CheckClaims();
+  void Yield(uint64_t store_id, const StoreHolder& holder);
+  void SchedulePublication();
 
   EventLoop& loop_;
   KeyValueStore& store_;
   NodeRecord record_;
-  Registration registration_;
+  SupersessionHandler on_superseded_;
+  Status holding_status_;                      // The error that `on_superseded_` was given.
+  std::map<uint64_t, HeldStore> held_stores_;  // Those passed to UpdateProgress, until they yield.
+  std::set<uint64_t> yielded_store_ids_;
   ProgressRecord progress_;
-  std::set<uint64_t> served_store_ids_;  // Those passed to UpdateProgress.
   uint64_t update_count_ = 0;
   uint64_t published_update_count_ = 0;
-  // The progress key's revision. While it is absent, the next publication reads the key, merges it
-  // into `progress_`, and writes the served stores' publisher keys.
+  // The progress key's revision. While it is absent, the next publication reads the key and merges
+  // it into `progress_`.
   std::optional<Revision> progress_revision_;
   Condition changed_;
+  Registration registration_;
   TaskGroup tasks_;
 };
 

@@ -20,6 +20,13 @@ bool HaveCommonAddress(const NodeRecord& first, const NodeRecord& second) {
          first.stores.end();
 }
 
+Task<Status> ReadAndCheckNodeName(KeyValueStore& store, NodeRecord record) {
+  const Result<KeyValue> entry = co_await store.Get(keys::kNodePrefix + record.name);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) co_return Status{};
+  co_return co_await CheckNodeName(store, std::move(record), *entry);
+}
+
 }  // namespace
 
 Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue entry) {
@@ -30,22 +37,16 @@ Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue ent
   if (!live_entry) co_return std::unexpected(live_entry.error());
   if (live_entry->revision == 0) co_return Status{};
   co_return MakeError(ErrorCode::kAlreadyExists,
-                      "node name {} is used by the running node at {}; give each node its own "
-                      "node.name",
-                      record.name, holder->stores.front().store.address);
+                      "node name {} is used by the running node at {}, so the node at {} may not "
+                      "use it; give each node its own node.name",
+                      record.name, holder->stores.front().store.address,
+                      record.stores.front().store.address);
 }
 
-Task<Status> WaitUntilNodeNameIsFree(KeyValueStore& store, NodeRecord record) {
-  EventLoop& loop = store.GetLoop();
+Task<Status> WaitUntilNameIsFree(EventLoop& loop, NameCheck check) {
   std::optional<TimePoint> deadline;
   while (true) {
-    const Result<KeyValue> entry = co_await store.Get(keys::kNodePrefix + record.name);
-    Status status;
-    if (!entry) {
-      status = std::unexpected(entry.error());
-    } else if (entry->revision != 0) {
-      status = co_await CheckNodeName(store, record, *entry);
-    }
+    const Status status = co_await check();
     if (status) co_return status;
     if (IsTransient(status.error())) {
       deadline.reset();
@@ -59,6 +60,11 @@ Task<Status> WaitUntilNodeNameIsFree(KeyValueStore& store, NodeRecord record) {
     }
     co_await Sleep(loop, kPollInterval);
   }
+}
+
+Task<Status> WaitUntilNodeNameIsFree(KeyValueStore& store, NodeRecord record) {
+  const NameCheck check_name = [&] { return ReadAndCheckNodeName(store, record); };
+  co_return co_await WaitUntilNameIsFree(store.GetLoop(), check_name);
 }
 
 }  // namespace walbd

@@ -5,6 +5,8 @@
 // common is the same node's, from before a restart. Any other holds the name for as long as its
 // lease lasts.
 
+#include <functional>
+
 #include "base/result.h"
 #include "base/task.h"
 #include "metadata/key_value_store.h"
@@ -14,6 +16,12 @@ namespace walbd {
 
 // `entry` is the node key of `record`'s name. Fails with kAlreadyExists if another node holds it.
 Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue entry);
+
+using NameCheck = std::function<Task<Status>()>;
+
+// Repeats `check` for as long as etcd is unreachable, and while it fails with kAlreadyExists until
+// the lease of a process that has exited must have ended.
+Task<Status> WaitUntilNameIsFree(EventLoop& loop, NameCheck check);
 
 // Fails with kAlreadyExists if another node renews its lease on `record`'s name. It waits for as
 // long as etcd is unreachable.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/gateway_name.h"
 #include "metadata/keys.h"
-#include "metadata/node_name.h"
 
 namespace walbd {
 namespace {
@@ -13,15 +13,21 @@ constexpr Duration kRetryInterval = 500ms;
 
 }  // namespace
 
-Registration::Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record)
+Registration::Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record,
+                           NameCheck check_stores)
     : Registration(loop, store, keys::kNodePrefix + record.name,
                    keys::kLiveNodePrefix + record.name, EncodeOwnRecord(record)) {
   node_ = record;
+  check_stores_ = std::move(check_stores);
 }
 
-Registration::Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record)
+Registration::Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record,
+                           std::string own_process)
     : Registration(loop, store, keys::kGatewayPrefix + record.name,
-                   keys::kLiveGatewayPrefix + record.name, EncodeOwnRecord(record)) {}
+                   keys::kLiveGatewayPrefix + record.name, EncodeOwnRecord(record)) {
+  gateway_ = record;
+  live_value_ = std::move(own_process);
+}
 
 Registration::Registration(EventLoop& loop, KeyValueStore& store, const ProcessRecord& record)
     : Registration(loop, store, keys::kControllerPrefix + record.name,
@@ -61,10 +67,17 @@ Task<Status> Registration::Stop() {
 }
 
 Task<> Registration::Run() {
+  const EventLoop& loop = store_.GetLoop();
+  TimePoint next_error_time;
   bool is_failing = false;
   while (true) {
     const Status status = co_await Refresh(is_failing);
-    if (!status && !is_failing) {
+    if (!status && status.error().code == ErrorCode::kAlreadyExists) {
+      if (loop.GetTime() >= next_error_time) {
+        next_error_time = loop.GetTime() + kLeaseTimeToLive;
+        spdlog::error("this process is not registered: {}", status.error().message);
+      }
+    } else if (!status && !is_failing) {
       spdlog::warn("cannot refresh {}, retrying: {}", record_key_, status.error().message);
     } else if (status && is_failing) {
       spdlog::info("refreshed {}", record_key_);
@@ -105,6 +118,10 @@ Task<Status> Registration::WriteRecord() {
   const Result<KeyValue> entry = co_await store_.Get(record_key_);
   if (!entry) co_return std::unexpected(entry.error());
   if (registered_value_ == value_ && entry->revision == registered_revision_) co_return Status{};
+  if (check_stores_) {
+    const Status are_held = co_await check_stores_();
+    if (!are_held) co_return are_held;
+  }
   if (node_ && entry->revision != 0) {
     const Status is_free = co_await CheckNodeName(store_, *node_, *entry);
     if (!is_free) co_return is_free;
@@ -112,11 +129,16 @@ Task<Status> Registration::WriteRecord() {
     const Status supported = CheckRecordVersion(DecodeRecord<ProcessRecord>(*entry));
     if (!supported) co_return supported;
   }
-  const std::string value = value_;
   Transaction transaction;
+  if (gateway_) {
+    const Result<KeyValue> live_entry = co_await CheckGatewayName(store_, *gateway_, live_value_);
+    if (!live_entry) co_return std::unexpected(live_entry.error());
+    transaction.comparisons.push_back({live_key_, live_entry->revision});
+  }
+  const std::string value = value_;
   transaction.comparisons.push_back({record_key_, entry->revision});
   transaction.mutations.push_back({record_key_, value});
-  transaction.mutations.push_back({live_key_, "", lease_id_});
+  transaction.mutations.push_back({live_key_, live_value_, lease_id_});
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (!revision) co_return std::unexpected(revision.error());
   registered_value_ = value;

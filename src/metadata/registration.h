@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "io/event_loop.h"
 #include "metadata/key_value_store.h"
+#include "metadata/node_name.h"
 #include "metadata/records.h"
 
 namespace walbd {
@@ -15,12 +16,16 @@ inline constexpr Duration kLeaseTimeToLive = 10s;
 
 // Keeps a process's record and release in etcd, and its liveness key under a lease. It retries for
 // as long as etcd is unreachable, and registers again when the lease has ended. It never replaces
-// the record of another running node (metadata/node_name.h). `store` outlives it.
+// the record of another running node or gateway (metadata/node_name.h, metadata/gateway_name.h).
+// `store` outlives it.
 class Registration {
  public:
-  // The record's name is valid.
-  Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record);
-  Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record);
+  // The record's name is valid. `check_stores` must succeed before each write of the record.
+  Registration(EventLoop& loop, KeyValueStore& store, const NodeRecord& record,
+               NameCheck check_stores = nullptr);
+  // `own_process` is what ClaimGatewayName was given.
+  Registration(EventLoop& loop, KeyValueStore& store, const GatewayRecord& record,
+               std::string own_process = "");
   // For a controller.
   Registration(EventLoop& loop, KeyValueStore& store, const ProcessRecord& record);
 
@@ -49,6 +54,9 @@ class Registration {
   const std::string record_key_;
   const std::string live_key_;
   std::optional<NodeRecord> node_;  // As it was constructed. Absent for another role.
+  NameCheck check_stores_;
+  std::optional<GatewayRecord> gateway_;  // Likewise.
+  std::string live_value_;
   std::string value_;
   bool was_updated_ = false;      // Since the construction.
   std::string registered_value_;  // Empty unless it was written under `lease_id_`.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "io/file_device.h"
+#include "io/host_identity.h"
 #include "io/volatile_cache_device.h"
 
 namespace walbd {
@@ -34,10 +35,18 @@ Task<Status> Node::Start() {
         StoreThread& store = stores_[index];
         store.thread->GetLoop().Post([host = store.host, command] { host->Execute(command); });
       });
-  co_return co_await coordinator_->WaitUntilStarted();
+  const Status started = co_await coordinator_->WaitUntilStarted();
+  if (started) tasks_.Spawn(StopLoopWhenSuperseded());
+  co_return started;
+}
+
+Task<> Node::StopLoopWhenSuperseded() {
+  co_await coordinator_->WaitUntilSuperseded();
+  loop_.Stop();
 }
 
 Task<Status> Node::Stop() {
+  tasks_.CancelAll();
   if (!coordinator_) co_return Status();
   co_return co_await coordinator_->Stop();
 }
@@ -50,9 +59,14 @@ Status Node::StartStoreHost(size_t index) {
   if (!metadata) return std::unexpected(metadata.error());
 
   StoreHostOptions options = {.cluster_id = cluster_id_,
+                              .node_name = options_.name,
                               .disk = options_.stores[index],
                               .store = options_.store,
                               .replica = options_.replica};
+  for (const NodeStoreOptions& disk : options_.stores) {
+    options.node_addresses.push_back(disk.advertised_address);
+  }
+  options.get_device_id = [path = options.disk.path] { return ReadFileId(path); };
   options.open_device = [this, index, &store_loop]() -> Result<std::unique_ptr<Device>> {
     const NodeStoreOptions& disk = options_.stores[index];
     Result<std::unique_ptr<Device>> device =

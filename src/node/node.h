@@ -29,7 +29,8 @@ class Node {
   Node(UringLoop& loop, KeyValueStore& metadata, uint64_t cluster_id, EtcdOptions etcd,
        NodeOptions options);
 
-  // See NodeCoordinator::WaitUntilStarted and NodeCoordinator::Stop.
+  // See NodeCoordinator::WaitUntilStarted and NodeCoordinator::Stop. A node that is superseded
+  // stops `loop`.
   Task<Status> Start();
   Task<Status> Stop();
 
@@ -38,6 +39,7 @@ class Node {
 
  private:
   Status StartStoreHost(size_t index);
+  Task<> StopLoopWhenSuperseded();
 
   UringLoop& loop_;
   KeyValueStore& metadata_;
@@ -46,6 +48,7 @@ class Node {
   const NodeOptions options_;
   std::unique_ptr<NodeCoordinator> coordinator_;
   std::vector<StoreThread> stores_;
+  TaskGroup tasks_;
 };
 
 }  // namespace walbd

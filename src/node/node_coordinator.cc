@@ -4,7 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
+#include <functional>
+#include <map>
 #include <utility>
 
 #include "metadata/node_name.h"
@@ -25,7 +26,7 @@ NodeCoordinator::NodeCoordinator(EventLoop& loop, KeyValueStore& metadata, std::
 void NodeCoordinator::HandleReport(size_t store_index, const StoreReport& report) {
   reports_.at(store_index) = report;
   if (agent_ && report.progress && record_.stores[store_index].store == report.record.store) {
-    agent_->UpdateProgress(report.record.store.store_id, *report.progress);
+    agent_->UpdateProgress(report.record.store.store_id, *report.progress, report.claim);
   }
   changed_.NotifyAll();
 }
@@ -33,6 +34,10 @@ void NodeCoordinator::HandleReport(size_t store_index, const StoreReport& report
 Task<Status> NodeCoordinator::WaitUntilStarted() {
   while (!start_status_) co_await changed_.Wait();
   co_return *start_status_;
+}
+
+Task<> NodeCoordinator::WaitUntilSuperseded() {
+  while (!supersession_) co_await changed_.Wait();
 }
 
 Task<Status> NodeCoordinator::Stop() {
@@ -53,17 +58,25 @@ Task<Status> NodeCoordinator::Stop() {
     const Status published = co_await agent_->Stop();
     if (!published) spdlog::warn("final progress not published: {}", published.error().message);
   }
+  if (supersession_) co_return std::unexpected(*supersession_);
   co_return status;
 }
 
 Task<> NodeCoordinator::Run() {
-  while (HasStoreInPhase(StorePhase::kOpening)) co_await changed_.Wait();
+  while (HasStoreInPhase(StorePhase::kIdentifying)) co_await changed_.Wait();
   // Checked before registering, so that a second process does not replace the first one's record.
   Status status = CheckStoresAreUsable();
   if (status) {
     NodeRecord record = record_;
     for (const StoreReport& report : reports_) record.stores.push_back(report.record);
     status = co_await WaitUntilNodeNameIsFree(metadata_, std::move(record));
+  }
+  if (status) {
+    for (size_t index = 0; index < reports_.size(); ++index) {
+      send_command_(index, StoreCommand::kOpen);
+    }
+    while (HasStoreInPhase(StorePhase::kIdentified)) co_await changed_.Wait();
+    status = CheckStoresAreUsable();
   }
   if (status) {
     co_await PublishAndServe();
@@ -96,16 +109,23 @@ Task<> NodeCoordinator::PublishAndServe() {
 
 Status NodeCoordinator::CheckStoresAreUsable() const {
   std::vector<std::string> refusals;
-  std::set<uint64_t> store_ids;
+  std::map<uint64_t, std::string> addresses;  // By store id.
   for (const StoreReport& report : reports_) {
     const uint64_t store_id = report.record.store.store_id;
     if (report.phase == StorePhase::kConflict) {
       return MakeError(ErrorCode::kConflict, "{}", report.record.failure);
     }
-    if (store_id != 0 && !store_ids.insert(store_id).second) {
-      return MakeError(ErrorCode::kConflict, "two devices hold copies of store {:016x}", store_id);
+    const auto [first, is_first] = addresses.try_emplace(store_id, report.record.store.address);
+    if (store_id != 0 && !is_first) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "the devices for {} and {} hold copies of store {:016x}; remove one from the "
+          "configuration, or erase it with `walbd node format --force PATH`",
+          first->second, report.record.store.address, store_id);
     }
-    if (report.phase == StorePhase::kFailed) refusals.push_back(report.record.failure);
+    if (report.phase == StorePhase::kFailed || report.phase == StorePhase::kRefused) {
+      refusals.push_back(report.record.failure);
+    }
   }
   if (refusals.size() < reports_.size()) return {};
   return MakeError(ErrorCode::kIo, "{}", fmt::join(refusals, "; "));
@@ -126,12 +146,27 @@ void NodeCoordinator::UpdateAgent() {
       agent_->ReportStoreFailure(store.store.store_id, {.message = store.failure});
     }
   } else {
-    agent_ = std::make_unique<NodeAgent>(loop_, metadata_, record);
+    agent_ = std::make_unique<NodeAgent>(loop_, metadata_, record,
+                                         std::bind_front(&NodeCoordinator::OnSuperseded, this));
     for (const StoreReport& report : reports_) {
-      if (report.progress) agent_->UpdateProgress(report.record.store.store_id, *report.progress);
+      if (!report.progress) continue;
+      agent_->UpdateProgress(report.record.store.store_id, *report.progress, report.claim);
     }
   }
   record_ = std::move(record);
+}
+
+void NodeCoordinator::OnSuperseded(uint64_t store_id, const Error& error) {
+  spdlog::error("{}; the store has stopped serving", error.message);
+  tasks_.CancelAll();
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    if (reports_[index].record.store.store_id == store_id) {
+      send_command_(index, StoreCommand::kYield);
+    }
+  }
+  supersession_ = error;
+  if (!start_status_) start_status_ = std::unexpected(error);
+  changed_.NotifyAll();
 }
 
 bool NodeCoordinator::HasStoreInPhase(StorePhase phase) const {

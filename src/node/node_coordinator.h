@@ -24,7 +24,8 @@
 
 namespace walbd {
 
-// Invariant: a store is told to serve only after etcd has its record and its current boot count.
+// Invariants: a store is told to open only after the node's name is known to be free, and to serve
+// only after etcd has its record and its current boot count.
 class NodeCoordinator {
  public:
   using CommandSender = std::move_only_function<void(size_t store_index, StoreCommand command)>;
@@ -38,6 +39,9 @@ class NodeCoordinator {
   // is usable, if another process has a store's device or address, or if two stores are copies of
   // each other. Only Stop may follow a failure.
   Task<Status> WaitUntilStarted();
+  // Resumes when another node has become the holder of a store that served here, which has stopped.
+  // Only Stop may follow, and it returns the cause.
+  Task<> WaitUntilSuperseded();
   // Closes the stores and makes one attempt to publish their final progress. It fails if a store
   // could not be closed.
   Task<Status> Stop();
@@ -47,6 +51,7 @@ class NodeCoordinator {
   Task<> PublishAndServe();
   Status CheckStoresAreUsable() const;
   void UpdateAgent();
+  void OnSuperseded(uint64_t store_id, const Error& error);
   bool HasStoreInPhase(StorePhase phase) const;
 
   EventLoop& loop_;
@@ -56,6 +61,7 @@ class NodeCoordinator {
   NodeRecord record_;  // As `agent_` has it.
   std::unique_ptr<NodeAgent> agent_;
   std::optional<Status> start_status_;
+  std::optional<Error> supersession_;
   Condition changed_;
   TaskGroup tasks_;
 };

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/codec.h"
 #include "metadata/catalog.h"
 #include "metadata/node_agent.h"
 #include "node/damaged_store.h"
+#include "node/store_admission.h"
 
 namespace walbd {
 namespace {
@@ -38,66 +41,128 @@ StoreHost::StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions 
       progress_timer_(loop, [this] { SampleProgress(); }),
       failure_timer_(loop, [this] { OnStoreFailure(); }) {
   report_.record.store.address = options_.disk.advertised_address;
-  tasks_.Spawn(OpenOrRebuild());
+  tasks_.Spawn(Identify());
 }
 
 void StoreHost::Execute(StoreCommand command) {
   if (is_stopping_) return;
-  if (command == StoreCommand::kServe && report_.phase != StorePhase::kOpened) return;
-  is_stopping_ = command == StoreCommand::kStop;
-  tasks_.CancelAll();
-  tasks_.Spawn(is_stopping_ ? Close() : Serve());
+  if (command == StoreCommand::kOpen && report_.phase == StorePhase::kIdentified) {
+    tasks_.Spawn(OpenOrRebuild());
+  } else if (command == StoreCommand::kServe && report_.phase == StorePhase::kOpened) {
+    tasks_.CancelAll();
+    tasks_.Spawn(Serve());
+  } else if (command == StoreCommand::kYield) {
+    DropStore();
+    SetPhase(StorePhase::kRefused);
+  } else if (command == StoreCommand::kStop) {
+    is_stopping_ = true;
+    tasks_.CancelAll();
+    tasks_.Spawn(Close());
+  }
+}
+
+Task<> StoreHost::Identify() {
+  const Status status = co_await OpenDevice(/*forces_format=*/false);
+  status ? SetPhase(StorePhase::kIdentified) : SetOpenFailure(status.error());
 }
 
 Task<> StoreHost::OpenOrRebuild() {
-  Status status = co_await Open(/*forces_format=*/false);
-  if (is_damaged_) {
+  Status status = co_await OpenStore();
+  if (!status && status.error().code == ErrorCode::kCorruption) {
     loop_.CountEvent("node.store_damaged");
     SetFailure(StorePhase::kDamaged, status.error());
+    if (report_.record.store.store_id == 0) co_return;  // It may be a copy of another node's disk.
     co_await WaitUntilStoreIsRedundant(peers_, metadata_, report_.record.store.store_id);
     loop_.CountEvent("node.damaged_store_formatted");
-    status = co_await Open(/*forces_format=*/true);
+    status = co_await OpenDevice(/*forces_format=*/true);
+    if (status) status = co_await OpenStore();
   }
   if (!status) {
-    const bool is_conflict = status.error().code == ErrorCode::kConflict;
-    SetFailure(is_conflict ? StorePhase::kConflict : StorePhase::kFailed, status.error());
+    SetOpenFailure(status.error());
     co_return;
   }
   const auto capacity_bytes = static_cast<double>(store_->GetStatistics().capacity_bytes);
   report_.record.reservable_bytes =
       static_cast<uint64_t>(capacity_bytes * options_.store.overcommit_ratio);
-  report_.record.failure.clear();
+  report_.record.boot_count = store_->GetProgress().boot_count;
   store_->SetFailureHandler([this](Error error) {
     store_failure_ = std::move(error);
     failure_timer_.Defer();
   });
+  co_await RecordHolderOnDisk();
+  report_.record.failure.clear();
   SampleProgress();
   SetPhase(StorePhase::kOpened);
 }
 
-Task<Status> StoreHost::Open(bool forces_format) {
+Task<Status> StoreHost::OpenDevice(bool forces_format) {
   Result<std::unique_ptr<Device>> device = options_.open_device();
   if (!device) co_return std::unexpected(device.error());
   const Result<StoreIdentity> identity = co_await IdentifyOrFormat(**device, forces_format);
   if (!identity) co_return std::unexpected(identity.error());
-
-  const Result<std::optional<StoreProgress>> published =
-      co_await WaitForPublishedProgress(loop_, metadata_, identity->store_id);
-  if (!published) co_return std::unexpected(published.error());
-  options_.store.published_progress = *published;
-  const Result<uint32_t> format_version = co_await WaitForFormatVersion(loop_, metadata_);
-  if (!format_version) co_return std::unexpected(format_version.error());
-  options_.store.min_format_version = *format_version;
-  Task<Result<std::unique_ptr<Store>>> opening =
-      Store::Open(loop_, std::move(*device), options_.store);
-  Result<std::unique_ptr<Store>> store = co_await std::move(opening);
+  device_ = std::move(*device);
   report_.record.store.store_id = identity->store_id;
-  if (!store) {
-    is_damaged_ = store.error().code == ErrorCode::kCorruption;
-    co_return std::unexpected(store.error());
+  co_return Status();
+}
+
+Task<Status> StoreHost::ClaimStoreId() {
+  const StoreClaimant claimant = {.node_name = options_.node_name,
+                                  .node_addresses = options_.node_addresses,
+                                  .store = report_.record.store,
+                                  .device_id = options_.get_device_id(),
+                                  .is_new_store = is_new_store_};
+  const Result<StoreAdmission> admission =
+      co_await AdmitStore(peers_, metadata_, *device_, claimant);
+  if (admission && admission->refusal.empty()) {
+    report_.claim = admission->claim;
+    report_.record.boot_count = admission->claim.boot_count;
+    options_.store.published_progress = admission->published_progress;
+    co_return Status();
   }
+  report_.record.store.store_id = 0;
+  if (!admission) co_return std::unexpected(admission.error());
+  loop_.CountEvent("node.store_refused");
+  report_.record.is_refused = true;
+  co_return MakeError(admission->has_holder_name ? ErrorCode::kConflict : ErrorCode::kAlreadyExists,
+                      "{}", admission->refusal);
+}
+
+// Fails with kCorruption if the store is damaged. The device is closed after any failure.
+Task<Status> StoreHost::OpenStore() {
+  const Result<uint32_t> format_version = co_await WaitForFormatVersion(loop_, metadata_);
+  Status status;
+  if (format_version) {
+    options_.store.min_format_version = *format_version;
+    status = co_await ClaimStoreId();
+  } else {
+    status = MakeError(ErrorCode::kUnsupported, "{}", format_version.error().message);
+  }
+  if (!status) {
+    co_await Sleep(loop_,
+                   Duration::zero());  // The device is not destroyed inside its own callback.
+    device_.reset();
+    co_return status;
+  }
+  Task<Result<std::unique_ptr<Store>>> opening =
+      Store::Open(loop_, std::move(device_), options_.store);
+  Result<std::unique_ptr<Store>> store = co_await std::move(opening);
+  if (!store) co_return std::unexpected(store.error());
   store_ = std::move(*store);
   co_return Status();
+}
+
+Task<> StoreHost::RecordHolderOnDisk() {
+  if (store_->GetFormatVersion() < kExtensibleFormatVersion) co_return;
+  DiskHolder recorded;
+  if (!Decode(store_->GetProperty(StoreProperty::kHolder), recorded)) recorded = {};
+  // A restored etcd may have forgotten an adoption.
+  StoreClaim& claim = report_.claim;
+  claim.adoption_count = std::max(claim.adoption_count, recorded.adoption_count);
+  const DiskHolder holder = {options_.node_name, claim.address, claim.adoption_count};
+  if (holder == recorded) co_return;
+  Future<> durable;
+  store_->SetProperty(StoreProperty::kHolder, Encode(holder), durable.MakeCallback());
+  co_await durable;
 }
 
 Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool forces_format) {
@@ -108,6 +173,7 @@ Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool for
   const bool is_expendable =
       forces_format && identity && identity->store_id == report_.record.store.store_id;
   if (is_blank || is_expendable) {
+    is_new_store_ = true;
     spdlog::info("formatting store {}", options_.disk.path);
     const FormatOptions format = {.cluster_id = options_.cluster_id,
                                   .journal_size = options_.disk.journal_size,
@@ -142,6 +208,7 @@ Task<> StoreHost::Serve() {
                options_.disk.path, store_->GetReplicas().size(), options_.disk.listen_address);
   SetPhase(StorePhase::kServing);
   co_await FollowFormatVersion();
+  co_await RecordHolderOnDisk();
 }
 
 Task<> StoreHost::FollowFormatVersion() {
@@ -153,6 +220,7 @@ Task<> StoreHost::FollowFormatVersion() {
 }
 
 Task<> StoreHost::Close() {
+  device_.reset();
   server_.reset();
   if (store_) {
     const Status closed = co_await store_->Close();
@@ -163,12 +231,16 @@ Task<> StoreHost::Close() {
   SetPhase(StorePhase::kStopped);
 }
 
-void StoreHost::OnStoreFailure() {
-  loop_.CountEvent("node.store_failed");
+void StoreHost::DropStore() {
   tasks_.CancelAll();
   progress_timer_.Stop();
   server_.reset();
   store_.reset();
+}
+
+void StoreHost::OnStoreFailure() {
+  loop_.CountEvent("node.store_failed");
+  DropStore();
   SetFailure(is_stopping_ ? StorePhase::kStopped : StorePhase::kFailed, *store_failure_);
 }
 
@@ -186,6 +258,11 @@ void StoreHost::SampleProgress() {
 void StoreHost::SetPhase(StorePhase phase) {
   report_.phase = phase;
   report_timer_.Defer();
+}
+
+void StoreHost::SetOpenFailure(const Error& error) {
+  const StorePhase phase = report_.record.is_refused ? StorePhase::kRefused : StorePhase::kFailed;
+  SetFailure(error.code == ErrorCode::kConflict ? StorePhase::kConflict : phase, error);
 }
 
 void StoreHost::SetFailure(StorePhase phase, const Error& error) {

@@ -7,6 +7,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
@@ -22,44 +24,52 @@
 namespace walbd {
 
 enum class StorePhase : uint8_t {
-  kOpening,
-  kOpened,  // It waits for kServe, which follows the publication of its new boot count.
+  kIdentifying,
+  kIdentified,  // It waits for kOpen, and then claims its store id and opens the store.
+  kOpened,      // It waits for kServe, which follows the publication of its new boot count.
   kServing,
   kDamaged,   // It cannot be opened. It is formatted once no volume can need its content.
   kFailed,    // The device was refused, or an I/O error occurred. It waits for a restart.
-  kConflict,  // Another process has its device or its address.
+  kRefused,   // Another node holds its store id (node/store_admission.h).
+  kConflict,  // Another process has its device, its address, or both its store id and node name.
   kStopped,
 };
 
-enum class StoreCommand : uint8_t { kServe, kStop };
+enum class StoreCommand : uint8_t { kOpen, kServe, kYield, kStop };
 
 struct StoreReport {
-  StorePhase phase = StorePhase::kOpening;
-  StoreRecord record;  // The store id is 0 if the device holds no store of this cluster.
+  StorePhase phase = StorePhase::kIdentifying;
+  StoreRecord record;  // The store id is 0 if the device holds no store that this node may use.
   std::optional<StoreProgress> progress;
+  StoreClaim claim;  // Valid once there is progress.
 
   bool operator==(const StoreReport&) const = default;
 };
 
 struct StoreHostOptions {
   uint64_t cluster_id = 0;
+  std::string node_name;
+  std::vector<std::string> node_addresses;  // The advertised addresses of all the node's stores.
   NodeStoreOptions disk;
   StoreOptions store;
   ReplicaOptions replica;
   // It is called again only after the previous device has been destroyed.
   std::move_only_function<Result<std::unique_ptr<Device>>()> open_device;
+  // Returns StoreClaim::device_id for the open device.
+  std::move_only_function<std::string()> get_device_id = [] { return ""; };
   // Called from the event loop after each change. It may call Execute.
   std::move_only_function<void(const StoreReport&)> on_report;
 };
 
-// Formats a blank device, compares the store with its published progress, opens it and serves it.
-// It keeps the store at the format version of the cluster.
+// Formats a blank device, claims the store id, compares the store with its published progress,
+// opens it and serves it. It keeps the store at the format version of the cluster.
 // Destroying it before it has reported kStopped is a crash. `metadata` outlives it.
 class StoreHost {
  public:
   StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions options);
 
-  // kServe applies in phase kOpened only. kStop closes the store and reports kStopped.
+  // kOpen applies in phase kIdentified only, and kServe in kOpened. kYield drops the store as a
+  // crash would, because it is no longer the holder. kStop closes the store and reports kStopped.
   void Execute(StoreCommand command);
 
   const StoreRecord& GetRecord() const { return report_.record; }
@@ -67,15 +77,21 @@ class StoreHost {
   const StoreServer* GetServer() const { return server_.get(); }
 
  private:
+  Task<> Identify();
   Task<> OpenOrRebuild();
-  Task<Status> Open(bool forces_format);
+  Task<Status> OpenDevice(bool forces_format);
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
+  Task<Status> ClaimStoreId();
+  Task<Status> OpenStore();
+  Task<> RecordHolderOnDisk();
   Task<> Serve();
   Task<> FollowFormatVersion();
   Task<> Close();
+  void DropStore();
   void OnStoreFailure();
   void SampleProgress();
   void SetPhase(StorePhase phase);
+  void SetOpenFailure(const Error& error);
   void SetFailure(StorePhase phase, const Error& error);
 
   EventLoop& loop_;
@@ -83,9 +99,10 @@ class StoreHost {
   StoreHostOptions options_;
   StoreClient peers_;
   StoreReport report_;
-  bool is_damaged_ = false;  // The last Open found this cluster's store, and could not recover it.
+  bool is_new_store_ = false;  // It has just been formatted.
   bool is_stopping_ = false;
   std::optional<Error> store_failure_;
+  std::unique_ptr<Device> device_;  // From its identification until the store takes it.
   std::unique_ptr<Store> store_;
   std::unique_ptr<StoreServer> server_;
   Timer report_timer_;

@@ -26,10 +26,13 @@ void NodeHost::ClearDiskFaults() {
 
 void NodeHost::OnStart() {
   report_ = {};
+  start_failure_.clear();
   coordinator_ = std::make_unique<NodeCoordinator>(
-      GetProcess(), GetMetadata(), GetName(), options_.rack, /*store_count=*/1,
+      GetProcess(), GetMetadata(), GetNodeName(), options_.rack, /*store_count=*/1,
       [this](size_t /*store_index*/, StoreCommand command) { store_host_->Execute(command); });
   StoreHostOptions options{.cluster_id = kClusterId,
+                           .node_name = GetNodeName(),
+                           .node_addresses = {GetAddress()},
                            .disk = {.path = GetName(),
                                     .journal_size = options_.journal_size,
                                     .listen_address = GetAddress(),
@@ -37,6 +40,7 @@ void NodeHost::OnStart() {
                            .store = options_.store,
                            .replica = options_.replica};
   options.replica.layout_key = kLayoutKey;
+  options.get_device_id = [this] { return GetName(); };
   options.open_device = [this]() -> Result<std::unique_ptr<Device>> {
     return disk_.Open(GetProcess());
   };
@@ -45,6 +49,7 @@ void NodeHost::OnStart() {
     coordinator_->HandleReport(0, report);
   };
   store_host_ = std::make_unique<StoreHost>(GetProcess(), GetMetadata(), std::move(options));
+  tasks_.Spawn(Supervise());
 }
 
 void NodeHost::OnKill(KillMode mode) {
@@ -53,6 +58,16 @@ void NodeHost::OnKill(KillMode mode) {
   store_host_.reset();
   coordinator_.reset();
   if (mode == KillMode::kPowerCut) disk_.CutPower();  // A failed store has closed its device.
+}
+
+Task<> NodeHost::Supervise() {
+  const Status started = co_await coordinator_->WaitUntilStarted();
+  if (!started) {
+    start_failure_ = started.error().message;
+    co_return;
+  }
+  co_await coordinator_->WaitUntilSuperseded();
+  if (!std::exchange(is_stopping_, true)) co_await StopAndExit();
 }
 
 Task<> NodeHost::StopAndExit() {

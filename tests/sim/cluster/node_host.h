@@ -14,6 +14,7 @@ namespace walbd::sim {
 struct NodeHostOptions {
   uint64_t disk_size = kGiB;
   uint64_t journal_size = kMinJournalSize;
+  std::string node_name;  // The host's name if it is empty.
   std::string rack;
   DiskOptions disk;
   StoreOptions store;
@@ -27,6 +28,9 @@ class NodeHost final : public Host {
            NodeHostOptions options);
 
   const NodeHostOptions& GetOptions() const { return options_; }
+  const std::string& GetNodeName() const {
+    return options_.node_name.empty() ? GetName() : options_.node_name;
+  }
   Disk& GetDisk() { return disk_; }
   std::string GetAddress() const { return fmt::format("{}:{}", GetName(), port_); }
   // The node must be down.
@@ -36,6 +40,8 @@ class NodeHost final : public Host {
   bool IsServing() const { return IsRunning() && report_.phase == StorePhase::kServing; }
   // The process waits for an operator to restart it.
   bool HasFailed() const { return IsRunning() && report_.phase == StorePhase::kFailed; }
+  // Why the running process has not started, or an empty string.
+  const std::string& GetStartFailure() const { return start_failure_; }
 
   // Like SIGTERM: closes the store cleanly, and then the process exits.
   void BeginStop();
@@ -46,12 +52,14 @@ class NodeHost final : public Host {
  private:
   void OnStart() override;
   void OnKill(KillMode mode) override;
+  Task<> Supervise();
   Task<> StopAndExit();
 
   NodeHostOptions options_;
   Disk disk_;
   uint16_t port_ = 1;
   StoreReport report_;
+  std::string start_failure_;
   bool is_stopping_ = false;
   std::unique_ptr<NodeCoordinator> coordinator_;
   std::unique_ptr<StoreHost> store_host_;

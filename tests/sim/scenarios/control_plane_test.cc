@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/store_adoption.h"
 #include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -141,6 +142,11 @@ TEST_P(ControlPlaneTest, MovedDiskKeepsItsReplicaAndTheWriterLearnsItsAddress) {
   DiskImage image = old_node.GetDisk().TakeSnapshot();
   old_node.GetDisk().Wipe();
   scenario.RunFor(2 * kLeaseTimeToLive);
+  const NodeHost& new_node = scenario.GetNode(new_index);
+  const StoreAdoption adoption = {
+      .node_name = new_node.GetName(),
+      .store = {old_node.GetReport().record.store.store_id, new_node.GetAddress()}};
+  ASSERT_TRUE(Await(scenario, AdoptStore(scenario.GetAdminAccess(), adoption)));
   ReplaceDisk(scenario, new_index, std::move(image));
   scenario.RunWorkload(client, 200);
   CheckHealthBecomesOk(scenario);

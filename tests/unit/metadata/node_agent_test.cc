@@ -18,7 +18,7 @@ class NodeAgentTest : public SimulatedFixture {
   }
 
   std::optional<StoreProgress> GetProgress() {
-    return Await(WaitForPublishedProgress(loop_, reliable_store_, kStoreId)).value();
+    return Await(catalog_.GetPublishedProgress(kStoreId)).value();
   }
 
   Registered<NodeRecord> GetNode() { return Await(catalog_.ListNodes()).value().at(0); }
@@ -94,13 +94,6 @@ TEST_F(NodeAgentTest, TrafficDoesNotGrowWithTheUpdateRate) {
   StartAgent("node0", {1, 1});
   EXPECT_LE(CountRequestsPerMinute(1), 19);
   EXPECT_LE(CountRequestsPerMinute(60'000), 19 + 61);
-}
-
-TEST_F(NodeAgentTest, LookupWaitsThroughAnOutage) {
-  StartAgent("node0", {1, 10});
-  server_.SetDown(true);
-  simulation_.Schedule(300s, [this] { server_.SetDown(false); });
-  EXPECT_EQ(GetProgress(), (StoreProgress{1, 10}));
 }
 
 TEST_F(NodeAgentTest, RegistersAgainAfterAPartition) {

@@ -31,9 +31,15 @@ class SimulatedNode {
         coordinator_(
             process_, metadata_, name, "", disks.size(),
             [this](size_t index, StoreCommand command) { hosts_[index].Execute(command); }) {
+    std::vector<std::string> addresses;
+    while (addresses.size() < disks.size()) {
+      addresses.push_back(fmt::format("{}:{}", name, addresses.size() + 1));
+    }
     for (size_t index = 0; index < disks.size(); ++index) {
-      const std::string address = fmt::format("{}:{}", name, index + 1);
+      const std::string& address = addresses[index];
       StoreHostOptions options = {.cluster_id = cluster_id,
+                                  .node_name = name,
+                                  .node_addresses = addresses,
                                   .disk = {.path = fmt::format("disk{}", index),
                                            .journal_size = kMinJournalSize,
                                            .listen_address = address,
@@ -116,6 +122,10 @@ class NodeTest : public testing::Test {
   void RecordVolume(const VolumeLayout& layout) {
     const VolumeRecord record = {.layout = layout, .state = VolumeState::kActive};
     ASSERT_TRUE(simulation.RunTask(catalog_.UpdateVolume(record)));
+  }
+
+  void PutKey(const std::string& key, const std::string& value) {
+    ASSERT_TRUE(simulation.RunTask(client_metadata_.Commit({.mutations = {{key, value}}})));
   }
 
   std::vector<Registered<NodeRecord>> ListNodes() {
@@ -224,6 +234,45 @@ TEST_F(NodeTest, TwoCopiesOfOneStoreAreRefused) {
   StartNode({&original});
   copy.RestoreSnapshot(original.TakeSnapshot());
   EXPECT_THAT(CreateNode({&original, &copy})->WaitUntilStarted(), HasSubstr("copies of store"));
+}
+
+TEST_F(NodeTest, DisksThatSwapTheirAddressesAfterACrashStart) {
+  sim::Disk& first = AddDisk();
+  sim::Disk& second = AddDisk();
+  const uint64_t store_id = StartNode({&first, &second})->GetStore(0).store_id;
+  const auto node = StartNode({&second, &first});
+  EXPECT_EQ(node->GetStore(1).store_id, store_id);
+  EXPECT_TRUE(GetStatus(node->GetStore(0)) && GetStatus(node->GetStore(1)));
+}
+
+TEST_F(NodeTest, DamagedCopyIsRefusedAndNotErased) {
+  sim::Disk& original = AddDisk();
+  sim::Disk& copy = AddDisk();
+  const StoreAddress store = StartNode({&original})->GetStore();
+  copy.RestoreSnapshot(original.TakeSnapshot());
+  DestroyStoreMetadata(copy);
+  const std::vector<uint8_t> header = copy.ReadBytes(0, kMiB);
+  const auto node = StartNode({&copy, &AddDisk()}, "node1");
+  simulation.RunFor(120s);
+  EXPECT_EQ(node->GetPhase(), StorePhase::kRefused);
+  EXPECT_EQ(copy.ReadBytes(0, kMiB), header);
+  EXPECT_EQ(StartNode({&original})->GetStore(), store);
+}
+
+TEST_F(NodeTest, StoreLastRunByTheFirstReleaseMovesOnlyAfterACleanStop) {
+  sim::Disk& disk = AddDisk();
+  const auto drop_claims = [&] {
+    const KeyValue entry = etcd.GetEntries().at("/walbd/progress/node0");
+    const ProgressRecord record = {.stores = DecodeRecord<ProgressRecord>(entry).value().stores};
+    PutKey(entry.key, EncodeRecord(record));
+  };
+  StartNode({&disk});
+  drop_claims();
+  EXPECT_THAT(CreateNode({&disk}, "node1")->WaitUntilStarted(), HasSubstr("node node0 at node0:1"));
+  ASSERT_TRUE(StartNode({&disk})->Stop());
+  drop_claims();
+  const auto node = StartNode({&disk}, "node1");
+  EXPECT_TRUE(GetStatus(node->GetStore()));
 }
 
 TEST_F(NodeTest, RefusedDiskDoesNotStopTheOthers) {

@@ -1,0 +1,169 @@
+#include "tests/sim/random_run/copy_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <vector>
+
+#include "metadata/registration.h"
+#include "tests/sim/cluster/convergence.h"
+#include "tests/sim/cluster/disk_copies.h"
+#include "tests/sim/random_run/random_options.h"
+
+namespace walbd::sim {
+namespace {
+
+using Machines = std::vector<NodeHost*>;
+
+class CopyRun {
+ public:
+  explicit CopyRun(Cluster& cluster)
+      : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()), copies_(cluster) {}
+
+  void Run() {
+    constexpr std::array kSteps = {
+        &CopyRun::CopyHolders,   &CopyRun::CopyStoppedHolders, &CopyRun::RestartMachines,
+        &CopyRun::KillHolders,   &CopyRun::StopHolders,        &CopyRun::CutOffHolders,
+        &CopyRun::AdoptAnyCopy,  &CopyRun::AdoptCopyOfHolder,  &CopyRun::DisturbMetadataClients,
+        &CopyRun::HealPartitions};
+    AddLoad();
+    CopyHolders();
+    for (uint64_t count = random_.GenerateBetween(3, 12); count > 0; --count) {
+      if (cluster_.HasViolation()) return;
+      if (random_.GenerateBool(0.7)) AddLoad();
+      cluster_.RunFor(GenerateLogUniformDuration(random_, 1ms, 16s));
+      (this->*random_.ChooseElement(kSteps))();
+    }
+    copies_.KeepOnlyHolders();
+    CheckConvergence(cluster_);
+  }
+
+ private:
+  // A new session knows nothing of what the stores have acknowledged to the previous one.
+  void AddLoad() {
+    for (CheckedVolume* volume : cluster_.GetVolumes()) {
+      const std::vector<Client*> clients = cluster_.ListClients(volume);
+      if (!clients.empty() && random_.GenerateBool(0.7)) continue;
+      for (Client* client : clients) client->session.Close();
+      const AttachMode mode = random_.GenerateBool() ? AttachMode::kForced : AttachMode::kClient;
+      random_.ChooseElement(cluster_.GetGateways())
+          .AddWriterClient(*volume, mode, GenerateWorkloadOptions(random_));
+    }
+    cluster_.RaiseLoadTo(random_.GenerateLogUniform(4, 255));
+  }
+
+  // Returns the holder of one store, or of every store.
+  Machines ChooseHolders() {
+    Machines holders;
+    for (const uint64_t store_id : copies_.GetStoreIds()) {
+      holders.push_back(&copies_.FindHolder(store_id));
+    }
+    return random_.GenerateBool() ? holders : Machines{random_.ChooseElement(holders)};
+  }
+
+  Machines CopyMachines(const Machines& sources) {
+    const bool keeps_node_names = random_.GenerateBool(0.3);
+    Machines copies;
+    for (NodeHost* source : sources) {
+      copies.push_back(&copies_.CopyMachine(*source, keeps_node_names));
+    }
+    return copies;
+  }
+
+  void StopMachines(const Machines& machines) {
+    for (NodeHost* machine : machines) machine->BeginStop();
+    cluster_.RunUntil([&] { return std::ranges::none_of(machines, &NodeHost::IsStopping); }, 30s);
+  }
+
+  void StartMachines(const Machines& machines) {
+    for (NodeHost* machine : machines) {
+      if (!machine->IsServing()) machine->Kill(KillMode::kCrash);
+      machine->Start();
+    }
+  }
+
+  void CopyHolders() {
+    const Machines copies = CopyMachines(ChooseHolders());
+    if (random_.GenerateBool(0.7)) StartMachines(copies);
+  }
+
+  // Either set may claim the stores, or some of them.
+  void CopyStoppedHolders() {
+    Machines first = ChooseHolders();
+    StopMachines(first);
+    Machines second = CopyMachines(first);
+    if (random_.GenerateBool()) std::swap(first, second);
+    StartMachines(first);
+    if (random_.GenerateBool()) cluster_.RunFor(GenerateLogUniformDuration(random_, 100us, 2s));
+    StartMachines(second);
+  }
+
+  void RestartMachines() {
+    StartMachines(random_.GenerateBool() ? copies_.GetMachines() : ChooseHolders());
+  }
+
+  void KillHolders() {
+    for (NodeHost* holder : ChooseHolders()) {
+      holder->Kill(random_.GenerateBool() ? KillMode::kPowerCut : KillMode::kCrash);
+    }
+  }
+
+  void StopHolders() { StopMachines(ChooseHolders()); }
+
+  // The holder loses its lease, and keeps serving the gateways and its peers.
+  void CutOff(NodeHost& holder) {
+    spdlog::info("cutting {} off from etcd, the operator and the copies", holder.GetName());
+    holder.SetMetadataFaults({.is_partitioned = true});
+    Network& network = cluster_.GetNetwork();
+    network.Partition(holder.GetName(), cluster_.GetAdmin().GetName());
+    for (const NodeHost* machine : copies_.GetMachines()) {
+      if (!machine->IsServing()) network.Partition(holder.GetName(), machine->GetName());
+    }
+  }
+
+  void CutOffHolders() {
+    for (NodeHost* holder : ChooseHolders()) CutOff(*holder);
+  }
+
+  void Adopt(NodeHost& machine) {
+    if (copies_.AdoptStore(machine)) StartMachines({&machine});
+  }
+
+  void AdoptAnyCopy() { Adopt(*random_.ChooseElement(copies_.GetMachines())); }
+
+  // The copy is not behind the published progress, and lacks what the holder acknowledges later.
+  void AdoptCopyOfHolder() {
+    NodeHost& holder = *ChooseHolders().front();
+    holder.SetMetadataFaults({.is_partitioned = true});
+    NodeHost& copy = *CopyMachines({&holder}).front();
+    CutOff(holder);
+    AddLoad();
+    cluster_.RunFor(kLeaseTimeToLive + 1s);
+    AddLoad();
+    Adopt(copy);
+  }
+
+  void DisturbMetadataClients() {
+    for (NodeHost* machine : copies_.GetMachines()) {
+      machine->SetMetadataFaults({.max_delay = GenerateLogUniformDuration(random_, 10ms, 4s),
+                                  .lost_request_percent = 10,
+                                  .lost_reply_percent = 20});
+    }
+  }
+
+  void HealPartitions() {
+    spdlog::info("healing every partition");
+    cluster_.GetNetwork().HealAll();
+    for (NodeHost* machine : copies_.GetMachines()) machine->SetMetadataFaults({});
+  }
+
+  Cluster& cluster_;
+  Random& random_;
+  DiskCopies copies_;
+};
+
+}  // namespace
+
+void RunWithDiskCopies(Cluster& cluster) { CopyRun(cluster).Run(); }
+
+}  // namespace walbd::sim

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "tests/sim/cluster/cluster.h"
+
+namespace walbd::sim {
+
+// Under load, copies the machines of nodes, and starts, stops, cuts off and adopts originals and
+// copies at random. It then checks that the cluster converges on whichever machines hold the
+// stores.
+void RunWithDiskCopies(Cluster& cluster);
+
+}  // namespace walbd::sim
