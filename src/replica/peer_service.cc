@@ -53,13 +53,12 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
   if (request.changed_after_seq && *request.changed_after_seq <= request.min_commit_seq) {
     Future<std::optional<BlockList>> listed;
     core_.log.ListChangedBlocks(*request.changed_after_seq, request.min_commit_seq,
-                                request.first_block, listed.MakeCallback());
+                                request.first_block, core_.GetBlockCount(), listed.MakeCallback());
     std::optional<BlockList> changed = co_await listed;
     reply.is_incremental = changed.has_value();
     if (changed) reply.blocks = std::move(*changed);
   }
   if (!reply.is_incremental) reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
-  reply.blocks.end_block = std::min(reply.blocks.end_block, core_.GetBlockCount());
   co_return reply;
 }
 

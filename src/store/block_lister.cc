@@ -78,10 +78,9 @@ Task<> BlockLister::RunListAllocatedBlocks(uint64_t first_block, uint64_t end_bl
 }
 
 Task<> BlockLister::RunListChangedBlocks(uint64_t after_seq, uint64_t through_seq,
-                                         uint64_t first_block,
+                                         uint64_t first_block, uint64_t end_block,
                                          Callback<std::optional<BlockList>> done) {
   co_await pacer_.Yield();
-  uint64_t end_block = replica_.settings.block_count;
   Roaring blocks = co_await CollectUnflushedBlocks(through_seq, true, first_block, end_block);
   if (after_seq < replica_.flushed_seq) {
     const BlockList flushed =

@@ -20,14 +20,15 @@ class BlockLister {
     tasks_.Spawn(RunListAllocatedBlocks(first_block, end_block, std::move(done)));
   }
   void ListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
-                         Callback<std::optional<BlockList>> done) {
-    tasks_.Spawn(RunListChangedBlocks(after_seq, through_seq, first_block, std::move(done)));
+                         uint64_t end_block, Callback<std::optional<BlockList>> done) {
+    tasks_.Spawn(
+        RunListChangedBlocks(after_seq, through_seq, first_block, end_block, std::move(done)));
   }
 
  private:
   Task<> RunListAllocatedBlocks(uint64_t first_block, uint64_t end_block, Callback<BlockList> done);
   Task<> RunListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
-                              Callback<std::optional<BlockList>> done);
+                              uint64_t end_block, Callback<std::optional<BlockList>> done);
   // Returns at least the blocks in [first_block, end_block) of the entries up to `through_seq` that
   // are still unflushed when it returns.
   Task<Roaring> CollectUnflushedBlocks(uint64_t through_seq, bool includes_zeros,

@@ -121,11 +121,11 @@ class ReplicaLog {
   // end early, but after `first_block`.
   virtual void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
                                    Callback<BlockList> done) = 0;
-  // Lists, from `first_block` on, a superset of the blocks that the entries in
+  // Lists a superset of the blocks in [first_block, end_block) that the entries in
   // (after_seq, through_seq] write or discard. Returns nullopt if the store cannot prove that it
   // knows them all. `through_seq` is at most the commit seq. The page may end early.
   virtual void ListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
-                                 Callback<std::optional<BlockList>> done) = 0;
+                                 uint64_t end_block, Callback<std::optional<BlockList>> done) = 0;
 };
 
 }  // namespace walbd

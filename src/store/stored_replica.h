@@ -70,8 +70,8 @@ class StoredReplica final : public ReplicaLog {
     lister_.ListAllocatedBlocks(first_block, end_block, std::move(done));
   }
   void ListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
-                         Callback<std::optional<BlockList>> done) override {
-    lister_.ListChangedBlocks(after_seq, through_seq, first_block, std::move(done));
+                         uint64_t end_block, Callback<std::optional<BlockList>> done) override {
+    lister_.ListChangedBlocks(after_seq, through_seq, first_block, end_block, std::move(done));
   }
 
  private:

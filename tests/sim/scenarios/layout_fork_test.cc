@@ -29,7 +29,7 @@ VolumeLayout RecordLayout(Scenario& scenario, const VolumeLayout& layout) {
 // alone.
 VolumeLayout MakeSuccessor(Scenario& scenario) {
   VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
-  ++layout.generation;
+  layout.AdvanceMembership();
   layout.settings.byte_limit = {.per_second = kTiB, .burst = kTiB};
   layout.signature = ComputeSignature(layout, kLayoutKey);
   return layout;
@@ -72,7 +72,7 @@ TEST_P(LayoutForkTest, WriteUnderALostSuccessorOfAJointLayoutSurvives) {
   scenario.WriteBlock(client, 0);
 
   VolumeLayout lost = joint;
-  ++lost.generation;
+  lost.AdvanceMembership();
   lost.members[kD].role = MemberRole::kVoter;
   lost.members.erase(lost.members.begin() + kC);
   lost.signature = ComputeSignature(lost, kLayoutKey);
@@ -212,7 +212,7 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
       base.members.push_back({1, store, MemberRole::kLearner});
   }
   constexpr size_t kD = 3;
-  ++base.generation;
+  base.AdvanceMembership();
   base = RecordLayout(scenario, base);
   ASSERT_TRUE(scenario.CallStore(
       base.members[kD].store,
@@ -230,18 +230,18 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
   };
   write_and_detach();
   VolumeLayout lost = base;  // Drops the learner, reaches only C, and is undone by a restore.
-  ++lost.generation;
+  lost.AdvanceMembership();
   lost.members.pop_back();
   DeliverLayout(scenario, base.members[kC], RecordLayout(scenario, lost));
   get_node(kC).Kill();
   VolumeLayout live = base;
-  ++live.generation;
+  live.AdvanceMembership();
   live.members[kC].role = MemberRole::kLeaving;
   live.members[kD].role = MemberRole::kJoining;
   RecordLayout(scenario, live);
   write_and_detach();
   get_node(kB).Kill();
-  ++live.generation;
+  live.AdvanceMembership();
   live.members[kD].role = MemberRole::kVoter;
   live.members.erase(live.members.begin() + kC);
   RecordLayout(scenario, live);
@@ -268,8 +268,7 @@ TEST_P(LayoutForkTest, ReplicaWithAnUndoneResizeIsTargetAndSourceOfAResync) {
   RecordLayout(scenario, MakeSuccessor(scenario));
   scenario.GetControllers().front().Start();
   Client& client = scenario.Attach(kFirstGateway);
-  scenario.WriteBlocks(client, 0, 1024,
-                       static_cast<int>(DivideRoundingUp(2 * kJournalBlocks, 1024)) + 4);
+  scenario.ForceResync(client, node);
   node.Start();
   scenario.RunFor(30s);
   CheckHealthBecomesOk(scenario);

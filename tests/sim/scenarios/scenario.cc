@@ -119,8 +119,8 @@ void Scenario::StartNodes(std::initializer_list<size_t> node_indexes) {
   }
 }
 
-void Scenario::ForceResync(Client& client, size_t node_index) {
-  GetNode(node_index).Kill(KillMode::kCrash);
+void Scenario::ForceResync(Client& client, NodeHost& node) {
+  node.Kill(KillMode::kCrash);
   const uint64_t block_count = client.session.GetVolume().block_count;
   WriteBlocks(client, 0, block_count,
               static_cast<int>(DivideRoundingUp(3 * kJournalBlocks / 2, block_count)));

@@ -68,7 +68,8 @@ class Scenario : public Cluster {
   void CutAllPower();
   void StartNodes(std::initializer_list<size_t> node_indexes);
   // Keeps the node down until its peers have freed entries that it lacks, and leaves it down.
-  void ForceResync(Client& client, size_t node_index);
+  void ForceResync(Client& client, NodeHost& node);
+  void ForceResync(Client& client, size_t node_index) { ForceResync(client, GetNode(node_index)); }
   // Returns the status of a resync that has begun to copy.
   ReplicaStatus WaitUntilResyncing(size_t node_index);
 

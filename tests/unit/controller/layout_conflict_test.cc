@@ -4,11 +4,12 @@
 
 #include <array>
 
+#include "tests/unit/controller/role_letters.h"
+
 namespace walbd {
 namespace {
 
-// A layout has one letter for each of four replicas: Voter, Learner, Outgoing, Joining, or "-".
-constexpr std::string_view kRoleLetters = "VLOJ";
+// A layout has one of kRoleLetters, or "-", for each of four replicas.
 constexpr std::string_view kDown = "down";
 constexpr std::string_view kOlder = "older";
 constexpr std::string_view kWait = "wait";

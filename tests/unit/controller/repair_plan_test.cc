@@ -5,12 +5,12 @@
 #include <sstream>
 
 #include "controller/assessment.h"
+#include "tests/unit/controller/role_letters.h"
 
 namespace walbd {
 namespace {
 
 constexpr Duration kTimeout = 600s;
-constexpr std::string_view kRoleLetters = "VLOJ";  // In the order of MemberRole.
 
 // `members` has one word per member: its role (Voter, Learner, Outgoing, Joining), its node, and
 // its state (current, behind, resyncing, suspect, missing, unreachable, timed out, overrun for

@@ -274,7 +274,7 @@ void ReplicaModel::CheckChangedBlocks() {
       }
     }
   };
-  log_->ListChangedBlocks(after_seq, through_seq, 0, check);
+  log_->ListChangedBlocks(after_seq, through_seq, 0, log_->GetBlockCount(), check);
 }
 
 void ReplicaModel::Detach() {

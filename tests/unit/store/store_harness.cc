@@ -168,8 +168,9 @@ std::optional<std::vector<BlockRange>> StoreHarness::ListChangedBlocks(ReplicaLo
                                                                        uint64_t after_seq) {
   std::vector<BlockRange> ranges;
   for (uint64_t block = 0; block < log.GetBlockCount();) {
-    const auto list = Await<std::optional<BlockList>>(
-        [&](auto done) { log.ListChangedBlocks(after_seq, log.GetCommitSeq(), block, done); });
+    const auto list = Await<std::optional<BlockList>>([&](auto done) {
+      log.ListChangedBlocks(after_seq, log.GetCommitSeq(), block, log.GetBlockCount(), done);
+    });
     if (!list) return std::nullopt;
     ranges.insert(ranges.end(), list->ranges.begin(), list->ranges.end());
     block = list->end_block;
