@@ -31,6 +31,29 @@ def test_limit_reaches_an_attached_volume(cluster, volume):
         assert handle.pread(1, 0) == b"\0"
 
 
+def test_change_of_settings_starts_no_epoch(cluster, volume):
+    def wait_for_commit_seq(minimum):
+        """Returns the commit seq of all replicas. The start of an epoch takes one seq."""
+        def get_common_seq():
+            seqs = {replica["commit_seq"] for replica in volume.get_info()["replicas"]}
+            return len(seqs) == 1 and min(seqs) >= minimum and min(seqs)
+
+        return cluster.wait_until(get_common_seq, f"the replicas have committed seq {minimum}")
+
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+        first_seq = wait_for_commit_seq(2)
+        for index in range(5):
+            cluster.run("volume", "set", volume.name, "--iops", 1000 + index)
+            handle.pwrite(b"b" * BLOCK_SIZE, 0)
+        assert wait_for_commit_seq(first_seq + 5) == first_seq + 5
+    cluster.wait_until(lambda: "volume0: detached" in cluster.read_log("gateway0"), "it detaches")
+    detached_seq = wait_for_commit_seq(first_seq + 5)
+    cluster.run("volume", "set", volume.name, "--iops", 0)
+    time.sleep(3)  # A maintenance writer would attach after the controller's next survey.
+    assert wait_for_commit_seq(detached_seq) == detached_seq
+
+
 def test_invalid_settings_change_nothing(cluster, volume):
     before = volume.get_info()
     for arguments in [(), ("--iops", "-1"), ("--iops", "many"), ("--iops-burst", 5),

@@ -195,8 +195,11 @@ TEST_P(DurabilityTest, R9RollbackThatOneWriterCatchesMakesTheWholeStoreSuspect) 
 TEST_P(DurabilityTest, R9WriterCatchesARollbackAfterALayoutChange) {
   Scenario scenario(GetParam());
   RollBackWithoutPublishing(scenario);
-  scenario.ChangeLayout();
-  scenario.RunFor(1s);
+  VolumeRecord record = scenario.FetchClusterStatus().value().volumes.at(0).record;
+  record.layout.AdvanceMembership();
+  ASSERT_TRUE(
+      scenario.GetSimulation().RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
+  scenario.RunFor(5s);  // The controller delivers it.
   ASSERT_EQ(scenario.GetEventCount("writer.layout_changed"), 1);
   scenario.StartNodes({kA});
   scenario.RunFor(2s);

@@ -1,6 +1,7 @@
 // An exhaustive search over one volume's layout changes, with the production planner and a model of
 // the replicas. It covers orders of events that random runs do not reach: any layout that was ever
 // recorded may reach any replica or writer at any time, and etcd may return to any earlier record.
+// A writer keeps its epoch on the replicas that have since taken a change of settings.
 //
 // The invariant is P1: every quorum that would promise an epoch has the last committed write.
 
@@ -37,7 +38,7 @@ struct Bounds {
 
 struct ModelReplica {
   LayoutId layout_id = 0;
-  bool is_layout_committed = false;
+  uint8_t committed_generation = 0;
   bool has_last_write = true;
 };
 
@@ -49,10 +50,10 @@ struct State {
   uint8_t loss_count = 0;
 };
 
-// What the controller sees: the record, and each replica's layout and whether that is committed.
-using Answer = std::pair<LayoutId, bool>;
+// What the controller sees: the record, and each replica's layout and committed generation.
+using Answer = std::pair<LayoutId, uint8_t>;
 using Observation = std::pair<LayoutId, std::array<Answer, kModelReplicaCount>>;
-constexpr Answer kNoAnswer{UINT16_MAX, false};
+constexpr Answer kNoAnswer{UINT16_MAX, 0};
 
 bool Contains(uint32_t replica_set, size_t index) { return ((replica_set >> index) & 1U) != 0; }
 
@@ -72,7 +73,7 @@ class MembershipModel {
     for (const TimePoint time : {TimePoint(), TimePoint(kTimeout)})
       outages_.Update(time, {1, 2, 3, 4}, 1, 10);
     State state{.recorded_ids = {InternLayout(layout)}, .record_id = InternLayout(layout)};
-    state.replicas.fill({.layout_id = state.record_id, .is_layout_committed = true});
+    state.replicas.fill({.layout_id = state.record_id, .committed_generation = 2});
     AddState(state);
   }
 
@@ -136,12 +137,12 @@ class MembershipModel {
     for (size_t index = 0; index < kModelReplicaCount; ++index) {
       if (answers[index] == kNoAnswer) continue;
       GetStatusReply& reply = *survey.replies[index + 1];
-      const auto [layout_id, is_committed] = answers[index];
+      const auto [layout_id, committed_generation] = answers[index];
       if (layout_id == 0) continue;
       const VolumeLayout& layout = layouts_[layout_id];
       reply.replicas.push_back({.replica_id = index + 1,
                                 .generation = layout.generation,
-                                .committed_generation = is_committed ? layout.generation : 0,
+                                .committed_generation = committed_generation,
                                 .layout_hash = layout.ComputeHash()});
     }
     // Every replica that answers counts as current, since a write may follow the survey.
@@ -151,7 +152,8 @@ class MembershipModel {
                         topology_, survey);
   }
 
-  // Returns the layouts of the controller's next step, and of a change of settings by an operator.
+  // Returns the layouts of the controller's next step, and of an operator's change of settings or
+  // of size.
   std::vector<LayoutId> PlanSuccessors(const Observation& observation) {
     const VolumeStatus volume = AssessObservation(observation);
     const RepairPlan plan = PlanRepair(volume, topology_, outages_, slow_nodes_);
@@ -170,7 +172,12 @@ class MembershipModel {
       return {InternLayout(ResolveLayoutConflict(volume, layouts).value_or(layout))};
     }
     std::vector<LayoutId> ids;
-    ++layout.generation;
+    if (IsRecordAccepted(volume)) {
+      VolumeLayout with_new_settings = layout;
+      with_new_settings.AdvanceSettings();
+      ids.push_back(InternLayout(with_new_settings));
+    }
+    layout.AdvanceMembership();
     // A further learner would not vote, so the model omits it.
     if (IsRecordAccepted(volume) || plan.action == RepairAction::kAddLearner) {
       ids.push_back(InternLayout(layout));
@@ -186,7 +193,7 @@ class MembershipModel {
     for (size_t index = 0; index < kModelReplicaCount; ++index) {
       const ModelReplica& replica = state.replicas[index];
       observation.second[index] = Contains(answering_set, index)
-                                      ? Answer(replica.layout_id, replica.is_layout_committed)
+                                      ? Answer(replica.layout_id, replica.committed_generation)
                                       : kNoAnswer;
     }
     const auto [entry, is_new] = successor_ids_.try_emplace(observation);
@@ -194,7 +201,8 @@ class MembershipModel {
     for (const LayoutId id : entry->second) AddRecord(state, id);
   }
 
-  // A writer attaches to `replica_set` and commits a write. Returns false if that loses one.
+  // A writer of layout `id` commits a write on `replica_set`. Returns false if that loses one. It
+  // counts as attached to every replica that would keep it, whether or not it ever was.
   bool AddWrite(State state, LayoutId id, uint32_t replica_set) {
     const VolumeLayout& layout = layouts_[id];
     const auto is_included = [&](size_t member_index) {
@@ -205,9 +213,13 @@ class MembershipModel {
     for (size_t index = 0; index < kModelReplicaCount; ++index) {
       ModelReplica& replica = state.replicas[index];
       if (Contains(replica_set, index)) {
-        if (!AcceptsLayout(state, index, id)) return true;
-        has_last_write |= replica.has_last_write;
-        replica = {.layout_id = id, .is_layout_committed = true};
+        if (AcceptsLayout(state, index, id)) {
+          replica.layout_id = id;
+        } else if (!layouts_[replica.layout_id].ContinuesEpochOf(layout)) {
+          return true;
+        }
+        has_last_write |= std::exchange(replica.has_last_write, true);
+        replica.committed_generation = layout.generation;
       } else {
         replica.has_last_write = false;
       }
@@ -222,7 +234,6 @@ class MembershipModel {
         if (id == state.replicas[index].layout_id || !AcceptsLayout(state, index, id)) continue;
         State next = state;
         next.replicas[index].layout_id = id;
-        next.replicas[index].is_layout_committed = false;
         AddState(next);
       }
     }
