@@ -104,12 +104,15 @@ struct RecoveryPlan {
   VolumeRecord record;  // The record that the plan was made for.
   Member survivor;      // The replica whose content the volume will have.
   LogPosition survivor_position;
-  std::vector<StoreAddress> new_stores;  // For the two replicas that will be copied from it.
-  std::string description;               // For the operator: what is kept and what may be lost.
+  // For the two replicas that will be copied from it. Empty, like the two fields above, if an
+  // interrupted recovery only has to be recorded as finished.
+  std::vector<StoreAddress> new_stores;
+  std::vector<Member> incomplete_replicas;  // They are deleted to make room.
+  std::string description;                  // For the operator: what is kept and what may be lost.
 };
 
-// Changes nothing. Fails with kConflict if the volume is not unavailable, and with kUnavailable if
-// no replica with a complete copy answers.
+// Changes nothing. The survivor is a member with a complete copy, or else a former member with one.
+// Fails with kConflict if the volume is not unavailable, and with kUnavailable if none answers.
 Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name);
 // Makes the survivor and two new replicas the volume's voters. The volume serves again once the
 // controller or a client has attached it and one new replica has been copied. Fails with kConflict

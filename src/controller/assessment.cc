@@ -31,24 +31,6 @@ MemberCondition GetCondition(ReplicaState state) {
   return state == ReplicaState::kReplaying ? MemberCondition::kBehind : MemberCondition::kCurrent;
 }
 
-MemberStatus ObserveMember(const Member& member, const Topology& topology, const Survey& survey) {
-  MemberStatus status{.member = member, .condition = MemberCondition::kStoreLost};
-  const uint64_t store_id = member.store.store_id;
-  const StoreLocation* location = topology.FindStore(store_id);
-  if (location == nullptr) return status;
-  status.node_name = location->node_name;
-  if (!location->record.failure.empty()) {
-    status.condition = MemberCondition::kStoreFailed;
-  } else if (const ReplicaStatus* replica = survey.FindReplica(store_id, member.replica_id)) {
-    status.replica = *replica;
-    status.condition = GetCondition(replica->state);
-  } else {
-    status.condition = survey.FindReply(store_id) != nullptr ? MemberCondition::kMissing
-                                                             : MemberCondition::kUnreachable;
-  }
-  return status;
-}
-
 bool IsFollowing(const ReplicaStatus& replica) {
   return replica.state == ReplicaState::kFollowing && replica.owner_session_id != 0;
 }
@@ -73,6 +55,11 @@ void MarkLaggingMembers(std::vector<MemberStatus>& members) {
                                 : replica.last_position == highest_position;
     if (!is_current) member.condition = MemberCondition::kBehind;
   }
+}
+
+bool HasDurableGeneration(const MemberStatus& member, uint64_t generation) {
+  return CanVote(member) && member.replica->generation == generation &&
+         member.replica->is_layout_durable;
 }
 
 bool IsHealthyVoter(const MemberStatus& member, bool is_moving) {
@@ -126,6 +113,24 @@ std::string_view GetMemberConditionName(MemberCondition condition) {
   return kConditionTexts.at(std::to_underlying(condition)).name;
 }
 
+MemberStatus ObserveMember(const Member& member, const Topology& topology, const Survey& survey) {
+  MemberStatus status{.member = member, .condition = MemberCondition::kStoreLost};
+  const uint64_t store_id = member.store.store_id;
+  const StoreLocation* location = topology.FindStore(store_id);
+  if (location == nullptr) return status;
+  status.node_name = location->node_name;
+  if (!location->record.failure.empty()) {
+    status.condition = MemberCondition::kStoreFailed;
+  } else if (const ReplicaStatus* replica = survey.FindReplica(store_id, member.replica_id)) {
+    status.replica = *replica;
+    status.condition = GetCondition(replica->state);
+  } else {
+    status.condition = survey.FindReply(store_id) != nullptr ? MemberCondition::kMissing
+                                                             : MemberCondition::kUnreachable;
+  }
+  return status;
+}
+
 VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
                           const Survey& survey) {
   VolumeStatus volume{.record = record};
@@ -149,6 +154,12 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
   }
   AssessHealth(volume);
   return volume;
+}
+
+// A store of release 0.1 does not report `is_resyncing`.
+bool HasCompleteCopy(const ReplicaStatus& replica) {
+  return !replica.is_resyncing && replica.state != ReplicaState::kResyncing &&
+         replica.resync_total_blocks == 0;
 }
 
 bool CanServe(const MemberStatus& member) {
@@ -208,7 +219,8 @@ bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberS
 }
 
 bool CanRegainQuorum(const VolumeStatus& volume) {
-  return HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); });
+  return HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); }) &&
+         (FindMember(volume, CanServe) != nullptr || FindMember(volume, IsUnreachable) != nullptr);
 }
 
 bool HasMemberOnFailedStore(const VolumeStatus& volume) {
@@ -221,15 +233,19 @@ bool IsLayoutAccepted(const VolumeStatus& volume, const VolumeLayout& layout) {
   const uint64_t layout_hash = layout.ComputeHash();
   return layout.HasQuorum([&](size_t index) {
     return std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
-      return member.member.replica_id == layout.members[index].replica_id && CanVote(member) &&
-             member.replica->generation == layout.generation &&
-             member.replica->layout_hash == layout_hash && member.replica->is_layout_durable;
+      return member.member.replica_id == layout.members[index].replica_id &&
+             HasDurableGeneration(member, layout.generation) &&
+             member.replica->layout_hash == layout_hash;
     });
   });
 }
 
 bool IsRecordAccepted(const VolumeStatus& volume) {
-  return IsLayoutAccepted(volume, volume.record.layout);
+  const VolumeLayout& layout = volume.record.layout;
+  return layout.HasQuorum([&](size_t index) {
+    const MemberStatus& member = volume.members[index];
+    return HasDurableGeneration(member, layout.generation) && !member.has_conflicting_layout;
+  });
 }
 
 bool IsLayoutCommitted(const VolumeStatus& volume) {
@@ -251,6 +267,9 @@ std::string DescribeMember(const MemberStatus& member) {
   if (member.condition == MemberCondition::kResyncing && replica.resync_total_blocks > 0) {
     text += fmt::format(" ({} of {} blocks remain)", replica.resync_remaining_blocks,
                         replica.resync_total_blocks);
+  }
+  if (member.condition == MemberCondition::kSuspect && !HasCompleteCopy(replica)) {
+    text += " in the middle of a resync";
   }
   if (IsTooSlow(member)) text += " and is too slow for the write rate";
   if (replica.damaged_block_count > 0) {

@@ -18,6 +18,11 @@ namespace walbd {
 VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
                           const Survey& survey);
 
+// Like a member of AssessVolume's result, before its log is compared with its peers'.
+MemberStatus ObserveMember(const Member& member, const Topology& topology, const Survey& survey);
+
+// Its blocks are those of one point of the log, although it may be suspect.
+bool HasCompleteCopy(const ReplicaStatus& replica);
 // Holds a complete copy and counts toward commit once it has replayed what it lacks.
 bool CanServe(const MemberStatus& member);
 // Promises epochs: it can serve, or is resyncing.
@@ -46,7 +51,7 @@ std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
-// Whether the members that are not lost form a quorum.
+// Whether the members that are not lost form a quorum, and one may have a complete copy.
 bool CanRegainQuorum(const VolumeStatus& volume);
 // Such a store keeps what it has synced, and may serve again once its node has restarted.
 bool HasMemberOnFailedStore(const VolumeStatus& volume);

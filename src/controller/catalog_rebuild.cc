@@ -6,6 +6,7 @@
 #include <set>
 
 #include "controller/assessment.h"
+#include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
@@ -15,9 +16,6 @@ namespace walbd {
 namespace {
 
 constexpr size_t kMaxConcurrency = 96;
-// An absent store may hold uncommitted layouts that are newer than any that was seen. The restored
-// record skips their generations, so that no generation ever names two layouts.
-constexpr uint64_t kGenerationGap = 1000;
 
 void RecordFailure(UnrecordedVolume& volume, std::string message) {
   volume.outcome = RebuildOutcome::kFailed;

@@ -9,36 +9,104 @@
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
+#include "metadata/keys.h"
 
 namespace walbd {
 namespace {
 
+// Returns the record, with the layout of a replica if etcd has lost that one.
+Task<Result<VolumeRecord>> UpdateFromReplicas(StoreClient& client, VolumeRecord record,
+                                              const Topology& topology, const Survey& survey) {
+  const std::map<uint64_t, NewestReplica> replicas = FindNewestReplicas(topology, survey);
+  const auto newest = replicas.find(record.layout.volume_id);
+  if (newest == replicas.end() || newest->second.status->generation <= record.layout.generation) {
+    co_return record;
+  }
+  const Member source{newest->second.status->replica_id, newest->second.store};
+  Result<VolumeLayout> layout = co_await FetchLayout(client, source, record.layout.volume_id);
+  if (!layout) co_return std::unexpected(layout.error());
+  layout->name = record.layout.name;
+  record.layout = std::move(*layout);
+  co_return record;
+}
+
+// Returns the replicas of the volume that the stores have and its layout does not list.
+std::vector<MemberStatus> ListFormerMembers(const VolumeLayout& layout, const Topology& topology,
+                                            const Survey& survey) {
+  std::vector<MemberStatus> former_members;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    const GetStatusReply* reply = survey.FindReply(store_id);
+    if (reply == nullptr) continue;
+    for (const ReplicaStatus& replica : reply->replicas) {
+      if (replica.volume_id != layout.volume_id || layout.FindMember(replica.replica_id)) continue;
+      former_members.push_back(
+          ObserveMember({replica.replica_id, location.record.store}, topology, survey));
+    }
+  }
+  return former_members;
+}
+
 // Returns the complete copy with the highest log, or null.
-const MemberStatus* FindSurvivor(const VolumeStatus& volume) {
+const MemberStatus* FindSurvivor(const std::vector<MemberStatus>& candidates) {
   const auto get_rank = [](const MemberStatus& member) {
     return std::tuple(member.replica->last_position, CanServe(member));
   };
   const MemberStatus* survivor = nullptr;
-  for (const MemberStatus& member : volume.members) {
-    if (!CanServe(member) && member.condition != MemberCondition::kSuspect) continue;
+  for (const MemberStatus& member : candidates) {
+    if (!member.replica || !HasCompleteCopy(*member.replica)) continue;
     if (survivor == nullptr || get_rank(member) > get_rank(*survivor)) survivor = &member;
   }
   return survivor;
 }
 
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
-// being resynced.
-bool RecoversByItself(const VolumeStatus& volume) {
-  return volume.record.state == VolumeState::kActive && HasQuorum(volume, CanVote) &&
-         (HasQuorum(volume, CanServe) || volume.current_replica_count > 0);
+// being resynced. A resync from a source with damaged blocks waits for the unreachable members.
+bool HasWorkingQuorum(const VolumeStatus& volume) {
+  const auto is_resync_source = [&](const MemberStatus& member) {
+    return member.condition == MemberCondition::kCurrent &&
+           (member.replica->damaged_block_count == 0 ||
+            std::ranges::all_of(volume.members, CanVote));
+  };
+  return HasQuorum(volume, CanVote) &&
+         (HasQuorum(volume, CanServe) || FindMember(volume, is_resync_source) != nullptr);
+}
+
+Task<bool> RecoversByItself(StoreClient& client, const VolumeStatus& volume,
+                            const Topology& topology) {
+  if (!HasWorkingQuorum(volume)) co_return false;
+  if (HasQuorum(volume, CanVoteUnderRecord)) co_return true;
+  VolumeLayout resolved_layout = topology.ResolveAddresses(volume.record.layout);
+  const Result<VolumeLayout> resolution =
+      co_await FetchConflictResolution(client, volume, std::move(resolved_layout));
+  co_return resolution || resolution.error().code != ErrorCode::kUnavailable;
+}
+
+// Release 0.1 reports a replica that is both suspect and half copied as merely suspect.
+Task<Status> CheckReportIsConclusive(KeyValueStore& metadata, const MemberStatus& survivor) {
+  if (survivor.condition != MemberCondition::kSuspect) co_return Status();
+  const Result<KeyValue> entry = co_await metadata.Get(keys::kNodePrefix + survivor.node_name);
+  if (!entry) co_return std::unexpected(entry.error());
+  const Result<ProcessRecord> node = DecodeRecord<ProcessRecord>(*entry);
+  if (!node) co_return std::unexpected(node.error());
+  if (node->max_format_version >= kExtensibleFormatVersion) co_return Status();
+  co_return MakeError(ErrorCode::kUnsupported,
+                      "the best replica is suspect, and walbd {} on {} does not report whether it "
+                      "is complete; upgrade that node and run force-recover again",
+                      node->release, survivor.node_name);
 }
 
 std::string DescribePlan(const VolumeStatus& volume, const MemberStatus& survivor) {
+  const VolumeLayout& layout = volume.record.layout;
   const LogPosition position = survivor.replica->last_position;
   std::string text = fmt::format(
       "Volume {} will have the content of its replica on {}, whose log ends at epoch {}, seq {}.\n"
       "Every later write is lost, even if it was acknowledged.\n",
-      volume.record.layout.name, survivor.node_name, position.epoch, position.seq);
+      layout.name, survivor.node_name, position.epoch, position.seq);
+  if (layout.FindMember(survivor.member.replica_id) == nullptr) {
+    text +=
+        "That replica is no longer a member, so it may be far behind. No member that answers "
+        "has a complete copy.\n";
+  }
   if (survivor.condition == MemberCondition::kSuspect) {
     text +=
         "That replica is suspect: its disk was rolled back or damaged, so it may be far behind.\n";
@@ -53,92 +121,134 @@ std::string DescribePlan(const VolumeStatus& volume, const MemberStatus& survivo
   return text + "Stop the volume's client first, and check its file system afterwards.\n";
 }
 
-}  // namespace
-
-Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name) {
-  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
-  if (!inspection) co_return std::unexpected(inspection.error());
-  const VolumeStatus& volume = inspection->status;
-  const VolumeState state = volume.record.state;
-  if (state == VolumeState::kCreating || state == VolumeState::kDeleting) {
-    co_return MakeError(ErrorCode::kConflict, "cannot recover volume {} in state \"{}\"", name,
-                        GetVolumeStateName(state));
+// Half-copied replicas are deleted first, so `survey` is changed to count their space as free.
+Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey,
+                        RecoveryPlan& plan) {
+  const VolumeLayout& layout = plan.record.layout;
+  for (auto& [store_id, reply] : survey.replies) {
+    if (!reply) continue;
+    for (const ReplicaStatus& replica : reply->replicas) {
+      if (replica.volume_id != layout.volume_id || HasCompleteCopy(replica)) continue;
+      plan.incomplete_replicas.push_back(
+          {replica.replica_id, topology.FindStore(store_id)->record.store});
+      if (replica.state == ReplicaState::kSuspect) continue;  // It reserves only what it holds.
+      uint64_t& reserved_bytes = reply->statistics.reserved_bytes;
+      reserved_bytes -= std::min(reserved_bytes, layout.size_bytes);
+    }
   }
-  VolumeLayout resolved_layout = inspection->topology.ResolveAddresses(volume.record.layout);
-  const Result<VolumeLayout> resolution =
-      co_await FetchConflictResolution(cluster.stores, volume, std::move(resolved_layout));
-  const bool is_blocked_by_conflict = !HasQuorum(volume, CanVoteUnderRecord) && !resolution &&
-                                      resolution.error().code == ErrorCode::kUnavailable;
-  if (RecoversByItself(volume) && !is_blocked_by_conflict) {
-    co_return MakeError(ErrorCode::kConflict, "volume {} has a quorum and needs no forced recovery",
-                        name);
-  }
-  const MemberStatus* survivor = FindSurvivor(volume);
-  if (survivor == nullptr) {
-    co_return MakeError(ErrorCode::kUnavailable, "no complete copy of volume {} answers: {}", name,
-                        volume.problem);
-  }
-  const Topology& topology = inspection->topology;
-  SurveyRequests requests = RequestStatistics(topology);
-  const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
-  const uint64_t survivor_store_id = survivor->member.store.store_id;
   const Result<std::vector<Member>> new_members =
       Placer(topology, survey)
-          .PlaceReplicas(cluster.stores.GetLoop(), {.size_bytes = volume.record.layout.size_bytes,
-                                                    .replica_count = kReplicaCount - 1,
-                                                    .peer_store_ids = {survivor_store_id},
-                                                    .purpose = PlacementPurpose::kRepair});
+          .PlaceReplicas(loop, {.size_bytes = layout.size_bytes,
+                                .replica_count = kReplicaCount - 1,
+                                .peer_store_ids = {plan.survivor.store.store_id},
+                                .purpose = PlacementPurpose::kRepair});
   if (!new_members) {
-    co_return MakeError(new_members.error().code, "cannot place new replicas of volume {}: {}",
-                        name, new_members.error().message);
+    return MakeError(new_members.error().code, "cannot place new replicas of volume {}: {}",
+                     layout.name, new_members.error().message);
   }
-  RecoveryPlan plan{.record = volume.record,
-                    .survivor = {survivor->member.replica_id,
-                                 topology.FindStore(survivor_store_id)->record.store},
-                    .survivor_position = survivor->replica->last_position,
-                    .description = DescribePlan(volume, *survivor)};
   for (const Member& member : *new_members) plan.new_stores.push_back(member.store);
-  co_return plan;
+  return {};
 }
 
-Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan) {
-  // The operator may have taken minutes to confirm, and the quorum may have returned meanwhile.
-  const Result<RecoveryPlan> fresh_plan =
-      co_await PlanForcedRecovery(cluster, plan.record.layout.name);
-  if (!fresh_plan) co_return std::unexpected(fresh_plan.error());
-  if (fresh_plan->survivor != plan.survivor) {
-    co_return MakeError(ErrorCode::kConflict, "the best replica of volume {} has changed",
-                        plan.record.layout.name);
-  }
+// Returns the record in state kRecovering, once its members have its layout.
+Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan plan) {
   EventLoop& loop = cluster.stores.GetLoop();
   std::vector<Member> new_members;
   new_members.reserve(plan.new_stores.size());
   for (StoreAddress& store : plan.new_stores) {
     new_members.push_back({GenerateId(loop), std::move(store)});
   }
-  VolumeLayout& layout = plan.record.layout;
-  layout.members = new_members;
-  layout.members.insert(layout.members.begin(), plan.survivor);
-  layout.AdvanceMembership();
+  const DeleteReplicaRequest deletion{.generation = plan.record.layout.generation, .force = true};
+  plan.record.layout.members = new_members;
+  plan.record.layout.members.insert(plan.record.layout.members.begin(), plan.survivor);
+  plan.record.layout.AdvanceMembership(kGenerationGap);
   plan.record.state = VolumeState::kRecovering;
-  plan.record.move.reset();
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, plan.record);
-  if (!record) co_return std::unexpected(record.error());
-  layout = record->layout;
+  if (!record) co_return record;
   loop.CountEvent("controller.forced_recovery");
 
-  const MemberResults results =
-      co_await CreateReplicas(cluster.stores, new_members, layout, /*needs_resync=*/true);
-  if (Status created = GetFirstError(results); !created) co_return std::unexpected(created.error());
-  const SetLayoutRequest request{plan.survivor.replica_id, layout, /*clear_suspect=*/true};
+  // The survivor goes first, because it refuses if it has begun a resync since the plan.
+  const SetLayoutRequest request{plan.survivor.replica_id, record->layout, /*clear_suspect=*/true};
   const Result<DoneReply> reply =
-      co_await cluster.stores.Call(plan.survivor.store, request, kMutationTimeout);
+      co_await CallIdempotent(cluster.stores, plan.survivor.store, request, kMutationTimeout);
   if (!reply) co_return std::unexpected(reply.error());
+  co_await DeleteReplicas(cluster.stores, plan.incomplete_replicas, deletion);
+  const MemberResults results =
+      co_await CreateReplicas(cluster.stores, new_members, record->layout, /*needs_resync=*/true);
+  if (Status created = GetFirstError(results); !created) co_return std::unexpected(created.error());
+  co_return record;
+}
 
+}  // namespace
+
+Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name) {
+  Catalog catalog(cluster.metadata);
+  Result<VolumeRecord> record = co_await catalog.GetVolume(name);
+  if (!record) co_return std::unexpected(record.error());
+  if (record->state == VolumeState::kCreating || record->state == VolumeState::kDeleting) {
+    co_return MakeError(ErrorCode::kConflict, "cannot recover volume {} in state \"{}\"", name,
+                        GetVolumeStateName(record->state));
+  }
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  SurveyRequests requests = RequestAllReplicas(*topology);
+  Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
+  record = co_await UpdateFromReplicas(cluster.stores, *record, *topology, survey);
+  if (!record) co_return std::unexpected(record.error());
+  record->move.reset();
+  const VolumeStatus volume = AssessVolume(*record, *topology, survey);
+
+  const bool recovers_by_itself = co_await RecoversByItself(cluster.stores, volume, *topology);
+  if (recovers_by_itself && record->state == VolumeState::kActive) {
+    co_return MakeError(ErrorCode::kConflict, "volume {} has a quorum and needs no forced recovery",
+                        name);
+  }
+  RecoveryPlan plan{.record = *record};
+  // Clients may have written since the interruption, so another choice of a survivor could lose
+  // more.
+  if (recovers_by_itself) {
+    plan.description = fmt::format(
+        "The interrupted recovery of volume {} has a quorum. Finishing it loses nothing more.\n",
+        name);
+    co_return plan;
+  }
+  const std::vector<MemberStatus> former_members =
+      ListFormerMembers(record->layout, *topology, survey);
+  // Logs from before and after an earlier forced recovery are not comparable.
+  const MemberStatus* survivor = FindSurvivor(volume.members);
+  if (survivor == nullptr) survivor = FindSurvivor(former_members);
+  if (survivor == nullptr) {
+    co_return MakeError(ErrorCode::kUnavailable, "no complete copy of volume {} answers: {}", name,
+                        volume.problem);
+  }
+  const Status is_conclusive = co_await CheckReportIsConclusive(cluster.metadata, *survivor);
+  if (!is_conclusive) co_return std::unexpected(is_conclusive.error());
+  plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
+  plan.survivor_position = survivor->replica->last_position;
+  plan.description = DescribePlan(volume, *survivor);
+  const Status placed =
+      PlaceNewReplicas(cluster.stores.GetLoop(), *topology, std::move(survey), plan);
+  if (!placed) co_return std::unexpected(placed.error());
+  co_return plan;
+}
+
+Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan) {
+  // The operator may have taken minutes to confirm, and the quorum may have returned meanwhile.
+  Result<RecoveryPlan> fresh_plan = co_await PlanForcedRecovery(cluster, plan.record.layout.name);
+  if (!fresh_plan) co_return std::unexpected(fresh_plan.error());
+  if (fresh_plan->record != plan.record || fresh_plan->survivor != plan.survivor ||
+      fresh_plan->survivor_position < plan.survivor_position) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "the replicas of volume {} have changed; run force-recover again",
+                        plan.record.layout.name);
+  }
+  Result<VolumeRecord> record = plan.record;
+  if (!plan.new_stores.empty()) record = co_await ReplaceMembers(cluster, std::move(*fresh_plan));
+  if (!record) co_return std::unexpected(record.error());
   record->state = VolumeState::kActive;
-  const Result<VolumeRecord> active_record = co_await CommitVolumeRecord(cluster, *record);
-  if (!active_record) co_return std::unexpected(active_record.error());
-  co_return layout;
+  record = co_await CommitVolumeRecord(cluster, *record);
+  if (!record) co_return std::unexpected(record.error());
+  co_return record->layout;
 }
 
 }  // namespace walbd

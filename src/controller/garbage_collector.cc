@@ -21,7 +21,7 @@ constexpr Duration kTombstoneLookupInterval = 60s;
 bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& volume) {
   return volume.record.state == VolumeState::kActive &&
          replica.generation <= volume.record.layout.generation && IsLayoutCommitted(volume) &&
-         (volume.health == Health::kOk || replica.state == ReplicaState::kResyncing);
+         (volume.health == Health::kOk || !HasCompleteCopy(replica));
 }
 
 // A restore of etcd can undo the layout that added a learner, before any voter has received it.

@@ -49,9 +49,9 @@ void VolumeHistory::BeginWrite(size_t session_index, uint64_t write_id, CellRang
   ++now_;
   Session& session = sessions_[session_index];
   if (std::exchange(session.is_standby, false)) session.begin_time = now_;
+  write_log_.BeginWrite(write_id, cells, is_zero, now_);
   if (session.is_fenced) return;
   pending_writes_[write_id] = {session_index, cells, is_zero};
-  write_log_.BeginWrite(write_id, cells, is_zero, now_);
   for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
     GetBlock(block).BeginWrite(write_id, cells.ClipToBlock(block), is_zero, now_);
   }

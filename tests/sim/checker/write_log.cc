@@ -18,7 +18,8 @@ Status WriteLog::CheckIsOnePoint(std::span<const uint64_t> contents) const {
     for (uint64_t cell = write.cells.begin; cell < end_cell; ++cell) {
       if (contents[cell] != (write.is_zero ? kZeroContent : write_id)) continue;
       content_times[cell] = std::max(content_times[cell], write.acknowledgement_time);
-      if (!write.is_zero) point_time = std::max(point_time, write.start_time);
+      if (write.is_zero || write.acknowledgement_time == kNever) continue;
+      point_time = std::max(point_time, write.start_time);
     }
   }
   for (const auto& [write_id, write] : writes_) {

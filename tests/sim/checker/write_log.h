@@ -23,7 +23,8 @@ class WriteLog {
   void ForgetAcknowledgements();
 
   // Fails unless `contents`, a write id or kZeroContent for each cell, is one point of the history:
-  // it lacks no write that was acknowledged before the newest write in it began.
+  // it lacks no write that was acknowledged before its newest acknowledged write began. The other
+  // writes in it may be those of a session that was fenced long before.
   Status CheckIsOnePoint(std::span<const uint64_t> contents) const;
 
  private:

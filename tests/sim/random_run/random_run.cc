@@ -10,6 +10,7 @@
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/fault_injector.h"
+#include "tests/sim/random_run/quorum_loss.h"
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
@@ -40,8 +41,9 @@ class RandomRun {
         if (cluster_.HasViolation()) return;
         RunStep();
       }
+      const bool has_lost_quorum = random_.GenerateBool(0.25) && TryLoseQuorum();
       StopFaults();
-      if (random_.GenerateBool(0.3)) CheckServiceWithOneNodeDown();
+      if (!has_lost_quorum && random_.GenerateBool(0.3)) CheckServiceWithOneNodeDown();
       if (random_.GenerateBool(0.3)) {
         for (Client* client : cluster_.ListClients()) client->session.Close();
       }
@@ -200,10 +202,20 @@ class RandomRun {
       event_host_ = process->GetHost();
   }
 
-  Task<> RecreateVolume() {
-    std::vector<CheckedVolume*>& volumes = cluster_.GetVolumes();
-    CheckedVolume* volume = random_.ChooseElement(volumes);
-    std::erase(volumes, volume);
+  bool TryLoseQuorum() {
+    WaitForFaultTime();
+    if (admin_tasks_.GetTaskCount() > 0 || damager_.HasEverDamagedBlocks()) return false;
+    injector_.CancelRecoveries();
+    for (CheckedVolume* volume : LoseQuorumAndRecover(cluster_, damager_)) {
+      admin_tasks_.Spawn(ReplaceVolume(volume));
+    }
+    return true;
+  }
+
+  Task<> RecreateVolume() { return ReplaceVolume(random_.ChooseElement(cluster_.GetVolumes())); }
+
+  Task<> ReplaceVolume(CheckedVolume* volume) {
+    std::erase(cluster_.GetVolumes(), volume);
     for (Client* client : cluster_.ListClients(volume)) client->session.Close();
     spdlog::info("deleting {}", volume->name);
     while (true) {

@@ -39,12 +39,14 @@ std::vector<uint64_t> ListSeeds(size_t count) {
 TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
   // Each occurs in at least 1 of 200 seeds, so a change that reshuffles the runs still reaches it.
   constexpr auto kRequiredEvents = std::to_array<std::string_view>({
+      "client.former_member_recovered",
       "client.session_lost",
       "client.volume_grown",
       "client.volume_recreated",
       "client.volume_verified",
       "controller.balance_move_started",
       "controller.drain_move_started",
+      "controller.forced_recovery",
       "controller.joint_reversed",
       "controller.layout_adopted",
       "controller.learner_dropped",
@@ -93,6 +95,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.read_beside_owner",
       "writer.read_hedged",
       "writer.refused",
+      "writer.settings_applied",
       "writer.slow_member_ignored",
       "writer.standby_maintenance",
       "writer.start_timeout",

@@ -1,0 +1,121 @@
+// `force-recover` with half-copied replicas, interruptions and restores of etcd.
+
+#include <gmock/gmock.h>
+
+#include "io/concurrency.h"
+#include "tests/sim/random_run/disk_damager.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+class ForcedRecoveryTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryTest, ScenarioTest::GetSeeds());
+
+constexpr Duration kConnectionTimeout = 10s;
+
+ClusterOptions MakeSlowResyncOptions() {
+  ClusterOptions options;
+  options.node.replica.resync_bytes_per_second = kMiB;
+  return options;
+}
+
+Result<RecoveryPlan> PlanRecovery(Scenario& scenario) {
+  scenario.RunFor(kConnectionTimeout);
+  return scenario.GetSimulation().RunTask(
+      PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+}
+
+VolumeLayout Recover(Scenario& scenario) {
+  const RecoveryPlan plan = PlanRecovery(scenario).value();
+  return scenario.GetSimulation().RunTask(ForceRecovery(scenario.GetAdminAccess(), plan)).value();
+}
+
+void WipeDisks(Scenario& scenario, std::initializer_list<size_t> node_indexes) {
+  for (const size_t index : node_indexes) {
+    scenario.GetNode(index).Kill();
+    scenario.GetNode(index).GetDisk().Wipe();
+  }
+  scenario.StartNodes(node_indexes);
+}
+
+// Returns the id of the write, which every replica then has.
+uint64_t WriteAndDetach(Scenario& scenario) {
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.RunFor(5s);
+  client.session.Close();
+  scenario.RunFor(1s);
+  return write_id;
+}
+
+TEST_P(ForcedRecoveryTest, ResyncingReplicaRefusesToBeTheSurvivor) {
+  Scenario scenario(GetParam(), MakeSlowResyncOptions());
+  scenario.ForceResync(scenario.Attach(kFirstGateway), kC);
+  scenario.StartNodes({kC});
+  const ReplicaStatus status = scenario.WaitUntilResyncing(kC);
+  VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  layout.AdvanceMembership();
+  const Result<DoneReply> reply =
+      scenario.CallStore(layout.FindMember(status.replica_id)->store,
+                         SetLayoutRequest{status.replica_id, layout, /*clear_suspect=*/true});
+  EXPECT_EQ(reply.error().code, ErrorCode::kConflict);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().generation, status.generation);
+}
+
+TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
+  Scenario scenario(GetParam());
+  WriteAndDetach(scenario);
+  WipeDisks(scenario, {kB, kC});
+  const RecoveryPlan plan = PlanRecovery(scenario).value();
+  TaskGroup command;
+  Result<VolumeLayout> layout;
+  command.Spawn(AssignResult(ForceRecovery(scenario.GetAdminAccess(), plan), layout));
+  scenario.WaitUntil("the record is changed",
+                     [&] { return scenario.GetEventCount("controller.forced_recovery") > 0; });
+  const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+  scenario.RunFor(5s);
+  const uint64_t write_id = WriteAndDetach(scenario);
+  scenario.GetMetadataServer().Restore(backup);
+  EXPECT_EQ(Recover(scenario).members, layout.value().members);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+}
+
+TEST_P(ForcedRecoveryTest, RecordFromBeforeARecoveryIsNotRecoveredAgain) {
+  Scenario scenario(GetParam());
+  WriteAndDetach(scenario);
+  WipeDisks(scenario, {kB, kC});
+  const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+  Recover(scenario);
+  WriteAndDetach(scenario);
+  scenario.GetControllers().front().Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  const Result<RecoveryPlan> plan = PlanRecovery(scenario);
+  ASSERT_FALSE(plan) << plan->description;
+  EXPECT_THAT(plan.error().message, testing::HasSubstr("has a quorum"));
+}
+
+// The resync waits for the third replica, which may have the last good copy of the blocks.
+TEST_P(ForcedRecoveryTest, ResyncThatWaitsForALostNodeCanBeGivenUp) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  NodeHost& damaged_node = scenario.GetMemberNode(members[0]);
+  NodeHost& lost_node = scenario.GetMemberNode(members[1]);
+  NodeHost& lagging_node = scenario.GetMemberNode(members[2]);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, lagging_node);
+  scenario.RunFor(5s);
+  client.session.Close();
+  lost_node.Kill();
+  for (const uint64_t offset : ListBlockOffsets(damaged_node.GetDisk(), BlockClass::kGuestData)) {
+    if (offset > 2 * kMinJournalSize) damaged_node.GetDisk().FlipBit(offset + 100);
+  }
+  lagging_node.Start();
+  scenario.RunFor(60s);
+  ASSERT_EQ(scenario.FetchClusterStatus().value().health, Health::kUnavailable);
+  Recover(scenario);
+  scenario.WriteBlocks(scenario.Attach(kFirstGateway), 0, kJournalBlocks);
+}
+
+}  // namespace
+}  // namespace walbd::sim
