@@ -17,8 +17,14 @@ constexpr Duration kReassessmentBackoff = 25ms;
 // From the opening of the connections. It leaves time to print the status within 1 s.
 constexpr Duration kStoreTimeout = 700ms;
 
-StoreStatus GetStoreStatus(const StoreRecord& record, const Survey& survey) {
+StoreStatus GetStoreStatus(const StoreRecord& record, const std::string& node_name,
+                           const Topology& topology, const Survey& survey) {
   StoreStatus store{.record = record, .error = record.failure};
+  const StoreLocation* location = topology.FindStore(record.store.store_id);
+  if (location != nullptr && location->node_name != node_name) {
+    store.error = "it has moved to " + location->node_name;
+    return store;
+  }
   const auto reply = survey.replies.find(record.store.store_id);
   if (reply == survey.replies.end() || !record.failure.empty()) return store;
   if (reply->second) {
@@ -30,13 +36,14 @@ StoreStatus GetStoreStatus(const StoreRecord& record, const Survey& survey) {
   return store;
 }
 
-void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Survey& survey,
-              ClusterStatus& status) {
+void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Topology& topology,
+              const Survey& survey, ClusterStatus& status) {
   for (const auto& [record, is_live] : nodes) {
     NodeStatus& node = status.nodes.emplace_back(record.name, record.rack, is_live);
     node.mode = record.mode;
     for (const StoreRecord& store_record : record.stores) {
-      const StoreStatus& store = node.stores.emplace_back(GetStoreStatus(store_record, survey));
+      const StoreStatus& store =
+          node.stores.emplace_back(GetStoreStatus(store_record, record.name, topology, survey));
       if (store.statistics) continue;
       if (store_record.is_refused) {
         status.health = Health::kDegraded;
@@ -182,7 +189,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   if (!status.controller_name) {
     status.warnings.emplace_back("no controller is running, so no replica will be replaced");
   }
-  AddNodes(*nodes, survey, status);
+  AddNodes(*nodes, topology, survey, status);
   status.volumes.reserve(records->size());
   for (const VolumeRecord& record : *records) {
     if (IsListed(record)) status.volumes.push_back(AssessVolume(record, topology, survey));

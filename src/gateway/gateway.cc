@@ -19,6 +19,7 @@
 #include "io/loop_pool.h"
 #include "io/system_error.h"
 #include "metadata/catalog.h"
+#include "metadata/gateway_name.h"
 #include "metadata/registration.h"
 
 namespace walbd {
@@ -79,6 +80,9 @@ class ThreadedGateway final : public Gateway {
     record_ = {.name = options.name,
                .nbd_addresses = options.nbd_addresses,
                .vhost_user_directory = options.vhost_user_directory};
+    const std::string own_process = DescribeOwnProcess();
+    const Status claimed = co_await ClaimGatewayName(store, record_, own_process);
+    if (!claimed) co_return claimed;
     if (Status started = StartTracker(loop, options, *cluster_id); !started) co_return started;
 
     nbd_server_.emplace(loop, *tracker_);
@@ -87,7 +91,7 @@ class ThreadedGateway final : public Gateway {
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
-    registration_.emplace(loop, store, record_);
+    registration_.emplace(loop, store, record_, own_process);
     co_await registration_->WaitUntilRegistered();
     co_return Status();
   }

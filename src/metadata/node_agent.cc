@@ -25,6 +25,7 @@ void NodeAgent::UpdateProgress(uint64_t store_id, StoreProgress progress, const 
   if (std::exchange(held->second.progress, progress) != progress || is_new_store) {
     SchedulePublication();
   }
+  if (is_new_store) tasks_.Spawn(WatchPublisherKey(store_id));
 }
 
 void NodeAgent::SchedulePublication() {
@@ -163,6 +164,32 @@ Task<Status> NodeAgent::CheckClaims() {
     }
   }
   co_return holding_status_;
+}
+
+// An idle store publishes nothing, and would not learn that it has lost its claim.
+Task<> NodeAgent::WatchPublisherKey(uint64_t store_id) {
+  const std::string key = keys::GetPublisherKey(store_id);
+  while (held_stores_.contains(store_id)) {
+    const Result<RangePage> page = co_await store_.ReadPrefix(key);
+    if (page) {
+      OnPublisherRevision(store_id, page->entries.empty() ? 0 : page->entries.front().revision);
+      WatchHandler on_event = [this, store_id](const WatchEvent& event) {
+        OnPublisherRevision(store_id, event.revision);
+      };
+      co_await store_.Watch(key, page->revision, std::move(on_event));
+    }
+    co_await Sleep(loop_, kLeaseTimeToLive / 3);
+  }
+}
+
+void NodeAgent::OnPublisherRevision(uint64_t store_id, Revision revision) {
+  const auto entry = held_stores_.find(store_id);
+  if (entry == held_stores_.end()) return;
+  HeldStore& held = entry->second;
+  // In the other cases a publication is due, and it compares the revision.
+  if (held.is_claim_recorded && held.publisher_revision.value_or(revision) != revision) {
+    SchedulePublication();
+  }
 }
 
 void NodeAgent::Yield(uint64_t store_id, const StoreHolder& holder) {

@@ -62,6 +62,8 @@ class NodeAgent {
   Task<Status> PublishProgress();
   Task<Status> ReadProgressRecord();
   Task<Status> CheckClaims();
+  Task<> WatchPublisherKey(uint64_t store_id);
+  void OnPublisherRevision(uint64_t store_id, Revision revision);
   void Yield(uint64_t store_id, const StoreHolder& holder);
   void SchedulePublication();
 

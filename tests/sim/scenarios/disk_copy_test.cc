@@ -1,0 +1,231 @@
+// Copies of a node's disk (P6): one machine at a time holds a store id.
+
+#include <gmock/gmock.h>
+
+#include "controller/catalog_rebuild.h"
+#include "metadata/registration.h"
+#include "tests/sim/cluster/disk_copies.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr Duration kLeaseTimeout = 2 * kLeaseTimeToLive;
+
+// Block 0 has been written, and that progress is published.
+class DiskCopyTest : public ScenarioTest {
+ protected:
+  DiskCopyTest() {
+    WriteInNewSession();
+    scenario.RunFor(3s);
+  }
+
+  // The copies end before the scenario checks convergence, so each disk moves back to its node.
+  void TearDown() override {
+    copies.KeepOnlyHolders();
+    for (size_t index = 0; index < scenario.GetNodes().size(); ++index) {
+      NodeHost& holder = copies.FindHolder(copies.GetStoreIds()[index]);
+      NodeHost& node = scenario.GetNode(index);
+      if (&holder == &node) continue;
+      Stop(holder);
+      node.GetDisk().RestoreSnapshot(holder.GetDisk().TakeSnapshot());
+      ExpectStart(node);
+    }
+    copies.KeepOnlyHolders();
+  }
+
+  void WriteInNewSession() {
+    Client& client = scenario.Attach(kFirstGateway);
+    last_write_id = scenario.WriteBlock(client, 0);
+    client.session.Close();
+  }
+
+  void ExpectLastWriteIsRead() {
+    Client& client = scenario.Attach(kSecondGateway, AttachMode::kForced);
+    EXPECT_EQ(scenario.ReadBlock(client, 0), last_write_id);
+    client.session.Close();
+  }
+
+  void Stop(NodeHost& machine) {
+    machine.BeginStop();
+    scenario.WaitUntil("a node stops", [&] { return !machine.IsRunning(); });
+  }
+
+  void ExpectStart(NodeHost& machine) {
+    machine.Kill();
+    machine.Start();
+    scenario.WaitUntil("a node serves", [&] { return machine.IsServing(); });
+  }
+
+  // Returns the message, and checks that the disk has not been written.
+  std::string ExpectRefusal(NodeHost& machine) {
+    machine.Kill();
+    uint64_t write_count = 0;
+    machine.GetDisk().GetOptions().get_extra_delay = [&](DiskOperation type, uint64_t, uint64_t) {
+      write_count += type == DiskOperation::kRead ? 0 : 1;
+      return Duration::zero();
+    };
+    machine.Start();
+    scenario.WaitUntil("a node is refused", [&] { return !machine.GetStartFailure().empty(); });
+    scenario.RunFor(30s);
+    EXPECT_EQ(write_count, 0);
+    machine.ClearDiskFaults();
+    return machine.GetStartFailure();
+  }
+
+  void CutOff(NodeHost& holder, const NodeHost& copy) {
+    holder.SetMetadataFaults({.is_partitioned = true});
+    scenario.GetNetwork().Partition(holder.GetName(), copy.GetName());
+    scenario.GetNetwork().Partition(holder.GetName(), scenario.GetAdmin().GetName());
+  }
+
+  void ClearEtcd() {
+    scenario.GetMetadataServer().Clear();
+    Catalog catalog(scenario.GetAdmin().GetMetadata());
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(catalog.InitializeCluster(kClusterId)));
+  }
+
+  void RebuildCatalog() {
+    scenario.RunFor(kLeaseTimeout);
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(
+        walbd::RebuildCatalog(scenario.GetAdminAccess(), RebuildOptions())));
+  }
+
+  Scenario scenario{GetParam()};
+  DiskCopies copies{scenario};
+  NodeHost& original = scenario.GetNode(kA);
+  uint64_t last_write_id = 0;
+};
+
+TEST_P(DiskCopyTest, R17CopyOfARunningNodeIsRefusedWithBothNames) {
+  EXPECT_THAT(ExpectRefusal(copies.CopyMachine(original, /*keeps_node_name=*/false)),
+              AllOf(HasSubstr("node copy0 at copy0:1"), HasSubstr("node node0 at node0:1"),
+                    HasSubstr("walbd node adopt")));
+}
+
+TEST_P(DiskCopyTest, R17CopiesOfIdleNodesAreRefusedWhileTheOriginalsAreCutOffOrKilled) {
+  std::vector<NodeHost*> machines;
+  for (NodeHost& node : scenario.GetNodes()) {
+    machines.push_back(&copies.CopyMachine(node, /*keeps_node_name=*/machines.size() % 2 == 0));
+    CutOff(node, *machines.back());
+  }
+  WriteInNewSession();
+  scenario.RunFor(kLeaseTimeout);
+  for (NodeHost* copy : machines) EXPECT_THAT(ExpectRefusal(*copy), HasSubstr("stopped cleanly"));
+  for (NodeHost& node : scenario.GetNodes()) node.Kill();
+  for (NodeHost* copy : machines) EXPECT_THAT(ExpectRefusal(*copy), HasSubstr("stopped cleanly"));
+  copies.KeepOnlyHolders();
+  ExpectLastWriteIsRead();
+  EXPECT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+}
+
+TEST_P(DiskCopyTest, R17CleanStopPassesTheStoreToWhicheverStartsFirst) {
+  Stop(original);
+  NodeHost& first = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  NodeHost& second = copies.CopyMachine(original, /*keeps_node_name=*/true);
+  ExpectStart(first);
+  EXPECT_THAT(ExpectRefusal(original), HasSubstr("held by node copy0"));
+  Stop(first);
+  EXPECT_THAT(ExpectRefusal(original), HasSubstr("old copy"));
+  EXPECT_THAT(ExpectRefusal(second), HasSubstr("old copy"));
+  ExpectStart(first);
+  EXPECT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+}
+
+TEST_P(DiskCopyTest, R17CleanStopThatEtcdMissedStillAllowsAMove) {
+  original.SetMetadataFaults({.is_partitioned = true});
+  WriteInNewSession();
+  Stop(original);
+  ExpectStart(copies.CopyMachine(original, /*keeps_node_name=*/false));
+}
+
+TEST_P(DiskCopyTest, R17OfTwoThatStartAtOnceOneIsRefused) {
+  Stop(original);
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  original.Start();
+  copy.Start();
+  scenario.RunFor(kLeaseTimeout);
+  EXPECT_NE(original.IsServing(), copy.IsServing());
+  EXPECT_NE(original.GetStartFailure().empty(), copy.GetStartFailure().empty());
+}
+
+TEST_P(DiskCopyTest, R17AdoptionFencesAHolderThatIsOnlyCutOff) {
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  EXPECT_THAT(copies.AdoptStore(copy).error().message, HasSubstr("stop it first"));
+  CutOff(original, copy);
+  scenario.GetNode(kC).Kill();
+  WriteInNewSession();  // Only the original and B have it.
+  scenario.RunFor(kLeaseTimeout);
+  EXPECT_THAT(copies.AdoptStore(copy).error().message, HasSubstr("cannot fence"));
+
+  ExpectStart(scenario.GetNode(kC));
+  ASSERT_TRUE(copies.AdoptStore(copy));
+  scenario.GetNode(kB).Kill();
+  ExpectStart(copy);
+  ExpectLastWriteIsRead();
+
+  original.SetMetadataFaults({});
+  scenario.WaitUntil("the old holder exits", [&] { return !original.IsRunning(); });
+  Stop(copy);
+  EXPECT_THAT(ExpectRefusal(original), HasSubstr("has adopted the store"));
+}
+
+TEST_P(DiskCopyTest, R17AdoptedOldCopyIsSuspect) {
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/true);
+  WriteInNewSession();
+  Stop(original);
+  ASSERT_TRUE(copies.AdoptStore(copy));
+  ExpectStart(copy);
+  EXPECT_EQ(scenario.GetEventCount("store.old_copy"), 1);
+}
+
+TEST_P(DiskCopyTest, R17DisksOfAllCrashedNodesMoveByForce) {
+  for (NodeHost& node : scenario.GetNodes()) node.Kill();
+  scenario.RunFor(kLeaseTimeout);
+  for (NodeHost& node : scenario.GetNodes()) {
+    NodeHost& moved = copies.CopyMachine(node, /*keeps_node_name=*/false);
+    ASSERT_TRUE(copies.AdoptStore(moved, /*is_forced=*/true));
+    ExpectStart(moved);
+  }
+  ExpectLastWriteIsRead();
+  EXPECT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+}
+
+TEST_P(DiskCopyTest, R17DiskNamesItsHolderAfterEtcdHasLostItsData) {
+  Stop(original);
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  ExpectStart(original);
+  WriteInNewSession();
+  original.Kill();
+  ClearEtcd();
+  EXPECT_THAT(ExpectRefusal(copy), HasSubstr("held by node node0 at node0:1"));
+  ExpectStart(original);
+  RebuildCatalog();
+  ExpectLastWriteIsRead();
+}
+
+TEST_P(DiskCopyTest, R17FormerHolderYieldsAfterEtcdHasLostItsData) {
+  Stop(original);
+  NodeHost& moved = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  ExpectStart(moved);
+  scenario.WaitUntil("the layout has the new address",
+                     [&] { return scenario.GetLayout(scenario.GetVolume()).generation > 1; });
+  WriteInNewSession();
+  copies.AllowTwoServers();  // Neither can know of the other, and no layout names the former.
+  moved.SetMetadataFaults({.is_partitioned = true});
+  ClearEtcd();
+  ExpectStart(original);
+  moved.SetMetadataFaults({});
+  scenario.WaitUntil("the former holder exits", [&] { return !original.IsRunning(); });
+  EXPECT_TRUE(moved.IsServing());
+  RebuildCatalog();
+  ExpectLastWriteIsRead();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DiskCopyTest, ScenarioTest::GetSeeds());
+
+}  // namespace
+}  // namespace walbd::sim
