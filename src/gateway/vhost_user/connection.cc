@@ -149,7 +149,10 @@ void Connection::CloseIfSwitchedOver() {
 void Connection::FetchRequest(size_t queue_index) {
   const Device::Queue& queue = GetDevice().GetQueues()[queue_index];
   FetchedRequest fetched{.queue_index = queue_index};
-  if (const Status status = queue.ring->Fetch(fetched.chain); !status) {
+  const bool is_recovered = queue.ring->HasRecoveredRequests();
+  const Status status = queue.ring->Fetch(fetched.chain);
+  if (is_recovered && !queue.ring->HasRecoveredRequests()) GetDevice().UpdateQueues();
+  if (!status) {
     if (FailIfMemoryFaulted()) return;
     GetLoop().CountEvent("vhost_user.queue_failed");
     spdlog::warn("volume {}: ignoring vhost-user queue {} until the guest resets it: {}",

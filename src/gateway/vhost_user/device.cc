@@ -337,21 +337,14 @@ Status Device::StartQueue(size_t index) {
                              .base = queue.base};
   if (inflight_mapping_) {
     const InflightDescription& region = inflight_description_;
-    const size_t described_size = InflightTable::GetSize(region.queue_size);
-    const size_t table_offset = queue.size <= region.queue_size
-                                    ? index * described_size
-                                    : (region.queue_count * described_size) +
-                                          (index * InflightTable::GetSize(kMaxQueueSize));
-    const size_t table_size = InflightTable::GetSize(queue.size);
-    const std::span<uint8_t> bytes = inflight_mapping_->GetBytes();
-    if (index >= region.queue_count || table_offset + table_size > bytes.size()) {
+    options.inflight = FindInflightTable(index, queue.size);
+    if (!options.inflight) {
       return MakeError(
           ErrorCode::kInvalidArgument,
           "queue {0} of size {1} exceeds the in-flight region of {2} queues of size {3}; "
           "restart the VM with queue-size={1} (queue_size in libvirt)",
           index, queue.size, region.queue_count, region.queue_size);
     }
-    options.inflight.emplace(bytes.subspan(table_offset, table_size), queue.size);
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
@@ -362,8 +355,37 @@ Status Device::StartQueue(size_t index) {
   return {};
 }
 
+std::optional<InflightTable> Device::FindInflightTable(size_t index, uint16_t queue_size) const {
+  const InflightDescription& region = inflight_description_;
+  const size_t described_size = InflightTable::GetSize(region.queue_size);
+  const size_t table_offset =
+      queue_size <= region.queue_size
+          ? index * described_size
+          : (region.queue_count * described_size) + (index * InflightTable::GetSize(kMaxQueueSize));
+  const size_t table_size = InflightTable::GetSize(queue_size);
+  const std::span<uint8_t> bytes = inflight_mapping_->GetBytes();
+  if (index >= region.queue_count || table_offset + table_size > bytes.size()) return std::nullopt;
+  return InflightTable(bytes.subspan(table_offset, table_size), queue_size);
+}
+
+bool Device::HasRecoveredRequests() const {
+  for (size_t index = 0; inflight_mapping_ && index < inflight_description_.queue_count; ++index) {
+    if (index < queues_.size() && queues_[index].ring) {
+      if (queues_[index].ring->HasRecoveredRequests()) return true;
+      continue;
+    }
+    // A front end starts its queues one at a time, and only then tells their size.
+    for (const uint16_t size : {inflight_description_.queue_size, uint16_t{kMaxQueueSize}}) {
+      const std::optional<InflightTable> table = FindInflightTable(index, size);
+      if (table && table->HasInflightMark()) return true;
+    }
+  }
+  return false;
+}
+
 void Device::UpdateQueues() {
   using enum Virtqueue::FetchMode;
+  const bool is_recovering = HasRecoveredRequests();
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
     if (HasWaitingMessage()) {
@@ -371,7 +393,8 @@ void Device::UpdateQueues() {
     } else if (memory_.IsLogMissing()) {
       queue.ring->SetFetchMode(kNone);  // A store to guest memory would not migrate.
     } else {
-      queue.ring->SetFetchMode(queue.is_enabled || are_queues_always_enabled_ ? kAll : kRecovered);
+      const bool is_enabled = queue.is_enabled || are_queues_always_enabled_;
+      queue.ring->SetFetchMode(is_enabled && !is_recovering ? kAll : kRecovered);
     }
   }
 }

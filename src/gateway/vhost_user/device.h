@@ -58,6 +58,11 @@ class Device {
   // Says what it means if the connection ends now.
   Disconnection ClassifyDisconnection() const;
 
+  // Decides what each queue may fetch. No queue fetches a new request before the recovered ones of
+  // all queues, which could otherwise overwrite it. It must follow a queue's last recovered
+  // request.
+  void UpdateQueues();
+
   // Tells the front end of a size that it has not read yet, now or when a queue next starts.
   void UpdateSize(uint64_t size_bytes);
 
@@ -85,7 +90,11 @@ class Device {
   Status CreateInflightRegion(const Message& message);
   Status SetInflightRegion(const Message& message);
   Status StartQueue(size_t index);
-  void UpdateQueues();
+  // Returns nothing if the in-flight region has no table for a queue of that size.
+  std::optional<InflightTable> FindInflightTable(size_t index, uint16_t queue_size) const;
+  // Whether any queue, started or not, has a request that a previous back end left unfinished and
+  // that has not been fetched again.
+  bool HasRecoveredRequests() const;
   // True while all queues are stopped. The device then sends nothing but replies.
   bool IsSuspended() const;
   void AnnounceSizeChange();

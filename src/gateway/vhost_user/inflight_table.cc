@@ -76,6 +76,13 @@ Result<std::vector<uint16_t>> InflightTable::Recover(uint16_t used_index) {
   return heads;
 }
 
+bool InflightTable::HasInflightMark() const {
+  if (LoadShared(header_->version) == 0) return false;
+  const size_t entry_count = std::min<size_t>(LoadShared(header_->entry_count), entries_.size());
+  return std::ranges::any_of(entries_.first(entry_count),
+                             [](Entry& entry) { return LoadShared(entry.is_in_flight) != 0; });
+}
+
 void InflightTable::RecordFetch(uint16_t head) {
   StoreShared(entries_[head].counter, next_counter_++);
   StoreShared(entries_[head].is_in_flight, 1);

@@ -12,7 +12,8 @@ namespace walbd::vhost_user {
 // memory that the front end keeps while the back end restarts, in the layout that the vhost-user
 // specification gives for split queues.
 //
-// The process may be killed between any two stores. Only Recover reads the memory.
+// The process may be killed between any two stores. Only Recover and HasInflightMark read the
+// memory.
 class InflightTable {
  public:
   static size_t GetSize(uint16_t queue_size);
@@ -23,6 +24,10 @@ class InflightTable {
   // Comes first. Returns the heads that the previous back end left unfinished, in the order in
   // which it fetched them. `used_index` is that of the used ring.
   Result<std::vector<uint16_t>> Recover(uint16_t used_index);
+
+  // Whether a back end has left an in-flight mark. It may precede Recover, which may clear the
+  // mark.
+  bool HasInflightMark() const;
 
   void RecordFetch(uint16_t head);
   // These two go before and after the store to the used ring's index that publishes `heads`.

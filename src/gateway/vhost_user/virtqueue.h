@@ -54,6 +54,8 @@ class Virtqueue {
     return !recovered_heads_.empty() ||
            (fetch_mode_ == FetchMode::kAll && LoadShared(available_->idx) != next_available_index_);
   }
+  // True while Fetch has yet to return a request that a previous back end left unfinished.
+  bool HasRecoveredRequests() const { return !recovered_heads_.empty() && !has_failed_; }
   // Requires CanFetch. The chain has a writable byte. An error makes the queue fail.
   Status Fetch(DescriptorChain& chain);
   void Complete(uint16_t head, uint32_t written_size);
@@ -62,9 +64,7 @@ class Virtqueue {
   // Makes the completions visible. Returns whether the guest asked for an interrupt.
   bool Publish();
   // True if every request that this or a previous back end fetched has been published.
-  bool IsDrained() const {
-    return fetched_count_ == 0 && (has_failed_ || recovered_heads_.empty());
-  }
+  bool IsDrained() const { return fetched_count_ == 0 && !HasRecoveredRequests(); }
 
   // After enabling, check CanFetch: the guest may have added a request without a kick.
   void SetKicksEnabled(bool is_enabled);
