@@ -6,8 +6,9 @@ import re
 import pytest
 
 from harness.cluster import NODES
+from harness.guest import Guest, build_initramfs
 from harness.hypervisor import GATEWAY_UNIT, LIBVIRT_ROOT, Hypervisor, find_cgroup
-from harness.processes import start_child, stop_child
+from harness.processes import run_command, start_child, stop_child
 
 pytestmark = pytest.mark.root
 
@@ -18,6 +19,15 @@ sleep 1
 nbdinfo --list 'nbd+unix://?socket=/run/walbd/nbd.sock' && echo "$1" >>/events
 exit 0
 """
+
+FIRST_PID, SECOND_PID = 1000, 2000
+# Without fstatfs the gateway cannot recognize pidfs, as on Linux before 6.9.
+UNIT_SETTINGS = {
+    "packaged": "",
+    "hidden": "ProtectProc=invisible",
+    "no_pidfs": "SystemCallFilter=~fstatfs",
+    "hidden_no_pidfs": "ProtectProc=invisible\nSystemCallFilter=~fstatfs",
+}
 
 
 @pytest.fixture
@@ -86,3 +96,140 @@ def test_libvirt_starts_while_the_gateway_waits_for_etcd(new_cluster, hypervisor
     new_cluster.wait_until(lambda: hypervisor.get_gateway_property("ActiveState") == "active",
                            "the gateway is ready")
     assert hypervisor.get_gateway_property("NRestarts") == "0"
+
+
+class VmHost:
+    """Runs guests on one volume, as another user than the gateway's."""
+
+    def __init__(self, cluster, hypervisor, volume, directory, stack):
+        self._cluster, self._hypervisor, self._volume = cluster, hypervisor, volume
+        self._directory, self._stack = directory, stack
+        self._initramfs = build_initramfs(directory)
+
+    def start_guest(self, arguments, process_id):
+        guest = Guest(self._directory, self._initramfs, arguments,
+                      self._hypervisor.get_qemu_prefix(process_id))
+        return self._stack.enter_context(contextlib.closing(guest))
+
+    def boot_guest(self, arguments, process_id):
+        guest = self.start_guest(arguments, process_id)
+        guest.wait_for_boot()
+        self.wait_for_attachment(process_id)
+        return guest
+
+    def assert_refused(self, arguments, process_id):
+        result = run_command(*self._hypervisor.get_qemu_prefix(process_id), "qemu-system-x86_64",
+                             "-nodefaults", "-display", "none", *arguments, check=False)
+        assert result.returncode == 1 and f"process {FIRST_PID}" in result.stderr, result.stderr
+
+    def kill_guest(self, guest, process_id):
+        guest.close()
+        self._cluster.wait_until(lambda: not self._hypervisor.has_process(process_id), "QEMU exits")
+
+    def reuse_process_id(self, process_id):
+        child = start_child([*self._hypervisor.get_qemu_prefix(process_id), "sleep", "infinity"])
+        self._stack.callback(stop_child, child)
+        self._cluster.wait_until(lambda: self._hypervisor.has_process(process_id), "sleep runs")
+
+    def control_gateway(self, action):
+        self._hypervisor.run("systemctl", action, GATEWAY_UNIT)
+
+    def get_attached_process_id(self):
+        return (self._volume.get_info()["attachment"] or {}).get("process_id")
+
+    def wait_for_attachment(self, process_id):
+        self._cluster.wait_until(lambda: self.get_attached_process_id() == process_id,
+                                 f"the volume is attached by process {process_id}")
+
+
+@pytest.fixture
+def vm_host(new_cluster, hypervisor, create_volume, directory, unit_settings):
+    hypervisor.override_gateway_unit("settings", f"[Service]\n{UNIT_SETTINGS[unit_settings]}")
+    hypervisor.boot()
+    hypervisor.run("systemctl", "start", GATEWAY_UNIT)
+    with contextlib.ExitStack() as stack:
+        yield VmHost(new_cluster, hypervisor, create_volume(), directory, stack)
+
+
+def write_sector(guest, text):
+    guest.run(f"echo {text} | dd of=/dev/vda conv=sync oflag=direct")
+
+
+def read_sector(guest):
+    return guest.run("dd if=/dev/vda count=1 iflag=direct status=none | head -1").strip()
+
+
+@pytest.mark.parametrize("front_end, unit_settings", [
+    ("vhost-user", "packaged"), ("vhost-user", "hidden_no_pidfs"), ("nbd", "hidden"),
+    ("nbd", "no_pidfs")])
+def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(new_cluster, hypervisor,
+                                                                      vm_host, front_end):
+    arguments = hypervisor.get_attach_arguments("volume0", front_end)
+    first = vm_host.boot_guest(arguments, FIRST_PID)
+    write_sector(first, "before")
+    hypervisor.run("sh", "-c", f"kill -STOP {FIRST_PID}")
+    vm_host.control_gateway("restart")
+    if front_end == "nbd":
+        vm_host.assert_refused(arguments, SECOND_PID)
+    else:
+        second = vm_host.start_guest(arguments, SECOND_PID)
+        new_cluster.wait_until(lambda: str(SECOND_PID) in new_cluster.run(
+            "volume", "info", "volume0").stdout.partition("Waiting:")[2], "the second VM waits")
+    assert vm_host.get_attached_process_id() == FIRST_PID
+    hypervisor.run("sh", "-c", f"kill -CONT {FIRST_PID}")
+    assert read_sector(first) == "before"
+    write_sector(first, "after")
+    first.assert_no_io_errors()
+
+    if front_end == "vhost-user":
+        second.close()
+    vm_host.kill_guest(first, FIRST_PID)
+    vm_host.wait_for_attachment(None)
+
+
+@pytest.mark.parametrize("unit_settings", ["packaged"])
+def test_qemu_with_the_nbd_arguments_of_release_0_1_is_a_vm(hypervisor, vm_host, qemu_version):
+    arguments = [re.sub(r"export=[^,]*", "export=volume0", argument)
+                 for argument in hypervisor.get_attach_arguments("volume0", "nbd")]
+    vm_host.start_guest([*arguments, "-S"], FIRST_PID)
+    vm_host.control_gateway("restart")
+    vm_host.assert_refused(arguments, SECOND_PID)
+
+
+@pytest.mark.parametrize("unit_settings", ["packaged", "no_pidfs"])
+def test_process_with_a_reused_id_is_not_the_vm(new_cluster, hypervisor, vm_host):
+    arguments = hypervisor.get_attach_arguments("volume0", "vhost-user")
+    fenced = vm_host.boot_guest(arguments, FIRST_PID)
+    write_sector(fenced, "content")
+    new_cluster.run("volume", "takeover", "volume0", "--to", "gateway0", "--yes")
+    vm_host.control_gateway("stop")
+    vm_host.kill_guest(fenced, FIRST_PID)
+    vm_host.control_gateway("start")
+    successor = vm_host.boot_guest(arguments, FIRST_PID)
+    assert read_sector(successor) == "content"
+
+    vm_host.control_gateway("stop")
+    vm_host.kill_guest(successor, FIRST_PID)
+    vm_host.reuse_process_id(FIRST_PID)
+    assert vm_host.get_attached_process_id() == FIRST_PID
+    vm_host.control_gateway("start")
+    vm_host.wait_for_attachment(None)
+
+
+@pytest.mark.parametrize("unit_settings", ["hidden_no_pidfs"])
+def test_only_a_reboot_proves_the_exit_of_a_hidden_vm_whose_id_is_reused(new_cluster, hypervisor,
+                                                                         vm_host):
+    arguments = hypervisor.get_attach_arguments("volume0", "nbd")
+    guest = vm_host.boot_guest(arguments, FIRST_PID)
+    vm_host.control_gateway("stop")
+    vm_host.kill_guest(guest, FIRST_PID)
+    vm_host.reuse_process_id(FIRST_PID)
+    vm_host.control_gateway("start")
+    vm_host.assert_refused(arguments, SECOND_PID)
+    assert vm_host.get_attached_process_id() == FIRST_PID
+
+    vm_host.control_gateway("stop")
+    hypervisor.change_boot_id()
+    vm_host.control_gateway("start")
+    vm_host.wait_for_attachment(None)
+    vm_host.boot_guest(arguments, SECOND_PID)

@@ -5,6 +5,7 @@ and, read-only, the machine's programs. Of systemd's own units it has none.
 """
 
 import os
+import shlex
 import shutil
 import subprocess
 import uuid
@@ -13,6 +14,7 @@ from pathlib import Path
 import tomli_w
 
 from .cluster import Cluster
+from .guest import MEMORY_SIZE
 from .processes import TIMEOUT_SECONDS, run_command, start_child, wait_until
 
 LIBVIRT_ROOT = Path("/var/cache/walbd-libvirt")
@@ -61,6 +63,7 @@ class Hypervisor:
         """Installs walbd. `cluster` is configured, and `directory` contains its directory."""
         self.root = directory / "hypervisor"
         self._directory = directory
+        self._config_path = cluster.get_config_path()
         self._cgroup = parent_cgroup / directory.name
         self._container: subprocess.Popen[bytes] | None = None
         run_command("env", f"DESTDIR={self.root}", "cmake", "--install", cluster.executable.parent,
@@ -70,7 +73,7 @@ class Hypervisor:
         self.write_file("/etc/passwd", f"root:x:0:0::/:\nwalbd:x:{_WALBD_ID}:{_WALBD_ID}::/:\n")
         self.write_file("/etc/machine-id", uuid.uuid4().hex + "\n")
         self.write_file("/etc/os-release", "ID=debian\n")
-        self.write_file("/boot_id", f"{uuid.uuid4()}\n")
+        self.change_boot_id()
         for name in ("basic", "sysinit", "shutdown"):
             self.write_unit(f"{name}.target", "[Unit]\nDefaultDependencies=no\n")
         # The unit mounts its own /proc.
@@ -84,8 +87,6 @@ class Hypervisor:
         shutil.copytree(cluster.directory / "gateway0", self.root / "etc/walbd/gateway")
         self.write_file("/etc/walbd/gateway/walbd.toml", tomli_w.dumps(config))
         run_command("chown", "-R", _WALBD_ID, self.root / "etc/walbd/gateway")
-        self.walbd_command = ["env", f"WALBD_CONFIG={cluster.get_config_path()}",
-                              f"{_PREFIX}/bin/walbd"]
 
     def write_file(self, path: str, text: str) -> None:
         target = self.root / path.lstrip("/")
@@ -97,6 +98,9 @@ class Hypervisor:
 
     def override_gateway_unit(self, name: str, text: str) -> None:
         self.write_unit(f"{GATEWAY_UNIT}.d/{name}.conf", text)
+
+    def change_boot_id(self) -> None:
+        self.write_file("/boot_id", f"{uuid.uuid4()}\n")
 
     def boot(self) -> None:
         self._cgroup.mkdir()
@@ -111,12 +115,27 @@ class Hypervisor:
             return next((pid for pid in children.read_text().split()
                          if os.path.exists(f"/proc/{pid}/root/run/systemd/private")), None)
 
-        pid = wait_until(find_systemd, "systemd runs")
-        self.command_prefix = ["nsenter", f"--target={pid}", "--pid", "--mount", "--cgroup"]
-        # The capability lets it open the test's files and the gateway's sockets.
-        self.qemu_prefix = [*self.command_prefix, "setpriv", f"--reuid={_QEMU_ID}",
-                            f"--regid={_QEMU_ID}", "--clear-groups", "--inh-caps=+dac_override",
-                            "--ambient-caps=+dac_override", "--pdeathsig=KILL"]
+        self._systemd_pid = wait_until(find_systemd, "systemd runs")
+        self.command_prefix = ["nsenter", f"--target={self._systemd_pid}", "--pid", "--mount",
+                               "--cgroup"]
+
+    def get_qemu_prefix(self, process_id: int) -> list[str]:
+        """Returns a prefix that runs a command in the container as QEMU's user, with this id."""
+        # It keeps the machine's mounts until it has set the next id, which /proc/sys needs.
+        return ["nsenter", f"--target={self._systemd_pid}", "--pid", "setpriv", "--pdeathsig=KILL",
+                "sh", "-ec", 'echo "$0" >/proc/sys/kernel/ns_last_pid; "$@"; exit',
+                str(process_id - 1), "nsenter", f"--target={self._systemd_pid}", "--mount",
+                "setpriv", f"--reuid={_QEMU_ID}", f"--regid={_QEMU_ID}", "--clear-groups",
+                # The capability lets it open the test's files and the gateway's sockets.
+                "--inh-caps=+dac_override", "--ambient-caps=+dac_override", "--pdeathsig=KILL"]
+
+    def has_process(self, process_id: int) -> bool:
+        return os.path.exists(f"/proc/{self._systemd_pid}/root/proc/{process_id}")
+
+    def get_attach_arguments(self, volume_name: str, front_end: str) -> list[str]:
+        return shlex.split(self.run(
+            "env", f"WALBD_CONFIG={self._config_path}", f"{_PREFIX}/bin/walbd", "volume",
+            "attach-args", volume_name, "--front-end", front_end, "--memory", MEMORY_SIZE).stdout)
 
     def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
         return run_command(*self.command_prefix, *arguments, check=check)
