@@ -86,10 +86,11 @@ Task<Result<VolumeLayout>> OpenHandover(ClusterAccess cluster, std::string name,
     }
     Status allowed = is_takeover ? Status() : CheckHandoverMayStart(volume, destination_name);
     if (!allowed) return allowed;
-    if (*version >= kExtensibleFormatVersion) AddGrant(settings, destination_name);
+    const bool adds_grant =
+        *version >= kExtensibleFormatVersion && AddGrant(settings, destination_name);
     if (is_takeover) RemoveOtherGrants(settings, destination_name);
     if (settings.IsHandoverDestination(destination_name)) return {};
-    settings.handover = Handover{destination_name, volume.record.layout.generation + 1};
+    settings.handover = Handover{destination_name, volume.record.layout.generation + 1, adds_grant};
     return {};
   };
   co_return co_await UpdateSettings(cluster, name, edit);

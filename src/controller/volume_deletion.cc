@@ -49,7 +49,9 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
 
 Status CheckDeletable(const VolumeStatus& volume, const DeleteOptions& options) {
   Status status = options.is_forced ? Status() : CheckDetached(volume, options.ignores_unreachable);
-  if (!status || options.ignores_unreachable || !HasQuorum(volume, IsUnreachable)) return status;
+  // Without a quorum, only a member that is unreachable may know of the client.
+  const bool is_known = HasQuorum(volume, CanVote) || FindMember(volume, IsUnreachable) == nullptr;
+  if (!status || options.ignores_unreachable || is_known) return status;
   return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}",
                    volume.record.layout.name, volume.problem);
 }

@@ -38,6 +38,10 @@ bool IsHeldByEstablishedOwner(const MemberSession& member) {
 
 bool HasPromised(const MemberSession& member) { return member.GetState() >= State::kPromised; }
 
+bool CanSaveRecord(const MemberSession& member) {
+  return HasPromised(member) && member.GetPromise().can_save_ownership;
+}
+
 // The member has answered a probe with its ownership record.
 bool HasReportedOwnership(const MemberSession& member) {
   return IsRejectedFor(member, RejectionReason::kStaleEpoch) ||
@@ -267,7 +271,12 @@ void Attacher::EvaluatePromises() {
     is_any_unreachable |= member->GetState() == State::kUnreachable;
   }
   Duration grace = Duration::zero();
-  if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0)) grace = kPromiseGrace;
+  // While the stores' format versions differ, the last member may complete a quorum for the record.
+  const bool are_versions_mixed =
+      std::ranges::any_of(members_, [](const auto& member) { return CanSaveRecord(*member); }) &&
+      !HasQuorum(CanSaveRecord);
+  if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
+    grace = kPromiseGrace;
   if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
     grace = kUnconfirmedPromiseGrace;
   }
@@ -301,10 +310,7 @@ void Attacher::AdoptHighestLog() {
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
   OwnershipState state{.record = MergePromises(members_), .last_session_id = last_epoch.session_id};
-  const auto can_save_record = [](const MemberSession& member) {
-    return HasPromised(member) && member.GetPromise().can_save_ownership;
-  };
-  if (state.record->epoch == 0 && !HasQuorum(can_save_record)) state.record.reset();
+  if (state.record->epoch == 0 && !HasQuorum(CanSaveRecord)) state.record.reset();
   const Result<OwnershipDecision> decision = Decide(state);
   if (!Proceed(decision)) return;
   if (IsSuperseded(last_epoch)) {

@@ -115,8 +115,9 @@ class Decider {
     if (IsOwner()) {
       EndAttachment();
       decision_.contention_rule = ContentionRule::kWait;
-    } else if (IsRegistered()) {
-      record_.destination.reset();
+    } else if (self_ && IsAtDestination() && !record_.HasCompletedHandover(settings_)) {
+      // Its registration may have reached only a replica outside the quorum.
+      if (IsRegistered()) record_.destination.reset();
       decision_.contention_rule = ContentionRule::kDisplace;
     } else {
       // A replica outside the quorum may have the record of an attach that never finished. Any

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "tests/sim/checker/attachment_history.h"
 #include "tests/sim/checker/durability_checker.h"
 #include "tests/sim/checker/volume_history.h"
 
@@ -16,6 +17,7 @@ struct CheckedVolume {
   std::string name;
   uint64_t block_count = 0;  // The size that clients may rely on.
   VolumeHistory history;
+  AttachmentHistory attachments;
   // A session on one of these gateways may be in standby: it fences no other until it writes.
   std::set<std::string> handover_destinations;
 };

@@ -22,11 +22,16 @@ class Attachment {
   // Valid after on_attached.
   virtual Volume& GetVolume() = 0;
   virtual std::string DescribeState() const = 0;
+  // See Writer::EndAttachment.
+  virtual void EndAttachment(Callback<> done) { done(); }
 };
 
 // Looks the volume up and creates a Writer for it in the process of `gateway`.
 std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
                                              AttachMode mode, Attachment::Callbacks callbacks);
+// `options` lacks the layout and the gateway's name.
+std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
+                                             WriterOptions options);
 
 // Connects to the NBD server at `address`. It counts as attached once a first read has completed.
 // Its volume does not support GetAllocation.

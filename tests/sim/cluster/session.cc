@@ -34,9 +34,12 @@ Session::Session(Process& process, Checker& checker, CheckedVolume& volume)
 void Session::Open(
     const std::function<std::unique_ptr<Attachment>(Attachment::Callbacks)>& attach) {
   Attachment::Callbacks callbacks;
-  callbacks.on_attached = [this] {
+  callbacks.on_attached = [this, begin_time = volume_.attachments.AdvanceTime()] {
     spdlog::info("{} has attached", name_);
-    if (volume_.handover_destinations.contains(process_.GetHost())) {
+    const bool may_be_standby = volume_.handover_destinations.contains(process_.GetHost());
+    checker_.Expect(volume_.attachments.RecordAttach(vm_, begin_time, may_be_standby),
+                    volume_.name);
+    if (may_be_standby) {
       volume_.history.RecordStandby(session_index_);
     } else {
       volume_.history.RecordAttach(session_index_);
@@ -47,6 +50,10 @@ void Session::Open(
   callbacks.on_stopped = [this](const Error& error) {
     spdlog::info("{} has stopped: {}", name_, error.message);
     simulation_.CountEvent(is_attached_ ? "client.session_lost" : "client.session_refused");
+    if (vm_ && error.code == ErrorCode::kPermissionDenied) {
+      simulation_.CountEvent("client.vm_refused_for_good");
+      checker_.Expect(volume_.attachments.RecordFinalRefusal(*vm_), volume_.name);
+    }
     Close();
   };
   attachment_ = attach(std::move(callbacks));
@@ -85,6 +92,14 @@ void Session::Close() {
   pending_requests_.clear();
 }
 
+void Session::EndAttachment(Callback<> done) {
+  is_attached_ = false;
+  attachment_->EndAttachment([this, done = std::move(done)]() mutable {
+    done();
+    Close();
+  });
+}
+
 void Session::SubmitWrite(uint64_t request_id, const Request& request) {
   const uint64_t write_id = checker_.AllocateWriteId();
   const CellRange cells = request.cells;
@@ -92,8 +107,11 @@ void Session::SubmitWrite(uint64_t request_id, const Request& request) {
   spdlog::trace("{}: write {} of {} to blocks [{}, {})", name_, write_id,
                 is_zero ? "zeros" : "data", cells.GetFirstBlock(), cells.GetEndBlock());
   volume_.history.BeginWrite(session_index_, write_id, cells, is_zero);
-  auto on_written = [this, request_id, write_id, cells, is_zero](Status status) {
+  auto on_written = [this, request_id, write_id, cells, is_zero,
+                     begin_time = volume_.attachments.BeginWrite(vm_)](Status status) {
     spdlog::trace("write {} is acknowledged", write_id);
+    if (status)
+      checker_.Expect(volume_.attachments.AcknowledgeWrite(vm_, begin_time), volume_.name);
     status = status ? volume_.history.AcknowledgeWrite(write_id) : MakeRequestError(status.error());
     if (status && !is_zero) {
       status = checker_.GetDurabilityChecker().CheckAcknowledgedWrite(write_id, cells);
@@ -121,7 +139,9 @@ void Session::SubmitRead(uint64_t request_id, const Request& request) {
         });
     return;
   }
-  auto on_read = [this, request_id, read](const Result<BufferList>& data) {
+  auto on_read = [this, request_id, read,
+                  begin_time = volume_.attachments.AdvanceTime()](const Result<BufferList>& data) {
+    checker_.Expect(volume_.attachments.RecordRead(vm_, begin_time), volume_.name);
     if (!data) {
       CompleteRequest(request_id, MakeRequestError(data.error()));
       return;

@@ -27,6 +27,8 @@ class Session {
   // The session is closed before `process` is killed, or at once afterwards.
   Session(Process& process, Checker& checker, CheckedVolume& volume);
 
+  // Precedes Open. A session is otherwise a plain client.
+  void SetVm(AttachmentHistory::VmIndex vm) { vm_ = vm; }
   void Open(const std::function<std::unique_ptr<Attachment>(Attachment::Callbacks)>& attach);
 
   const std::string& GetName() const { return name_; }
@@ -51,6 +53,9 @@ class Session {
   void Submit(const Request& request, Callback<> done = nullptr);
   // Detaches and abandons pending requests.
   void Close();
+  // Submits nothing more, ends its VM's attachment and closes. `done` is dropped if it closes
+  // first.
+  void EndAttachment(Callback<> done);
 
  private:
   struct PendingRequest {
@@ -69,6 +74,7 @@ class Session {
   CheckedVolume& volume_;
   size_t session_index_;
   std::string name_;
+  std::optional<AttachmentHistory::VmIndex> vm_;
   bool is_attached_ = false;
   bool has_ended_ = false;
   uint64_t next_request_id_ = 0;

@@ -12,13 +12,14 @@
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/quorum_loss.h"
 #include "tests/sim/random_run/random_options.h"
+#include "tests/sim/random_run/vm_operator.h"
 
 namespace walbd::sim {
 namespace {
 
 class RandomRun {
  public:
-  explicit RandomRun(Cluster& cluster)
+  RandomRun(Cluster& cluster, bool keeps_ownership_records)
       : cluster_(cluster),
         simulation_(cluster.GetSimulation()),
         random_(simulation_.GetRandom()),
@@ -28,6 +29,7 @@ class RandomRun {
         session_change_probability_(random_.GenerateBool() ? 0.05 : 0.4),
         volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2),
         handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5) {
+    if (keeps_ownership_records && random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
   }
@@ -41,8 +43,9 @@ class RandomRun {
         if (cluster_.HasViolation()) return;
         RunStep();
       }
-      const bool has_lost_quorum = random_.GenerateBool(0.25) && TryLoseQuorum();
+      const bool has_lost_quorum = !vm_operator_ && random_.GenerateBool(0.25) && TryLoseQuorum();
       StopFaults();
+      if (vm_operator_) vm_operator_->CheckAndStopVms();
       if (!has_lost_quorum && random_.GenerateBool(0.3)) CheckServiceWithOneNodeDown();
       if (random_.GenerateBool(0.3)) {
         for (Client* client : cluster_.ListClients()) client->session.Close();
@@ -54,6 +57,7 @@ class RandomRun {
 
  private:
   void RunStep() {
+    if (vm_operator_) vm_operator_->RunStep();
     for (CheckedVolume* volume : cluster_.GetVolumes()) {
       if (cluster_.ListClients(volume).empty() && random_.GenerateBool(0.8)) AddClient(*volume);
     }
@@ -67,7 +71,8 @@ class RandomRun {
                                           &RandomRun::CompareReplicas};
       admin_tasks_.Spawn((this->*random_.ChooseElement(kOperations))());
     }
-    if (admin_tasks_.GetTaskCount() == 0 && random_.GenerateBool(handover_probability_)) {
+    if (!vm_operator_ && admin_tasks_.GetTaskCount() == 0 &&
+        random_.GenerateBool(handover_probability_)) {
       Migrate();
     }
     injector_.InjectFault(host);
@@ -212,7 +217,9 @@ class RandomRun {
     return true;
   }
 
-  Task<> RecreateVolume() { return ReplaceVolume(random_.ChooseElement(cluster_.GetVolumes())); }
+  Task<> RecreateVolume() {
+    if (!vm_operator_) co_await ReplaceVolume(random_.ChooseElement(cluster_.GetVolumes()));
+  }
 
   Task<> ReplaceVolume(CheckedVolume* volume) {
     std::erase(cluster_.GetVolumes(), volume);
@@ -312,6 +319,8 @@ class RandomRun {
   double volume_change_probability_;
   double handover_probability_;
   std::optional<std::string> event_host_;  // Present during WaitForInfrequentEvent.
+  // Present in the runs that have VMs. It then gives the commands that move or delete a volume.
+  std::optional<VmOperator> vm_operator_;
   TaskGroup admin_tasks_;
 };
 
@@ -319,9 +328,10 @@ class RandomRun {
 
 RunResult RunSeed(uint64_t seed) {
   Random option_random(~seed);
-  Cluster cluster(seed, GenerateClusterOptions(option_random));
+  const ClusterOptions options = GenerateClusterOptions(option_random);
+  Cluster cluster(seed, options);
   const Simulation& simulation = cluster.GetSimulation();
-  RandomRun(cluster).Run();
+  RandomRun(cluster, options.initial_format_version >= kExtensibleFormatVersion).Run();
   RunResult result{.violation = cluster.GetChecker().GetViolation().value_or(""),
                    .trace_hash = simulation.GetTraceHash(),
                    .simulated_ms = static_cast<uint64_t>(simulation.GetElapsedTime() / 1ms)};

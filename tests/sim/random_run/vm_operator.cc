@@ -1,0 +1,200 @@
+#include "tests/sim/random_run/vm_operator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "controller/attachment_admin.h"
+#include "tests/sim/cluster/convergence.h"
+#include "tests/sim/random_run/random_options.h"
+
+namespace walbd::sim {
+
+VmOperator::VmOperator(Cluster& cluster)
+    : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()) {}
+
+void VmOperator::RunStep() {
+  for (CheckedVolume* volume : cluster_.GetVolumes()) {
+    if (!ListRunningVms(*volume).empty() || !random_.GenerateBool(0.8)) continue;
+    for (Client* client : cluster_.ListClients(volume)) {
+      if (!client->session.GetProcess().IsPaused()) client->session.Close();
+    }
+    actions_.Spawn(StartVmAnywhere(*volume));
+  }
+  CheckedVolume& volume = *random_.ChooseElement(cluster_.GetVolumes());
+  if (random_.GenerateBool(0.6)) {
+    constexpr std::array kActions = {&VmOperator::StartVmAnywhere, &VmOperator::StopVm,
+                                     &VmOperator::RestartVm, &VmOperator::RestartGateway};
+    actions_.Spawn((this->*random_.ChooseElement(kActions))(volume));
+  }
+  if (commands_.GetTaskCount() == 0 && random_.GenerateBool(0.4)) {
+    constexpr std::array kCommands = {&VmOperator::Migrate, &VmOperator::Migrate,
+                                      &VmOperator::TakeOver, &VmOperator::DetachByForce,
+                                      &VmOperator::DeleteAttachedVolume};
+    commands_.Spawn((this->*random_.ChooseElement(kCommands))(volume));
+  }
+}
+
+void VmOperator::CheckAndStopVms() {
+  const auto wait_until = [this](std::string_view goal, const std::function<bool()>& predicate) {
+    if (cluster_.PollUntil(predicate, kConvergenceTimeout)) return;
+    cluster_.GetChecker().Fail(
+        fmt::format("no convergence: {}{}", goal, cluster_.DescribeSessions()));
+  };
+  wait_until("a command about a VM does not finish",
+             [this] { return commands_.GetTaskCount() + actions_.GetTaskCount() == 0; });
+  for (VirtualMachine& vm : vms_) {
+    if (vm.IsEntitled()) CheckEntitledVmWrites(vm);
+  }
+  for (VirtualMachine& vm : vms_) vm.Exit();
+  wait_until("the attachment of a VM that has exited does not end",
+             [this] { return std::ranges::all_of(vms_, &VirtualMachine::IsReleased); });
+}
+
+void VmOperator::CheckEntitledVmWrites(VirtualMachine& vm) {
+  const auto has_written = std::make_shared<bool>(false);
+  const Client* writing_client = nullptr;
+  const auto poll = [&] {
+    if (vm.IsAttached() && std::exchange(writing_client, vm.GetClient()) != vm.GetClient()) {
+      vm.GetClient()->session.Submit({RequestKind::kWrite, CellRange::FromBlocks(0)},
+                                     [has_written] { *has_written = true; });
+    }
+    return *has_written;
+  };
+  cluster_.GetSimulation().CountEvent("client.vm_kept_volume");
+  if (cluster_.PollUntil(poll, kConvergenceTimeout)) return;
+  cluster_.GetChecker().Fail(
+      fmt::format("{}: P7: a running VM does not get its volume back: {}{}", vm.GetVolume().name,
+                  vm.GetLastError().value_or(Error()).message, cluster_.DescribeSessions()));
+}
+
+Task<> VmOperator::StartVmAnywhere(CheckedVolume& volume) {
+  StartVm(volume, random_.ChooseElement(cluster_.GetGateways()));
+  co_return;
+}
+
+Task<> VmOperator::StopVm(CheckedVolume& volume) {
+  const std::vector<VirtualMachine*> vms = ListRunningVms(volume);
+  if (!vms.empty()) ExitVm(*random_.ChooseElement(vms));
+  co_return;
+}
+
+// The new VM often attaches before the old one's attachment has ended.
+Task<> VmOperator::RestartVm(CheckedVolume& volume) {
+  for (VirtualMachine* vm : ListRunningVms(volume)) {
+    if (!vm->IsAttached()) continue;
+    ExitVm(*vm);
+    StartVm(volume, vm->GetGateway());
+  }
+  co_return;
+}
+
+// Its VMs die with it if it is the host that fails.
+Task<> VmOperator::RestartGateway(CheckedVolume& /*volume*/) {
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  const bool is_host_failure = random_.GenerateBool(0.3);
+  gateway.Kill(is_host_failure ? KillMode::kPowerCut : KillMode::kCrash);
+  for (VirtualMachine& vm : vms_) {
+    if (is_host_failure && &vm.GetGateway() == &gateway) ExitVm(vm);
+  }
+  co_await SleepUpTo(10s);
+  gateway.Start();
+}
+
+Task<> VmOperator::Migrate(CheckedVolume& volume) {
+  GatewayHost& gateway = ChooseDestination(volume);
+  spdlog::info("handing {} over to {}", volume.name, gateway.GetName());
+  const std::vector<VirtualMachine*> sources = ListRunningVms(volume);
+  co_await StartHandover(cluster_.GetAdminAccess(), volume.name, gateway.GetName());
+  VirtualMachine& destination = StartVm(volume, gateway, /*is_destination=*/true);
+  co_await SleepUpTo(8s);
+  const uint64_t outcome = random_.GenerateBelow(3);
+  if (outcome == 0) ExitVm(destination);
+  for (VirtualMachine* source : sources) {
+    if (outcome == 1) ExitVm(*source);
+  }
+  co_await CloseHandover(volume);
+}
+
+Task<> VmOperator::TakeOver(CheckedVolume& volume) {
+  GatewayHost& gateway = ChooseDestination(volume);
+  spdlog::info("taking {} over for {}", volume.name, gateway.GetName());
+  volume.attachments.BeginRevocation();
+  co_await TakeOverVolume(cluster_.GetAdminAccess(), volume.name, gateway.GetName());
+  volume.attachments.EndRevocation();
+  VirtualMachine& successor = StartVm(volume, gateway);
+  co_await SleepUpTo(8s);
+  if (random_.GenerateBool()) ExitVm(successor);  // The old VM then finds the volume free.
+  co_await CloseHandover(volume);
+}
+
+Task<> VmOperator::DetachByForce(CheckedVolume& volume) {
+  std::optional<std::string> gateway_name;
+  if (random_.GenerateBool())
+    gateway_name = random_.ChooseElement(cluster_.GetGateways()).GetName();
+  spdlog::info("detaching {} from {} by force", volume.name, gateway_name.value_or("any gateway"));
+  volume.attachments.BeginRevocation();
+  co_await RevokeAttachment(cluster_.GetAdminAccess(), volume.name, gateway_name);
+  volume.attachments.EndRevocation();
+}
+
+Task<> VmOperator::DeleteAttachedVolume(CheckedVolume& volume) {
+  if (std::ranges::none_of(ListRunningVms(volume), &VirtualMachine::IsEntitled)) co_return;
+  spdlog::info("deleting {}, which a VM has", volume.name);
+  is_deleting_ = true;
+  const Status deleted = co_await DeleteVolume(cluster_.GetAdminAccess(), volume.name);
+  is_deleting_ = false;
+  cluster_.GetSimulation().CountEvent("client.vm_volume_deletion_tried");
+  if (deleted)
+    cluster_.GetChecker().Fail(volume.name + ": P7: the volume of a running VM was deleted");
+}
+
+VirtualMachine& VmOperator::StartVm(CheckedVolume& volume, GatewayHost& gateway,
+                                    bool is_destination) {
+  VirtualMachineOptions options{.workload = GenerateWorkloadOptions(random_),
+                                .request_count = random_.GenerateLogUniform(1, 63),
+                                .reports_resumption = random_.GenerateBool(),
+                                .reconnect_delay = GenerateLogUniformDuration(random_, 50ms, 4s)};
+  if (is_destination) options.workload.initial_read_count = random_.GenerateLogUniform(1, 4095) - 1;
+  return vms_.emplace_back(cluster_, gateway, volume, options);
+}
+
+void VmOperator::ExitVm(VirtualMachine& vm) {
+  if (is_deleting_) return;
+  vm.Exit(random_.GenerateBool(0.7) ? Duration::zero()
+                                    : GenerateLogUniformDuration(random_, 1ms, 16s));
+}
+
+GatewayHost& VmOperator::ChooseDestination(CheckedVolume& volume) {
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  volume.handover_destinations.insert(gateway.GetName());
+  volume.attachments.BeginHandover(gateway.GetName());
+  return gateway;
+}
+
+Task<> VmOperator::CloseHandover(CheckedVolume& volume) {
+  co_await SleepUpTo(4s);
+  spdlog::info("ending the handover of {}", volume.name);
+  const LogicalTime begin_time = volume.attachments.AdvanceTime();
+  while (true) {
+    const Result<VolumeLayout> ended = co_await EndHandover(cluster_.GetAdminAccess(), volume.name);
+    if (ended) break;
+    co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
+  }
+  volume.attachments.EndHandover(begin_time);
+}
+
+Task<> VmOperator::SleepUpTo(Duration maximum) {
+  return Sleep(cluster_.GetAdmin().GetProcess(), GenerateLogUniformDuration(random_, 1ms, maximum));
+}
+
+std::vector<VirtualMachine*> VmOperator::ListRunningVms(const CheckedVolume& volume) {
+  std::vector<VirtualMachine*> vms;
+  for (VirtualMachine& vm : vms_) {
+    if (vm.IsRunning() && &vm.GetVolume() == &volume) vms.push_back(&vm);
+  }
+  return vms;
+}
+
+}  // namespace walbd::sim

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "tests/sim/cluster/virtual_machine.h"
+
+namespace walbd::sim {
+
+// Starts and stops VMs at random, also where that is a mistake, and moves their volumes by command.
+class VmOperator {
+ public:
+  explicit VmOperator(Cluster& cluster);
+
+  void RunStep();
+  // Call it once the faults have stopped. Checks that each VM that is entitled to its volume gets
+  // it back. Then it stops every VM, and waits until their attachments have ended.
+  void CheckAndStopVms();
+
+ private:
+  // These start no command.
+  Task<> StartVmAnywhere(CheckedVolume& volume);
+  Task<> StopVm(CheckedVolume& volume);
+  Task<> RestartVm(CheckedVolume& volume);
+  Task<> RestartGateway(CheckedVolume& volume);
+  // One of these runs at a time.
+  Task<> Migrate(CheckedVolume& volume);
+  Task<> TakeOver(CheckedVolume& volume);
+  Task<> DetachByForce(CheckedVolume& volume);
+  Task<> DeleteAttachedVolume(CheckedVolume& volume);
+
+  VirtualMachine& StartVm(CheckedVolume& volume, GatewayHost& gateway, bool is_destination = false);
+  void ExitVm(VirtualMachine& vm);
+  GatewayHost& ChooseDestination(CheckedVolume& volume);
+  Task<> CloseHandover(CheckedVolume& volume);
+  Task<> SleepUpTo(Duration maximum);
+  std::vector<VirtualMachine*> ListRunningVms(const CheckedVolume& volume);
+  void CheckEntitledVmWrites(VirtualMachine& vm);
+
+  Cluster& cluster_;
+  Random& random_;
+  std::deque<VirtualMachine> vms_;
+  bool is_deleting_ = false;  // No VM exits meanwhile, so the deletion must fail.
+  TaskGroup commands_;
+  TaskGroup actions_;
+};
+
+}  // namespace walbd::sim

@@ -1,0 +1,404 @@
+// The ownership record of a VM's volume (P7).
+
+#include <gmock/gmock.h>
+
+#include "controller/attachment_admin.h"
+#include "controller/node_admin.h"
+#include "metadata/registration.h"
+#include "tests/sim/cluster/virtual_machine.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class VmScenarioTest : public ScenarioTest {
+ protected:
+  explicit VmScenarioTest(const ClusterOptions& options) : scenario(GetParam(), options) {}
+
+  void TearDown() override {
+    scenario.ClearFaults();
+    for (VirtualMachine& vm : vms) vm.Exit();
+    for (VirtualMachine& vm : vms) WaitUntilReleased(vm);
+  }
+
+  auto Run(auto task) { return scenario.GetSimulation().RunTask(std::move(task)); }
+  ClusterAccess GetAccess() { return scenario.GetAdminAccess(); }
+  VolumeStatus GetStatus() { return Run(GetVolumeStatus(GetAccess(), volume.name)).value(); }
+  std::vector<std::string> GetGrants() {
+    return scenario.GetLayout(volume).settings.granted_gateways;
+  }
+
+  VirtualMachine& LaunchVm(size_t gateway_index) {
+    return vms.emplace_back(scenario, scenario.GetGateway(gateway_index), volume);
+  }
+  VirtualMachine& StartVm(size_t gateway_index) {
+    VirtualMachine& vm = LaunchVm(gateway_index);
+    WaitUntilAttached(vm);
+    return vm;
+  }
+  void WaitUntilAttached(VirtualMachine& vm) {
+    scenario.WaitUntil("the VM attaches", [&vm] { return vm.IsAttached(); });
+  }
+  void WaitUntilReleased(VirtualMachine& vm) {
+    scenario.WaitUntil("the attachment ends", [&vm] { return vm.IsReleased(); });
+  }
+  void StopVm(VirtualMachine& vm) {
+    vm.Exit();
+    WaitUntilReleased(vm);
+  }
+  uint64_t Write(VirtualMachine& vm) {
+    WaitUntilAttached(vm);
+    return scenario.WriteBlock(*vm.GetClient(), 0);
+  }
+  uint64_t Read(VirtualMachine& vm) {
+    WaitUntilAttached(vm);
+    return scenario.ReadBlock(*vm.GetClient(), 0);
+  }
+
+  // Waits for longer than any connection takes to time out.
+  void ExpectRefusal(VirtualMachine& vm, ErrorCode code, const std::string& text) {
+    scenario.RunFor(15s);
+    EXPECT_FALSE(vm.IsAttached());
+    const Error error = vm.GetLastError().value_or(Error());
+    EXPECT_EQ(error.code, code);
+    EXPECT_THAT(error.message, HasSubstr(text));
+  }
+  void ExpectFenced(VirtualMachine& vm) {
+    ExpectRefusal(vm, ErrorCode::kPermissionDenied, "cannot attach it again");
+  }
+
+  const std::string& NameDestination(size_t gateway_index) {
+    const std::string& name = scenario.GetGateway(gateway_index).GetName();
+    volume.handover_destinations.insert(name);
+    volume.attachments.BeginHandover(name);
+    return name;
+  }
+  void OpenHandover(size_t gateway_index) {
+    ASSERT_TRUE(Run(StartHandover(GetAccess(), volume.name, NameDestination(gateway_index))));
+  }
+  void CloseHandover() {
+    const LogicalTime begin_time = volume.attachments.AdvanceTime();
+    ASSERT_TRUE(Run(EndHandover(GetAccess(), volume.name)));
+    volume.attachments.EndHandover(begin_time);
+  }
+  void RunRevocation(auto task) {
+    volume.attachments.BeginRevocation();
+    ASSERT_TRUE(Run(std::move(task)));
+    volume.attachments.EndRevocation();
+  }
+  void TakeOver(size_t gateway_index) {
+    RunRevocation(TakeOverVolume(GetAccess(), volume.name, NameDestination(gateway_index)));
+  }
+
+  Scenario scenario;
+  CheckedVolume& volume = scenario.GetVolume();
+  std::deque<VirtualMachine> vms;
+};
+
+// A VM at the first gateway has written block 0.
+class AttachmentTest : public VmScenarioTest {
+ protected:
+  AttachmentTest() : VmScenarioTest({.node_count = 4, .volume_block_counts = {8}}) {}
+
+  NodeHost& GetMemberNode(size_t member_index) {
+    return scenario.GetMemberNode(scenario.GetLayout(volume).members.at(member_index));
+  }
+
+  VirtualMachine& owner = StartVm(kFirstGateway);
+  GatewayHost& owner_gateway = owner.GetGateway();
+  const uint64_t first_write_id = Write(owner);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AttachmentTest, ScenarioTest::GetSeeds());
+
+TEST_P(AttachmentTest, P7SecondVmsAreRefusedWithoutAnEpochAcrossARestartOfEverything) {
+  VirtualMachine& local_vm = LaunchVm(kFirstGateway);
+  VirtualMachine& remote_vm = LaunchVm(kSecondGateway);
+  const uint64_t epoch = GetStatus().ownership.epoch;
+  ExpectRefusal(local_vm, ErrorCode::kConflict, "attached by gateway0 (VM process 0)");
+  owner_gateway.Kill(KillMode::kCrash);
+  ExpectRefusal(remote_vm, ErrorCode::kConflict, "attached by gateway0 (VM process 0)");
+  EXPECT_EQ(GetStatus().ownership.epoch, epoch);
+  scenario.CutAllPower();
+  scenario.ClearFaults();
+  EXPECT_EQ(Read(owner), first_write_id);
+  StopVm(local_vm);
+  StopVm(owner);
+  EXPECT_EQ(Read(remote_vm), first_write_id);
+}
+
+TEST_P(AttachmentTest, P7PlainClientsAreRefusedEvenByForce) {
+  owner_gateway.Kill(KillMode::kCrash);
+  for (const AttachMode mode : {AttachMode::kClient, AttachMode::kForced}) {
+    Client& client = scenario.BeginAttach(kSecondGateway, mode);
+    scenario.WaitUntil("it is refused", [&client] { return client.session.HasEnded(); });
+  }
+  EXPECT_EQ(scenario.GetEventCount("client.session_refused"), 2);
+}
+
+TEST_P(AttachmentTest, P7OwnerWaitsForTheClaimOfItsDeadSession) {
+  owner_gateway.Kill(KillMode::kPowerCut);
+  owner_gateway.Start();
+  EXPECT_EQ(Read(owner), first_write_id);
+  EXPECT_FALSE(owner.GetLastError());
+}
+
+TEST_P(AttachmentTest, P7OnlyTheSameGatewayCanProveThatTheOwnerHasExited) {
+  owner.Exit(1min);
+  VirtualMachine& remote_vm = LaunchVm(kSecondGateway);
+  ExpectRefusal(remote_vm, ErrorCode::kConflict, "attached by gateway0");
+  VirtualMachine& local_vm = StartVm(kFirstGateway);
+  const uint64_t write_id = Write(local_vm);
+  WaitUntilReleased(owner);
+  EXPECT_EQ(DescribeOwner(GetStatus()), "gateway0 (VM process 2)");
+  EXPECT_EQ(Read(local_vm), write_id);
+}
+
+TEST_P(AttachmentTest, P7RecordFollowsTheVolumeToNewReplicas) {
+  owner_gateway.Kill(KillMode::kCrash);
+  const std::vector<Member> first_members = scenario.GetLayout(volume).members;
+  for (const Member& member : first_members) {
+    const NodeNames node_names(1, scenario.GetMemberNode(member).GetName());
+    ASSERT_TRUE(Run(StartDrain(GetAccess(), node_names, /*is_forced=*/true)));
+    scenario.WaitUntil("the replica has moved", [&] {
+      return scenario.GetLayout(volume).FindMember(member.replica_id) == nullptr;
+    });
+    ASSERT_TRUE(Run(CancelDrain(GetAccess(), node_names)));
+  }
+  ExpectRefusal(LaunchVm(kSecondGateway), ErrorCode::kConflict, "attached by gateway0");
+}
+
+TEST_P(AttachmentTest, P7ReleaseRemovesARecordThatReachedOnlyOneReplica) {
+  StopVm(owner);
+  NodeHost& minority_node = GetMemberNode(0);
+  GetMemberNode(2).Kill(KillMode::kCrash);
+  VirtualMachine& vm = LaunchVm(kSecondGateway);
+  scenario.WaitUntil("the VM has a quorum of promises", [&vm] {
+    return vm.GetClient()->session.DescribeState().contains("starting an epoch");
+  });
+  GetMemberNode(1).Kill(KillMode::kPowerCut);
+  scenario.RunFor(100ms);
+  ASSERT_EQ(DescribeOwner(GetStatus()), "gateway1 (VM process 1)");
+  minority_node.Kill(KillMode::kCrash);
+  for (const size_t index : {1, 2}) GetMemberNode(index).Start();
+  StopVm(vm);
+  minority_node.Start();
+  GetMemberNode(1).Kill(KillMode::kCrash);
+  EXPECT_EQ(Read(StartVm(kFirstGateway)), first_write_id);
+}
+
+TEST_P(AttachmentTest, P7OwnerThatWasCutOffNeverReturnsAfterATakeover) {
+  scenario.GetNetwork().Isolate(owner_gateway.GetName());
+  scenario.BeginWrite(*owner.GetClient(), 0);
+  VirtualMachine& successor = LaunchVm(kSecondGateway);
+  ExpectRefusal(successor, ErrorCode::kConflict, "walbd volume takeover");
+  TakeOver(kSecondGateway);
+  const uint64_t write_id = Write(successor);
+  StopVm(successor);
+  CloseHandover();
+  scenario.GetNetwork().HealAll();
+  ExpectFenced(owner);
+  EXPECT_THAT(GetGrants(), ElementsAre("gateway1"));
+  EXPECT_EQ(Read(StartVm(kFirstGateway)), write_id);
+}
+
+TEST_P(AttachmentTest, P7TakeoverReplacesAHungVmAtTheSameGateway) {
+  TakeOver(kFirstGateway);
+  ExpectFenced(owner);
+  Write(StartVm(kFirstGateway));
+  ExpectRefusal(LaunchVm(kFirstGateway), ErrorCode::kConflict, "(VM process 1)");
+  CloseHandover();
+}
+
+TEST_P(AttachmentTest, P7ForcedDetachAffectsOnlyTheNamedGateway) {
+  ASSERT_TRUE(Run(RevokeAttachment(GetAccess(), volume.name, "gateway1")));
+  Write(owner);
+  EXPECT_FALSE(owner.GetLastError());
+  RunRevocation(RevokeAttachment(GetAccess(), volume.name, "gateway0"));
+  ExpectFenced(owner);
+  EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
+}
+
+TEST_P(AttachmentTest, P7DeletionOfADisconnectedVmsVolumeNeedsForce) {
+  owner_gateway.Kill(KillMode::kCrash);
+  scenario.RunFor(1s);
+  EXPECT_THAT(Run(DeleteVolume(GetAccess(), volume.name)).error().message,
+              HasSubstr("attached by gateway0 (VM process 0)"));
+  for (const Member& member : scenario.GetLayout(volume).members) {
+    const DeleteReplicaRequest request{.replica_id = member.replica_id, .generation = UINT64_MAX};
+    EXPECT_EQ(scenario.CallStore(member.store, request).error().code, ErrorCode::kConflict);
+  }
+  EXPECT_TRUE(Run(DeleteVolume(GetAccess(), volume.name, {.is_forced = true})));
+  vms.clear();
+  scenario.GetVolumes().clear();
+}
+
+TEST_P(AttachmentTest, StaleRecordOfOneReplicaDoesNotPreventADeletion) {
+  NodeHost& stale_node = GetMemberNode(0);
+  scenario.GetControllers().front().Kill();
+  stale_node.Kill(KillMode::kCrash);
+  StopVm(owner);
+  stale_node.Start();
+  scenario.WaitUntil("the node serves", [&] { return stale_node.IsServing(); });
+  GetMemberNode(1).Kill(KillMode::kCrash);
+  EXPECT_TRUE(Run(DeleteVolume(GetAccess(), volume.name)));
+  scenario.GetVolumes().clear();
+}
+
+TEST_P(AttachmentTest, P7AfterAForcedRecoveryOnlyAnOpenSessionContinues) {
+  for (const bool restarts_gateway : {false, true}) {
+    Write(owner);
+    CheckHealthBecomesOk(scenario);
+    if (restarts_gateway) owner_gateway.Kill(KillMode::kCrash);
+    for (NodeHost* node : {&GetMemberNode(1), &GetMemberNode(2)}) {
+      node->Kill();
+      node->GetDisk().Wipe();
+      node->Start();
+    }
+    scenario.RunFor(20s);
+    const RecoveryPlan plan = Run(PlanForcedRecovery(GetAccess(), volume.name)).value();
+    RunRevocation(ForceRecovery(GetAccess(), plan));
+  }
+  EXPECT_FALSE(owner.GetLastError());
+  owner_gateway.Start();
+  ExpectRefusal(owner, ErrorCode::kPermissionDenied, "may have lost writes");
+  StopVm(owner);
+  Write(StartVm(kSecondGateway));
+}
+
+TEST_P(AttachmentTest, P7RecordMovesWithTheDestinationsFirstWrite) {
+  VirtualMachine* source = &owner;
+  for (const size_t gateway_index : {kFirstGateway, kSecondGateway}) {
+    OpenHandover(gateway_index);
+    VirtualMachine& destination = StartVm(gateway_index);
+    VirtualMachine& third_vm = LaunchVm(gateway_index);
+    owner_gateway.Kill(KillMode::kCrash);
+    owner_gateway.Start();
+    const uint64_t write_id = Write(*source);
+    EXPECT_EQ(Read(destination), write_id);
+    ExpectRefusal(third_vm, ErrorCode::kConflict, "attached by");
+    StopVm(third_vm);
+    Write(destination);
+    EXPECT_LT(destination.GetClient()->session.GetMaxLatency(), kMaxStall);
+    ExpectFenced(*source);
+    CloseHandover();
+    EXPECT_THAT(GetGrants(), ElementsAre(destination.GetGateway().GetName()));
+    source = &destination;
+  }
+}
+
+TEST_P(AttachmentTest, P7DestinationOfACancelledHandoverIsFenced) {
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  destination.GetGateway().Kill(KillMode::kCrash);
+  CloseHandover();
+  EXPECT_THAT(GetGrants(), IsEmpty());
+  Write(owner);
+  EXPECT_FALSE(owner.GetLastError());
+  StopVm(owner);
+  destination.GetGateway().Start();
+  ExpectFenced(destination);
+}
+
+TEST_P(AttachmentTest, P7IdleDestinationSucceedsASourceThatExits) {
+  OpenHandover(kSecondGateway);
+  StopVm(StartVm(kSecondGateway));  // A failed attempt does not block the next.
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  VirtualMachine& third_vm = LaunchVm(kFirstGateway);
+  owner.Exit(500ms);
+  CloseHandover();
+  EXPECT_THAT(GetGrants(), ElementsAre("gateway1"));
+  ExpectRefusal(third_vm, ErrorCode::kConflict, "attached by gateway1 (VM process 2)");
+  Write(destination);
+  EXPECT_FALSE(destination.GetLastError());
+}
+
+TEST_P(AttachmentTest, P7OpenHandoverKeepsOtherVmsOutAfterTheSourceHasExited) {
+  OpenHandover(kSecondGateway);
+  StopVm(owner);
+  VirtualMachine& third_vm = LaunchVm(kFirstGateway);
+  ExpectRefusal(third_vm, ErrorCode::kConflict, "is being handed over to gateway1");
+  CloseHandover();
+  Write(third_vm);
+}
+
+TEST_P(AttachmentTest, P7MigrationWhoseSourceGatewayIsDownEndsByATakeover) {
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  owner_gateway.Kill(KillMode::kCrash);
+  EXPECT_THAT(Run(EndHandover(GetAccess(), volume.name)).error().message,
+              HasSubstr("cannot tell whether the migration"));
+  TakeOver(kSecondGateway);
+  CloseHandover();
+  Write(destination);
+  EXPECT_FALSE(destination.GetLastError());
+  owner_gateway.Start();
+  ExpectFenced(owner);
+}
+
+// The cluster starts at format version 1, and switches after some seconds.
+class AttachmentSwitchTest : public VmScenarioTest {
+ protected:
+  AttachmentSwitchTest() : VmScenarioTest({.initial_format_version = kFirstFormatVersion}) {}
+
+  void WaitForSwitch() { scenario.RunFor(2 * kLeaseTimeToLive); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AttachmentSwitchTest, ScenarioTest::GetSeeds());
+
+TEST_P(AttachmentSwitchTest, P7IdleVmGetsItsRecordAtTheSwitch) {
+  VirtualMachine& vm = StartVm(kFirstGateway);
+  EXPECT_EQ(GetStatus().ownership, OwnershipRecord());
+  WaitForSwitch();
+  EXPECT_EQ(DescribeOwner(GetStatus()), "gateway0 (VM process 0)");
+  EXPECT_FALSE(vm.GetLastError());
+}
+
+TEST_P(AttachmentSwitchTest, P7HandoverThatSpansTheSwitchGetsARecord) {
+  VirtualMachine& source = StartVm(kFirstGateway);
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  EXPECT_THAT(GetGrants(), IsEmpty());
+  source.GetGateway().Kill(KillMode::kCrash);
+  source.GetGateway().Start();
+  WaitForSwitch();
+  EXPECT_TRUE(GetStatus().ownership.attachment && GetStatus().ownership.destination);
+  Write(source);
+  Write(destination);
+  CloseHandover();
+  ExpectFenced(source);
+}
+
+TEST_P(AttachmentSwitchTest, P7HandoverCompletedBeforeTheSwitchStillBarsTheSource) {
+  VirtualMachine& source = StartVm(kFirstGateway);
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  Write(destination);
+  destination.GetGateway().Kill(KillMode::kCrash);
+  WaitForSwitch();
+  ExpectRefusal(source, ErrorCode::kConflict, "was handed over to gateway1");
+  destination.GetGateway().Start();
+  Write(destination);
+  CloseHandover();
+  EXPECT_EQ(DescribeOwner(GetStatus()), "gateway1 (VM process 1)");
+}
+
+TEST_P(AttachmentSwitchTest, P7StoreOfVersion1DoesNotCommitARecord) {
+  scenario.RunFor(kLeaseTimeToLive - 3s);  // Its lease outlasts the switch.
+  scenario.GetNode(kC).SetMetadataFaults({.is_partitioned = true});
+  VirtualMachine& first_vm = StartVm(kFirstGateway);
+  scenario.RunFor(8s);
+  scenario.GetControllers().front().Kill();
+  ASSERT_EQ(DescribeOwner(GetStatus()), "gateway0 (VM process 0)");
+  scenario.GetNode(kA).Kill(KillMode::kCrash);
+  first_vm.Exit();
+  scenario.RunFor(5s);
+  EXPECT_FALSE(first_vm.IsReleased());
+  scenario.GetNode(kC).SetMetadataFaults({});
+  WaitUntilReleased(first_vm);
+}
+
+}  // namespace
+}  // namespace walbd::sim
