@@ -11,7 +11,8 @@ import pytest
 
 pytest.register_assert_rewrite("harness")
 
-from harness.cluster import NODES, Cluster  # noqa: E402
+from harness.attachments import VmHosts  # noqa: E402
+from harness.cluster import MIB, NODES, Cluster  # noqa: E402
 from harness.disks import PowerCutFileSystem  # noqa: E402
 from harness.guest import install_qemu_10  # noqa: E402
 from harness.network import Network  # noqa: E402
@@ -140,6 +141,18 @@ def qemu_version(request, directory, monkeypatch):
         install_qemu_10(directory)
         monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
     return request.param
+
+
+@pytest.fixture(params=["vhost-user", "nbd"])
+def front_end(request):
+    return request.param
+
+
+@pytest.fixture
+def hosts(cluster, create_volume, directory, front_end):
+    hosts = VmHosts(cluster, create_volume(size=MIB), directory, front_end)
+    yield hosts
+    hosts.close()
 
 
 @pytest.fixture

@@ -153,6 +153,7 @@ class Guest:
                 "-serial", f"file:{self._directory}/console",
                 "-serial", f"unix:{self._directory}/shell",
                 "-qmp", f"unix:{self._directory}/qmp", *arguments])
+            self.pid = self._process.pid
             self._resources.callback(self._process.wait)
             self._resources.callback(self._process.kill)
             stack.push(lambda error_type, *_: self.close() if error_type else None)
@@ -178,12 +179,17 @@ class Guest:
 
     def execute(self, command: str, **arguments: object) -> Any:
         """Runs a QMP command and returns its result."""
+        reply = self.try_execute(command, **arguments)
+        assert "return" in reply, f"{command}: {reply}"
+        return reply["return"]
+
+    def try_execute(self, command: str, **arguments: object) -> Any:
+        """Returns the whole reply, which may be an error."""
         self._monitor.write(json.dumps({"execute": command, "arguments": arguments}).encode())
         self._monitor.flush()
         while "event" in (reply := json.loads(self._read_line(self._monitor))):
             pass
-        assert "return" in reply, f"{command}: {reply}"
-        return reply["return"]
+        return reply
 
     def read_console(self) -> str:
         path = self._directory / "console"

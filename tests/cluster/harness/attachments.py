@@ -1,0 +1,103 @@
+"""Starts VMs on one volume, and observes who has it."""
+
+import contextlib
+import itertools
+from pathlib import Path
+from typing import Iterable
+
+import nbd
+
+from .cluster import BLOCK_SIZE, Cluster
+from .scripted_vm import ScriptedVm, get_start_error, get_vm_arguments
+from .volume import Volume, connect
+
+
+class VmHosts:
+    def __init__(self, cluster: Cluster, volume: Volume, directory: Path, front_end: str) -> None:
+        self.cluster, self.volume, self.front_end = cluster, volume, front_end
+        self.has_id = True  # See get_vm_arguments.
+        self._directory = directory
+        self._vms = contextlib.ExitStack()
+        self._socket_indexes = itertools.count()
+
+    def close(self) -> None:
+        self._vms.close()
+
+    def get_arguments(self, gateway: str = "gateway0", options: Iterable[str] = ()) -> list[str]:
+        return get_vm_arguments(self.cluster, self.volume.name, self.front_end, gateway, options,
+                                has_id=self.has_id)
+
+    def start_vm(self, gateway: str = "gateway0", options: Iterable[str] = (),
+                 arguments: Iterable[str] = ()) -> ScriptedVm:
+        vm = ScriptedVm(self._directory, [*self.get_arguments(gateway, options), *arguments])
+        self._vms.callback(vm.kill)
+        return vm
+
+    def start_owner(self, gateway: str = "gateway0") -> ScriptedVm:
+        """Returns a VM that has written "a" to block 0."""
+        vm = self.start_vm(gateway)
+        vm.write(0, "a")
+        self.wait_for_attachment(gateway, vm)
+        return vm
+
+    def start_destination(self, gateway: str) -> tuple[ScriptedVm, str]:
+        """Returns a VM, and the URI to migrate to."""
+        uri = f"unix:{self._directory}/migration{next(self._socket_indexes)}"
+        return self.start_vm(gateway, arguments=["-incoming", uri]), uri
+
+    def assert_second_vm_is_refused(self, gateway: str, expected_reason: str) -> None:
+        if self.front_end == "nbd":
+            assert expected_reason in get_start_error(self.get_arguments(gateway))
+            return
+        vm = self.start_vm(gateway)
+        vm.submit_write(0, "x")
+        assert expected_reason in self.wait_until_waiting(vm)
+        assert not vm.list_completions()
+        vm.kill()
+
+    def run_volume(self, *arguments: str) -> str:
+        """Runs `walbd volume`, with the volume's name after the words of the subcommand."""
+        words = list(itertools.takewhile(lambda word: not word.startswith("-"), arguments))
+        return self.cluster.run("volume", *words, self.volume.name, *arguments[len(words):]).stdout
+
+    def assert_deletion_is_refused(self, owner: ScriptedVm) -> None:
+        result = self.cluster.run("volume", "delete", self.volume.name, "--yes", check=False)
+        assert result.returncode != 0 and f"VM process {owner.pid}" in result.stderr, result.stderr
+
+    def restart_gateway(self, gateway: str = "gateway0") -> None:
+        self.cluster.kill(gateway)
+        self.cluster.start(gateway)
+
+    def wait_for_attachment(self, gateway: str, vm: ScriptedVm, is_connected: bool = True) -> None:
+        expected = {"gateway": gateway, "process_id": vm.pid, "connected": is_connected}
+        self.cluster.wait_until(lambda: self.volume.get_info()["attachment"] == expected,
+                                f"the attachment is {expected}")
+
+    def wait_until_free(self) -> None:
+        self.cluster.wait_until(lambda: self.volume.get_info()["owner"] is None,
+                                "the volume has no owner")
+
+    def wait_until_waiting(self, vm: ScriptedVm) -> str:
+        """Returns the reason."""
+        def find_reason() -> str | None:
+            return next((entry["reason"] for entry in self.volume.get_info()["waiting_vms"]
+                         if entry["process_id"] == vm.pid), None)
+
+        return self.cluster.wait_until(find_reason, f"process {vm.pid} is waiting")
+
+    def get_uri(self, *options: str) -> str:
+        return self.run_volume("uri", *options).strip()
+
+    def read_block(self, block: int, *options: str) -> str:
+        """Returns the character that fills the block, as a plain client reads it."""
+        with connect(self.get_uri(*options)) as handle:
+            data = bytes(handle.pread(BLOCK_SIZE, block * BLOCK_SIZE))
+        assert data == data[:1] * BLOCK_SIZE
+        return chr(data[0])
+
+    def is_plain_client_refused(self, *options: str) -> bool:
+        try:
+            with connect(self.get_uri(*options)):
+                return False
+        except nbd.Error:
+            return True

@@ -1,0 +1,207 @@
+"""A real QEMU process whose guest is the test, which drives the virtio disk by QEMU's qtest socket.
+
+It starts in a fraction of a second, uses no CPU, and issues exactly the requests that a test makes.
+The driver's whole state is in guest memory, so it survives a migration.
+"""
+
+import contextlib
+import os
+import re
+import signal
+import socket
+import struct
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, Iterable, Iterator
+
+from .cluster import BLOCK_SIZE, Cluster
+from .guest import Guest, get_attach_arguments
+from .processes import TIMEOUT_SECONDS, wait_until
+
+# Longer than a gateway retries a refused attach, and than QEMU waits before it reconnects.
+BLOCKED_SECONDS = 4.0
+
+# The firmware is one loop of `hlt` at the reset vector.
+_FIRMWARE = bytes(0xfff0) + b"\xf4\xeb\xfd".ljust(16, b"\0")
+_PCI_ADDRESS_PORT, _PCI_DATA_PORT, _PCI_EJECT_PORT, _DISK_PORT = 0xcf8, 0xcfc, 0xae08, 0xc000
+_VIRTIO_VENDOR = 0x1af4
+# Registers of the legacy virtio interface.
+_FEATURES, _QUEUE_PAGE, _QUEUE_SIZE, _QUEUE_NOTIFY, _STATUS = (
+    _DISK_PORT + offset for offset in (4, 8, 12, 16, 18))
+_STATUS_DRIVER, _STATUS_READY = 3, 7
+_RING_ADDRESS, _SLOTS_ADDRESS = 0x100000, 0x200000
+_SLOT_COUNT = 32
+_FLAG_NEXT, _FLAG_WRITE = 1, 2
+_TYPE_READ, _TYPE_WRITE, _TYPE_FLUSH = 0, 1, 4
+
+
+def get_vm_arguments(cluster: Cluster, volume_name: str, front_end: str, gateway: str = "gateway0",
+                     options: Iterable[str] = (), *, has_id: bool = True) -> list[str]:
+    """Without `has_id`, returns what release 0.1 printed."""
+    arguments = get_attach_arguments(cluster, volume_name, front_end, gateway, options)
+    if has_id:
+        return arguments
+    arguments = [re.sub(r"@[0-9a-f]{16}", "", argument) for argument in arguments]
+    if front_end == "vhost-user":
+        path = Path(re.findall(r",path=([^,]+)", " ".join(arguments))[0])
+        if not path.exists():
+            path.touch()
+        wait_until(path.is_socket, f"{path} is a socket")
+    return arguments
+
+
+def get_start_error(arguments: Iterable[str]) -> str:
+    """Returns the message of a QEMU that must fail to start."""
+    result = subprocess.run(
+        ["qemu-system-x86_64", "-nodefaults", "-display", "none", "-S", "-monitor", "stdio",
+         *arguments], input="quit\n", capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode != 0, "QEMU started"
+    return result.stderr
+
+
+class ScriptedVm:
+    """Every request is for one block, and every block holds one repeated character."""
+
+    def __init__(self, directory: Path, arguments: Iterable[object]) -> None:
+        """Returns once the driver has started, unless `arguments` has -incoming."""
+        arguments = list(arguments)
+        directory = Path(tempfile.mkdtemp(prefix="vm-", dir=directory))
+        (directory / "firmware").write_bytes(_FIRMWARE)
+        with socket.create_server(str(directory / "qtest"), family=socket.AF_UNIX) as listener:
+            self._qemu = Guest(directory, None, [
+                "-bios", directory / "firmware", "-action", "reboot=reset",
+                "-qtest", f"unix:{directory}/qtest", "-qtest-log", "none", *arguments])
+            with listener.accept()[0] as connection:
+                connection.settimeout(TIMEOUT_SECONDS)
+                self._qtest = connection.makefile("rw")
+        self.pid = self._qemu.pid
+        if "-incoming" not in arguments:
+            self.start_driver()
+
+    def kill(self) -> None:
+        self._qemu.close()
+        self._qtest.close()
+
+    @contextlib.contextmanager
+    def suspend_process(self) -> Iterator[None]:
+        with os.fdopen(os.pidfd_open(self.pid)) as process:
+            signal.pidfd_send_signal(process.fileno(), signal.SIGSTOP)
+            yield
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(process.fileno(), signal.SIGCONT)
+
+    def execute(self, command: str, **arguments: object) -> Any:
+        return self._qemu.execute(command, **arguments)
+
+    def start_driver(self) -> None:
+        self._slot = next(slot for slot in range(32)
+                          if self._select_pci_register(slot, 0) == _VIRTIO_VENDOR)
+        for register, value in [(0x10, _DISK_PORT), (0x04, 0x5)]:  # Enables ports and DMA.
+            self._select_pci_register(self._slot, register)
+            self._call("outl", _PCI_DATA_PORT, value)
+        self._call("memset", _RING_ADDRESS, _SLOTS_ADDRESS - _RING_ADDRESS, 0)
+        self._call("outb", _STATUS, _STATUS_DRIVER)
+        self._call("outl", _FEATURES, 0)
+        self._call("outl", _QUEUE_PAGE, _RING_ADDRESS // 4096)
+        self._call("outb", _STATUS, _STATUS_READY)
+
+    def unplug(self) -> None:
+        """Removes the virtio device, and then an NBD disk's block node."""
+        device_id = next(child["name"] for child in self.execute(
+            "qom-list", path="/machine/peripheral") if child["name"].startswith("walbd-"))
+        self.execute("device_del", id=device_id)
+        self._call("outl", _PCI_EJECT_PORT, 1 << self._slot)
+        wait_until(lambda: all(child["name"] != device_id for child in self.execute(
+            "qom-list", path="/machine/peripheral")), "the device is removed")
+        for node in self.execute("query-named-block-nodes"):
+            if node["drv"] == "nbd":
+                wait_until(lambda: self._try_delete_node(node["node-name"]), "the node is free")
+
+    def submit_write(self, block: int, character: str) -> int:
+        return self._submit(_TYPE_WRITE, block, character.encode() * BLOCK_SIZE)
+
+    def submit_read(self, block: int) -> int:
+        return self._submit(_TYPE_READ, block, b"?" * BLOCK_SIZE)
+
+    def submit_flush(self) -> int:
+        return self._submit(_TYPE_FLUSH, 0, b"")
+
+    def list_completions(self) -> list[int]:
+        """Returns what `submit_*` returned for each completed request, in order."""
+        used_address = self._get_ring_addresses()[1]
+        return [self._call("readl", used_address + 4 + 8 * index) // 3
+                for index in range(self._call("readw", used_address + 2))]
+
+    def wait_for(self, request: int) -> str:
+        """Returns the character in the buffer of a request that must succeed."""
+        wait_until(lambda: request in self.list_completions(), "the request completes", 0.01)
+        assert self._call("readb", self._get_slot_address(request) + 16) == 0
+        return chr(self._call("readb", self._get_slot_address(request) + BLOCK_SIZE))
+
+    def write(self, block: int, character: str) -> None:
+        self.wait_for(self.submit_write(block, character))
+
+    def read(self, block: int) -> str:
+        return self.wait_for(self.submit_read(block))
+
+    def assert_blocked(self, *requests: int) -> None:
+        time.sleep(BLOCKED_SECONDS)
+        assert not set(requests) & set(self.list_completions())
+
+    def start_migration(self, uri: str, bytes_per_second: int = 1 << 40) -> None:
+        self.execute("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
+        self.execute("migrate", uri=uri)
+
+    def wait_for_migration(self, status: str) -> None:
+        def has_status() -> bool:
+            state = self.execute("query-migrate")
+            assert state.get("status") != "failed", state
+            return bool(state.get("status") == status)
+
+        wait_until(has_status, f"the migration is {status}")
+
+    def _submit(self, request_type: int, block: int, data: bytes) -> int:
+        available_address = self._get_ring_addresses()[0]
+        request = self._call("readw", available_address + 2)
+        assert request < _SLOT_COUNT
+        address, head = self._get_slot_address(request), 3 * request
+        self._write_memory(address, struct.pack("IIQB", request_type, 0, block * 8, 0xff))
+        data_flags = _FLAG_NEXT | (_FLAG_WRITE if request_type == _TYPE_READ else 0)
+        self._write_memory(_RING_ADDRESS + 16 * head, struct.pack(
+            3 * "QIHH", address, 16, _FLAG_NEXT, head + (1 if data else 2),
+            address + BLOCK_SIZE, BLOCK_SIZE, data_flags, head + 2,
+            address + 16, 1, _FLAG_WRITE, 0))
+        if data:
+            self._write_memory(address + BLOCK_SIZE, data)
+        self._call("writew", available_address + 4 + 2 * request, head)
+        self._call("writew", available_address + 2, request + 1)
+        self._call("outw", _QUEUE_NOTIFY, 0)
+        return request
+
+    def _get_ring_addresses(self) -> tuple[int, int]:
+        """Returns those of the available and the used ring."""
+        size = self._call("inw", _QUEUE_SIZE)
+        available_address = _RING_ADDRESS + 16 * size
+        return available_address, (available_address + 6 + 2 * size + 4095) // 4096 * 4096
+
+    def _get_slot_address(self, request: int) -> int:
+        return _SLOTS_ADDRESS + 2 * BLOCK_SIZE * request
+
+    def _select_pci_register(self, slot: int, register: int) -> int:
+        """Returns its low 16 bits."""
+        self._call("outl", _PCI_ADDRESS_PORT, 1 << 31 | slot << 11 | register)
+        return self._call("inw", _PCI_DATA_PORT)
+
+    def _try_delete_node(self, node_name: str) -> bool:
+        return "return" in self._qemu.try_execute("blockdev-del", **{"node-name": node_name})
+
+    def _write_memory(self, address: int, data: bytes) -> None:
+        self._call("write", address, len(data), "0x" + data.hex())
+
+    def _call(self, *words: object) -> int:
+        print(*words, file=self._qtest, flush=True)
+        status, *values = self._qtest.readline().split()
+        assert status == "OK", (words, values)
+        return int(values[0], 16) if values else 0

@@ -1,0 +1,125 @@
+"""P7 during a live migration. test_migration.py migrates a Linux guest under load."""
+
+import pytest
+
+from harness.cluster import NODES
+
+pytestmark = pytest.mark.cluster_options(gateways=2)
+
+on_vhost_user = pytest.mark.parametrize("front_end", ["vhost-user"])
+
+
+def migrate(source, destination, uri):
+    source.start_migration(uri)
+    source.wait_for_migration("completed")
+    destination.wait_for_migration("completed")
+
+
+@pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
+def test_attachment_moves_at_the_destinations_first_write(hosts, gateway):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", gateway)
+    destination, uri = hosts.start_destination(gateway)
+    source.write(0, "b")
+    migrate(source, destination, uri)
+    assert destination.read(0) == "b"
+    hosts.wait_for_attachment("gateway0", source)
+    destination.write(0, "c")
+    hosts.wait_for_attachment(gateway, destination)
+
+    source.execute("cont")
+    request = source.submit_write(0, "x")
+    assert "stop the VM" in hosts.wait_until_waiting(source)
+    destination.kill()
+    hosts.run_volume("handover", "end")
+    source.assert_blocked(request)
+    assert hosts.read_block(0) == "c"
+
+
+def test_source_resumes_until_the_destination_has_written(hosts):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    migrate(source, destination, uri)
+    assert destination.read(0) == "a"
+    source.execute("cont")
+    hosts.run_volume("handover", "end")
+    source.write(0, "b")
+    source.kill()
+    hosts.wait_until_free()
+    destination.assert_blocked(destination.submit_write(0, "x"))
+    assert hosts.read_block(0) == "b"
+
+
+@pytest.mark.parametrize("event", ["pause", "reboot"])
+def test_stop_of_the_queues_during_pre_copy_releases_nothing(hosts, directory, event):
+    source = hosts.start_owner()
+    source.start_migration(f"exec:cat >{directory}/state", bytes_per_second=1000)
+    source.wait_for_migration("active")
+    source.execute("stop" if event == "pause" else "system_reset")
+    hosts.assert_second_vm_is_refused("gateway1", f"VM process {source.pid}")
+    hosts.assert_deletion_is_refused(source)
+    hosts.wait_for_attachment("gateway0", source)
+    assert source.execute("query-migrate")["status"] == "active"
+    source.execute("cont") if event == "pause" else source.start_driver()
+    assert source.read(0) == "a"
+
+
+@on_vhost_user
+def test_requests_in_flight_migrate_while_the_sources_gateway_is_down(cluster, hosts, qemu_version):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    source.write(0, "b")
+    cluster.kill(*NODES)
+    writes = [source.submit_write(1, "c"), source.submit_write(2, "d")]
+    source.wait_for(source.submit_flush())  # It overtakes them.
+    cluster.kill("gateway0")
+    cluster.start(*NODES)
+    writes.append(source.submit_write(3, "e"))
+    migrate(source, destination, uri)
+    for request in writes:
+        destination.wait_for(request)
+    assert [destination.read(block) for block in range(4)] == ["b", "c", "d", "e"]
+    completions = destination.list_completions()
+    assert sorted(completions) == list(range(len(completions)))
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_nbd_migration_waits_for_the_requests_of_a_gateway_that_is_down(cluster, hosts):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    cluster.kill("gateway0")
+    request = source.submit_write(0, "b")
+    source.start_migration(uri)
+    cluster.start("gateway0")
+    destination.wait_for_migration("completed")
+    destination.wait_for(request)
+    assert destination.read(0) == "b"
+
+
+@on_vhost_user
+def test_destination_without_a_handover_waits_for_one(hosts):
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination("gateway1")
+    migrate(source, destination, uri)
+    request = destination.submit_write(0, "b")
+    hosts.wait_until_waiting(destination)
+    source.kill()  # It may have run on, so the destination's caches may be outdated.
+    hosts.wait_until_free()
+    destination.assert_blocked(request)
+    assert "handover start" in hosts.wait_until_waiting(destination)
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination.wait_for(request)
+
+
+def test_saved_vm_is_restored_without_a_command(hosts, directory):
+    vm = hosts.start_owner()
+    vm.start_migration(f"exec:cat >{directory}/state")
+    vm.wait_for_migration("completed")
+    vm.execute("quit")
+    hosts.wait_until_free()
+    restored = hosts.start_vm(arguments=["-incoming", f"exec:cat {directory}/state"])
+    restored.wait_for_migration("completed")
+    assert restored.read(0) == "a"
