@@ -59,6 +59,10 @@ void Export::AddHandle(uint64_t handle_id, bool is_read_only,
                           kMaxConnectionCount));
     return;
   }
+  is_read_only |= layout_.settings.is_read_only;
+  if (!is_read_only && !std::exchange(has_had_writable_handle_, true) && writer_) {
+    writer_->AllowWrites();
+  }
   handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
                                      is_read_only});
   if (!writer_) CreateWriter();
@@ -146,7 +150,7 @@ void Export::CreateWriter() {
   WriterOptions options;
   options.layout = layout_;
   options.vm = clients_.vm;
-  options.is_read_only = clients_.is_read_only;
+  options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
   options.resumes_attachment = resumes_attachment_;
   options.on_attachment_recorded = [this] {
     resumes_attachment_ = is_attachment_recorded_ = true;

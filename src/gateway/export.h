@@ -139,6 +139,7 @@ class Export : private ExportConnection::Owner {
   VolumeLayout layout_;
   const SessionClients clients_;
   Callbacks callbacks_;
+  bool has_had_writable_handle_ = false;
   bool resumes_attachment_ = false;
   bool is_attachment_recorded_ = false;
   Callback<Status> on_attachment_ended_;  // Set while EndAttachment runs.

@@ -200,6 +200,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (!handle) {
     disk.is_superseded |= disk.has_seen_data && IsRefusal(handle.error());
     save_timer_.Defer();
+    if (disk.is_superseded && !disk.is_recorded && !is_reader) {
+      handle.error().message +=
+          "; if it is a migration's destination and the source has not run on, run `walbd volume "
+          "handover start` instead";
+    }
     co_return handle;
   }
   if (const uint64_t writer_id = (*handle)->GetInfo().last_writer_session_id; is_reader) {

@@ -90,6 +90,10 @@ void Replicator::UpdateLayout(const VolumeLayout& layout) {
   if (options_.on_layout_changed) options_.on_layout_changed();
 }
 
+void Replicator::AllowWrites() {
+  if (std::exchange(options_.is_read_only, false)) attacher_.Restart();
+}
+
 // Other members would destroy the session that calls it, and only a faulty store sends them here.
 void Replicator::OnSettingsChanged(const VolumeLayout& layout) {
   if (layout.members == options_.layout.members && layout.Validate()) UpdateLayout(layout);

@@ -30,6 +30,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   const OwnershipRecord& GetOwnership() const { return attacher_.GetOwnership(); }
   const VolumeLayout& GetLayout() const { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout);
+  void AllowWrites();
   std::string DescribeState() const;
   uint64_t CountLaggingEntries() const;
   void ReportActivity(const VolumeActivity& activity);

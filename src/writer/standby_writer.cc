@@ -57,6 +57,11 @@ class StandbyWriter final : public Writer {
     return IsOwner() ? writer_->GetLastWriterSessionId() : ownership_.last_writer_session_id;
   }
 
+  void AllowWrites() override {
+    options_.is_read_only = false;
+    if (writer_) writer_->AllowWrites();
+  }
+
   std::string DescribeState() const override {
     if (IsOwner()) return writer_->DescribeState();
     return fmt::format("{}: {}", is_standby_ ? "standby for a handover" : "taking the volume over",

@@ -90,6 +90,7 @@ class ByteWriter final : public Writer {
   uint64_t GetLastWriterSessionId() const override {
     return replicator_.GetOwnership().last_writer_session_id;
   }
+  void AllowWrites() override { replicator_.AllowWrites(); }
   std::string DescribeState() const override { return replicator_.DescribeState(); }
   uint64_t CountLaggingEntries() const override { return replicator_.CountLaggingEntries(); }
   void ReportActivity(const VolumeActivity& activity) override {

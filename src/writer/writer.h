@@ -32,7 +32,7 @@ struct WriterOptions {
   std::optional<VmIdentity> vm;
   // `vm` has had the record before, so the session attaches only if the record still names it.
   bool resumes_attachment = false;
-  bool is_read_only = false;  // It never writes. See Writer::GetLastWriterSessionId.
+  bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
   AttachPurpose purpose = AttachPurpose::kServe;
   std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.
 
@@ -82,6 +82,8 @@ class Writer : public Volume {
   // Changes whenever a client session without `is_read_only` attaches. Valid after on_attached. It
   // is 0 while the volume has no ownership record.
   virtual uint64_t GetLastWriterSessionId() const = 0;
+  // Clears `is_read_only`. No later write takes effect before the replicas know that.
+  virtual void AllowWrites() = 0;
   // Describes what outstanding requests are waiting for, for a slow-request log line.
   virtual std::string DescribeState() const = 0;
   // The most committed entries that one voter has not reported as durable. It ignores a voter that

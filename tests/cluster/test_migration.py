@@ -121,7 +121,7 @@ def restart_gateways(cluster):
 
 @pytest.mark.parametrize("front_end", ["nbd", "vhost-user"])
 def test_guest_migrates_and_returns_while_gateways_restart(cluster, volume, start_guest,
-                                                           run_handover, front_end):
+                                                           run_handover, front_end, qemu_version):
     guest = start_guest(front_end)
     # QEMU 7.2 never again notices a disconnect after one that found its vhost-user device stopped.
     for gateway, restarts_before, restarts_after in [("gateway1", True, front_end == "nbd"),
@@ -160,28 +160,24 @@ def test_source_continues_when_the_destination_dies_at_the_switchover(volume, st
     guest.check_content()
 
 
-def test_vhost_user_guest_migrates_without_a_handover_and_sees_growth(cluster, volume, start_guest):
+def test_paused_vhost_user_guest_migrates_and_sees_growth(cluster, volume, start_guest,
+                                                          run_handover):
     guest = start_guest("vhost-user")
-    for gateway in ("gateway1", "gateway0"):
-        guest.start_destination(gateway)
-        guest.migrate().close()
-        assert volume.get_info()["owner"] == gateway
-
-    # A paused guest keeps its volume until its QEMU exits.
     source = guest.current
     source.execute("stop")
     other_uri = cluster.run("volume", "uri", volume.name, "--gateway", "gateway1").stdout.strip()
     assert "attached by gateway0" in run_command("qemu-img", "info", other_uri, check=False).stderr
+    run_handover("start", "--to", "gateway1")
     guest.start_destination("gateway1")
     guest.migrate_until("completed")
     guest.current = guest.destination
     cluster.wait_until(lambda: guest.current.execute("query-status")["status"] == "paused",
                        "the destination has loaded the guest")
-    guest.current.execute("cont")
-    cluster.wait_until(lambda: f"is waiting: volume {volume.name} is attached by gateway0"
-                       in cluster.read_log("gateway1"), "the destination waits for the source")
     source.close()
+    run_handover("end")
+    guest.current.execute("cont")
     guest.wait_for_writes()
+    assert volume.get_info()["owner"] == "gateway1"
 
     cluster.run("volume", "resize", volume.name, "--size", 2 * volume.size)
     cluster.wait_until(

@@ -95,7 +95,7 @@ def test_host_that_was_cut_off_loses_its_volume_only_by_a_takeover(new_cluster, 
     hosts.wait_for_attachment("gateway0", old_vm, is_connected=False)
     hosts.assert_second_vm_is_refused("gateway1", "walbd volume takeover")
 
-    hosts.run_volume("takeover", "--to", "gateway1")
+    hosts.run_volume("takeover", "--to", "gateway1", "--yes")
     new_vm = hosts.start_vm("gateway1")
     new_vm.write(0, "b")
     new_vm.kill()
@@ -215,7 +215,7 @@ def test_attachment_survives_the_loss_of_etcd(cluster, hosts):
                        "the catalog is rebuilt")
     cluster.start("controller0")
     hosts.assert_deletion_is_refused(vm)
-    cluster.wait_until(lambda: "gateway1" in cluster.run("gateway", "list").stdout,
+    cluster.wait_until(lambda: cluster.get_status()["gateways"],
                        "gateway1 has registered again")
     hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
     cluster.start("gateway0")
@@ -259,7 +259,10 @@ def test_read_only_vm_does_not_return_after_a_writer(cluster, hosts):
     assert readers[0].read(0) == "a"
 
     cluster.kill("gateway0")
-    hosts.start_owner("gateway1").kill()
+    # The writer joins a session that began as a reader's.
+    with connect(hosts.get_uri("--read-only", "--gateway", "gateway1")):
+        with connect(hosts.get_uri("--gateway", "gateway1")) as handle:
+            handle.pwrite(b"b" * BLOCK_SIZE, 0)
     cluster.start("gateway0")
     request = readers[0].submit_read(0)
     cluster.wait_until(lambda: "has had a writer" in hosts.wait_until_waiting(readers[0]),

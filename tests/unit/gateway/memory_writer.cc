@@ -10,10 +10,18 @@ MemoryWriter::MemoryWriter(EventLoop& loop, MemoryVolume& volume, WriterOptions 
       volume_(volume),
       options_(std::move(options)),
       timer_(loop, [this] { RunPending(); }) {
-  WALBD_CHECK(volume_.writer == nullptr);
-  volume_.writer = this;
+  if (volume_.writer == nullptr) volume_.writer = this;
   ++volume_.created_writer_count;
   volume_.bytes.resize(GetSize());
+  timer_.Defer();
+}
+
+MemoryWriter::~MemoryWriter() {
+  if (volume_.writer == this) volume_.writer = nullptr;
+}
+
+void MemoryWriter::EndAttachment(Callback<> done) {
+  on_attachment_ended_ = std::move(done);
   timer_.Defer();
 }
 
@@ -75,8 +83,18 @@ void MemoryWriter::Submit(uint64_t offset, uint64_t size, Callback<> operation) 
 
 void MemoryWriter::RunPending() {
   if (!volume_.has_quorum) return timer_.Start(1ms);
+  if (on_attachment_ended_) {
+    if (volume_.recorded_vm == options_.vm) volume_.recorded_vm.reset();
+    return std::exchange(on_attachment_ended_, nullptr)();
+  }
   if (options_.on_attached) {
     if (volume_.attach_error) return Stop(*volume_.attach_error);
+    const bool is_held = volume_.recorded_vm || options_.resumes_attachment;
+    if (volume_.writer != this || (is_held && volume_.recorded_vm != options_.vm)) {
+      return Stop({ErrorCode::kConflict, "another client has the volume"});
+    }
+    volume_.recorded_vm = options_.vm;
+    if (options_.vm) options_.on_attachment_recorded();
     return std::exchange(options_.on_attached, nullptr)();
   }
   std::deque<Callback<>> operations = std::exchange(pending_, {});

@@ -20,7 +20,8 @@ struct MemoryVolume {
   std::optional<Error> attach_error;  // Refuses new sessions.
   std::optional<Error> io_error;      // Fails reads and writes.
   uint64_t lag_entry_count = 0;
-  MemoryWriter* writer = nullptr;
+  MemoryWriter* writer = nullptr;  // Other writers are refused while it exists.
+  std::optional<VmIdentity> recorded_vm;
   int created_writer_count = 0;
   std::vector<VolumeActivity> reports;
 };
@@ -29,7 +30,7 @@ struct MemoryVolume {
 class MemoryWriter final : public Writer {
  public:
   MemoryWriter(EventLoop& loop, MemoryVolume& volume, WriterOptions options);
-  ~MemoryWriter() override { volume_.writer = nullptr; }
+  ~MemoryWriter() override;
 
   uint64_t GetSize() const override { return options_.layout.size_bytes; }
   void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override;
@@ -39,7 +40,8 @@ class MemoryWriter final : public Writer {
                      Callback<std::vector<AllocationExtent>> done) override;
   const VolumeLayout& GetLayout() const override { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout) override;
-  void EndAttachment(Callback<> done) override { done(); }
+  void EndAttachment(Callback<> done) override;
+  void AllowWrites() override { options_.is_read_only = false; }
   uint64_t GetLastWriterSessionId() const override { return 0; }
   std::string DescribeState() const override { return "no quorum"; }
   uint64_t CountLaggingEntries() const override { return volume_.lag_entry_count; }
@@ -62,6 +64,7 @@ class MemoryWriter final : public Writer {
   MemoryVolume& volume_;
   WriterOptions options_;
   std::deque<Callback<>> pending_;
+  Callback<> on_attachment_ended_;
   Timer timer_;
 };
 

@@ -36,6 +36,8 @@ class FrontEnd {
   // Replaces the connection and negotiates features.
   Status Connect(FileDescriptor socket);
   void Disconnect() { socket_.reset(); }
+  // As a migration does. The next StartQueues asks for a new region.
+  void DropInflightRegion() { inflight_region_.reset(); }
   Status StartQueues();
 
   // The following require a connection.

@@ -1,0 +1,30 @@
+#include "gateway/export_name.h"
+
+#include <gtest/gtest.h>
+
+namespace walbd {
+namespace {
+
+TEST(ExportNameTest, SuffixesSelectTheAccessAndTheId) {
+  const std::pair<std::string, ExportName> cases[] = {
+      {"abc", {"abc"}},
+      {"db0@ro", {"db0", ExportAccess::kReadOnly}},
+      {"db0@00000000000000ff", {"db0", ExportAccess::kReadWrite, 0xff}},
+      {"db0@live@f000000000000001", {"db0", ExportAccess::kLive, 0xf000000000000001}},
+  };
+  for (const auto& [text, expected_name] : cases) {
+    EXPECT_EQ(ExportName::Parse(text).value(), expected_name) << text;
+    EXPECT_EQ(expected_name.Format(), text);
+  }
+}
+
+TEST(ExportNameTest, EachExportHasOneSpelling) {
+  for (const char* text :
+       {"", "@ro", "a/b@ro", "db0@", "db0@rw", "db0@ro@ro", "db0@ff", "db0@00000000000000FF",
+        "db0@0000000000000000", "db0@00000000000000ff@ro"}) {
+    EXPECT_FALSE(ExportName::Parse(text)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace walbd

@@ -1,0 +1,55 @@
+#include "gateway/process_monitor.h"
+
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace walbd {
+namespace {
+
+class ProcessMonitorTest : public testing::Test {
+ protected:
+  std::unique_ptr<UringLoop> loop = UringLoop::Create().value();
+  std::unique_ptr<ProcessMonitor> monitor = ProcessMonitor::Create(*loop);
+  const VmIdentity self = monitor->Identify(::getpid()).value();
+};
+
+TEST_F(ProcessMonitorTest, ExitIsSeenBeforeAndAfterTheProcessIsReaped) {
+  const pid_t child = ::fork();
+  while (child == 0) ::pause();
+  const VmIdentity vm = monitor->Identify(child).value();
+  const auto watch = monitor->WatchExit(vm, [&] { loop->Stop(); });
+  EXPECT_FALSE(monitor->HasExited(vm));
+  ::kill(child, SIGKILL);
+  loop->Run();
+  EXPECT_TRUE(monitor->HasExited(vm));
+  ASSERT_EQ(::waitpid(child, nullptr, 0), child);
+  EXPECT_TRUE(monitor->HasExited(vm));
+}
+
+TEST_F(ProcessMonitorTest, ReusedIdProvesAnExitOnlyIfTheTokenWasKnown) {
+  VmIdentity earlier = self;
+  --earlier.process_token;
+  EXPECT_TRUE(monitor->HasExited(earlier));
+  earlier.process_token = 0;
+  EXPECT_FALSE(monitor->HasExited(earlier));
+}
+
+TEST_F(ProcessMonitorTest, OtherBootProvesAnExitOnlyOnThisHost) {
+  VmIdentity vm = self;
+  ++vm.boot_id;
+  EXPECT_EQ(monitor->HasExited(vm), self.host_id != 0);
+  ++vm.host_id;
+  EXPECT_FALSE(monitor->HasExited(vm));
+  EXPECT_EQ(monitor->WatchExit(vm, [] {}), nullptr);
+}
+
+TEST_F(ProcessMonitorTest, PeerWithoutAProcessIdIsNotIdentified) {
+  EXPECT_EQ(monitor->Identify(0).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_FALSE(monitor->IsEmulator(0));
+}
+
+}  // namespace
+}  // namespace walbd

@@ -1,0 +1,145 @@
+#include "gateway/vm_tracker.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "tests/unit/gateway/gateway_fixture.h"
+
+namespace walbd::nbd {
+namespace {
+
+using testing::HasSubstr;
+
+// The running processes are the keys of `tokens`.
+class FakeProcessMonitor final : public ProcessMonitor {
+ public:
+  Result<VmIdentity> Identify(uint32_t process_id) const override {
+    return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
+  }
+  bool IsEmulator(uint32_t /*process_id*/) const override { return true; }
+  bool HasExited(const VmIdentity& vm) const override {
+    return !tokens.contains(vm.process_id) || !MayBeSameProcess(vm, *Identify(vm.process_id));
+  }
+  std::unique_ptr<Watch> WatchExit(const VmIdentity& vm,
+                                   std::move_only_function<void()> on_exit) override {
+    exit_handlers_[vm.process_id] = std::move(on_exit);
+    return std::make_unique<Watch>();
+  }
+
+  void Exit(uint32_t process_id) {
+    tokens.erase(process_id);
+    exit_handlers_.at(process_id)();
+  }
+
+  std::map<uint32_t, uint64_t> tokens = {{1, 101}, {2, 102}};
+
+ private:
+  std::map<uint32_t, std::move_only_function<void()>> exit_handlers_;
+};
+
+class VmTrackerTest : public GatewayFixture {
+ public:
+  ~VmTrackerTest() override { std::filesystem::remove(list_path); }
+
+ protected:
+  VmTrackerTest() { RestartTracker(); }
+
+  void RestartTracker() {
+    simulation.RunFor(1s);
+    VmTracker::Options options{.list_path = list_path};
+    options.on_waiting_changed = [this](auto vms) { waiting_vms = std::move(vms); };
+    tracker.emplace(gateway_process, *router, processes, std::move(options));
+    simulation.RunFor(1s);
+  }
+
+  Result<std::unique_ptr<ExportHandle>> Open(uint32_t process_id) {
+    return simulation.RunTask(tracker->Open({"disk", process_id, /*is_vhost_user=*/true}));
+  }
+
+  uint32_t GetRecordedProcessId(Duration delay = 1s) {
+    simulation.RunFor(delay);
+    return disk.recorded_vm.value_or(VmIdentity()).process_id;
+  }
+
+  std::filesystem::path list_path = fmt::format("{}vms-{}", testing::TempDir(), ::getpid());
+  FakeProcessMonitor processes;
+  std::vector<WaitingVm> waiting_vms;
+  std::optional<VmTracker> tracker;
+};
+
+TEST_F(VmTrackerTest, AttachmentOutlastsItsProcessWhileAnotherHoldsTheConnection) {
+  auto handle = Open(1).value();
+  processes.Exit(1);
+  EXPECT_EQ(GetRecordedProcessId(), 1);
+  handle.reset();
+  EXPECT_EQ(GetRecordedProcessId(), 0);
+}
+
+TEST_F(VmTrackerTest, EndOfAnAttachmentIsRetriedUntilEtcdAndAQuorumReturn) {
+  ASSERT_TRUE(Open(1));
+  simulation.RunFor(1s);
+  key_value_store.SetFaults({.is_partitioned = true});
+  disk.has_quorum = false;
+  processes.Exit(1);
+  simulation.RunFor(30s);
+  key_value_store.SetFaults({});
+  EXPECT_EQ(GetRecordedProcessId(3 * Export::kDrainTimeout), 1);
+  disk.has_quorum = true;
+  EXPECT_EQ(GetRecordedProcessId(30s), 0);
+  EXPECT_TRUE(LoadVmList(list_path)->empty());
+}
+
+TEST_F(VmTrackerTest, ReusedProcessIdIsAnotherVm) {
+  ASSERT_TRUE(Open(1));
+  processes.tokens[1] = 201;
+  RestartTracker();
+  EXPECT_EQ(GetRecordedProcessId(), 0);
+  ASSERT_TRUE(Open(1));
+  EXPECT_EQ(disk.recorded_vm->process_token, 201);
+}
+
+TEST_F(VmTrackerTest, VmKeepsItsIdentityWhenItsTokenBecomesVisibleOrHidden) {
+  processes.tokens[1] = 0;
+  for (const uint64_t token : {0, 101, 0}) {
+    processes.tokens[1] = token;
+    RestartTracker();
+    EXPECT_TRUE(Open(1));
+    EXPECT_FALSE(Open(2));
+  }
+}
+
+TEST_F(VmTrackerTest, VmThatHasLostTheRecordIsRefusedAfterARestart) {
+  ASSERT_TRUE(Open(1));
+  disk.recorded_vm.reset();
+  RestartTracker();
+  EXPECT_FALSE(Open(1));
+  ASSERT_EQ(waiting_vms.size(), 1);
+  EXPECT_THAT(waiting_vms.front().reason, HasSubstr("another client"));
+  processes.Exit(1);
+  simulation.RunFor(1s);
+  EXPECT_TRUE(waiting_vms.empty());
+}
+
+TEST_F(VmTrackerTest, ReconnectCancelsAPossibleUnplug) {
+  ASSERT_TRUE(Open(1));
+  for (const bool reconnects : {true, false}) {
+    simulation.RunFor(1s);
+    tracker->OnDisconnected({"disk", 1}, Disconnection::kUnpluggedUnlessReconnected);
+    simulation.RunFor(VmTracker::kReconnectTimeout / 2);
+    ASSERT_TRUE(!reconnects || Open(1));
+    EXPECT_EQ(GetRecordedProcessId(VmTracker::kReconnectTimeout), reconnects ? 1 : 0);
+  }
+}
+
+TEST_F(VmTrackerTest, ListThatCannotBeSavedStopsNoVm) {
+  list_path /= "missing";
+  RestartTracker();
+  EXPECT_TRUE(Open(1));
+  processes.Exit(1);
+  EXPECT_EQ(GetRecordedProcessId(), 0);
+}
+
+}  // namespace
+}  // namespace walbd::nbd
