@@ -3,6 +3,7 @@
 import hashlib
 import random
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -79,8 +80,10 @@ def rebuild_catalog(cluster):
     cluster.wait_until(has_volume, "the catalog is rebuilt")
 
 
-@pytest.mark.parametrize("order_name", ["nodes_first", "nodes_last", "random"])
-def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directory, order_name):
+@pytest.mark.parametrize("order_name, stop_method", [("nodes_first", "stop"), ("random", "stop"),
+                                                     ("nodes_last", "kill")])
+def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directory, order_name,
+                                        stop_method):
     volumes = [create_volume(f"volume{index}", VOLUME_SIZE) for index in range(2)]
     socket_path = cluster.directory / "gateway1" / "vhost" / "volume1.sock"
     upgrade.run_old("volume", "attach-args", "volume1", "--gateway", "gateway1")
@@ -94,7 +97,8 @@ def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directo
         for server in NODES + GATEWAYS + order[:index]:
             expected_release = upgrade.new_release if server in order[:index] else OLD_RELEASE
             assert releases[server] == expected_release, releases
-        upgrade.restart_new(name)
+        getattr(cluster, stop_method)(name)
+        cluster.start(name)
         wait_until_working(volumes, loads)
     upgrade.wait_for_switch(NODES)
     wait_until_working(volumes, loads)
@@ -245,6 +249,27 @@ def test_old_release_is_refused_after_the_switch(upgrade, cluster, create_volume
     assert hash_store(cluster, "node0") == store_hash
     cluster.start(*upgrade.list_servers())
     volume.check_promises()
+
+
+def test_old_command_that_runs_during_the_switch_is_refused(upgrade, cluster, directory):
+    log_path = directory / "import.log"
+    command = [OLD_EXECUTABLE, "--config", cluster.get_config_path(), "volume", "import", "vm1",
+               "-", "--size", "16M"]
+    with log_path.open("wb") as log, subprocess.Popen(command, stdin=subprocess.PIPE,
+                                                      stderr=log) as importer:
+        try:
+            importer.stdin.write(b"a" * 15 * MIB)
+            importer.stdin.flush()
+            upgrade.restart_new(*upgrade.list_servers())
+            upgrade.wait_for_switch(NODES)
+            importer.stdin.write(b"b" * MIB)
+            importer.stdin.close()
+            cluster.wait_until(lambda: "upgrade the client" in log_path.read_text(),
+                               "the import logs the stores' refusal")
+        finally:
+            importer.kill()
+    assert "import incomplete" in cluster.run("volume", "list").stdout
+    cluster.run("volume", "delete", "vm1", "--yes")
 
 
 @pytest.mark.parametrize("has_snapshot", [True, False], ids=["restored", "lost"])
