@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <sstream>
@@ -79,9 +80,10 @@ Task<Result<KeyValue>> CheckGatewayName(KeyValueStore& store, GatewayRecord reco
   const Result<KeyValue> entry = co_await store.Get(keys::kGatewayPrefix + record.name);
   if (!entry) co_return entry;
   const GatewayRecord holder_record = DecodeRecord<GatewayRecord>(*entry).value_or(GatewayRecord());
-  if (live_entry->value.empty() && holder_record.nbd_addresses == record.nbd_addresses) {
-    co_return live_entry;
-  }
+  const bool has_common_address =
+      std::ranges::find_first_of(record.nbd_addresses, holder_record.nbd_addresses) !=
+      record.nbd_addresses.end();
+  if (live_entry->value.empty() && has_common_address) co_return live_entry;
   co_return MakeError(ErrorCode::kAlreadyExists,
                       "gateway name {} is used by a running gateway, {}, so this one, {}, may not "
                       "use it; stop one of them, or give each gateway its own gateway.name",

@@ -3,7 +3,7 @@
 // Two running gateways must not have one name: attachments, handovers and grants refer to it. The
 // value of a gateway's liveness key identifies its process. The name is free once that key has
 // expired, or at once if this kernel shows that the process has exited. Release 0.1 leaves the
-// value empty; its gateway is taken for a predecessor if it has the same addresses.
+// value empty; its gateway is taken for a predecessor if it has a common address.
 
 #include <string>
 

@@ -99,6 +99,7 @@ def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directo
             assert releases[server] == expected_release, releases
         getattr(cluster, stop_method)(name)
         cluster.start(name)
+        assert "for a lease to end" not in cluster.read_log(name)
         wait_until_working(volumes, loads)
     upgrade.wait_for_switch(NODES)
     wait_until_working(volumes, loads)
