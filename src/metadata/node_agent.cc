@@ -100,11 +100,12 @@ Task<Status> NodeAgent::PublishProgress() {
     const Status read = co_await ReadProgressRecord();
     if (!read) co_return read;
   }
+  ProgressRecord record = progress_;
   Transaction transaction;
   std::vector<uint64_t> recorded_store_ids;
   for (const auto& [store_id, held] : held_stores_) {
-    progress_.MergeProgress(store_id, held.progress);
-    progress_.claims[store_id] = held.claim;
+    record.MergeProgress(store_id, held.progress);
+    record.claims[store_id] = held.claim;
     const std::string key = keys::GetPublisherKey(store_id);
     transaction.comparisons.push_back({key, held.publisher_revision.value_or(0)});
     if (held.is_claim_recorded) continue;
@@ -113,7 +114,7 @@ Task<Status> NodeAgent::PublishProgress() {
   }
   const std::string key = keys::kProgressPrefix + record_.name;
   transaction.comparisons.push_back({key, std::exchange(progress_revision_, {}).value_or(0)});
-  transaction.mutations.push_back({key, EncodeRecord(progress_)});
+  transaction.mutations.push_back({key, EncodeRecord(record)});
   const uint64_t update_count = update_count_;
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (!revision && revision.error().code == ErrorCode::kConflict) {
@@ -125,6 +126,7 @@ Task<Status> NodeAgent::PublishProgress() {
     held.publisher_revision = *revision;
     held.is_claim_recorded = true;
   }
+  progress_ = std::move(record);
   progress_revision_ = *revision;
   published_update_count_ = update_count;
   changed_.NotifyAll();

@@ -74,6 +74,7 @@ class NodeAgent {
   Status holding_status_;                      // The error that `on_superseded_` was given.
   std::map<uint64_t, HeldStore> held_stores_;  // Those passed to UpdateProgress, until they yield.
   std::set<uint64_t> yielded_store_ids_;
+  // Only what etcd has accepted: a later holder of the same name would be behind anything else.
   ProgressRecord progress_;
   uint64_t update_count_ = 0;
   uint64_t published_update_count_ = 0;

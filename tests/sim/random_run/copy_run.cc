@@ -52,12 +52,17 @@ class CopyRun {
     cluster_.RaiseLoadTo(random_.GenerateLogUniform(4, 255));
   }
 
-  // Returns the holder of one store, or of every store.
-  Machines ChooseHolders() {
+  Machines ListHolders() {
     Machines holders;
     for (const uint64_t store_id : copies_.GetStoreIds()) {
       holders.push_back(&copies_.FindHolder(store_id));
     }
+    return holders;
+  }
+
+  // Returns the holder of one store, or of every store.
+  Machines ChooseHolders() {
+    const Machines holders = ListHolders();
     return random_.GenerateBool() ? holders : Machines{random_.ChooseElement(holders)};
   }
 
@@ -137,10 +142,19 @@ class CopyRun {
     holder.SetMetadataFaults({.is_partitioned = true});
     NodeHost& copy = *CopyMachines({&holder}).front();
     CutOff(holder);
+    // One other node may miss those writes too, and later form a quorum with the copy.
+    Machines peers = ListHolders();
+    std::erase(peers, &holder);
+    if (random_.GenerateBool()) peers.front()->Kill();
     AddLoad();
     cluster_.RunFor(kLeaseTimeToLive + 1s);
-    AddLoad();
     Adopt(copy);
+    if (peers.front()->IsRunning()) return;
+    for (Client* client : cluster_.ListClients()) client->session.Close();
+    peers.back()->Kill();
+    peers.front()->Start();
+    AddLoad();
+    cluster_.RunFor(20s);
   }
 
   void DisturbMetadataClients() {

@@ -173,6 +173,18 @@ TEST_P(DiskCopyTest, R17AdoptionFencesAHolderThatIsOnlyCutOff) {
   EXPECT_THAT(ExpectRefusal(original), HasSubstr("has adopted the store"));
 }
 
+TEST_P(DiskCopyTest, R17SupersededHolderOfTheSameNameDoesNotPublishItsProgress) {
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/true);
+  CutOff(original, copy);
+  for (int count = 0; count < 20; ++count) WriteInNewSession();
+  scenario.RunFor(kLeaseTimeout);
+  ASSERT_TRUE(copies.AdoptStore(copy));
+  original.SetMetadataFaults({});
+  scenario.WaitUntil("the old holder exits", [&] { return !original.IsRunning(); });
+  ExpectStart(copy);
+  EXPECT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+}
+
 TEST_P(DiskCopyTest, R17AdoptedOldCopyIsSuspect) {
   NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/true);
   WriteInNewSession();
