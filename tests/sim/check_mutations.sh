@@ -48,7 +48,7 @@ for patch_file in "${patches[@]}"; do
   build_simulator
   run_simulator || true
   name=$(basename "$patch_file" .patch)
-  if grep -E 'FAILED: [^:]*: (wrong hole: )?P[1-6]|FAILED: P[1-6]' run.log >violations.log; then
+  if grep -E 'FAILED: [^:]*: (wrong hole: )?P[1-7]|FAILED: P[1-7]' run.log >violations.log; then
     echo "$name: caught by $(wc -l <violations.log) of seeds $seeds"
     sort --key=2n violations.log | sed --quiet '1s/^\(.\{0,150\}\).*/  \1/p'
   else

@@ -24,7 +24,7 @@ class Importer {
 
   Result<uint64_t> Run(ImageSource& image, const VolumeLayout& layout) {
     ProgressBar progress("Importing");
-    Status status = session_.Attach(layout, "walbd volume import");
+    Status status = session_.Attach(layout, "walbd volume import", /*is_read_only=*/false);
     while (status) {
       const Result<ImageExtent> chunk = image.ReadNext();
       if (!chunk) return std::unexpected(chunk.error());
@@ -74,7 +74,7 @@ class Exporter {
       : layout_(layout), image_(image), session_(client) {}
 
   Result<uint64_t> Run() {
-    Status status = session_.Attach(layout_, "walbd volume export");
+    Status status = session_.Attach(layout_, "walbd volume export", /*is_read_only=*/true);
     while (status && offset_ < layout_.size_bytes) status = ReadNextExtents();
     if (status) status = WriteCompletedReads(0);
     if (!status) return std::unexpected(status.error());

@@ -18,11 +18,12 @@ constexpr Duration kStallReportInterval = 10s;
 
 VolumeSession::VolumeSession(ClusterClient& client) : client_(client), changed_(client.GetLoop()) {}
 
-Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owner_name) {
+Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owner_name,
+                             bool is_read_only) {
   UringLoop& loop = client_.GetLoop();
   const TimePoint retry_deadline = loop.GetTime() + Export::kAttachRetryTimeout;
   while (true) {
-    WriterOptions options{.layout = layout, .owner_name = owner_name};
+    WriterOptions options{.layout = layout, .owner_name = owner_name, .is_read_only = is_read_only};
     options.on_attached = [this] {
       is_attached_ = true;
       changed_.NotifyAll();

@@ -16,8 +16,8 @@ class VolumeSession {
   // `client` outlives it.
   explicit VolumeSession(ClusterClient& client);
 
-  // Fails with kConflict if another session owns the volume.
-  Status Attach(const VolumeLayout& layout, const std::string& owner_name);
+  // Fails with kConflict if another session or a recorded VM has the volume.
+  Status Attach(const VolumeLayout& layout, const std::string& owner_name, bool is_read_only);
   // Valid after Attach.
   Writer& GetWriter() { return *writer_; }
 

@@ -1,0 +1,209 @@
+#include "writer/ownership_policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace walbd {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr uint64_t kHandoverGeneration = 7;
+
+VmIdentity MakeVm(uint32_t process_id) { return {.process_id = process_id}; }
+
+// VM 1 at the gateway "source" has the volume. Each admitted session commits its decision.
+class OwnershipPolicyTest : public testing::Test {
+ protected:
+  OwnershipPolicyTest() { EXPECT_TRUE(Attach(MakeOptions("source", 1))); }
+
+  // Process id 0 is a plain client.
+  WriterOptions MakeOptions(const std::string& gateway_name, uint32_t process_id,
+                            AttachPurpose purpose = AttachPurpose::kServe,
+                            AttachMode mode = AttachMode::kClient) {
+    WriterOptions options{
+        .layout = layout_, .mode = mode, .owner_name = gateway_name, .purpose = purpose};
+    if (process_id != 0) options.vm = MakeVm(process_id);
+    options.is_vm_gone = [this](const VmIdentity& vm) {
+      return exited_ids_.contains(vm.process_id);
+    };
+    return options;
+  }
+  WriterOptions MakeResumingOptions(const std::string& gateway_name, uint32_t process_id) {
+    WriterOptions options = MakeOptions(gateway_name, process_id);
+    options.resumes_attachment = true;
+    return options;
+  }
+
+  Result<OwnershipDecision> Attach(WriterOptions options, bool has_attached = false) {
+    const SessionState session{GenerateSessionId(options, 2 * ++epoch_), has_attached};
+    Result<OwnershipDecision> decision = DecideOwnership(options, session, state_);
+    if (decision) state_ = decision->state;
+    if (decision && state_.record) state_.record->epoch = epoch_;
+    return decision;
+  }
+  std::optional<ErrorCode> GetRefusal(WriterOptions options) {
+    const Result<OwnershipDecision> decision = Attach(std::move(options));
+    return decision ? std::nullopt : std::optional(decision.error().code);
+  }
+
+  void OpenHandover() { layout_.settings.handover = Handover{"destination", kHandoverGeneration}; }
+  Result<OwnershipDecision> Register(uint32_t process_id) {
+    return Attach(MakeOptions("destination", process_id, AttachPurpose::kRegisterDestination));
+  }
+  Result<OwnershipDecision> Release(const std::string& gateway_name, uint32_t process_id) {
+    return Attach(MakeOptions(gateway_name, process_id, AttachPurpose::kRelease));
+  }
+  void Revoke(std::optional<std::string> gateway_name = std::nullopt) {
+    WriterOptions options =
+        MakeOptions("a command", 0, AttachPurpose::kRevoke, AttachMode::kForced);
+    options.revoked_gateway_name = std::move(gateway_name);
+    EXPECT_TRUE(Attach(std::move(options)));
+  }
+
+  OwnershipRecord& GetRecord() { return state_.record.value(); }
+  uint32_t GetOwnerId() { return GetRecord().attachment.value_or(Attachment()).vm.process_id; }
+
+  VolumeLayout layout_{.name = "db0"};
+  OwnershipState state_{.record = OwnershipRecord()};
+  std::set<uint32_t> exited_ids_;
+  uint64_t epoch_ = 0;
+};
+
+TEST_F(OwnershipPolicyTest, OnlyTheRecordedVmAtItsGatewayAttaches) {
+  EXPECT_THAT(Attach(MakeOptions("source", 2)).error().message,
+              HasSubstr("volume db0 is attached by source (VM process 1)"));
+  EXPECT_EQ(GetRefusal(MakeOptions("source", 0)), ErrorCode::kConflict);
+  EXPECT_EQ(GetRefusal(MakeOptions("other", 1)), ErrorCode::kConflict);
+  EXPECT_EQ(Attach(MakeResumingOptions("source", 1))->contention_rule, ContentionRule::kWait);
+}
+
+TEST_F(OwnershipPolicyTest, MaintenanceWriterKeepsTheRecordAndTheLastSession) {
+  const OwnershipState previous = state_;
+  ASSERT_TRUE(
+      Attach(MakeOptions("controller", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
+  GetRecord().epoch = previous.record.value().epoch;
+  EXPECT_EQ(state_.record, previous.record);
+  EXPECT_EQ(state_.last_session_id, previous.last_session_id);
+}
+
+TEST_F(OwnershipPolicyTest, ProofOfExitCountsOnlyAtTheRecordedGateway) {
+  exited_ids_.insert(1);
+  EXPECT_EQ(GetRefusal(MakeOptions("other", 2)), ErrorCode::kConflict);
+  EXPECT_TRUE(Attach(MakeOptions("source", 2)));
+  EXPECT_EQ(GetOwnerId(), 2);
+}
+
+TEST_F(OwnershipPolicyTest, ReleaseByAnotherVmNeedsNoAttach) {
+  EXPECT_FALSE(Release("source", 2)->needs_attach);
+  EXPECT_EQ(GetOwnerId(), 1);
+}
+
+TEST_F(OwnershipPolicyTest, ReleasedVmMayAttachAgainButNotResume) {
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_EQ(GetRefusal(MakeResumingOptions("source", 1)), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(Attach(MakeOptions("source", 1)));
+}
+
+TEST_F(OwnershipPolicyTest, OldestFencedVmIsForgottenAndStillCannotResume) {
+  for (uint32_t process_id = 2; process_id <= kMaxFencedVmCount + 1; ++process_id) {
+    Revoke();
+    EXPECT_EQ(GetRefusal(MakeOptions("source", 1)), ErrorCode::kPermissionDenied);
+    ASSERT_TRUE(Attach(MakeOptions("source", process_id)));
+  }
+  Revoke();
+  EXPECT_EQ(GetRecord().fenced_vms.size(), kMaxFencedVmCount);
+  EXPECT_EQ(GetRecord().fenced_vms.front(), MakeVm(2));
+  EXPECT_EQ(GetRefusal(MakeResumingOptions("source", 1)), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(OwnershipPolicyTest, VmResumesIntoTheFirstRecordOnlyOfAVolumeThatHadAClient) {
+  state_ = {.record = OwnershipRecord()};
+  EXPECT_EQ(GetRefusal(MakeResumingOptions("source", 1)), ErrorCode::kPermissionDenied);
+  state_.last_session_id = 5;
+  ASSERT_TRUE(
+      Attach(MakeOptions("controller", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
+  EXPECT_TRUE(Attach(MakeResumingOptions("source", 1)));
+}
+
+TEST_F(OwnershipPolicyTest, WithoutARecordOnlyTheHandoverTagRefuses) {
+  state_ = {};
+  OpenHandover();
+  EXPECT_FALSE(Attach(MakeResumingOptions("other", 2))->state.record);
+  ASSERT_TRUE(Attach(MakeOptions("destination", 3, AttachPurpose::kServe, AttachMode::kForced)));
+  EXPECT_THAT(Attach(MakeOptions("source", 1)).error().message,
+              HasSubstr("was handed over to destination"));
+}
+
+TEST_F(OwnershipPolicyTest, ReadOnlySessionKeepsTheLastWriter) {
+  const uint64_t writer_id = GetRecord().last_writer_session_id;
+  ASSERT_TRUE(Release("source", 1));
+  WriterOptions options = MakeOptions("source", 0);
+  options.is_read_only = true;
+  ASSERT_TRUE(Attach(std::move(options)));
+  EXPECT_EQ(GetRecord().last_writer_session_id, writer_id);
+  ASSERT_TRUE(Attach(MakeOptions("source", 0)));
+  EXPECT_NE(GetRecord().last_writer_session_id, writer_id);
+}
+
+TEST_F(OwnershipPolicyTest, FirstWriteOfTheDestinationFencesTheSourceAndEndsItsGrant) {
+  OpenHandover();
+  layout_.settings.granted_gateways = {"destination", "source"};
+  const uint64_t source_session_id = state_.last_session_id;
+  EXPECT_EQ(Register(2)->contention_rule, ContentionRule::kDisplace);
+  EXPECT_EQ(state_.last_session_id, source_session_id);
+  EXPECT_FALSE(Register(3));
+  EXPECT_FALSE(Register(0));
+  EXPECT_TRUE(IsGatewayGranted(layout_.settings, GetRecord(), "source"));
+  ASSERT_TRUE(Attach(MakeOptions("destination", 2, AttachPurpose::kServe, AttachMode::kForced)));
+  EXPECT_EQ(GetOwnerId(), 2);
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(1)));
+  EXPECT_FALSE(IsGatewayGranted(layout_.settings, GetRecord(), "source"));
+  EXPECT_TRUE(IsGatewayGranted(layout_.settings, GetRecord(), "destination"));
+}
+
+TEST_F(OwnershipPolicyTest, DestinationThatHasExitedIsReplaced) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  exited_ids_.insert(2);
+  EXPECT_TRUE(Register(3));
+}
+
+TEST_F(OwnershipPolicyTest, SourceThatExitsAfterTheCancellationHasNoSuccessor) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  layout_.settings.handover.reset();
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_EQ(GetRecord().FindHolder(), nullptr);
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
+}
+
+TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSessionContinues) {
+  ASSERT_TRUE(Release("source", 1));
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  EXPECT_TRUE(Attach(MakeOptions("source", 0)));
+  layout_.settings.handover.reset();
+  EXPECT_THAT(Attach(MakeOptions("source", 0)).error().message, HasSubstr("(VM process 2)"));
+  EXPECT_TRUE(Attach(MakeOptions("source", 0), /*has_attached=*/true));
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
+}
+
+TEST_F(OwnershipPolicyTest, RevocationAtOneGatewaySparesTheOtherVmOfAHandover) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  const uint64_t source_session_id = state_.last_session_id;
+  Revoke("destination");
+  EXPECT_EQ(GetOwnerId(), 1);
+  EXPECT_EQ(state_.last_session_id, source_session_id);
+  ASSERT_TRUE(Register(3));
+  Revoke("source");
+  EXPECT_EQ(GetOwnerId(), 3);
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2), MakeVm(1)));
+}
+
+}  // namespace
+}  // namespace walbd
