@@ -161,6 +161,17 @@ void Attacher::Evaluate() {
   }
 }
 
+// After a forced recovery, another writer's epoch start may have the seq of a lost entry.
+bool Attacher::LacksCommittedEntries(const AttachReply& promise) const {
+  const uint64_t commit_seq = handler_.GetMarks().commit_seq;
+  const auto replaces_committed_entry = [&](const EpochRecord& record) {
+    return record.epoch > epochs_.back().epoch && record.first_seq <= commit_seq;
+  };
+  return promise.last_position < LogPosition{committed_epoch_, 0} ||
+         promise.last_position.seq < commit_seq ||
+         (!epochs_.empty() && std::ranges::any_of(promise.epochs, replaces_committed_entry));
+}
+
 bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
   return options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
          last_epoch.epoch > committed_epoch_ && last_epoch.session_id != session_id_;
@@ -318,13 +329,15 @@ void Attacher::AdoptHighestLog() {
           fmt::format("volume {} was written by another session", options_.layout.name)});
     return;
   }
-  if (promise.last_position < LogPosition{committed_epoch_, 0} ||
-      promise.last_position.seq < handler_.GetMarks().commit_seq) {
+  const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
+  // The epoch that would show a loss may have left the history by now.
+  const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 && state.record &&
+                             state.record->may_have_lost_writes;
+  if (LacksCommittedEntries(promise) || may_hide_loss) {
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
     return;
   }
-  const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
   if (Status safe = handler_.CheckResend(follows_other_writer); !safe) {
     Stop(std::move(safe.error()));
     return;

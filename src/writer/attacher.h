@@ -76,6 +76,7 @@ class Attacher {
   void BackOff();
   void StopForcing();
   void Stop(Error error);
+  bool LacksCommittedEntries(const AttachReply& promise) const;
   bool IsSuperseded(const EpochRecord& last_epoch) const;
   Result<OwnershipDecision> Decide(const OwnershipState& state);
   // Stops or closes unless `decision` needs an attach, and returns whether it does.

@@ -63,6 +63,45 @@ TEST_P(ForcedRecoveryTest, ResyncingReplicaRefusesToBeTheSurvivor) {
   EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().generation, status.generation);
 }
 
+TEST_P(ForcedRecoveryTest, HalfCopiedReplicasGiveTheirSpaceToTheNewOnes) {
+  ClusterOptions options{.volume_block_counts = {32 * kMiB / kBlockSize}};
+  options.node.disk_size = 84 * kMiB;
+  Scenario scenario(GetParam(), options);
+  const StoreStatistics statistics = scenario.FetchStatistics(kA);
+  ASSERT_LT(statistics.capacity_bytes, 2 * statistics.reserved_bytes);
+  const uint64_t write_id = WriteAndDetach(scenario);
+  scenario.GetControllers().front().Kill();  // Without a writer, the new replicas stay empty.
+  WipeDisks(scenario, {kB, kC});
+  Recover(scenario);
+  const DiskImage old_copy = scenario.GetNode(kA).GetDisk().TakeSnapshot();
+  for (int boot = 0; boot < 2; ++boot) {
+    scenario.GetNode(kA).Kill();
+    scenario.GetNode(kA).GetDisk().RestoreSnapshot(old_copy);
+    scenario.StartNodes({kA});
+  }
+  Recover(scenario);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+// The epoch start of a maintenance writer takes the seq of the lost write.
+TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t kept_write_id = scenario.WriteBlock(client, 0);
+  scenario.RunFor(1s);
+  scenario.Partition(kFirstGateway, {kA});
+  scenario.WriteBlock(client, 0);
+  scenario.GetGateway(kFirstGateway).Pause();
+  WipeDisks(scenario, {kB, kC});
+  Recover(scenario);
+  const Buffer content = GenerateContent(kept_write_id, CellRange::FromBlocks(0));
+  ASSERT_TRUE(scenario.GetVolume().history.RollBackTo(content.span()));
+  CheckHealthBecomesOk(scenario);
+  scenario.ClearFaults();
+  scenario.RunFor(30s);
+  EXPECT_TRUE(client.session.HasEnded());
+}
+
 TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
   Scenario scenario(GetParam());
   WriteAndDetach(scenario);
