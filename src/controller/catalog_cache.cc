@@ -98,6 +98,7 @@ Task<Error> CatalogCache::LoadAndWatch() {
     revision = page->revision;
   }
   is_loaded_ = true;
+  ++load_count_;
   on_nodes_changed_();
   WatchHandler on_event = [this](const WatchEvent& event) { ApplyEvent(event); };
   co_return co_await store_.Watch(keys::kCatalogPrefix, revision, std::move(on_event));

@@ -27,6 +27,8 @@ class CatalogCache {
 
   // False until the first read, and from a broken watch until the next read.
   bool IsLoaded() const { return is_loaded_; }
+  // Revisions are comparable only within one load, because a restore of etcd lowers them.
+  uint64_t GetLoadCount() const { return load_count_; }
   // References and pointers are valid until the caller next suspends.
   const Topology& GetTopology();
   size_t GetNodeCount() const { return nodes_.size(); }
@@ -42,6 +44,7 @@ class CatalogCache {
   KeyValueStore& store_;
   std::move_only_function<void()> on_nodes_changed_;
   bool is_loaded_ = false;
+  uint64_t load_count_ = 0;
   std::map<std::string, NodeRecord> nodes_;
   std::set<std::string> live_node_names_;
   NodeModeTable node_modes_;

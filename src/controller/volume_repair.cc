@@ -64,6 +64,7 @@ VolumeRepair::VolumeRepair(const RepairContext& context, VolumeRecord record, Re
     : context_(context),
       loop_(context.cluster.stores.GetLoop()),
       record_(std::move(record)),
+      cache_load_count_(context.cache.GetLoadCount()),
       claim_(slots),
       replacement_(std::move(replacement)) {
   for (const std::string& node_name : node_names) claim_.AddNode(node_name);
@@ -129,8 +130,9 @@ Task<Status> VolumeRepair::Run() {
 bool VolumeRepair::RefreshRecord() {
   const VolumeRecord* cached = context_.cache.FindVolume(record_.layout.name);
   if (cached == nullptr || cached->layout.volume_id != record_.layout.volume_id) return false;
-  // A restore of etcd lowers the revision.
-  if (std::exchange(is_record_outdated_, false) || cached->revision > record_.revision) {
+  const uint64_t load_count = context_.cache.GetLoadCount();
+  if (std::exchange(cache_load_count_, load_count) != load_count ||
+      cached->revision > record_.revision) {
     record_ = *cached;
     replacement_ = {};
   }
@@ -307,7 +309,6 @@ Task<Status> VolumeRepair::CommitLayout(VolumeLayout layout, std::optional<Repli
   proposal.layout = std::move(layout);
   proposal.move = move;
   Result<VolumeRecord> updated = co_await CommitVolumeRecord(context_.cluster, std::move(proposal));
-  is_record_outdated_ = !updated && updated.error().code == ErrorCode::kConflict;
   if (!updated) co_return std::unexpected(updated.error());
   record_ = std::move(*updated);
   co_return Status{};

@@ -66,7 +66,7 @@ class VolumeRepair {
   const RepairContext& context_;
   EventLoop& loop_;
   VolumeRecord record_;
-  bool is_record_outdated_ = false;  // The last compare-and-swap found another revision.
+  uint64_t cache_load_count_;  // As of the last RefreshRecord.
   RepairSlots::Claim claim_;
   Replacement replacement_;  // Empty after the first step.
   // Members whose store lacks the space for the record's size, because a resize raced with another
