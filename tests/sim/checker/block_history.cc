@@ -11,12 +11,15 @@ BlockHistory::BlockHistory(uint64_t block) : block_(block) {
       {.cells = CellRange::FromBlocks(block), .has_taken_effect = true, .deadline = 0});
 }
 
-void BlockHistory::ResetContent(std::span<const uint64_t, kCellsPerBlock> contents) {
+void BlockHistory::ResetContent(std::span<const uint64_t> contents,
+                                std::span<const LogicalTime> deadlines) {
   writes_.clear();
-  for (uint64_t cell = block_ * kCellsPerBlock; const uint64_t content : contents) {
-    writes_.push_back(
-        {.cells = {cell, cell + 1}, .content = content, .has_taken_effect = true, .deadline = 0});
-    ++cell;
+  for (uint64_t index = 0; index < kCellsPerBlock; ++index) {
+    const uint64_t cell = (block_ * kCellsPerBlock) + index;
+    writes_.push_back({.cells = {cell, cell + 1},
+                       .content = contents[index],
+                       .has_taken_effect = true,
+                       .deadline = deadlines[index]});
   }
 }
 

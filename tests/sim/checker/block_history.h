@@ -27,8 +27,9 @@ class BlockHistory {
  public:
   explicit BlockHistory(uint64_t block);
 
-  // Forgets every write. Each cell now has the write id or kZeroContent that `contents` gives.
-  void ResetContent(std::span<const uint64_t, kCellsPerBlock> contents);
+  // Forgets every write. Each cell now has the write id or kZeroContent in `contents`, which took
+  // effect by its time in `deadlines`.
+  void ResetContent(std::span<const uint64_t> contents, std::span<const LogicalTime> deadlines);
 
   void BeginWrite(uint64_t write_id, CellRange cells, bool is_zero, LogicalTime now);
   void AcknowledgeWrite(uint64_t write_id, LogicalTime now);

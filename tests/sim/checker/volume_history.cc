@@ -1,5 +1,6 @@
 #include "tests/sim/checker/volume_history.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -33,11 +34,11 @@ void VolumeHistory::RecordAttach(size_t session_index) {
   sessions_[session_index].attach_time = ++now_;
   for (Session& session : sessions_) {
     if (session.attach_time && *session.attach_time < sessions_[session_index].begin_time) {
-      session.is_fenced = true;
+      session.fence_time = std::min(session.fence_time, now_);
     }
   }
   for (const auto& [write_id, write] : pending_writes_) {
-    if (!sessions_[write.session_index].is_fenced) continue;
+    if (sessions_[write.session_index].fence_time == kNever) continue;
     for (uint64_t block = write.cells.GetFirstBlock(); block < write.cells.GetEndBlock(); ++block) {
       GetBlock(block).FenceWrite(write_id, now_);
     }
@@ -50,17 +51,23 @@ void VolumeHistory::BeginWrite(size_t session_index, uint64_t write_id, CellRang
   Session& session = sessions_[session_index];
   if (std::exchange(session.is_standby, false)) session.begin_time = now_;
   write_log_.BeginWrite(write_id, cells, is_zero, now_);
-  if (session.is_fenced) return;
-  pending_writes_[write_id] = {session_index, cells, is_zero};
-  for (uint64_t block = cells.GetFirstBlock(); block < cells.GetEndBlock(); ++block) {
-    GetBlock(block).BeginWrite(write_id, cells.ClipToBlock(block), is_zero, now_);
+  pending_writes_[write_id] = {session_index, cells, is_zero, now_};
+  AddToBlocks(write_id, pending_writes_[write_id]);
+}
+
+void VolumeHistory::AddToBlocks(uint64_t write_id, const PendingWrite& write) {
+  if (sessions_[write.session_index].fence_time != kNever) return;
+  for (uint64_t block = write.cells.GetFirstBlock(); block < write.cells.GetEndBlock(); ++block) {
+    GetBlock(block).BeginWrite(write_id, write.cells.ClipToBlock(block), write.is_zero,
+                               write.start_time);
   }
 }
 
 Status VolumeHistory::AcknowledgeWrite(uint64_t write_id) {
   ++now_;
   const auto pending = pending_writes_.extract(write_id);
-  if (!pending) {
+  if (!pending ||
+      pending.mapped().start_time > sessions_[pending.mapped().session_index].fence_time) {
     return MakeError(ErrorCode::kConflict,
                      "P1: write {} was acknowledged twice, or began after its session was fenced",
                      write_id);
@@ -127,21 +134,21 @@ void VolumeHistory::AbandonRead(const Read& read) {
 Status VolumeHistory::RollBackTo(ByteSpan content) {
   const uint64_t block_count = content.size() / kBlockSize;
   std::vector<uint64_t> contents(block_count * kCellsPerBlock);
-  Status status = IdentifyCells(CellRange::FromBlocks(0, block_count), content, contents);
-  if (status) status = write_log_.CheckIsOnePoint(contents);
+  const Status status = IdentifyCells(CellRange::FromBlocks(0, block_count), content, contents);
   if (!status) return status;
+  Result<WriteLog::Point> point = write_log_.FindPoint(contents);
+  if (!point) return std::unexpected(point.error());
   write_log_.ForgetAcknowledgements();
   rollback_time_ = ++now_;
+  for (LogicalTime& time : point->content_times) time = std::min(time, now_);
   for (uint64_t block = 0; block < block_count; ++block) {
-    GetBlock(block).ResetContent(
-        std::span(contents).subspan(block * kCellsPerBlock).first<kCellsPerBlock>());
+    GetBlock(block).ResetContent(std::span(contents).subspan(block * kCellsPerBlock),
+                                 std::span(point->content_times).subspan(block * kCellsPerBlock));
   }
-  for (const auto& [write_id, write] : pending_writes_) {
-    if (sessions_[write.session_index].is_fenced) continue;
-    for (uint64_t block = write.cells.GetFirstBlock(); block < write.cells.GetEndBlock(); ++block) {
-      GetBlock(block).BeginWrite(write_id, write.cells.ClipToBlock(block), write.is_zero, now_);
-    }
+  for (Session& session : sessions_) {
+    if (session.fence_time > point->time) session.fence_time = kNever;
   }
+  for (const auto& [write_id, write] : pending_writes_) AddToBlocks(write_id, write);
   return {};
 }
 

@@ -47,13 +47,14 @@ class VolumeHistory {
 
   // A forced recovery continues from `content`, which is the whole volume and must be one point of
   // its history. Unacknowledged writes may still follow. Reads in progress may return either state.
+  // A session that was fenced after that point may continue, since its successor is lost.
   Status RollBackTo(ByteSpan content);
 
  private:
   struct Session {
     LogicalTime begin_time = 0;
     std::optional<LogicalTime> attach_time;
-    bool is_fenced = false;
+    LogicalTime fence_time = kNever;
     bool is_standby = false;  // Until its first write.
   };
 
@@ -61,9 +62,11 @@ class VolumeHistory {
     size_t session_index = 0;
     CellRange cells;
     bool is_zero = false;
+    LogicalTime start_time = 0;
   };
 
   BlockHistory& GetBlock(uint64_t block) { return blocks_.try_emplace(block, block).first->second; }
+  void AddToBlocks(uint64_t write_id, const PendingWrite& write);
   // `data` is the content of `cells`, which are part of `read`.
   Status CheckData(const Read& read, CellRange cells, ByteSpan data);
 

@@ -1,7 +1,6 @@
 #include "tests/sim/checker/write_log.h"
 
 #include <algorithm>
-#include <vector>
 
 namespace walbd::sim {
 
@@ -9,10 +8,9 @@ void WriteLog::ForgetAcknowledgements() {
   for (auto& [write_id, write] : writes_) write.acknowledgement_time = kNever;
 }
 
-Status WriteLog::CheckIsOnePoint(std::span<const uint64_t> contents) const {
-  LogicalTime point_time = 0;
-  // The latest time at which each cell's content can have been written.
-  std::vector<LogicalTime> content_times(contents.size());
+Result<WriteLog::Point> WriteLog::FindPoint(std::span<const uint64_t> contents) const {
+  Point point{.content_times = std::vector<LogicalTime>(contents.size())};
+  auto& [point_time, content_times] = point;
   for (const auto& [write_id, write] : writes_) {
     const uint64_t end_cell = std::min<uint64_t>(write.cells.end, contents.size());
     for (uint64_t cell = write.cells.begin; cell < end_cell; ++cell) {
@@ -33,7 +31,7 @@ Status WriteLog::CheckIsOnePoint(std::span<const uint64_t> contents) const {
                        cell / kCellsPerBlock, contents[cell], write_id);
     }
   }
-  return {};
+  return point;
 }
 
 }  // namespace walbd::sim

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/result.h"
 #include "tests/sim/checker/block_history.h"
@@ -13,6 +14,11 @@ namespace walbd::sim {
 // Every write of a volume, including those that BlockHistory has dropped as overwritten.
 class WriteLog {
  public:
+  struct Point {
+    LogicalTime time = 0;                    // The start of the newest acknowledged write.
+    std::vector<LogicalTime> content_times;  // The latest at which each cell can have been written.
+  };
+
   void BeginWrite(uint64_t write_id, CellRange cells, bool is_zero, LogicalTime now) {
     writes_[write_id] = {cells, is_zero, now};
   }
@@ -25,7 +31,7 @@ class WriteLog {
   // Fails unless `contents`, a write id or kZeroContent for each cell, is one point of the history:
   // it lacks no write that was acknowledged before its newest acknowledged write began. The other
   // writes in it may be those of a session that was fenced long before.
-  Status CheckIsOnePoint(std::span<const uint64_t> contents) const;
+  Result<Point> FindPoint(std::span<const uint64_t> contents) const;
 
  private:
   struct Write {

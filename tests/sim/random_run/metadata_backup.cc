@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "metadata/keys.h"
 
 namespace walbd::sim {
@@ -14,6 +16,12 @@ MetadataBackup::MetadataBackup(Cluster& cluster, const DiskDamager& damager)
 
 bool MetadataBackup::TryRestore() const {
   if (has_unpublished_damage_ || ListProtectedFacts() != protected_facts_) return false;
+  const auto is_ended_drain = [this](const auto& entry) {
+    return entry.first.starts_with(keys::kNodeModePrefix) &&
+           !snapshot_.key_leases.contains(entry.first) &&
+           !cluster_.GetMetadataServer().GetEntries().contains(entry.first);
+  };
+  if (std::ranges::any_of(snapshot_.entries, is_ended_drain)) return false;
   spdlog::info("restoring etcd to revision {}", snapshot_.revision);
   cluster_.GetSimulation().CountEvent("fault.etcd_restored");
   cluster_.GetMetadataServer().Restore(snapshot_);

@@ -10,7 +10,7 @@
 namespace walbd::sim {
 
 // A snapshot of etcd, which is restored only within what the promises cover:
-// - No volume was created, deleted or grown since, because a restore may undo those commands.
+// - No volume was created, deleted or grown since, and no drain ended: a restore undoes those.
 // - No disk was rolled back or damaged since, because only the progress in etcd reveals that.
 class MetadataBackup {
  public:

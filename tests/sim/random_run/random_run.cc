@@ -9,6 +9,7 @@
 
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
+#include "tests/sim/random_run/catalog_loss.h"
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/quorum_loss.h"
 #include "tests/sim/random_run/random_options.h"
@@ -53,6 +54,7 @@ class RandomRun {
       CheckConvergence(cluster_);
       damager_.RecordConvergence();
     }
+    if (random_.GenerateBool(0.15)) RestoreAndRebuildCatalog(cluster_, old_snapshot_);
   }
 
  private:
@@ -75,6 +77,7 @@ class RandomRun {
         random_.GenerateBool(handover_probability_)) {
       Migrate();
     }
+    if (random_.GenerateBool(0.1)) old_snapshot_ = cluster_.GetMetadataServer().TakeSnapshot();
     injector_.InjectFault(host);
   }
 
@@ -318,7 +321,8 @@ class RandomRun {
   double session_change_probability_;
   double volume_change_probability_;
   double handover_probability_;
-  std::optional<std::string> event_host_;  // Present during WaitForInfrequentEvent.
+  MemoryKeyValueServer::Snapshot old_snapshot_;  // Empty at first, like an etcd that lost its data.
+  std::optional<std::string> event_host_;        // Present during WaitForInfrequentEvent.
   // Present in the runs that have VMs. It then gives the commands that move or delete a volume.
   std::optional<VmOperator> vm_operator_;
   TaskGroup admin_tasks_;

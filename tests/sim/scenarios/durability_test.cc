@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/member_requests.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -197,9 +198,11 @@ TEST_P(DurabilityTest, R9WriterCatchesARollbackAfterALayoutChange) {
   RollBackWithoutPublishing(scenario);
   VolumeRecord record = scenario.FetchClusterStatus().value().volumes.at(0).record;
   record.layout.AdvanceMembership();
-  ASSERT_TRUE(
-      scenario.GetSimulation().RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
-  scenario.RunFor(5s);  // The controller delivers it.
+  Simulation& simulation = scenario.GetSimulation();
+  const VolumeLayout layout =
+      simulation.RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)).value().layout;
+  simulation.RunTask(SendLayout(scenario.GetAdmin().GetStoreClient(), layout.members, layout));
+  scenario.RunFor(1s);
   ASSERT_EQ(scenario.GetEventCount("writer.layout_changed"), 1);
   scenario.StartNodes({kA});
   scenario.RunFor(2s);

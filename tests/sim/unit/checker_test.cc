@@ -171,6 +171,25 @@ TEST_F(VolumeHistoryTest, AcceptsEveryLinearizableHistory) {
   }
 }
 
+TEST_F(VolumeHistoryTest, RollbackRequiresExactlyTheSurvivorsContent) {
+  for (uint64_t write_id = 1; write_id < 50; ++write_id) CompleteWrite(write_id);
+  BeginWrite(50);
+  ASSERT_EQ(GetMessage(history_.RollBackTo(MakeBlock(2))), "ok");
+  EXPECT_EQ(CheckRead(MakeBlock(2)), "ok");
+  EXPECT_THAT(CheckRead(MakeBlock(1)), HasSubstr("overwritten"));
+  EXPECT_THAT(CheckRead(MakeBlock(49)), HasSubstr("overwritten"));
+  ASSERT_TRUE(history_.AcknowledgeWrite(50));
+  EXPECT_THAT(CheckRead(MakeBlock(2)), HasSubstr("overwritten"));
+}
+
+TEST_F(VolumeHistoryTest, RollbackRejectsAMixOfTwoPointsInTime) {
+  CompleteWrite(1, kFirstHalf);
+  CompleteWrite(2, kFirstHalf);
+  CompleteWrite(3, kSecondHalf);
+  const Bytes mixed = ApplyWrite(ApplyWrite(Bytes(kBlockSize), 1, kFirstHalf), 3, kSecondHalf);
+  EXPECT_THAT(GetMessage(history_.RollBackTo(mixed)), HasSubstr("lacks write 2"));
+}
+
 TEST(DurabilityCheckerTest, RequiresTwoDistinctNodes) {
   DurabilityChecker checker;
   const Bytes block = MakeBlock(1);

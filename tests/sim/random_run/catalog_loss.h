@@ -1,0 +1,12 @@
+#pragma once
+
+#include "tests/sim/cluster/cluster.h"
+
+namespace walbd::sim {
+
+// Restores etcd from `snapshot` under load, however old that is. It then acts as the operator, who
+// runs `catalog rebuild` and repeats the deletions, and the ends of drains, that were undone.
+// The cluster has converged before, and must converge again with all its volumes and data.
+void RestoreAndRebuildCatalog(Cluster& cluster, const MemoryKeyValueServer::Snapshot& snapshot);
+
+}  // namespace walbd::sim
