@@ -93,7 +93,9 @@ Task<Result<KeyValue>> CheckGatewayName(KeyValueStore& store, GatewayRecord reco
 
 Task<Status> ClaimGatewayName(KeyValueStore& store, GatewayRecord record, std::string own_process) {
   const NameCheck try_to_claim = [&] { return TryToClaimName(store, record, own_process); };
-  co_return co_await WaitUntilNameIsFree(store.GetLoop(), try_to_claim);
+  const Status claimed = co_await WaitUntilNameIsFree(store.GetLoop(), try_to_claim);
+  // The name is free, and VMs must not wait for an etcd that is full.
+  co_return claimed || claimed.error().code == ErrorCode::kNoSpace ? Status() : claimed;
 }
 
 }  // namespace walbd

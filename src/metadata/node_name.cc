@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "metadata/catalog.h"
 #include "metadata/keys.h"
 #include "metadata/registration.h"
+#include "metadata/store_holder.h"
 
 namespace walbd {
 namespace {
@@ -20,11 +22,42 @@ bool HaveCommonAddress(const NodeRecord& first, const NodeRecord& second) {
          first.stores.end();
 }
 
+std::unexpected<Error> MakeUsedNameError(const NodeRecord& record, const std::string& address) {
+  return MakeError(ErrorCode::kAlreadyExists,
+                   "node name {} is used by the running node at {}, so the node at {} may not use "
+                   "it; give each node its own node.name",
+                   record.name, address, record.stores.front().store.address);
+}
+
+// Neither a lease nor an address reveals a holder that is cut off from etcd, or whose configuration
+// was copied unchanged.
+Task<Status> CheckUnlistedStoresAreDown(KeyValueStore& store, NodeRecord record,
+                                        NodeRecord holder) {
+  Catalog catalog(store);
+  for (const StoreRecord& held : holder.stores) {
+    const auto has_held_id = [&](const StoreRecord& own) {
+      return own.store.store_id == held.store.store_id;
+    };
+    if (!held.failure.empty() || std::ranges::any_of(record.stores, has_held_id)) continue;
+    const Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
+    if (!cluster_id && cluster_id.error().code == ErrorCode::kNotFound) break;
+    if (!cluster_id) co_return std::unexpected(cluster_id.error());
+    StoreClient client(store.GetLoop(), *cluster_id);
+    const bool is_answering = co_await IsStoreAnswering(client, held.store);
+    co_await Sleep(store.GetLoop(), Duration::zero());  // `client` outlives its callback.
+    if (is_answering) co_return MakeUsedNameError(record, held.store.address);
+  }
+  co_return Status{};
+}
+
 Task<Status> ReadAndCheckNodeName(KeyValueStore& store, NodeRecord record) {
   const Result<KeyValue> entry = co_await store.Get(keys::kNodePrefix + record.name);
   if (!entry) co_return std::unexpected(entry.error());
   if (entry->revision == 0) co_return Status{};
-  co_return co_await CheckNodeName(store, std::move(record), *entry);
+  const Status is_free = co_await CheckNodeName(store, record, *entry);
+  if (!is_free) co_return is_free;
+  const NodeRecord holder = DecodeRecord<NodeRecord>(*entry).value_or(NodeRecord());
+  co_return co_await CheckUnlistedStoresAreDown(store, record, holder);
 }
 
 }  // namespace
@@ -36,11 +69,7 @@ Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue ent
   const Result<KeyValue> live_entry = co_await store.Get(keys::kLiveNodePrefix + record.name);
   if (!live_entry) co_return std::unexpected(live_entry.error());
   if (live_entry->revision == 0) co_return Status{};
-  co_return MakeError(ErrorCode::kAlreadyExists,
-                      "node name {} is used by the running node at {}, so the node at {} may not "
-                      "use it; give each node its own node.name",
-                      record.name, holder->stores.front().store.address,
-                      record.stores.front().store.address);
+  co_return MakeUsedNameError(record, holder->stores.front().store.address);
 }
 
 Task<Status> WaitUntilNameIsFree(EventLoop& loop, NameCheck check) {

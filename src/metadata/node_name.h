@@ -23,8 +23,8 @@ using NameCheck = std::function<Task<Status>()>;
 // the lease of a process that has exited must have ended.
 Task<Status> WaitUntilNameIsFree(EventLoop& loop, NameCheck check);
 
-// Fails with kAlreadyExists if another node renews its lease on `record`'s name. It waits for as
-// long as etcd is unreachable.
+// Fails with kAlreadyExists if another node renews its lease on `record`'s name, or answers for a
+// store that `record` would unlist. It waits for as long as etcd is unreachable.
 Task<Status> WaitUntilNodeNameIsFree(KeyValueStore& store, NodeRecord record);
 
 }  // namespace walbd

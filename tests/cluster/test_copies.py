@@ -142,6 +142,16 @@ def test_r17_unedited_clone_of_a_running_node_is_refused(cluster):
     assert list_replica_ids(cluster) == replica_ids
 
 
+def test_unedited_configuration_of_a_running_node_is_refused(cluster):
+    with cluster.edit_config("node3") as config:
+        config["node"]["name"] = "node0"
+        config["node"]["stores"][0]["advertise"] = get_address(cluster, "node0")
+    store_id = cluster.get_store_status("node0")["id"]
+    assert cluster.run_dev("start", "node3", check=False).returncode == 1
+    assert "node name node0 is used by the running node" in cluster.read_log("node3")
+    assert cluster.get_store_status("node0")["id"] == store_id
+
+
 def test_r17_cleanly_stopped_disks_move_and_their_originals_are_refused(cluster):
     replica_ids = list_replica_ids(cluster)
     cluster.stop(*NODES)

@@ -48,6 +48,11 @@ TEST_F(GatewayNameTest, ExitedProcessWhosePidIsReusedIsReplacedAtOnce) {
   EXPECT_LT(claim_duration_, 100ms);
 }
 
+TEST_F(GatewayNameTest, FreeNameIsUsedWhileEtcdIsFull) {
+  store_.ExceedQuota();
+  EXPECT_TRUE(Await(ClaimGatewayName(store_, record_, DescribeOwnProcess())));
+}
+
 TEST_F(GatewayNameTest, FirstReleaseIsReplacedAtOnceOnlyAtItsAddresses) {
   StartHolder("");
   EXPECT_THAT(Claim({"gateway0", {"unix:/other.sock"}}), HasSubstr("unix:/run/nbd.sock"));
