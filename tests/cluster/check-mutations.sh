@@ -12,7 +12,7 @@ source scripts/common.sh
 declare -A tests_of_mutation=(
   [acknowledge-after-one-replica]='r1_one_replica or gateway_in_minority'
   [empty-disk-votes]='r9_disk_that_forgot or two_lost_disks'
-  [fenced-vm-returns]='loses_its_volume_only_by_a_takeover or gateways_list'
+  [fenced-vm-returns]='vm_stays_fenced'
   [flush-older-version-over-newer]='s2_journal'
   [free-journal-before-checkpoint-sync]='stalled_checkpoint'
   [missing-journal-sync]='then_loss_of_one_disk'
