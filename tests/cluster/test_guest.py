@@ -165,7 +165,8 @@ def test_vhost_user_disk_continues_when_the_guest_resumes(cluster, volume, direc
     guest.assert_no_io_errors()
 
 
-@pytest.mark.parametrize("front_end", FRONT_ENDS)
+@pytest.mark.parametrize("front_end, qemu_version", [
+    ("vhost-user", 7), ("vhost-user", 10), ("nbd", 7)], indirect=["qemu_version"])
 @pytest.mark.parametrize("database", [SQLite(), PostgreSQL()], ids=["sqlite", "postgresql"])
 def test_database_survives_power_cuts_and_gateway_restarts(request, cluster, volume, directory,
                                                            boot_guest, front_end, database):
