@@ -10,6 +10,7 @@
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/catalog_loss.h"
+#include "tests/sim/random_run/copy_run.h"
 #include "tests/sim/random_run/fault_injector.h"
 #include "tests/sim/random_run/quorum_loss.h"
 #include "tests/sim/random_run/random_options.h"
@@ -335,7 +336,11 @@ RunResult RunSeed(uint64_t seed) {
   const ClusterOptions options = GenerateClusterOptions(option_random);
   Cluster cluster(seed, options);
   const Simulation& simulation = cluster.GetSimulation();
-  RandomRun(cluster, options.initial_format_version >= kExtensibleFormatVersion).Run();
+  if (option_random.GenerateBool(0.1)) {
+    RunWithDiskCopies(cluster);
+  } else {
+    RandomRun(cluster, options.initial_format_version >= kExtensibleFormatVersion).Run();
+  }
   RunResult result{.violation = cluster.GetChecker().GetViolation().value_or(""),
                    .trace_hash = simulation.GetTraceHash(),
                    .simulated_ms = static_cast<uint64_t>(simulation.GetElapsedTime() / 1ms)};
