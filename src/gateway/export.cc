@@ -151,9 +151,10 @@ void Export::CreateWriter() {
   options.layout = layout_;
   options.vm = clients_.vm;
   options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
-  options.resumes_attachment = resumes_attachment_;
+  options.resumes_attachment = vm_conditions_.resumes_attachment;
+  options.declines_handover = vm_conditions_.declines_handover;
   options.on_attachment_recorded = [this] {
-    resumes_attachment_ = is_attachment_recorded_ = true;
+    is_attachment_recorded_ = true;
     callbacks_.on_attachment_recorded();
   };
   options.on_attached = [this] {
@@ -255,7 +256,7 @@ void Export::EndRecord() {
   writer_->EndAttachment([this] {
     writer_.reset();
     drain_timer_.Stop();
-    is_attachment_recorded_ = is_ending_record_ = resumes_attachment_ = false;
+    is_attachment_recorded_ = is_ending_record_ = false;
     std::exchange(on_attachment_ended_, nullptr)({});
     update_timer_.Defer();
   });

@@ -28,6 +28,12 @@ struct SessionClients {
   auto operator<=>(const SessionClients&) const = default;
 };
 
+// See WriterOptions.
+struct VmConditions {
+  bool resumes_attachment = false;
+  bool declines_handover = false;
+};
+
 struct ExportSample {
   std::string volume_name;
   ClientTotals totals;
@@ -64,8 +70,8 @@ class Export : private ExportConnection::Owner {
   Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
          SessionClients clients, Callbacks callbacks);
 
-  // Sets WriterOptions::resumes_attachment for all later writers.
-  void RequireAttachment() { resumes_attachment_ = true; }
+  // Applies to later writers.
+  void SetVmConditions(VmConditions conditions) { vm_conditions_ = conditions; }
   // Whether the writer is attached, and will serve a new connection.
   bool IsServing() const { return views_ && !on_attachment_ended_; }
   // Closes every connection, ends the VM's record and then the session. No handle may be added.
@@ -140,7 +146,7 @@ class Export : private ExportConnection::Owner {
   const SessionClients clients_;
   Callbacks callbacks_;
   bool has_had_writable_handle_ = false;
-  bool resumes_attachment_ = false;
+  VmConditions vm_conditions_;
   bool is_attachment_recorded_ = false;
   Callback<Status> on_attachment_ended_;  // Set while EndAttachment runs.
   bool is_ending_record_ = false;

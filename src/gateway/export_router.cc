@@ -168,9 +168,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
 
   Future<Result<ExportInfo>> attached;
   auto add_handle = [name = key.first, handle_id, is_read_only = request.is_read_only,
-                     is_observer = request.is_observer, resumes = request.resumes_attachment,
+                     is_observer = request.is_observer, conditions = request.vm_conditions,
                      done = MakeWorkerCallback(worker, attached)](Export& volume_export) mutable {
-    if (resumes) volume_export.RequireAttachment();
+    if (!is_observer) volume_export.SetVmConditions(conditions);
     if (is_observer && !volume_export.IsServing()) {
       done(MakeError(ErrorCode::kConflict, "the VM of volume {} is not connected", name));
       volume_export.RemoveHandle(handle_id);  // An export that was just created ends.

@@ -33,9 +33,8 @@ class ExportRouter final : public ExportProvider {
     SessionClients session;
     bool is_read_only = false;  // Of this handle.
     bool is_observer = false;   // It joins a VM's session only while that is attached.
-    // See WriterOptions. The callback runs on the router's thread.
-    bool resumes_attachment = false;
-    std::function<void()> on_attachment_recorded;
+    VmConditions vm_conditions;
+    std::function<void()> on_attachment_recorded;  // It runs on the router's thread.
   };
 
   // `store` and `workers` outlive the router. If `confined_name` is not empty, it offers only the

@@ -25,9 +25,10 @@ void VisitJsonFields(auto& disk, auto visit) {
   visit("volume_name", disk.volume_name);
   visit("volume_id", disk.volume_id);
   visit("read_only", disk.is_read_only);
-  visit("has_seen_data", disk.has_seen_data);
+  visit("migrated", disk.was_migrated);
+  visit("refused", disk.was_refused);
+  visit("attached", disk.has_attached);
   visit("recorded", disk.is_recorded);
-  visit("superseded", disk.is_superseded);
 }
 
 }  // namespace

@@ -20,10 +20,10 @@ struct VmDisk {
   std::string volume_name;
   uint64_t volume_id = 0;
   bool is_read_only = false;
-  bool has_seen_data = false;  // The guest may have cached the volume's content.
-  bool is_recorded = false;    // The replicas' record has named the VM.
-  // It has seen data, and was refused at its last attempt: another client has had the volume since.
-  bool is_superseded = false;
+  bool was_migrated = false;  // Its guest had used the disk before it reached this gateway.
+  bool was_refused = false;   // At some time, another client had the volume.
+  bool has_attached = false;  // This gateway has served it.
+  bool is_recorded = false;   // The replicas' record has named the VM.
   // See Writer::GetLastWriterSessionId. Set when a read-only VM first attaches.
   std::optional<uint64_t> last_writer_session_id;
 

@@ -12,6 +12,14 @@ namespace {
 
 constexpr Backoff kEndBackoff(100ms, 10s);
 
+VmConditions GetConditions(const VmDisk& disk) {
+  if (disk.has_attached) return {.resumes_attachment = true};
+  // The caches of a migrated guest may be older than what the other client has written. A guest
+  // that has no caches was started by mistake, and may only succeed a VM that is gone.
+  return {.resumes_attachment = disk.was_refused && disk.was_migrated,
+          .declines_handover = disk.was_refused && !disk.was_migrated};
+}
+
 }  // namespace
 
 struct VmTracker::Entry {
@@ -166,12 +174,12 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
     entry = AddEntry({*vm, name.volume_name, layout->volume_id, name.IsReadOnly()});
     use.emplace(*this, *entry);
   }
-  entry->disk.has_seen_data |= client.has_completed_requests;
+  entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
 
   Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, std::move(*layout));
   if (handle) {
     SetRefusal(*entry, "");
-  } else if (client.is_vhost_user || entry->disk.has_seen_data) {
+  } else if (client.is_vhost_user || entry->disk.has_attached) {
     SetRefusal(*entry, handle.error().message);
   } else if (IsRefusal(handle.error()) && entry->use_count == 1) {
     RemoveEntry(*entry);  // QEMU does not retry the first open of an NBD disk.
@@ -184,13 +192,13 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   VmDisk& disk = entry->disk;
   co_await WaitUntilSaved();
   const bool is_reader = disk.is_read_only || disk.last_writer_session_id ||
-                         (layout.settings.is_read_only && !disk.is_recorded);
+                         (layout.settings.is_read_only && !disk.has_attached);
   ExportRouter::OpenRequest request{.layout = std::move(layout),
                                     .session = {.is_read_only = is_reader},
                                     .is_read_only = is_reader};
   if (!is_reader) {
     request.session.vm = disk.vm;
-    request.resumes_attachment = disk.is_recorded || disk.is_superseded;
+    request.vm_conditions = GetConditions(disk);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) owner->disk.is_recorded = true;
       save_timer_.Defer();
@@ -198,9 +206,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   }
   Result<std::unique_ptr<ExportHandle>> handle = co_await router_.OpenSession(std::move(request));
   if (!handle) {
-    disk.is_superseded |= disk.has_seen_data && IsRefusal(handle.error());
+    disk.was_refused |= IsRefusal(handle.error());
     save_timer_.Defer();
-    if (disk.is_superseded && !disk.is_recorded && !is_reader) {
+    if (disk.was_refused && disk.was_migrated && !disk.has_attached) {
       handle.error().message +=
           "; if it is a migration's destination and the source has not run on, run `walbd volume "
           "handover start` instead";
@@ -215,8 +223,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     }
     disk.last_writer_session_id = writer_id;
   }
-  disk.has_seen_data = true;
-  disk.is_superseded = false;
+  disk.has_attached = true;
   co_await WaitUntilSaved();
   ++entry->use_count;
   (*handle)->SetCloseHandler([this, observer = std::weak_ptr(entry)](Disconnection disconnection) {

@@ -182,6 +182,7 @@ class Decider {
                        name_);
     }
     const bool is_completed = record_.HasCompletedHandover(settings_);
+    if (record_.attachment && options_.declines_handover) return RefuseFor(*record_.attachment);
     if (!is_completed && IsDestinationSession()) return AdmitDestination(self);
     if (record_.attachment) return RefuseFor(*record_.attachment);
     if (settings_.handover && !(is_completed ? IsAtDestination() : may_be_unrecorded_owner)) {

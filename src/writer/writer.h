@@ -32,6 +32,8 @@ struct WriterOptions {
   std::optional<VmIdentity> vm;
   // `vm` has had the record before, so the session attaches only if the record still names it.
   bool resumes_attachment = false;
+  // `vm` is known to be no migration's destination, so no handover gives it another VM's volume.
+  bool declines_handover = false;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
   AttachPurpose purpose = AttachPurpose::kServe;
   std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.

@@ -5,7 +5,8 @@ pkg_check_modules(test_nbd REQUIRED IMPORTED_TARGET libnbd)
 add_library(
   history STATIC
   history/checker.cc history/history.cc history/load_client.cc history/nbd_transport.cc
-  history/sector_pattern.cc history/vhost_user_transport.cc history/workload.cc)
+  history/sector_pattern.cc history/vhost_user_transport.cc history/vm_process.cc
+  history/workload.cc)
 target_include_directories(history PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(history PUBLIC walbd_gateway PkgConfig::test_nbd)
 

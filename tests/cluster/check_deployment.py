@@ -81,10 +81,12 @@ class CheckedVolume:
 
     def _start_loads(self) -> list[Load]:
         """Each client starts at a different gateway."""
+        # A VM that has lost its volume to a takeover waits until it is restarted.
+        default_options = {"timeout": 30} if self._options.operator else {}
         return [self._history.start_load(self._uris[index:] + self._uris[:index],
                                          depth=self._options.depth, all_commands=True,
                                          duration=self._options.duration + 3 * TIMEOUT_SECONDS,
-                                         **load_options)
+                                         **(default_options | load_options))
                 for index, load_options in enumerate(LOAD_PROFILES[self._profile])]
 
     def _record_stalls(self, loads: list[Load], stop_event: threading.Event) -> None:

@@ -345,3 +345,46 @@ def test_new_cluster_starts_at_version_2(new_cluster):
     assert [upgrade.read_store_versions(node) for node in NODES] == [{2}] * 3
     assert (f"Release:     {upgrade.new_release}: controller0, node0, node1, node2, gateway0\n"
             in new_cluster.run("status").stdout)
+
+
+def test_running_vm_is_protected_from_the_upgrade_of_its_gateway_on(upgrade, cluster, hosts):
+    assert "@" not in " ".join(hosts.get_arguments())  # The gateway of 0.1 knows no ids.
+    vm = hosts.start_vm()
+    vm.write(0, "a")
+    upgrade.restart_new(*GATEWAYS)
+    vm.write(0, "b")
+    hosts.assert_second_vm_is_refused("gateway0", "attached by gateway0")
+    upgrade.assert_version_1()
+
+    upgrade.restart_new(*NODES, *CONTROLLERS)
+    upgrade.wait_for_switch(NODES)
+    hosts.wait_for_attachment("gateway0", vm)
+    cluster.kill("gateway0")
+    hosts.assert_deletion_is_refused(vm)
+    cluster.start("gateway0")
+    assert vm.read(0) == "b"
+
+
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+def test_vm_migrates_without_a_handover_until_the_switch(upgrade, hosts):
+    upgrade.restart_new("gateway1")
+    vm = hosts.start_vm()
+    for gateway, character in [("gateway1", "a"), ("gateway1", "b"), ("gateway0", "c")]:
+        vm.write(0, character)
+        destination, uri = hosts.start_destination(gateway)
+        vm.migrate_to(destination, uri)
+        assert destination.read(0) == character
+        vm = destination
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another(upgrade, hosts):
+    upgrade.restart_new(*GATEWAYS)
+    vm = hosts.start_vm()
+    vm.write(0, "a")
+    upgrade.restart_new("gateway0", *NODES, *CONTROLLERS)
+    upgrade.wait_for_switch(NODES)
+    hosts.start_owner("gateway1").kill()
+    hosts.wait_until_free()
+    vm.assert_blocked(vm.submit_write(0, "x"))
+    assert "stop the VM" in hosts.wait_until_waiting(vm)

@@ -9,19 +9,13 @@ pytestmark = pytest.mark.cluster_options(gateways=2)
 on_vhost_user = pytest.mark.parametrize("front_end", ["vhost-user"])
 
 
-def migrate(source, destination, uri):
-    source.start_migration(uri)
-    source.wait_for_migration("completed")
-    destination.wait_for_migration("completed")
-
-
 @pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
 def test_attachment_moves_at_the_destinations_first_write(hosts, gateway):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", gateway)
     destination, uri = hosts.start_destination(gateway)
     source.write(0, "b")
-    migrate(source, destination, uri)
+    source.migrate_to(destination, uri)
     assert destination.read(0) == "b"
     hosts.wait_for_attachment("gateway0", source)
     destination.write(0, "c")
@@ -40,7 +34,7 @@ def test_source_resumes_until_the_destination_has_written(hosts):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
     destination, uri = hosts.start_destination("gateway1")
-    migrate(source, destination, uri)
+    source.migrate_to(destination, uri)
     assert destination.read(0) == "a"
     source.execute("cont")
     hosts.run_volume("handover", "end")
@@ -77,7 +71,7 @@ def test_requests_in_flight_migrate_while_the_sources_gateway_is_down(cluster, h
     cluster.kill("gateway0")
     cluster.start(*NODES)
     writes.append(source.submit_write(3, "e"))
-    migrate(source, destination, uri)
+    source.migrate_to(destination, uri)
     for request in writes:
         destination.wait_for(request)
     assert [destination.read(block) for block in range(4)] == ["b", "c", "d", "e"]
@@ -103,7 +97,7 @@ def test_nbd_migration_waits_for_the_requests_of_a_gateway_that_is_down(cluster,
 def test_destination_without_a_handover_waits_for_one(hosts):
     source = hosts.start_owner()
     destination, uri = hosts.start_destination("gateway1")
-    migrate(source, destination, uri)
+    source.migrate_to(destination, uri)
     request = destination.submit_write(0, "b")
     hosts.wait_until_waiting(destination)
     source.kill()  # It may have run on, so the destination's caches may be outdated.
@@ -112,6 +106,19 @@ def test_destination_without_a_handover_waits_for_one(hosts):
     assert "handover start" in hosts.wait_until_waiting(destination)
     hosts.run_volume("handover", "start", "--to", "gateway1")
     destination.wait_for(request)
+
+
+@on_vhost_user
+def test_vm_that_was_started_by_mistake_gets_the_volume_by_a_takeover_but_no_handover(hosts):
+    source = hosts.start_owner()
+    waiting_vm = hosts.start_vm("gateway1")
+    request = waiting_vm.submit_write(0, "b")
+    hosts.wait_until_waiting(waiting_vm)
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    waiting_vm.assert_blocked(request)
+    assert source.read(0) == "a"
+    hosts.run_volume("takeover", "--to", "gateway1", "--yes")
+    waiting_vm.wait_for(request)
 
 
 def test_saved_vm_is_restored_without_a_command(hosts, directory):

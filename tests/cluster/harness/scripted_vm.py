@@ -162,6 +162,11 @@ class ScriptedVm:
 
         wait_until(has_status, f"the migration is {status}")
 
+    def migrate_to(self, destination: "ScriptedVm", uri: str) -> None:
+        self.start_migration(uri)
+        self.wait_for_migration("completed")
+        destination.wait_for_migration("completed")
+
     def _submit(self, request_type: int, block: int, data: bytes) -> int:
         available_address = self._get_ring_addresses()[0]
         request = self._call("readw", available_address + 2)

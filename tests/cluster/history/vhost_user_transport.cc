@@ -14,6 +14,7 @@
 #include "gateway/vhost_user/client/front_end.h"
 #include "io/endpoint.h"
 #include "io/system_error.h"
+#include "tests/cluster/history/vm_process.h"
 
 namespace walbd::history {
 namespace {
@@ -52,8 +53,8 @@ class VhostUserTransport final : public Transport {
   Result<uint64_t> Connect() override {
     can_resume_ = true;  // Every failure but a timeout leaves no back end with access to memory.
     FileDescriptor socket = server_.CreateSocket();
-    if (!socket.IsValid() || ::connect(socket.Get(), server_.GetAddress(), server_.size) != 0) {
-      return MakeSystemError(errno, "cannot connect to the vhost-user socket");
+    if (const int error = socket.IsValid() ? process_.Connect(socket) : errno; error != 0) {
+      return MakeSystemError(error, "cannot connect to the vhost-user socket");
     }
     Status status = front_end_->Connect(std::move(socket));
     if (!status) return std::unexpected(status.error());
@@ -151,6 +152,7 @@ class VhostUserTransport final : public Transport {
 
   const Endpoint server_;
   const Options options_;
+  VmProcess process_{server_};
   std::unique_ptr<FrontEnd> front_end_;
   bool can_resume_ = false;
 };
