@@ -141,6 +141,7 @@ Task<Status> Registration::WriteRecord() {
   transaction.mutations.push_back({live_key_, live_value_, lease_id_});
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (!revision) co_return std::unexpected(revision.error());
+  was_updated_ = was_updated_ || (entry->revision != 0 && entry->value != value);
   registered_value_ = value;
   registered_revision_ = *revision;
   registered_.NotifyAll();

@@ -58,7 +58,7 @@ class Registration {
   std::optional<GatewayRecord> gateway_;  // Likewise.
   std::string live_value_;
   std::string value_;
-  bool was_updated_ = false;      // Since the construction.
+  bool was_updated_ = false;      // etcd has had another record while this process ran.
   std::string registered_value_;  // Empty unless it was written under `lease_id_`.
   Revision registered_revision_ = 0;
   uint64_t registration_count_ = 0;
