@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "cli/cluster/enrollment.h"
 #include "gateway/nbd/server.h"
 #include "io/address.h"
 #include "io/tls/certificate.h"
@@ -17,16 +18,24 @@ namespace walbd {
 namespace {
 
 constexpr Backoff kJoinBackoff(20ms, 500ms);
+// How long a controller may take to create a new gateway's user, or to restore it after a loss.
+constexpr Duration kEnrollmentTimeout = 20s;
 
-Result<Registered<GatewayRecord>> SelectGateway(
-    const std::vector<Registered<GatewayRecord>>& gateways, const std::string& name) {
-  if (gateways.empty()) return MakeError(ErrorCode::kNotFound, "no gateway is registered");
-  const auto selected = std::ranges::find_if(gateways, [&](const auto& gateway) {
-    return name.empty() ? gateway.is_live : gateway.record.name == name;
-  });
-  if (selected != gateways.end()) return *selected;
-  if (name.empty()) return gateways.front();
-  return MakeError(ErrorCode::kNotFound, "gateway '{}' is not registered", name);
+// A failed TLS handshake has the same error code.
+bool IsRefusedAsUser(const PeerIdentity& identity, const Error& error) {
+  return identity.role == Role::kGateway && error.message.contains("etcdserver: permission denied");
+}
+
+Error ExplainRefusal(const PeerIdentity& gateway, const Error& error) {
+  return {
+      error.code,
+      fmt::format("{}: the certificate {} is revoked{}; `walbd cluster reissue {}` makes a new one",
+                  error.message, FormatCertificateId(gateway),
+                  gateway.IsLegacyGateway()
+                      ? ""
+                      : ", or has no user yet, which any command with the cluster directory's "
+                        "walbd.toml creates",
+                  gateway.name)};
 }
 
 }  // namespace
@@ -63,13 +72,31 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
   Catalog catalog(*(*client)->metadata_);
   const Status status =
       (*client)->CheckClusterId((*client)->loop_->RunTask(catalog.GetClusterId()));
+  const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();
+  if (!status && IsRefusedAsUser(identity, status.error())) {
+    return std::unexpected(ExplainRefusal(identity, status.error()));
+  }
   if (!status) return std::unexpected(status.error());
+  if (identity.role != Role::kAdmin) return client;
+  const Status enrolled = (*client)->loop_->RunTask(EnrollFromFile(*(*client)->metadata_, config));
+  if (!enrolled) spdlog::warn("cannot enroll the issued gateways: {}", enrolled.error().message);
   return client;
 }
 
 Task<Status> ClusterClient::JoinCluster() {
-  for (Backoff backoff = kJoinBackoff;; backoff.Increase()) {
+  const PeerIdentity identity = tls::GetProcessCredentials()->GetIdentity();
+  std::optional<TimePoint> enrollment_deadline;
+  for (Backoff backoff = kJoinBackoff;; co_await Sleep(*loop_, backoff.TakeDelay())) {
     const Result<uint64_t> recorded_id = co_await InitializeOrGetClusterId();
+    if (!recorded_id && IsRefusedAsUser(identity, recorded_id.error())) {
+      const Error refusal = ExplainRefusal(identity, recorded_id.error());
+      if (!enrollment_deadline) {
+        spdlog::warn("waiting up to {} s: {}", kEnrollmentTimeout / 1s, refusal.message);
+        enrollment_deadline = loop_->GetTime() + kEnrollmentTimeout;
+      }
+      if (loop_->GetTime() < *enrollment_deadline) continue;
+      co_return std::unexpected(refusal);
+    }
     if (recorded_id ||
         (!IsTransient(recorded_id.error()) && recorded_id.error().code != ErrorCode::kNotFound)) {
       co_return CheckClusterId(recorded_id);
@@ -78,11 +105,10 @@ Task<Status> ClusterClient::JoinCluster() {
       spdlog::warn("waiting for etcd, and for a controller to initialize it: {}",
                    recorded_id.error().message);
     }
-    co_await Sleep(*loop_, backoff.GetDelay());
   }
 }
 
-Task<Status> ClusterClient::ApplyAccessPolicy() {
+Task<Status> ClusterClient::ApplyAccessPolicy(CertificateList additions) {
   // The policy of a later release must not be replaced.
   Catalog catalog(*metadata_);
   const Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
@@ -90,7 +116,12 @@ Task<Status> ClusterClient::ApplyAccessPolicy() {
       (cluster_id.error().code == ErrorCode::kUnsupported || IsTransient(cluster_id.error()))) {
     co_return std::unexpected(cluster_id.error());
   }
-  co_return co_await walbd::ApplyAccessPolicy(*metadata_, config_.etcd);
+  co_return co_await SynchronizeAccess(*metadata_, config_, std::move(additions));
+}
+
+Status ClusterClient::RequireExtensibleFormat(std::string feature) {
+  Catalog catalog(*metadata_);
+  return loop_->RunTask(catalog.RequireFormatVersion(kExtensibleFormatVersion, std::move(feature)));
 }
 
 // The id is recorded last, so no node or gateway starts while etcd admits every certificate.
@@ -115,16 +146,39 @@ Status ClusterClient::AddRoleHint(Status status) const {
   return status;
 }
 
-Result<GatewayRecord> ClusterClient::FindGateway(const std::string& name) {
+Result<GatewayRecord> ClusterClient::FindGateway(std::string name, const VolumeLayout& layout) {
   Catalog catalog(*metadata_);
-  const auto gateways = loop_->RunTask(catalog.ListGateways());
+  auto gateways = loop_->RunTask(catalog.ListGateways());
   if (!gateways) return std::unexpected(gateways.error());
-  const Result<Registered<GatewayRecord>> gateway = SelectGateway(*gateways, name);
-  if (!gateway) return std::unexpected(gateway.error());
-  if (!gateway->is_live && !std::exchange(has_reported_stopped_gateway_, true)) {
-    fmt::print(stderr, "note: gateway '{}' is not running\n", gateway->record.name);
+  if (gateways->empty()) return MakeError(ErrorCode::kNotFound, "no gateway is registered");
+  if (name.empty() && config_.gateway) name = config_.gateway->name;
+  std::erase_if(*gateways,
+                [&](const auto& gateway) { return !name.empty() && gateway.record.name != name; });
+  if (gateways->empty()) {
+    return MakeError(ErrorCode::kNotFound, "gateway '{}' is not registered", name);
   }
-  return gateway->record;
+  if (!gateway_certificates_) {
+    Result<GatewayCertificates> certificates = loop_->RunTask(ReadGatewayCertificates(*metadata_));
+    if (!certificates) return std::unexpected(certificates.error());
+    gateway_certificates_ = std::move(*certificates);
+  }
+  const auto may_use_volume = [&](const GatewayRecord& gateway) {
+    return gateway_certificates_->GetAccess(gateway.name) != GatewayAccess::kConfined ||
+           std::ranges::binary_search(layout.settings.granted_gateways, gateway.name);
+  };
+  const auto& [record, is_live] =
+      *std::ranges::max_element(*gateways, {}, [&](const auto& gateway) {
+        return std::pair(gateway.is_live, may_use_volume(gateway.record));
+      });
+  if ((is_live && may_use_volume(record)) || std::exchange(has_reported_gateway_, true)) {
+    return record;
+  }
+  if (!is_live) fmt::print(stderr, "note: gateway '{}' is not running\n", record.name);
+  if (!may_use_volume(record)) {
+    fmt::print(stderr, "note: gateway '{1}' needs a grant: walbd volume attach {0} --to {1}\n",
+               layout.name, record.name);
+  }
+  return record;
 }
 
 Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
@@ -133,7 +187,7 @@ Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
   Catalog catalog(*metadata_);
   const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
   if (!layout) return std::unexpected(layout.error());
-  const Result<GatewayRecord> gateway = FindGateway(gateway_name);
+  const Result<GatewayRecord> gateway = FindGateway(gateway_name, *layout);
   if (!gateway) return std::unexpected(gateway.error());
   const std::string export_name = ExportName{name, access}.Format();
   for (const std::string& text : gateway->nbd_addresses) {

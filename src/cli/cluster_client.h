@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -11,6 +13,7 @@
 #include "controller/admin.h"
 #include "gateway/export_name.h"
 #include "io/uring_loop.h"
+#include "metadata/gateway_certificates.h"
 #include "metadata/key_value_store.h"
 #include "protocol/store_client.h"
 
@@ -22,10 +25,13 @@ class ClusterClient {
  public:
   // Contacts nothing. It makes the configured certificate the process's own.
   static Result<std::unique_ptr<ClusterClient>> Create(const Config& config);
-  // Like Create, and checks that etcd answers and holds the configured cluster.
+  // Like Create, and checks that etcd answers and holds the configured cluster. An administrator
+  // also enrolls the gateways that were issued while etcd was unreachable.
   static Result<std::unique_ptr<ClusterClient>> Connect(const Config& config);
 
   UringLoop& GetLoop() const { return *loop_; }
+  // Of the configuration file.
+  std::filesystem::path GetDirectory() const { return config_.path.parent_path(); }
   ClusterAccess GetAccess() { return {*metadata_, stores_, layout_key_}; }
 
   // Runs an operation of controller/admin.h.
@@ -37,15 +43,17 @@ class ClusterClient {
   // For servers: waits for as long as etcd is unreachable, and fails if it holds another
   // cluster. A controller initializes an empty etcd, and the other roles wait for that.
   Task<Status> JoinCluster();
-  // See metadata/access_policy.h.
-  Task<Status> ApplyAccessPolicy();
+  // See SynchronizeAccess in cli/cluster/enrollment.h.
+  Task<Status> ApplyAccessPolicy(CertificateList additions = {});
+  // See Catalog::RequireFormatVersion.
+  Status RequireExtensibleFormat(std::string feature);
 
   // Adds to a refusal that the configured certificate is not an administrator's, if so.
   Status AddRoleHint(Status status) const;
 
-  // An empty `name` selects the first gateway that is running. It notes on stderr, once, that the
-  // selected one is not running.
-  Result<GatewayRecord> FindGateway(const std::string& name);
+  // An empty `name` selects the configuration's own gateway, or else the first that is running,
+  // preferring one that may use the volume. It notes on stderr, once, what the selected one lacks.
+  Result<GatewayRecord> FindGateway(std::string name, const VolumeLayout& layout);
   // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
   Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
                                    bool requires_tcp = false,
@@ -63,7 +71,8 @@ class ClusterClient {
   std::unique_ptr<UringLoop> loop_;
   std::unique_ptr<KeyValueStore> metadata_;
   StoreClient stores_;
-  bool has_reported_stopped_gateway_ = false;
+  std::optional<GatewayCertificates> gateway_certificates_;  // Read by the first FindGateway.
+  bool has_reported_gateway_ = false;
 };
 
 // `address` is a valid NBD listen address, and `volume_name` a valid name.

@@ -1,3 +1,4 @@
+#include "cli/cluster/revoking.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 
@@ -10,7 +11,7 @@ struct GatewayArguments {
 };
 
 Status RunRemove(ClusterClient& client, const GatewayArguments& arguments) {
-  if (Status removed = client.Run(RemoveGateway, arguments.name); !removed) return removed;
+  if (Status removed = RemoveAndRevokeGateway(client, arguments.name); !removed) return removed;
   if (arguments.prints_json) {
     PrintJson({{"name", arguments.name}});
   } else {
@@ -24,7 +25,7 @@ Status RunRemove(ClusterClient& client, const GatewayArguments& arguments) {
 void AddGatewayCommands(CommandLine& command_line) {
   auto arguments = std::make_shared<GatewayArguments>();
   CLI::App& remove = *command_line.GetRoot().get_subcommand("gateway")->add_subcommand(
-      "remove", "Forget a stopped gateway");
+      "remove", "Forget a stopped gateway, and revoke its certificate");
   remove.add_option("NAME", arguments->name, "Gateway name")->required();
   AddJsonFlag(remove, arguments->prints_json);
   SetClusterAction(command_line, remove, arguments, RunRemove);

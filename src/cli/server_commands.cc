@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
+#include "cli/access_agents.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/server.h"
@@ -34,9 +36,14 @@ class GatewayService final : public Service {
   GatewayService(ClusterClient& client, GatewayOptions options, bool exports_volume_series)
       : client_(client),
         options_(std::move(options)),
-        exports_volume_series_(exports_volume_series) {}
+        exports_volume_series_(exports_volume_series),
+        access_agent_(client, options_) {
+    options_.is_confined = tls::GetProcessCredentials()->GetIdentity().is_confined;
+  }
 
   Task<Status> Start() override {
+    const Status admitted = co_await access_agent_.Start();
+    if (!admitted) co_return admitted;
     Task<Result<std::unique_ptr<Gateway>>> starting =
         Gateway::Start(client_.GetLoop(), client_.GetAccess().metadata, options_);
     Result<std::unique_ptr<Gateway>> gateway = co_await std::move(starting);
@@ -58,6 +65,7 @@ class GatewayService final : public Service {
   ClusterClient& client_;
   GatewayOptions options_;
   bool exports_volume_series_;
+  GatewayAccessAgent access_agent_;
   std::unique_ptr<Gateway> gateway_;
 };
 
@@ -68,7 +76,7 @@ class ControllerService final : public Service {
 
   Task<Status> Start() override {
     controller_ = Controller::Start(client_.GetAccess(), options_);
-    tasks_.Spawn(MaintainAccessPolicy());
+    access_agent_.emplace(client_);
     co_return Status();
   }
 
@@ -84,21 +92,10 @@ class ControllerService final : public Service {
   }
 
  private:
-  // An etcd that has lost its data admits every certificate again.
-  Task<> MaintainAccessPolicy() {
-    while (true) {
-      co_await Sleep(client_.GetLoop(), 10s);
-      const Status applied = co_await client_.ApplyAccessPolicy();
-      if (!applied && !IsTransient(applied.error())) {
-        spdlog::warn("cannot apply etcd's access policy: {}", applied.error().message);
-      }
-    }
-  }
-
   ClusterClient& client_;
   ControllerOptions options_;
   std::unique_ptr<Controller> controller_;
-  TaskGroup tasks_;
+  std::optional<ControllerAccessAgent> access_agent_;
 };
 
 struct NodeArguments {

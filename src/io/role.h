@@ -12,7 +12,7 @@ namespace walbd {
 // What a certificate entitles its holder to do (docs/security.md).
 enum class Role : uint8_t { kAdmin, kController, kNode, kGateway, kEtcd, kNbdClient };
 
-// Indexed by Role. A certificate's common name is one of these, and so is its etcd user.
+// Indexed by Role.
 inline constexpr std::array<std::string_view, 6> kCertificateRoleNames = {
     "admin", "controller", "node", "gateway", "etcd", "nbd-client"};
 

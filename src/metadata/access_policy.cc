@@ -1,5 +1,7 @@
 #include "metadata/access_policy.h"
 
+#include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +21,7 @@ constexpr uint32_t kGrantedPermission = 2;
 constexpr uint32_t kPermissionType = 1;
 constexpr uint32_t kPermissionKey = 2;
 constexpr uint32_t kPermissionRangeEnd = 3;
+constexpr uint32_t kListedUsers = 2;
 }  // namespace field
 
 enum class Permission : uint8_t { kRead = 0, kReadWrite = 2 };
@@ -31,88 +34,154 @@ struct Request {
   std::string body;
 };
 
-void AddRole(std::string_view name, std::vector<Request>& requests) {
-  requests.push_back({"Auth/RoleAdd", ProtobufBuilder().AddBytes(field::kName, name).Build()});
+ProtobufBuilder FormatName(std::string_view name) {
+  return ProtobufBuilder().AddBytes(field::kName, name);
 }
 
-void AddUser(std::string_view name, std::string_view role_name, std::vector<Request>& requests) {
-  requests.push_back(
-      {"Auth/UserAdd",
-       ProtobufBuilder()
-           .AddBytes(field::kName, name)
-           .AddMessage(field::kUserOptions, ProtobufBuilder().AddInteger(field::kNoPassword, 1))
-           .Build()});
-  requests.push_back({"Auth/UserGrantRole", ProtobufBuilder()
-                                                .AddBytes(field::kName, name)
-                                                .AddBytes(field::kGrantedRole, role_name)
-                                                .Build()});
-}
+// The requests that create one user. A role other than root has the name of its only user.
+class Account {
+ public:
+  Account(std::string_view user, std::string_view role) : user_(user) {
+    requests_.push_back({"Auth/RoleAdd", FormatName(role).Build()});
+    requests_.push_back(
+        {"Auth/UserAdd",
+         FormatName(user)
+             .AddMessage(field::kUserOptions, ProtobufBuilder().AddInteger(field::kNoPassword, 1))
+             .Build()});
+    requests_.push_back(
+        {"Auth/UserGrantRole", FormatName(user).AddBytes(field::kGrantedRole, role).Build()});
+    if (role != kRootName) AllowPrefix(Permission::kRead, keys::kRootPrefix);
+  }
 
-void AddGrant(Role role, Permission type, const std::string& prefix,
-              std::vector<Request>& requests) {
-  ProtobufBuilder permission;
-  permission.AddInteger(field::kPermissionType, std::to_underlying(type))
-      .AddBytes(field::kPermissionKey, prefix)
-      .AddBytes(field::kPermissionRangeEnd, GetPrefixEnd(prefix));
-  requests.push_back(
-      {"Auth/RoleGrantPermission", ProtobufBuilder()
-                                       .AddBytes(field::kName, GetRoleName(role))
-                                       .AddMessage(field::kGrantedPermission, permission)
-                                       .Build()});
-}
+  void AllowPrefix(Permission type, const std::string& prefix) {
+    AllowRange(type, prefix, GetPrefixEnd(prefix));
+  }
+  void AllowKey(const std::string& key) { AllowRange(Permission::kReadWrite, key, ""); }
 
-std::vector<Request> ListRequests() {
-  std::vector<Request> requests;
-  AddRole(kRootName, requests);
+  const std::string& GetUser() const { return user_; }
+  const std::vector<Request>& GetRequests() const { return requests_; }
+  // It is written after the last request. It depends on the requests, so that controllers of two
+  // versions do not take turns.
+  std::string GetMarkerKey() const {
+    std::string bytes;
+    for (const Request& request : requests_) bytes += request.body;
+    const ByteSpan span(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+    return fmt::format("{}{}/{:08x}", keys::kAccessPolicyPrefix, user_, ComputeCrc32c(span));
+  }
+
+ private:
+  void AllowRange(Permission type, const std::string& begin_key, const std::string& end_key) {
+    ProtobufBuilder permission;
+    permission.AddInteger(field::kPermissionType, std::to_underlying(type))
+        .AddBytes(field::kPermissionKey, begin_key)
+        .AddBytes(field::kPermissionRangeEnd, end_key);
+    requests_.push_back(
+        {"Auth/RoleGrantPermission",
+         FormatName(user_).AddMessage(field::kGrantedPermission, permission).Build()});
+  }
+
+  std::string user_;
+  std::vector<Request> requests_;
+};
+
+std::vector<Account> ListAccounts(const CertificateList& certificates) {
+  std::vector<Account> accounts;
   for (const std::string_view user :
        {kRootName, GetRoleName(Role::kAdmin), GetRoleName(Role::kController)}) {
-    AddUser(user, kRootName, requests);
+    accounts.emplace_back(user, kRootName);
   }
   for (const Role role : {Role::kNode, Role::kGateway}) {
-    AddRole(GetRoleName(role), requests);
-    AddUser(GetRoleName(role), GetRoleName(role), requests);
-    AddGrant(role, Permission::kRead, keys::kRootPrefix, requests);
+    Account& account = accounts.emplace_back(GetRoleName(role), GetRoleName(role));
+    for (const WriteGrant& grant : kWriteGrants) {
+      if (grant.role == role) account.AllowPrefix(Permission::kReadWrite, grant.key_prefix);
+    }
   }
-  for (const auto& [role, prefix] : kWriteGrants) {
-    AddGrant(role, Permission::kReadWrite, prefix, requests);
+  for (const PeerIdentity& gateway : certificates.ListIssued()) {
+    if (gateway.IsLegacyGateway()) continue;
+    Account& account = accounts.emplace_back(GetCommonName(gateway), GetCommonName(gateway));
+    for (const WriteGrant& grant : kWriteGrants) {
+      if (grant.role == Role::kGateway) account.AllowKey(grant.key_prefix + gateway.name);
+    }
+    account.AllowKey(keys::kGatewayReportPrefix + gateway.name);
+    account.AllowPrefix(Permission::kReadWrite, keys::GetGatewayStatePrefix(gateway.name));
   }
-  requests.push_back({"Auth/AuthEnable", ""});
-  return requests;
+  return accounts;
 }
 
-// Each policy has a key of its own, so that controllers of two versions do not take turns.
-std::string GetPolicyKey(const std::vector<Request>& requests) {
-  std::string bytes;
-  for (const Request& request : requests) bytes += request.body;
-  return fmt::format("{}{:08x}", keys::kAccessPolicyPrefix,
-                     ComputeCrc32c({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()}));
+Task<Result<std::set<std::string>>> ListUsers(EtcdTransport& transport) {
+  const Result<std::string> reply =
+      co_await transport.Call("Auth/UserList", "", EtcdTransport::Resend::kAlways);
+  if (!reply) co_return std::unexpected(reply.error());
+  std::set<std::string> users;
+  try {
+    protozero::pbf_reader reader(*reply);
+    while (reader.next(field::kListedUsers, protozero::pbf_wire_type::length_delimited)) {
+      users.insert(reader.get_string());
+    }
+  } catch (const protozero::exception& error) {
+    co_return MakeError(ErrorCode::kUnavailable, "malformed reply from etcd: {}", error.what());
+  }
+  co_return users;
+}
+
+// Another process may be sending the same requests.
+Task<Status> SendRequests(EtcdTransport& transport, std::vector<Request> requests) {
+  for (const Request& request : requests) {
+    const Result<std::string> reply =
+        co_await transport.Call(request.method, request.body, EtcdTransport::Resend::kAlways);
+    if (!reply && reply.error().code != ErrorCode::kAlreadyExists &&
+        reply.error().code != ErrorCode::kNotFound) {
+      co_return std::unexpected(reply.error());
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> CreateAccount(KeyValueStore& store, EtcdTransport& transport, const Account& account) {
+  const Status sent = co_await SendRequests(transport, account.GetRequests());
+  if (!sent) co_return sent;
+  Transaction marker;
+  marker.mutations.push_back({account.GetMarkerKey(), ""});
+  const Result<Revision> recorded = co_await store.Commit(std::move(marker));
+  if (!recorded) co_return std::unexpected(recorded.error());
+  co_return Status();
 }
 
 }  // namespace
 
-Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options) {
-  const std::vector<Request> requests = ListRequests();
-  const std::string key = GetPolicyKey(requests);
-  const Result<KeyValue> applied = co_await store.Get(key);
-  if (!applied) co_return std::unexpected(applied.error());
-  if (applied->revision != 0) co_return Status();
-
+Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
+                               CertificateList certificates) {
   const Result<std::unique_ptr<EtcdTransport>> transport =
       EtcdTransport::Create(store.GetLoop(), options);
   if (!transport) co_return std::unexpected(transport.error());
-  for (const Request& request : requests) {
-    Task<Result<std::string>> call =
-        (*transport)->Call(request.method, request.body, EtcdTransport::Resend::kAlways);
-    const Result<std::string> reply = co_await std::move(call);
-    if (!reply && reply.error().code != ErrorCode::kAlreadyExists) {
-      co_return std::unexpected(reply.error());
-    }
+  const Result<RangePage> markers = co_await store.ReadPrefix(keys::kAccessPolicyPrefix);
+  if (!markers) co_return std::unexpected(markers.error());
+  const Result<std::set<std::string>> users = co_await ListUsers(**transport);
+  if (!users) co_return std::unexpected(users.error());
+
+  std::vector<Account> accounts = ListAccounts(certificates);
+  const auto is_revoked = [&certificates](const Account& account) {
+    return account.GetUser().starts_with(kLegacyGatewayUser) &&
+           certificates.GetRevokedIds().contains(account.GetUser());
+  };
+  std::vector<Request> deletions;
+  for (const Account& account : accounts) {
+    if (!is_revoked(account) || !users->contains(account.GetUser())) continue;
+    deletions.push_back({"Auth/UserDelete", FormatName(account.GetUser()).Build()});
+    deletions.push_back({"Auth/RoleDelete", FormatName(account.GetUser()).Build()});
   }
-  Transaction record;
-  record.mutations.push_back({key, ""});
-  const Result<Revision> recorded = co_await store.Commit(record);
-  if (!recorded) co_return std::unexpected(recorded.error());
-  co_return Status();
+  Status status = co_await SendRequests(**transport, std::move(deletions));
+  std::erase_if(accounts, is_revoked);
+  for (const Account& account : accounts) {
+    const bool is_complete =
+        users->contains(account.GetUser()) &&
+        std::ranges::binary_search(markers->entries, account.GetMarkerKey(), {}, &KeyValue::key);
+    if (status && !is_complete) status = co_await CreateAccount(store, **transport, account);
+  }
+  if (!status) co_return status;
+  // etcd 3.4 cannot be asked whether authentication is on, and this changes nothing if it is.
+  std::vector<Request> enabling = {{"Auth/AuthEnable", ""}};
+  co_return co_await SendRequests(**transport, std::move(enabling));
 }
 
 }  // namespace walbd

@@ -2,7 +2,8 @@
 
 // What each role may do in etcd, which takes a certificate's common name for the user's name.
 // Administrators and controllers may do anything. Nodes and gateways may read every key, and write
-// under their prefixes below. Other roles have no user.
+// under their prefixes below. A named gateway has a user of its own, which may write only the key
+// of its name under each. Other roles have no user.
 
 #include <array>
 #include <string_view>
@@ -10,6 +11,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/role.h"
+#include "metadata/certificate_list.h"
 #include "metadata/etcd_transport.h"
 #include "metadata/key_value_store.h"
 #include "metadata/keys.h"
@@ -26,15 +28,17 @@ inline constexpr std::array kWriteGrants = {
     WriteGrant{Role::kNode, keys::kLiveNodePrefix},
     WriteGrant{Role::kNode, keys::kProgressPrefix},
     WriteGrant{Role::kNode, keys::kPublisherPrefix},
+    WriteGrant{Role::kNode, keys::kCertificatePrefix},
     WriteGrant{Role::kGateway, keys::kGatewayPrefix},
     WriteGrant{Role::kGateway, keys::kLiveGatewayPrefix},
 };
 
 inline constexpr RoleSet kUnrestrictedRoles = {Role::kAdmin, Role::kController};
 
-// Creates etcd's users, roles and grants and enables its authentication, unless `store` records
-// that this policy has been applied. It is idempotent, and removes nothing. The process has one of
-// kUnrestrictedRoles, and `store` is a client of the etcd that `options` names.
-Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options);
+// Creates etcd's missing users, deletes those of revoked gateway certificates, and enables
+// authentication. It is idempotent. The process has one of kUnrestrictedRoles, and `store` is a
+// client of the etcd that `options` names.
+Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
+                               CertificateList certificates = {});
 
 }  // namespace walbd

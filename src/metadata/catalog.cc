@@ -22,6 +22,11 @@ Task<Result<std::vector<Record>>> ListRecords(KeyValueStore& store, std::string 
   records.reserve(page->entries.size());
   for (const KeyValue& entry : page->entries) {
     Result<Record> record = DecodeRecord<Record>(entry);
+    if constexpr (std::same_as<Record, GatewayRecord>) {
+      // A gateway writes its own key, with which it must not break a listing or pose as another.
+      const std::string name = entry.key.substr(std::string_view(keys::kGatewayPrefix).size());
+      if (!record || record->name != name) record = GatewayRecord{.name = name};
+    }
     if (!record) co_return std::unexpected(record.error());
     records.push_back(std::move(*record));
   }

@@ -15,6 +15,8 @@ constexpr Duration kMaxConnectTimeout = 3s;
 // Until each endpoint has had one turn, so that a command loses little time on a silent member.
 constexpr Duration kFirstConnectTimeout = 500ms;
 constexpr Duration kStreamCheckInterval = 1s;
+constexpr int kMaxStaleUserRetryCount = 100;
+constexpr std::string_view kStaleUserMessage = "auth store is old";
 
 std::string GetMethodPath(const char* method) { return fmt::format("/etcdserverpb.{}", method); }
 
@@ -25,8 +27,14 @@ Error RefineError(Error error) {
     error.message += "; run `etcdctl defrag` on each member, then `etcdctl alarm disarm`";
   }
   if (error.message.contains("already exists")) error.code = ErrorCode::kAlreadyExists;
-  if (error.message.contains("auth store is old")) error.code = ErrorCode::kUnavailable;
+  if (error.message.contains("name not found")) error.code = ErrorCode::kNotFound;
+  if (error.message.contains(kStaleUserMessage)) error.code = ErrorCode::kUnavailable;
   return error;
+}
+
+// Any change of users or roles makes etcd refuse, without effect, the requests in flight.
+bool IsUserStale(const Result<std::string>& reply) {
+  return !reply && reply.error().message.contains(kStaleUserMessage);
 }
 
 // A member gives these answers before it reads the request.
@@ -74,6 +82,9 @@ Task<Result<std::string>> EtcdTransport::Call(const char* method, std::string re
     const uint64_t failover_count = failover_count_;
     bool may_be_processed = false;
     Result<std::string> reply = co_await CallOnce(method, request, may_be_processed);
+    for (int count = 0; count < kMaxStaleUserRetryCount && IsUserStale(reply); ++count) {
+      reply = co_await CallOnce(method, request, may_be_processed);
+    }
     if (reply) co_return reply;
     const Error error = RefineError(std::move(reply.error()));
     const bool is_endpoint_faulty = IsTransient(error) || !may_be_processed;

@@ -14,7 +14,7 @@
 namespace walbd::keys {
 
 inline constexpr const char* kRootPrefix = "/walbd/";
-// Followed by a checksum of each access policy that has been applied.
+// Followed by a user and a checksum of its policy, once that has been applied.
 inline constexpr const char* kAccessPolicyPrefix = "/walbd/access-policies/";
 inline constexpr const char* kCluster = "/walbd/cluster";
 // The elected controller's name, under its lease. ReadLeaderEntry selects the key.
@@ -34,6 +34,11 @@ inline constexpr const char* kControllerPrefix = "/walbd/controllers/";
 inline constexpr const char* kLiveControllerPrefix = "/walbd/live-controllers/";
 inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
 inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
+// A GatewayReport for each gateway that has its own etcd user.
+inline constexpr const char* kGatewayReportPrefix = "/walbd/gateway-reports/";
+// Followed by each entry of the CertificateList. The values are empty.
+inline constexpr const char* kCertificatePrefix = "/walbd/certificates/";
+inline constexpr const char* kAuditPrefix = "/walbd/audit/";
 inline constexpr const char* kTombstonePrefix = "/walbd/tombstones/";
 inline constexpr const char* kPublisherPrefix = "/walbd/publishers/";
 // A ProgressRecord for each node.
@@ -55,6 +60,11 @@ inline std::string GetVolumeKey(std::string_view name) {
 // The value is the name of the node that last published the store's progress.
 inline std::string GetPublisherKey(uint64_t store_id) {
   return fmt::format("{}{:016x}", kPublisherPrefix, store_id);
+}
+
+// Only that gateway may write under it.
+inline std::string GetGatewayStatePrefix(std::string_view gateway_name) {
+  return fmt::format("/walbd/gateway-state/{}/", gateway_name);
 }
 
 // The value is the name that the deleted volume had.

@@ -4,6 +4,7 @@
 
 #include "io/file_device.h"
 #include "io/host_identity.h"
+#include "io/tls/revocation.h"
 #include "io/volatile_cache_device.h"
 
 namespace walbd {
@@ -74,6 +75,7 @@ Status Node::StartStoreHost(size_t index) {
     if (!device || !options_.volatile_cache) return device;
     return MakeVolatileCacheDevice(store_loop, std::move(*device));
   };
+  options.enforce_revocations = tls::RevokeCertificates;
   options.on_report = [this, index](const StoreReport& report) {
     loop_.Post([this, index, report] {
       if (coordinator_) coordinator_->HandleReport(index, report);

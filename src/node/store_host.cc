@@ -90,6 +90,8 @@ Task<> StoreHost::OpenOrRebuild() {
     failure_timer_.Defer();
   });
   co_await RecordHolderOnDisk();
+  co_await revocations_.emplace(*store_, metadata_, options_.enforce_revocations)
+      .WaitUntilCurrent();
   report_.record.failure.clear();
   SampleProgress();
   SetPhase(StorePhase::kOpened);
@@ -222,6 +224,7 @@ Task<> StoreHost::FollowFormatVersion() {
 Task<> StoreHost::Close() {
   device_.reset();
   server_.reset();
+  revocations_.reset();
   if (store_) {
     const Status closed = co_await store_->Close();
     SampleProgress();
@@ -235,6 +238,7 @@ void StoreHost::DropStore() {
   tasks_.CancelAll();
   progress_timer_.Stop();
   server_.reset();
+  revocations_.reset();
   store_.reset();
 }
 

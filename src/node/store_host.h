@@ -17,6 +17,7 @@
 #include "metadata/key_value_store.h"
 #include "metadata/records.h"
 #include "node/node_options.h"
+#include "node/revocation_agent.h"
 #include "protocol/store_client.h"
 #include "replica/store_server.h"
 #include "store/store.h"
@@ -57,6 +58,7 @@ struct StoreHostOptions {
   std::move_only_function<Result<std::unique_ptr<Device>>()> open_device;
   // Returns StoreClaim::device_id for the open device.
   std::move_only_function<std::string()> get_device_id = [] { return ""; };
+  RevocationAgent::Enforcer enforce_revocations;  // Optional.
   // Called from the event loop after each change. It may call Execute.
   std::move_only_function<void(const StoreReport&)> on_report;
 };
@@ -104,6 +106,7 @@ class StoreHost {
   std::optional<Error> store_failure_;
   std::unique_ptr<Device> device_;  // From its identification until the store takes it.
   std::unique_ptr<Store> store_;
+  std::optional<RevocationAgent> revocations_;
   std::unique_ptr<StoreServer> server_;
   Timer report_timer_;
   Timer progress_timer_;

@@ -90,10 +90,12 @@ struct GetStatusReply {
   StoreStatistics statistics;
   std::vector<ReplicaStatus> replicas;    // Unknown ids are omitted.
   uint64_t recent_blocks_per_second = 0;  // Written and read, averaged over minutes.
+  uint32_t certificate_digest = 0;  // Of the CertificateList whose revocations the store enforces.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.statistics, self.replicas, self.recent_blocks_per_second);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(8, self.certificate_digest); }
 };
 
 struct GetStatusRequest {

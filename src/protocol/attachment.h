@@ -72,6 +72,10 @@ struct OwnershipRecord {
     if (attachment) return &*attachment;
     return destination ? &destination->attachment : nullptr;
   }
+  bool NamesGateway(std::string_view gateway_name) const {
+    return (attachment && attachment->gateway_name == gateway_name) ||
+           (destination && destination->attachment.gateway_name == gateway_name);
+  }
   // Whether `settings` has an open handover whose destination has taken the volume.
   bool HasCompletedHandover(const VolumeSettings& settings) const {
     return settings.handover && settings.handover->generation == completed_handover_generation;

@@ -65,6 +65,10 @@ StreamHandler::Consumption Channel::DeliverFrames(const Buffer& data) {
       Fail(header.error());
       break;
     }
+    if (header->GetFrameSize() > max_frame_size_) {
+      Fail({ErrorCode::kCorruption, fmt::format("a frame exceeds {} bytes", max_frame_size_)});
+      break;
+    }
     if (remaining.size() < header->GetFrameSize()) return {offset, header->GetFrameSize()};
     if (Status decoded = DecodeFrame(*header, data, offset, message); !decoded) {
       Fail(std::move(decoded.error()));
@@ -73,7 +77,7 @@ StreamHandler::Consumption Channel::DeliverFrames(const Buffer& data) {
     offset += header->GetFrameSize();
     if (!std::holds_alternative<Heartbeat>(message)) {
       handler_.OnMessage(header->tag, message);
-    } else if (!is_client_) {
+    } else if (!is_client_ && GetQueuedBytes() == 0) {
       Send(0, Heartbeat());
     }
   }

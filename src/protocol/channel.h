@@ -53,6 +53,9 @@ class Channel : private StreamHandler {
   // `meter` outlives the channel.
   void SetIngressMeter(IngressMeter& meter) { ingress_meter_ = &meter; }
 
+  // The channel fails at the header of a larger frame.
+  void SetMaxFrameSize(size_t size) { max_frame_size_ = size; }
+
   // Stops sending and delivering messages, and schedules OnFailed.
   void Fail(Error error);
 
@@ -68,6 +71,7 @@ class Channel : private StreamHandler {
   std::unique_ptr<Stream> stream_;
   Handler& handler_;
   std::optional<Error> error_;
+  size_t max_frame_size_ = SIZE_MAX;
   bool is_client_ = false;
   bool omits_extensions_ = false;
   int idle_interval_count_ = 0;

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "protocol/authorization.h"
 #include "protocol/validation.h"
+#include "replica/access_control.h"
 
 namespace walbd {
 namespace {
@@ -46,6 +47,23 @@ Status ReplicaSet::Load() {
   return {};
 }
 
+bool ReplicaSet::AdmitFromConfined(const auto& request, Replica& replica,
+                                   const ReplyAddress& client) {
+  using Request = std::remove_cvref_t<decltype(request)>;
+  Status status;
+  if constexpr (std::same_as<Request, AttachRequest>) {
+    if (request.epoch != 0) status = confined_links_.AdmitEpoch(replica.GetCore());
+  } else if constexpr (std::same_as<Request, AppendRequest>) {
+    if (request.entry.kind != EntryKind::kEpochStart) return true;
+    status = confined_links_.AdmitEpoch(replica.GetCore());
+  } else if constexpr (std::same_as<Request, CatchUpRequest>) {
+    if (request.source_replica_ids.size() <= kMaxMemberCount) return true;
+    status = MakeError(ErrorCode::kCorruption, "a catch-up request has too many sources");
+  }
+  if (!status) client.Fail(status.error());
+  return status.has_value();
+}
+
 void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
   std::visit(
       [&]<typename T>(T& request) {
@@ -54,8 +72,20 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
           monitor_.ScheduleCheck();
           // A writer may still be sending after it lost its claim.
           const auto claimed = client.link->claimed_replicas.find(client.tag);
-          if (claimed != client.link->claimed_replicas.end())
-            claimed->second->OnWriterMessage(message);
+          if (claimed == client.link->claimed_replicas.end()) return;
+          Replica& replica = *claimed->second;
+          if constexpr (std::same_as<T, FollowRequest>) {
+            // A replica that missed the entry's epoch cannot tell it from a forgery. It does not
+            // follow.
+            const PeerIdentity& peer = client.link->peer;
+            if (peer.IsNamedGateway() &&
+                !MayWriteRecord(peer, request.ownership, replica.GetCore().metadata)) {
+              return context_.GetLoop().CountEvent("replica.foreign_record_ignored");
+            }
+          }
+          if (!client.link->peer.is_confined || AdmitFromConfined(request, replica, client)) {
+            replica.OnWriterMessage(message);
+          }
         } else if constexpr (AnyOf<T, ListBlocksRequest, ReadBlocksRequest, HashBlocksRequest,
                                    FetchEntriesRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {
@@ -87,6 +117,11 @@ Replica* ReplicaSet::RequireReplica(uint64_t replica_id, const ReplyAddress& cli
   Replica* replica = FindReplica(replica_id);
   if (replica == nullptr) {
     client.SendError({ErrorCode::kNotFound, fmt::format("unknown replica {:016x}", replica_id)});
+  } else if (!MayUseReplica(client.link->peer, replica->GetCore())) {
+    client.SendError(
+        {ErrorCode::kPermissionDenied, fmt::format("replica {:016x} is not granted to gateway {}",
+                                                   replica_id, client.link->peer.name)});
+    return nullptr;
   }
   return replica;
 }
@@ -100,23 +135,34 @@ void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
     client.Fail({ErrorCode::kCorruption, "malformed attach request"});
     return;
   }
-  if (replica == nullptr) {
-    client.Send(
-        Rejection{.request_id = request.request_id, .reason = RejectionReason::kUnknownReplica});
-    return;
+  const PeerIdentity& peer = client.link->peer;
+  if (Status valid = ValidateAttachSender(peer, request); !valid) return client.Fail(valid.error());
+  const std::optional<RejectionReason> refusal =
+      replica == nullptr ? RejectionReason::kUnknownReplica
+                         : FindAccessRefusal(peer, request, replica->GetCore());
+  if (refusal) return client.Send(Rejection{.request_id = request.request_id, .reason = *refusal});
+  if (peer.is_confined && !AdmitFromConfined(request, *replica, client)) return;
+  if (peer.IsNamedGateway()) {
+    const ReplicaStatus status = replica->GetStatus();
+    if (IsSessionOfAnotherGateway(peer, request, status)) {
+      return client.Fail({ErrorCode::kPermissionDenied, "the session id is another gateway's"});
+    }
+    request.mode = LimitAttachMode(peer, request, status);
   }
-  if (replica->IsRolledBack(request)) HandleRollback(*replica, request);
+  if (replica->IsRolledBack(request)) HandleRollback(*replica, request, peer);
   replica->OnAttach(request, client);
 }
 
 // A disk can be replaced by an old copy only between two runs of its store. A report that rests on
 // no earlier run is therefore no evidence against the other replicas.
-void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request) {
+void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
+                                const PeerIdentity& reporter) {
   context_.GetLoop().CountEvent("replica.rollback_detected");
-  if (request.acknowledged_run_id == 0 || request.acknowledged_run_id == context_.GetRunId()) {
+  if (request.acknowledged_run_id == 0 || request.acknowledged_run_id == context_.GetRunId() ||
+      reporter.is_confined) {
     spdlog::error(
         "replica {:016x} will be replaced: its writer reports that it acknowledged ({}, {}), which "
-        "it lacks. The store has not restarted since, so the report may be false",
+        "it lacks. Nothing shows that the disk is an old copy, so the report may be false",
         request.replica_id, request.acknowledged.epoch, request.acknowledged.seq);
     replica.MarkSuspect();
     return;
@@ -166,6 +212,7 @@ void ReplicaSet::Handle(SetLayoutRequest& request, const ReplyAddress& client) {
   if (replica == nullptr) return;
   Status status = ValidateLayout(request.layout);
   if (status) status = replica->SetLayout(request);
+  confined_links_.ReleaseUngrantedClaim(*replica);
   status ? ReplyWhenDurable(replica->GetCore().log, client) : client.SendError(status.error());
 }
 
@@ -180,9 +227,12 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   reply.recent_blocks_per_second =
       load_meter_.UpdateRate(context_.GetLoop().GetTime(),
                              reply.statistics.appended_blocks + reply.statistics.read_blocks);
+  reply.certificate_digest =
+      ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));
   if (request.replica_ids) std::ranges::sort(*request.replica_ids);
   for (const auto& [id, replica] : replicas_) {
-    if (!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) {
+    if ((!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) &&
+        MayUseReplica(client.link->peer, replica->GetCore())) {
       reply.replicas.push_back(replica->GetStatus());
     }
   }

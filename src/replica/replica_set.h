@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replica/activity_monitor.h"
+#include "replica/confined_links.h"
 #include "replica/load_meter.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
@@ -24,6 +25,7 @@ class ReplicaSet {
   void OnRequest(Message& message, const ReplyAddress& client);
 
   IngressMeter& GetIngressMeter() { return context_.GetIngressMeter(); }
+  ConfinedLinks& GetConfinedLinks() { return confined_links_; }
   StoreActivity GetActivity() const { return monitor_.GetActivity({}); }
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
 
@@ -38,9 +40,11 @@ class ReplicaSet {
     client.Send(monitor_.GetActivity(request));
   }
 
-  void HandleRollback(Replica& replica, const AttachRequest& request);
+  // Closes the connection and returns false if a confined gateway exceeds a limit with `request`.
+  bool AdmitFromConfined(const auto& request, Replica& replica, const ReplyAddress& client);
+  void HandleRollback(Replica& replica, const AttachRequest& request, const PeerIdentity& reporter);
   Replica* FindReplica(uint64_t replica_id);
-  // Sends an error to `client` if the replica does not exist.
+  // Sends an error to `client` if the replica does not exist, or is not granted to it.
   Replica* RequireReplica(uint64_t replica_id, const ReplyAddress& client);
 
   StoreContext context_;
@@ -48,6 +52,7 @@ class ReplicaSet {
   Scrubber scrubber_;
   ReplicaSeeder seeder_{context_, replicas_, scrubber_};
   ActivityMonitor monitor_;
+  ConfinedLinks confined_links_{context_.GetLoop()};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};
 };
 

@@ -15,6 +15,8 @@ namespace walbd {
 namespace {
 
 constexpr Duration kRepeatedWarningInterval = 10s;
+constexpr Duration kHelloTimeout = 30s;
+constexpr uint64_t kMessagesPerLimitCheck = 16;
 
 Status CheckHello(const Message& message, StoreIdentity identity) {
   const auto* hello = std::get_if<Hello>(&message);
@@ -45,7 +47,10 @@ class ClientConnection : private Channel::Handler {
         replicas_(replicas),
         stream_(*stream),
         channel_(loop, std::move(stream), *this),
-        client_{.link = std::make_shared<ClientLink>()} {
+        client_{.link = std::make_shared<ClientLink>()},
+        hello_timer_(loop, [this] { channel_.Fail({ErrorCode::kTimeout, "no hello arrived"}); }) {
+    hello_timer_.Start(kHelloTimeout);
+    channel_.SetMaxFrameSize(ConfinedLinks::kMaxFrameSize);
     client_.link->channel = &channel_;
     channel_.SetIngressMeter(replicas.GetIngressMeter());
   }
@@ -53,6 +58,7 @@ class ClientConnection : private Channel::Handler {
   ClientConnection& operator=(const ClientConnection&) = delete;
   ~ClientConnection() override {
     ClientLink& link = *client_.link;
+    if (link.peer.is_confined) replicas_.GetConfinedLinks().Remove(link);
     link.channel = nullptr;
     while (!link.claimed_replicas.empty()) link.claimed_replicas.begin()->second->ReleaseClaim();
   }
@@ -65,10 +71,14 @@ class ClientConnection : private Channel::Handler {
     client_.tag = tag;
     ClientLink& link = *client_.link;
     if (link.format_version == 0) {
+      hello_timer_.Stop();
       link.peer = stream_.GetPeerIdentity();
+      if (!link.peer.is_confined) channel_.SetMaxFrameSize(SIZE_MAX);
       link.format_version = std::clamp<uint64_t>(tag, kFirstFormatVersion, kFormatVersion);
       if (link.format_version < kExtensibleFormatVersion) channel_.OmitExtensions();
-      if (const Status status = CheckHello(message, store_.GetIdentity()); !status) {
+      Status status = link.peer.is_confined ? replicas_.GetConfinedLinks().Add(link) : Status();
+      if (status) status = CheckHello(message, store_.GetIdentity());
+      if (!status) {
         Refuse(status.error());
       } else if (link.format_version < kFormatVersion) {
         tasks_.Spawn(RefuseOnceOutdated());
@@ -81,6 +91,10 @@ class ClientConnection : private Channel::Handler {
       tasks_.Spawn(HandleAfterRaise(std::move(message), client_));
     } else {
       replicas_.OnRequest(message, client_);
+    }
+    if (link.peer.is_confined && ++message_count_ % kMessagesPerLimitCheck == 0) {
+      const Status is_reading = replicas_.GetConfinedLinks().CheckUnreadBytes(link);
+      if (!is_reading) channel_.Fail(is_reading.error());
     }
   }
 
@@ -128,6 +142,8 @@ class ClientConnection : private Channel::Handler {
   const Stream& stream_;  // Owned by the channel.
   Channel channel_;
   ReplyAddress client_;
+  Timer hello_timer_;
+  uint64_t message_count_ = 0;        // Only of a confined gateway.
   bool is_store_extensible_ = false;  // As of the last request.
   Callback<const Error&> on_closed_;
   TaskGroup tasks_;

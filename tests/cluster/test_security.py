@@ -70,7 +70,7 @@ def test_issued_files_are_private_and_never_replaced(executable, directory):
     run_cluster("issue", "node", *(f"n{index}" for index in range(600)), "--store", 'a"b',
                 check=True)
     for role, name in [("nbd-client", "vm"), ("gateway", "g"), ("controller", "c"), ("admin", "a")]:
-        run_cluster("issue", role, name, check=True)
+        run_cluster("issue", role, name, "--offline", check=True)
     layout_keys = list(directory.rglob("layout-key.pem"))
     assert {path.parent.name for path in layout_keys} == {
         "c", "a", *(f"n{index}" for index in range(600))}
@@ -81,7 +81,7 @@ def test_issued_files_are_private_and_never_replaced(executable, directory):
     files = read_tree(directory)
     for arguments, expected_text in [
             (["init", "--etcd", "a,b,c"], "is not empty"),
-            (["issue", "gateway", "new", "n599"], "already exists"),
+            (["issue", "gateway", "new", "n599", "--offline"], "already exists"),
             (["issue", "gateway", "new", "new"], "given twice"),
             (["issue", "admin", "../outside"], "invalid admin name"),
             (["issue", "gateway", "new=a,DNS:b"], "DNS:b"),
@@ -307,8 +307,8 @@ def test_nbd_off_loopback_requires_tls(new_cluster, network, create_volume, dire
     host = network.get_address("gateway1")
     cluster.stop("gateway1")
     shutil.rmtree(cluster.directory / "gateway1")
-    cluster.run("cluster", "issue", "gateway", f"gateway1={host}", "--socket", "nbd.sock", "--dir",
-                cluster.directory)
+    cluster.run("cluster", "issue", "gateway", f"gateway1={host}", "--socket", "nbd.sock",
+                "--all-volumes", "--dir", cluster.directory)
     cluster.start("gateway1")
     volume = create_volume()
     vm = issue(cluster, "nbd-client", "vm")
@@ -342,7 +342,7 @@ def test_authority_is_replaced_under_load(cluster, volume, directory):
 
     new = create_other_cluster(cluster, directory)
     shutil.copy(cluster.get_config_path(), new)
-    for arguments in (["controller", "controller0"], ["gateway", "gateway0"],
+    for arguments in (["controller", "controller0"], ["gateway", "gateway0", "--all-volumes"],
                       ["node", *NODES, "--store", "unused"]):
         cluster.run("cluster", "issue", *arguments, "--dir", new)
     holders = ["", *cluster.list_processes()]
@@ -354,6 +354,9 @@ def test_authority_is_replaced_under_load(cluster, volume, directory):
         with open(cluster.directory / holder / "ca-cert.pem", "a") as trusted:
             trusted.write((new / "ca-cert.pem").read_text())
     restart("etcd0")
+    with open(cluster.directory / "certificates.txt", "a") as certificates:
+        certificates.write((new / "certificates.txt").read_text())
+    cluster.run("status")
     for names in (["cert.pem", "key.pem"], ["ca-cert.pem"]):
         for holder in holders:
             for name in names:

@@ -5,6 +5,10 @@
 #include <vector>
 
 #include "cli/cluster/issuing.h"
+#include "cli/cluster/reissuing.h"
+#include "cli/cluster/revoking.h"
+#include "cli/cluster_command.h"
+#include "metadata/audit_log.h"
 
 namespace walbd {
 namespace {
@@ -17,19 +21,27 @@ struct ClusterArguments {
   std::vector<std::string> etcd_members;
   std::string role_name;
   IssueOptions issue;
-  std::vector<std::string> renewed_names;
+  std::vector<std::string> names;  // Of `renew` and `reissue`.
+  std::string revoked_name;
 };
 
-CLI::App& AddClusterSubcommand(CLI::App& cluster, const std::string& name,
-                               const std::string& description, ClusterDirectoryOptions& options) {
+CLI::App& AddClusterSubcommand(
+    CLI::App& cluster, const std::string& name, const std::string& description,
+    ClusterDirectoryOptions& options,
+    const std::string& default_validity = std::to_string(kDefaultCertificateValidity.count())) {
   CLI::App& command = *cluster.add_subcommand(name, description);
   command.add_option("--dir", options.directory, "Directory of the CA and of what it has issued")
       ->type_name("DIRECTORY")
       ->required();
   command.add_option("--days", options.validity_days, "Validity of the certificates")
       ->check(CLI::Range(1U, kMaxValidityDays))
-      ->capture_default_str();
+      ->default_str(default_validity);
   return command;
+}
+
+void AddAllVolumesFlag(CLI::App& command, ClusterArguments& arguments) {
+  command.add_flag("--all-volumes", arguments.issue.reaches_all_volumes,
+                   "Trust a gateway with every volume, without `walbd volume attach`");
 }
 
 void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
@@ -56,6 +68,36 @@ void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
       .add_option("--vhost-user-directory", issue.vhost_user_directory,
                   "Directory of a gateway's vhost-user sockets")
       ->type_name("PATH");
+  AddAllVolumesFlag(command, arguments);
+  command.add_flag("--offline", issue.is_offline, "Do not try to create a gateway's user in etcd");
+}
+
+Status PrintAuditLog(ClusterClient& client, const ClusterArguments& /*arguments*/) {
+  const Result<RangePage> log = client.GetLoop().RunTask(ReadAuditLog(client.GetAccess().metadata));
+  if (!log) return std::unexpected(log.error());
+  for (const KeyValue& entry : log->entries) fmt::print("{}\n", entry.value);
+  return {};
+}
+
+void AddRevokeCommand(CommandLine& command_line, CLI::App& cluster,
+                      const std::shared_ptr<ClusterArguments>& arguments) {
+  CLI::App& revoke =
+      *cluster.add_subcommand("revoke", "End a certificate's access to the stores and to etcd");
+  revoke.add_option("NAME", arguments->revoked_name, "Name that was issued")->required();
+  revoke
+      .add_option("--dir", arguments->options.directory,
+                  "Directory of the CA (default: that of the configuration)")
+      ->type_name("DIRECTORY");
+  command_line.AddConfigOption(revoke);
+  command_line.SetAction(revoke, [&command_line, arguments]() -> Status {
+    const std::filesystem::path& directory = arguments->options.directory;
+    const Result<Config> config = directory.empty() ? command_line.LoadSelectedConfig()
+                                                    : LoadConfig(directory / kConfigFileName);
+    if (!config) return std::unexpected(config.error());
+    const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(*config);
+    if (!client) return std::unexpected(client.error());
+    return (*client)->AddRoleHint(RevokeCertificate(**client, arguments->revoked_name));
+  });
 }
 
 }  // namespace
@@ -63,7 +105,8 @@ void AddIssueOptions(CLI::App& command, ClusterArguments& arguments) {
 void AddClusterCommands(CommandLine& command_line) {
   auto arguments = std::make_shared<ClusterArguments>();
   CLI::App& cluster = *command_line.GetRoot().add_subcommand(
-      "cluster", "Create certificates and configuration for separate machines");
+      "cluster", "Issue and revoke certificates, with configuration for separate machines");
+  command_line.AddConfigOption(cluster);
 
   CLI::App& init = AddClusterSubcommand(
       cluster, "init", "Create the CA, an administrator and etcd's files", arguments->options);
@@ -88,12 +131,28 @@ void AddClusterCommands(CommandLine& command_line) {
   command_line.SetAction(
       issue, [arguments] { return IssueCertificates(arguments->options, arguments->issue); });
 
-  CLI::App& renew = AddClusterSubcommand(
-      cluster, "renew", "Replace certificates by newer ones for the same keys", arguments->options);
-  renew.add_option("NAME", arguments->renewed_names, "Names that were issued (default: all)");
-  command_line.SetAction(renew, [arguments] {
-    return RenewCertificates(arguments->options, arguments->renewed_names);
+  CLI::App& renew =
+      AddClusterSubcommand(cluster, "renew", "Replace certificates by newer ones for the same keys",
+                           arguments->options, "as before");
+  renew.add_option("NAME", arguments->names, "Names that were issued (default: all)");
+  command_line.SetAction(
+      renew, [arguments] { return RenewCertificates(arguments->options, arguments->names); });
+
+  CLI::App& reissue = AddClusterSubcommand(
+      cluster, "reissue", "Give gateways new keys, which replace their certificates at a restart",
+      arguments->options, "as before");
+  reissue.add_option("NAME", arguments->names, "Gateways that were issued")->required();
+  AddAllVolumesFlag(reissue, *arguments);
+  command_line.SetAction(reissue, [arguments] {
+    return ReissueGateways(arguments->options, arguments->names,
+                           arguments->issue.reaches_all_volumes);
   });
+
+  AddRevokeCommand(command_line, cluster, arguments);
+  SetClusterAction(command_line,
+                   *cluster.add_subcommand(
+                       "audit", "Print who deleted, took over, recovered, granted or revoked"),
+                   arguments, PrintAuditLog);
 }
 
 }  // namespace walbd

@@ -18,6 +18,10 @@ namespace fs = std::filesystem;
 
 constexpr const char* kNbdClientFilePrefix = "client-";
 
+std::string GetFilePrefix(Role role) {
+  return role == Role::kNbdClient ? kNbdClientFilePrefix : "";
+}
+
 Status SyncFile(const fs::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.IsValid() || ::fsync(file.Get()) != 0) return MakeFileError("sync", path);
@@ -56,7 +60,7 @@ Status WriteCredentials(const tls::CertificateAuthority& authority, const tls::S
   if (const Result<bool> created = CreatePrivateDirectory(directory); !created) {
     return std::unexpected(created.error());
   }
-  const std::string prefix = subject.role == Role::kNbdClient ? kNbdClientFilePrefix : "";
+  const std::string prefix = GetFilePrefix(subject.role);
   Status status = CreatePrivateFile(directory / (prefix + kKeyFileName), tls::FormatPem(*key));
   if (status) {
     status = CreatePrivateFile(directory / (prefix + kCertificateFileName),
@@ -68,10 +72,11 @@ Status WriteCredentials(const tls::CertificateAuthority& authority, const tls::S
 }
 
 Status RenewCertificate(const tls::CertificateAuthority& authority, const fs::path& path,
-                        std::chrono::days validity) {
+                        std::optional<std::chrono::days> validity) {
   const Result<tls::CertificatePointer> previous = tls::ReadCertificate(path);
   if (!previous) return std::unexpected(previous.error());
-  const Result<tls::CertificatePointer> renewed = authority.Renew(**previous, validity);
+  const Result<tls::CertificatePointer> renewed =
+      authority.Renew(**previous, validity.value_or(tls::GetValidity(**previous)));
   if (renewed) return WriteTextFile(path, tls::FormatPem(**renewed));
   return MakeError(renewed.error().code, "cannot renew '{}': {}", path.string(),
                    renewed.error().message);
@@ -111,6 +116,16 @@ Result<fs::path> FindCertificate(const fs::path& directory) {
     if (fs::exists(path, ignored)) return path;
   }
   return MakeError(ErrorCode::kNotFound, "'{}' holds no certificate", directory.string());
+}
+
+std::vector<fs::path> ListCertificateDirectories(const fs::path& directory) {
+  std::vector<fs::path> directories;
+  if (FindCertificate(directory)) directories.push_back(directory);
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    if (FindCertificate(entry)) directories.push_back(entry);
+  }
+  return directories;
 }
 
 Result<Issuer> Issuer::Create(const fs::path& directory, uint64_t cluster_id) {
@@ -153,8 +168,24 @@ Status Issuer::Issue(const tls::Subject& subject, std::chrono::days validity,
   return WriteCredentials(etcd_peers_, subject, validity, directory / kEtcdPeerDirectoryName);
 }
 
+Status Issuer::Reissue(const tls::Subject& subject, std::chrono::days validity,
+                       const fs::path& directory) const {
+  const fs::path staging_directory = directory / "reissued";
+  std::error_code error;
+  fs::remove_all(staging_directory, error);
+  if (Status issued = Issue(subject, validity, staging_directory); !issued) return issued;
+  const std::string prefix = GetFilePrefix(subject.role);
+  for (const std::string& name : {prefix + kKeyFileName, prefix + kCertificateFileName}) {
+    if (::rename((staging_directory / name).c_str(), (directory / name).c_str()) != 0) {
+      return MakeFileError("replace", directory / name);
+    }
+  }
+  fs::remove_all(staging_directory, error);
+  return {};
+}
+
 Result<std::vector<fs::path>> Issuer::Renew(const fs::path& directory,
-                                            std::chrono::days validity) const {
+                                            std::optional<std::chrono::days> validity) const {
   std::vector<fs::path> paths;
   for (const auto& [authority, path] :
        {std::pair(&cluster_, FindCertificate(directory)),

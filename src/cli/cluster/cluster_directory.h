@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -33,6 +34,9 @@ Status CreatePrivateFile(const std::filesystem::path& path, std::string_view con
 
 // Returns the certificate file in `directory`, of whichever role.
 Result<std::filesystem::path> FindCertificate(const std::filesystem::path& directory);
+// Returns the directories that have a certificate, the cluster directory itself included.
+std::vector<std::filesystem::path> ListCertificateDirectories(
+    const std::filesystem::path& directory);
 
 // The two CAs of a cluster directory. One signs every role. The other signs only what etcd's
 // members present to each other, because etcd's peer port admits every certificate of the CA it
@@ -48,9 +52,13 @@ class Issuer {
   // get the names that QEMU and libnbd expect.
   Status Issue(const tls::Subject& subject, std::chrono::days validity,
                const std::filesystem::path& directory) const;
-  // Replaces the certificates that Issue wrote to `directory`, and returns their paths.
+  // Like Issue, but replaces the key and the certificate in `directory`. The role is not kEtcd.
+  Status Reissue(const tls::Subject& subject, std::chrono::days validity,
+                 const std::filesystem::path& directory) const;
+  // Replaces the certificates that Issue wrote to `directory`, and returns their paths. Without
+  // `validity`, each is valid for as long as the previous one was.
   Result<std::vector<std::filesystem::path>> Renew(const std::filesystem::path& directory,
-                                                   std::chrono::days validity) const;
+                                                   std::optional<std::chrono::days> validity) const;
 
  private:
   using AuthorityResult = Result<tls::CertificateAuthority>;

@@ -5,7 +5,9 @@
 #include <set>
 #include <utility>
 
+#include "cli/cluster/certificate_files.h"
 #include "cli/cluster/config_text.h"
+#include "cli/cluster/enrollment.h"
 #include "cli/config.h"
 #include "cli/files.h"
 #include "metadata/records.h"
@@ -30,13 +32,6 @@ Result<Address> ParseHost(const std::string& text, uint16_t default_port) {
   if (Status valid = tls::ValidateHost(address->host); !valid)
     return std::unexpected(valid.error());
   return address;
-}
-
-Status CheckAbsent(const fs::path& path) {
-  std::error_code ignored;
-  if (!fs::exists(fs::symlink_status(path, ignored))) return {};
-  return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists, and nothing was written",
-                   path.string());
 }
 
 Result<std::vector<Address>> ParseEtcdMembers(const std::vector<std::string>& texts) {
@@ -70,6 +65,9 @@ Status CheckRoleOptions(const IssueOptions& issue) {
   if (issue.role != Role::kGateway && (issue.socket_path || issue.vhost_user_directory)) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "--socket and --vhost-user-directory apply only to gateways");
+  }
+  if (issue.role != Role::kGateway && issue.reaches_all_volumes) {
+    return MakeError(ErrorCode::kInvalidArgument, "--all-volumes applies only to gateways");
   }
   if (issue.role == Role::kNode && issue.store_paths.empty()) {
     return MakeError(ErrorCode::kInvalidArgument, "a node needs at least one --store");
@@ -160,20 +158,62 @@ Result<std::vector<Holder>> ParseHolders(const IssueOptions& issue) {
     if (!address) return std::unexpected(address.error());
     Holder& holder = holders.emplace_back(tls::Subject{issue.role, name},
                                           FormatRoleSections(issue, name, *address));
+    holder.subject.gateway_trust = GetGatewayTrust(issue.reaches_all_volumes);
     // A node's certificate names no host, so no other program accepts it from a server.
     if (*address && issue.role != Role::kNode) holder.subject.hosts = {(*address)->host};
   }
   return holders;
 }
 
-// Returns the directories that have a certificate, the cluster directory itself included.
-std::vector<fs::path> ListCertificateDirectories(const fs::path& directory) {
-  std::vector<fs::path> directories;
-  if (FindCertificate(directory)) directories.push_back(directory);
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (FindCertificate(entry)) directories.push_back(entry);
+// A name may be issued again once its certificate is revoked.
+Status CheckNameIsFree(const fs::path& directory, Role role, const CertificateList& list) {
+  std::error_code ignored;
+  if (!fs::exists(fs::symlink_status(directory, ignored))) return {};
+  const Result<PeerIdentity> previous = ReadIdentity(directory);
+  const bool has_role = previous && previous->role == role;
+  if (has_role && list.IsRevoked(*previous)) return {};
+  return MakeError(ErrorCode::kAlreadyExists, "'{}' already exists, and nothing was written{}",
+                   directory.string(),
+                   has_role && role == Role::kGateway
+                       ? "; `walbd cluster reissue` replaces a gateway's certificate"
+                       : "");
+}
+
+Status WriteHolder(const Issuer& issuer, const ClusterDirectoryOptions& options,
+                   const Holder& holder, const std::string& cluster_section) {
+  const fs::path directory = options.directory / holder.subject.name;
+  const Result<bool> is_new = CreatePrivateDirectory(directory);
+  if (!is_new) return std::unexpected(is_new.error());
+  Status status;
+  if (holder.sections) {
+    const fs::path path = directory / kConfigFileName;
+    fs::remove(path);
+    status = CreatePrivateFile(path, cluster_section + *holder.sections);
+    // The loader is the one judge of sizes, ports and paths.
+    if (const Result<Config> config = LoadConfig(path); status && !config) {
+      status = std::unexpected(config.error());
+    }
   }
-  return directories;
+  const std::chrono::days validity = options.GetValidity().value_or(kDefaultCertificateValidity);
+  if (status) {
+    status = *is_new ? issuer.Issue(holder.subject, validity, directory)
+                     : issuer.Reissue(holder.subject, validity, directory);
+  }
+  if (!status && *is_new) fs::remove_all(directory);
+  return status;
+}
+
+// Returns null if the gateways must be enrolled later, as before etcd's first start.
+std::unique_ptr<ClusterClient> ConnectForEnrollment(const Config& config,
+                                                    const IssueOptions& issue) {
+  if (issue.role != Role::kGateway || issue.is_offline) return nullptr;
+  Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (client) return std::move(*client);
+  fmt::print(stderr,
+             "note: {}\nnote: a controller whose directory is copied from now on creates the "
+             "gateways' users in etcd, and so does any later command with --config {}\n",
+             client.error().message, config.path.string());
+  return nullptr;
 }
 
 }  // namespace
@@ -205,7 +245,7 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
   if (::chmod(directory.c_str(), S_IRWXU) != 0) return MakeFileError("protect", directory);
 
   const uint64_t cluster_id = GenerateClusterId();
-  const std::chrono::days validity(options.validity_days);
+  const std::chrono::days validity = options.GetValidity().value_or(kDefaultCertificateValidity);
   const Result<Issuer> issuer = Issuer::Create(directory, cluster_id);
   if (!issuer) return std::unexpected(issuer.error());
   Status status = issuer->Issue({Role::kAdmin, "admin"}, validity, directory);
@@ -242,32 +282,27 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOpti
   if (!cluster) return std::unexpected(cluster.error());
   const Result<std::vector<Holder>> holders = ParseHolders(issue);
   if (!holders) return std::unexpected(holders.error());
+  const std::unique_ptr<ClusterClient> client = ConnectForEnrollment(*cluster, issue);
+  Result<CertificateList> list =
+      client ? CollectCertificatesForIssue(*client) : ReadCertificateFile(options.directory);
+  if (!list) return std::unexpected(list.error());
   for (const Holder& holder : *holders) {
-    if (Status absent = CheckAbsent(options.directory / holder.subject.name); !absent) {
-      return absent;
-    }
+    Status is_free = CheckNameIsFree(options.directory / holder.subject.name, issue.role, *list);
+    if (!is_free) return is_free;
   }
 
   const std::string cluster_section = FormatClusterSection(
       cluster->cluster_id, cluster->initial_format_version, cluster->etcd.endpoints);
-  for (const auto& [subject, sections] : *holders) {
-    const fs::path directory = options.directory / subject.name;
-    Status status = issuer->Issue(subject, std::chrono::days(options.validity_days), directory);
-    if (status && sections) {
-      const fs::path path = directory / kConfigFileName;
-      status = CreatePrivateFile(path, cluster_section + *sections);
-      // The loader is the one judge of sizes, ports and paths.
-      if (const Result<Config> config = LoadConfig(path); status && !config) {
-        status = std::unexpected(config.error());
-      }
-    }
-    if (!status) {
-      fs::remove_all(directory);
-      return status;
-    }
+  for (const Holder& holder : *holders) {
+    const fs::path directory = options.directory / holder.subject.name;
+    Status status = WriteHolder(*issuer, options, holder, cluster_section);
+    if (status && issue.role == Role::kGateway) status = RecordReplacement(directory, *list);
+    if (!status) return status;
     fmt::print("{}\n", directory.string());
   }
-  return {};
+  if (client) return PublishCertificates(*client, *list);
+  if (issue.role != Role::kGateway && issue.role != Role::kController) return {};
+  return UpdateCertificateFiles(options.directory, *list);
 }
 
 Status RenewCertificates(const ClusterDirectoryOptions& options,
@@ -283,8 +318,7 @@ Status RenewCertificates(const ClusterDirectoryOptions& options,
   }
   if (names.empty()) directories = ListCertificateDirectories(options.directory);
   for (const fs::path& directory : directories) {
-    const Result<std::vector<fs::path>> renewed =
-        issuer->Renew(directory, std::chrono::days(options.validity_days));
+    const Result<std::vector<fs::path>> renewed = issuer->Renew(directory, options.GetValidity());
     if (!renewed) return std::unexpected(renewed.error());
     for (const fs::path& path : *renewed) fmt::print("{}\n", path.string());
   }

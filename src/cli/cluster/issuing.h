@@ -1,7 +1,7 @@
 #pragma once
 
 // The actions of `walbd cluster`. Each checks all its input before it writes a file, replaces no
-// key, and prints what it has written.
+// key that is not revoked, and prints what it has written.
 
 #include <cstdint>
 #include <filesystem>
@@ -17,7 +17,11 @@ namespace walbd {
 
 struct ClusterDirectoryOptions {
   std::filesystem::path directory;
-  uint32_t validity_days = kDefaultCertificateValidity.count();
+  std::optional<uint32_t> validity_days;
+
+  std::optional<std::chrono::days> GetValidity() const {
+    return validity_days ? std::optional(std::chrono::days(*validity_days)) : std::nullopt;
+  }
 };
 
 struct IssueOptions {
@@ -31,9 +35,15 @@ struct IssueOptions {
   // For gateways.
   std::optional<std::string> socket_path;
   std::optional<std::string> vhost_user_directory;
+  bool reaches_all_volumes = false;
+  bool is_offline = false;  // etcd is not contacted.
 
   Status Validate() const;
 };
+
+inline tls::GatewayTrust GetGatewayTrust(bool reaches_all_volumes) {
+  return reaches_all_volumes ? tls::GatewayTrust::kAllVolumes : tls::GatewayTrust::kConfined;
+}
 
 // `etcd_members` are "HOST" or "HOST:PORT".
 Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members);

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "cli/cluster/certificate_files.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/config_text.h"
 #include "cli/config.h"
@@ -219,17 +220,19 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
       is_new ? Issuer::Create(layout.directory, layout.cluster_id) : Issuer::Load(layout.directory);
   if (!issuer) return std::unexpected(issuer.error());
   if (is_new) {
-    for (const char* name :
-         {kCaKeyFileName, kCaCertificateFileName, kLayoutKeyFileName, kEtcdPeerDirectoryName}) {
+    for (const char* name : {kCaKeyFileName, kCaCertificateFileName, kLayoutKeyFileName,
+                             kEtcdPeerDirectoryName, kCertificateListFileName}) {
       created_paths.push_back(layout.directory / name);
     }
   }
+  bool has_issued = false;
   for (const auto& [subject, config_path, config] : ListDevIdentities(layout)) {
     const fs::path directory = config_path.parent_path();
     if (!fs::exists(directory)) created_paths.push_back(directory);
     if (!fs::exists(directory / kKeyFileName)) {
       Status issued = issuer->Issue(subject, kDefaultCertificateValidity, directory);
       if (!issued) return issued;
+      has_issued = true;
       created_paths.push_back(directory / kKeyFileName);
       created_paths.push_back(directory / kCertificateFileName);
     }
@@ -237,7 +240,7 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
     if (Status status = WriteTextFile(config_path, config); !status) return status;
     created_paths.push_back(config_path);
   }
-  return {};
+  return has_issued ? UpdateCertificateFiles(layout.directory) : Status();
 }
 
 Result<bool> UpdateNbdPort(const DevLayout& layout, const ProcessSpec& process) {

@@ -1,6 +1,7 @@
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/status/format_output.h"
+#include "cli/status/gateway_access_text.h"
 #include "cli/status/status_text.h"
 
 namespace walbd {
@@ -17,10 +18,14 @@ Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
   const Result<FormatStatus> format =
       client.GetLoop().RunTask(ReadFormatStatus(client.GetAccess().metadata));
   if (!format) return std::unexpected(format.error());
+  const Result<GatewayCertificates> certificates =
+      client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
+  if (!certificates) return std::unexpected(certificates.error());
   if (arguments.prints_json) {
-    PrintClusterJson(*cluster, ToJson(*format));
+    PrintClusterJson(*cluster, ToJson(*format), ToJson(cluster->gateways, *certificates));
   } else {
-    fmt::print("{}\n{}", FormatClusterStatus(*cluster), FormatVersions(*format));
+    fmt::print("{}\n{}{}", FormatClusterStatus(*cluster), FormatGatewayAccess(*certificates),
+               FormatVersions(*format));
   }
   if (!arguments.checks_health || cluster->health == Health::kOk) return {};
   return MakeError(ErrorCode::kUnavailable, "health is {}", GetHealthName(cluster->health));

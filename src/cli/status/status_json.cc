@@ -173,7 +173,7 @@ void PrintJson(const std::vector<VolumeStatus>& volumes) {
   fmt::print("\n");
 }
 
-void PrintClusterJson(const ClusterStatus& cluster, const Json& format) {
+void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Json& gateways) {
   const Diagnosis diagnosis = DiagnoseCluster(cluster);
   const Json fields = {
       {"health", GetHealthName(cluster.health)},
@@ -183,7 +183,7 @@ void PrintClusterJson(const ClusterStatus& cluster, const Json& format) {
       {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
       {"format", format},
       {"nodes", ToJson(cluster.nodes)},
-      {"gateways", ToJson(cluster.gateways)}};
+      {"gateways", gateways}};
   const std::string text = FormatJson(fields, 2);
   fmt::print("{},\n  \"volumes\": ", std::string_view(text).substr(0, text.rfind('\n')));
   PrintVolumes(cluster.volumes);

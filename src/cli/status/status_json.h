@@ -34,8 +34,8 @@ std::string FormatJson(const Json& json, int indent = -1);
 
 void PrintJson(const Json& json);
 void PrintJson(const std::vector<VolumeStatus>& volumes);
-// `format` is the value of the field of that name.
-void PrintClusterJson(const ClusterStatus& cluster, const Json& format);
+// `format` and `gateways` are the values of the fields of those names.
+void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Json& gateways);
 
 // The names that the JSON and the text output share.
 std::string_view GetNodeStateName(const NodeStatus& node);

@@ -161,7 +161,7 @@ Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::strin
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(volume_name));
   if (!layout) return std::unexpected(layout.error());
-  const Result<GatewayRecord> gateway = client.FindGateway(gateway_name);
+  const Result<GatewayRecord> gateway = client.FindGateway(gateway_name, *layout);
   if (!gateway) return std::unexpected(gateway.error());
   const Result<uint32_t> format_version = client.GetLoop().RunTask(catalog.GetFormatVersion());
   if (!format_version) return std::unexpected(format_version.error());

@@ -16,7 +16,7 @@ void AddVolumeName(CLI::App& command, auto& names) {
   command.add_option("NAME", names, "Volume name")->required()->check(validate);
 }
 
-// `set`, `handover start`, `handover end` and `takeover`.
+// `attach`, `detach`, `set`, `handover start`, `handover end` and `takeover`.
 void AddSettingsCommands(CommandLine& command_line, CLI::App& volume);
 // `import` and `export`.
 void AddImageCommands(CommandLine& command_line, CLI::App& volume);

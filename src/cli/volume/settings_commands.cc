@@ -1,6 +1,8 @@
+#include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/confirmation.h"
 #include "cli/volume/commands.h"
+#include "cli/volume/grant_commands.h"
 #include "cli/volume/settings_format.h"
 #include "cli/volume/settings_options.h"
 #include "controller/attachment_admin.h"
@@ -55,15 +57,20 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
 Status RunStartHandover(ClusterClient& client, const SettingsArguments& arguments) {
   if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
   return PrintLayout(
-      client.Run(StartHandover, arguments.name, arguments.gateway_name), arguments,
+      AuditResult(client,
+                  fmt::format("start a handover of volume {} to gateway {}", arguments.name,
+                              arguments.gateway_name),
+                  client.Run(StartHandover, arguments.name, arguments.gateway_name)),
+      arguments,
       fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
                   "When one of the two VMs has exited, run: walbd volume handover end {0}",
                   arguments.name, arguments.gateway_name));
 }
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  return PrintLayout(client.Run(EndHandover, arguments.name), arguments,
-                     fmt::format("Volume {} has no open handover", arguments.name));
+  return PrintLayout(AuditResult(client, "end the handover of volume " + arguments.name,
+                                 client.Run(EndHandover, arguments.name)),
+                     arguments, fmt::format("Volume {} has no open handover", arguments.name));
 }
 
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
@@ -76,7 +83,11 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
                           arguments.name, DescribeOwner(*volume).value_or("its last owner")));
   if (!confirmed) return confirmed;
   return PrintLayout(
-      client.Run(TakeOverVolume, arguments.name, arguments.gateway_name), arguments,
+      AuditResult(client,
+                  fmt::format("takeover of volume {} for gateway {}", arguments.name,
+                              arguments.gateway_name),
+                  client.Run(TakeOverVolume, arguments.name, arguments.gateway_name)),
+      arguments,
       fmt::format(
           "Only {1} can attach volume {0} now.\n"
           "When the new VM runs and the old one is gone, run: walbd volume handover end {0}",
@@ -87,6 +98,7 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
 
 void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
   auto arguments = std::make_shared<SettingsArguments>();
+  AddGrantCommands(command_line, volume);
   const auto add_command = [&](CLI::App& parent, const std::string& name,
                                const std::string& description, auto action) -> CLI::App& {
     CLI::App& command = *parent.add_subcommand(name, description);

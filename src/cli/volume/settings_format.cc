@@ -13,6 +13,9 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
   std::vector<std::string> parts;
   if (settings.is_importing) parts.emplace_back("import incomplete");
   if (settings.handover) parts.push_back("handover to " + settings.handover->destination_name);
+  if (!settings.granted_gateways.empty()) {
+    parts.push_back("granted to " + absl::StrJoin(settings.granted_gateways, " and "));
+  }
   if (settings.is_read_only) parts.emplace_back("read-only");
   if (const RateLimit& limit = settings.request_limit; limit.per_second != 0) {
     parts.push_back(fmt::format("{} IOPS", limit.per_second));
@@ -34,7 +37,8 @@ nlohmann::ordered_json ToJson(const VolumeSettings& settings) {
           {"bandwidth_burst_bytes", settings.byte_limit.burst},
           {"read_only", settings.is_read_only},
           {"importing", settings.is_importing},
-          {"handover_to", settings.handover ? Json(settings.handover->destination_name) : Json()}};
+          {"handover_to", settings.handover ? Json(settings.handover->destination_name) : Json()},
+          {"granted_gateways", settings.granted_gateways}};
 }
 
 }  // namespace walbd

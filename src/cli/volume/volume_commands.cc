@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
@@ -141,11 +142,18 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
         return AssignResult(DeleteVolume(client.GetAccess(), layout.name, options), results[index]);
       }));
   std::vector<VolumeLayout> deleted_layouts;
+  std::vector<std::string> actions;
   Status status;
   for (size_t index = 0; index < results.size(); ++index) {
-    if (results[index]) deleted_layouts.push_back((*layouts)[index]);
+    const VolumeLayout& layout = (*layouts)[index];
+    if (results[index]) deleted_layouts.push_back(layout);
     if (status) status = results[index];
+    AddAuditedAction(
+        fmt::format("delete volume {} (id {}){}", layout.name, FormatId(layout.volume_id),
+                    arguments.is_forced ? " by force" : ""),
+        results[index], actions);
   }
+  client.GetLoop().RunTask(RecordAudit(client.GetAccess().metadata, std::move(actions)));
   PrintValue(deleted_layouts, arguments.prints_json, [](const auto& deleted) {
     std::string text;
     for (const VolumeLayout& layout : deleted)
@@ -216,7 +224,10 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   Status status = Confirm(arguments.is_confirmed,
                           fmt::format("recover volume '{}' with this loss", arguments.name));
   if (!status) return status;
-  return PrintChangedLayout(client.Run(ForceRecovery, *plan), arguments, "Started recovery of");
+  const std::string action = fmt::format("force-recover volume {} from its replica at {}",
+                                         arguments.name, plan->survivor.store.address);
+  return PrintChangedLayout(AuditResult(client, action, client.Run(ForceRecovery, *plan)),
+                            arguments, "Started recovery of");
 }
 
 }  // namespace

@@ -22,8 +22,12 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
                              bool is_read_only) {
   UringLoop& loop = client_.GetLoop();
   const TimePoint retry_deadline = loop.GetTime() + Export::kAttachRetryTimeout;
+  // The stores accept no other name from such a certificate.
+  const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();
   while (true) {
-    WriterOptions options{.layout = layout, .owner_name = owner_name, .is_read_only = is_read_only};
+    WriterOptions options{.layout = layout,
+                          .owner_name = identity.IsNamedGateway() ? identity.name : owner_name,
+                          .is_read_only = is_read_only};
     options.on_attached = [this] {
       is_attached_ = true;
       changed_.NotifyAll();

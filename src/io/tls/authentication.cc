@@ -16,6 +16,7 @@
 #include "io/loop_thread.h"
 #include "io/system_error.h"
 #include "io/tls/handshake.h"
+#include "io/tls/revocation.h"
 
 namespace walbd::tls {
 namespace {
@@ -90,6 +91,7 @@ class HandshakeRunner {
       if (!is_complete) {
         Finish(std::unexpected(is_complete.error()));
       } else if (*is_complete) {
+        TrackConnection(job_->socket, handshake_.GetPeerIdentity());
         Finish(AuthenticatedSocket{.peer = handshake_.GetPeerIdentity(),
                                    .session = handshake_.CreateSession()});
       }

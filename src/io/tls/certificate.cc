@@ -106,17 +106,38 @@ Result<KeyPointer> ReadPrivateKey(const fs::path& path) {
                    path.string(), TakeOpenSslError());
 }
 
+uint64_t ComputeKeyId(const X509& certificate) {
+  std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
+  X509_pubkey_digest(&certificate, EVP_sha256(), digest.data(), nullptr);
+  uint64_t key_id = 0;
+  for (size_t index = 0; index < sizeof(key_id); ++index) key_id = key_id << 8 | digest.at(index);
+  return std::max<uint64_t>(key_id, 1);
+}
+
 std::optional<PeerIdentity> GetIdentity(const X509& certificate) {
-  const std::optional<Role> role = ParseRole(GetSubjectField(certificate, NID_commonName));
-  if (!role) return std::nullopt;
+  const std::string common_name = GetSubjectField(certificate, NID_commonName);
+  const std::optional<Role> role = ParseRole(common_name);
+  if (!role) {
+    std::optional<PeerIdentity> identity = ParseCertificateId(common_name);
+    return identity && identity->IsNamedGateway() ? identity : std::nullopt;
+  }
   return PeerIdentity{.role = *role,
-                      .name = GetSubjectField(certificate, NID_organizationalUnitName)};
+                      .name = GetSubjectField(certificate, NID_organizationalUnitName),
+                      .key_id = *role == Role::kGateway ? 0 : ComputeKeyId(certificate)};
 }
 
 std::chrono::sys_seconds GetExpiryTime(const X509& certificate) {
   std::tm time{};
   if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
   return std::chrono::sys_seconds(std::chrono::seconds(::timegm(&time)));
+}
+
+std::chrono::days GetLifetime(const X509& certificate) {
+  int day_count = 0;
+  int second_count = 0;
+  ASN1_TIME_diff(&day_count, &second_count, X509_get0_notBefore(&certificate),
+                 X509_get0_notAfter(&certificate));
+  return std::chrono::days(day_count);
 }
 
 std::string FormatPem(const X509& certificate) {

@@ -26,9 +26,13 @@ std::string GenerateSecretPem();
 // Reads what GenerateSecretPem returned. It requires the same file mode as ReadPrivateKey.
 Result<Secret> ReadSecret(const std::filesystem::path& path);
 
-// Returns nothing unless `certificate` has exactly one common name, which is a role.
+// Returns a nonzero hash of the certificate's public key.
+uint64_t ComputeKeyId(const X509& certificate);
+// Returns nothing unless `certificate` has exactly one common name, which GetCommonName can return.
 std::optional<PeerIdentity> GetIdentity(const X509& certificate);
 std::chrono::sys_seconds GetExpiryTime(const X509& certificate);
+// The time from the start of its validity to the end.
+std::chrono::days GetLifetime(const X509& certificate);
 
 std::string FormatPem(const X509& certificate);
 std::string FormatPem(const EVP_PKEY& private_key);

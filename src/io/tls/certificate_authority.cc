@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::days kAuthorityValidity(30 * 365);
+constexpr std::chrono::days kBackdating(1);
 constexpr size_t kMaxHostNameSize = 253;
 
 void AddSubjectField(X509& certificate, int field, std::string_view text) {
@@ -47,7 +48,8 @@ void SignCertificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key
   uint64_t serial_number = 0;
   WALBD_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&serial_number), sizeof(serial_number)) == 1);
   WALBD_CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(&certificate), serial_number) == 1);
-  WALBD_CHECK(X509_time_adj_ex(X509_getm_notBefore(&certificate), -1, 0, nullptr) != nullptr);
+  WALBD_CHECK(X509_time_adj_ex(X509_getm_notBefore(&certificate),
+                               -static_cast<int>(kBackdating.count()), 0, nullptr) != nullptr);
   WALBD_CHECK(X509_time_adj_ex(X509_getm_notAfter(&certificate), static_cast<int>(validity.count()),
                                0, nullptr) != nullptr);
   WALBD_CHECK(X509_set_issuer_name(&certificate, X509_get_subject_name(&issuer)) == 1);
@@ -80,6 +82,30 @@ KeyPointer GenerateKey() {
   return key;
 }
 
+std::vector<std::string> ListHosts(const X509& certificate) {
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> hosts;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const auto* value = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    if (type == GEN_DNS) {
+      hosts.emplace_back(reinterpret_cast<const char*>(value->data), value->length);
+    } else if (type == GEN_IPADD &&
+               (value->length == sizeof(in_addr) || value->length == sizeof(in6_addr))) {
+      const int family = value->length == sizeof(in_addr) ? AF_INET : AF_INET6;
+      hosts.emplace_back(::inet_ntop(family, value->data, text.data(), text.size()));
+    }
+  }
+  return hosts;
+}
+
+std::chrono::days GetValidity(const X509& certificate) {
+  return GetLifetime(certificate) - kBackdating;
+}
+
 CertificateAuthority CertificateAuthority::Generate(const std::string& name) {
   KeyPointer key = GenerateKey();
   CertificatePointer certificate = CreateUnsignedCertificate(*key);
@@ -107,7 +133,13 @@ Result<CertificatePointer> CertificateAuthority::Issue(const Subject& subject, E
                                                        std::chrono::days validity) const {
   CertificatePointer certificate = CreateUnsignedCertificate(key);
   AddSubjectField(*certificate, NID_organizationalUnitName, subject.name);
-  AddSubjectField(*certificate, NID_commonName, GetRoleName(subject.role));
+  const PeerIdentity identity{
+      .role = subject.role,
+      .name = subject.name,
+      .is_confined =
+          subject.role == Role::kGateway && subject.gateway_trust == GatewayTrust::kConfined,
+      .key_id = subject.gateway_trust == GatewayTrust::kLegacy ? 0 : ComputeKeyId(*certificate)};
+  AddSubjectField(*certificate, NID_commonName, GetCommonName(identity));
   const auto add_extension = [&](int type, const std::string& value) {
     AddExtension(*certificate, *certificate_, type, value);
   };

@@ -1,9 +1,11 @@
 #pragma once
 
-// Issues the cluster's X.509 certificates and P-256 keys. A subject is "OU=<name>, CN=<role>".
+// Issues the cluster's X.509 certificates and P-256 keys. A subject is "OU=<name>, CN=<common
+// name>" (io/peer_identity.h).
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -14,16 +16,28 @@
 
 namespace walbd::tls {
 
+enum class GatewayTrust : uint8_t {
+  kConfined,
+  kAllVolumes,
+  kLegacy,  // As release 0.1 issued it.
+};
+
 struct Subject {
   Role role = Role::kAdmin;
   std::string name;
   std::vector<std::string> hosts;  // The DNS names and IP addresses that other programs verify.
+  GatewayTrust gateway_trust = GatewayTrust::kAllVolumes;
 };
 
 // Accepts an IP address or a DNS name.
 Status ValidateHost(const std::string& host);
 
 KeyPointer GenerateKey();
+
+// Returns the `hosts` with which `certificate` was issued.
+std::vector<std::string> ListHosts(const X509& certificate);
+// Returns the `validity` with which `certificate` was issued.
+std::chrono::days GetValidity(const X509& certificate);
 
 // Signs certificates. They are valid from one day ago, which tolerates clock skew.
 class CertificateAuthority {

@@ -99,12 +99,12 @@ Status Credentials::LoadFiles() {
                      options_.certificate_file, options_.ca_file,
                      X509_verify_cert_error_string(result));
   }
-  const std::optional<PeerIdentity> identity = GetIdentity(**certificate);
-  if (!identity || (context_ && identity->role != role_)) {
+  const std::optional<PeerIdentity> identity = tls::GetIdentity(**certificate);
+  if (!identity || (context_ && identity->role != GetRole())) {
     return MakeError(ErrorCode::kInvalidArgument, "the common name of '{}' is not {}",
-                     options_.certificate_file, context_ ? GetRoleName(role_) : "a role");
+                     options_.certificate_file, context_ ? GetRoleName(GetRole()) : "a role");
   }
-  if (!context_) role_ = identity->role;
+  if (!context_) identity_ = *identity;
   context_ = std::move(context);
   expiry_time_ = tls::GetExpiryTime(**certificate);
   return {};

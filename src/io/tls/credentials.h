@@ -8,7 +8,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "io/role.h"
+#include "io/peer_identity.h"
 #include "io/tls/openssl.h"
 
 namespace walbd::tls {
@@ -30,7 +30,9 @@ class Credentials {
   // trusted authority.
   static Result<std::shared_ptr<Credentials>> Load(CredentialOptions options);
 
-  Role GetRole() const { return role_; }
+  // Of the certificate that Load found. A later one has the same role.
+  const PeerIdentity& GetIdentity() const { return identity_; }
+  Role GetRole() const { return identity_.role; }
   bool EncryptsLocalConnections() const { return options_.encrypts_local_connections; }
   // Of the certificate that the next connection will use. Like CreateConnection, it reads files.
   std::chrono::sys_seconds GetExpiryTime();
@@ -51,7 +53,7 @@ class Credentials {
   void Refresh();
 
   const CredentialOptions options_;
-  Role role_ = Role::kAdmin;  // Constant after Load.
+  PeerIdentity identity_;  // Constant after Load.
 
   std::mutex mutex_;  // Guards the members below.
   SslContextPointer context_;

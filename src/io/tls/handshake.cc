@@ -7,6 +7,7 @@
 
 #include "io/local_peer.h"
 #include "io/tls/certificate.h"
+#include "io/tls/revocation.h"
 
 namespace walbd::tls {
 namespace {
@@ -97,8 +98,10 @@ int Handshake::VerifyPeer(int is_verified, X509_STORE_CTX* verification) {
       X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx()));
   auto& self = *static_cast<Handshake*>(SSL_get_app_data(connection));
   self.peer_ = GetIdentity(*X509_STORE_CTX_get_current_cert(verification));
-  if (self.peer_ && self.options_.accepted_roles.Contains(self.peer_->role)) return 1;
-  X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REJECTED);
+  const bool is_accepted = self.peer_ && self.options_.accepted_roles.Contains(self.peer_->role);
+  if (is_accepted && !IsRevokedInProcess(*self.peer_)) return 1;
+  X509_STORE_CTX_set_error(verification,
+                           is_accepted ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_REJECTED);
   return 0;
 }
 
@@ -130,6 +133,10 @@ Result<bool> Handshake::HandleFailure(int result) const {
     return MakeError(ErrorCode::kPermissionDenied,
                      "the peer's certificate has the role '{}', which is not accepted here",
                      GetRoleName(peer_->role));
+  }
+  if (verification == X509_V_ERR_CERT_REVOKED && peer_) {
+    return MakeError(ErrorCode::kPermissionDenied, "the peer's certificate {} is revoked",
+                     FormatCertificateId(*peer_));
   }
   if (verification != X509_V_OK) {
     return MakeError(ErrorCode::kPermissionDenied, "the peer's certificate is not valid: {}",

@@ -29,7 +29,8 @@ class TestAuthority {
   tls::CredentialOptions Issue(Role role, std::chrono::days validity = std::chrono::days(365)) {
     const std::string name(GetRoleName(role));
     const tls::KeyPointer key = tls::GenerateKey();
-    const auto certificate = authority_.Issue({role, name, {"127.0.0.1"}}, *key, validity).value();
+    const tls::Subject subject{role, name, {"127.0.0.1"}, tls::GatewayTrust::kLegacy};
+    const auto certificate = authority_.Issue(subject, *key, validity).value();
     return {.ca_file = directory_ + "/ca.pem",
             .certificate_file = WriteFile(name + "-cert.pem", tls::FormatPem(*certificate)),
             .key_file = WriteFile(name + "-key.pem", tls::FormatPem(*key))};

@@ -1,0 +1,35 @@
+#pragma once
+
+// Brings issued and revoked certificates into effect in etcd. The process is an administrator or a
+// controller.
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "cli/cluster_client.h"
+#include "cli/config.h"
+#include "metadata/certificate_list.h"
+
+namespace walbd {
+
+// Adds to etcd's certificate list `additions`, the file beside the configuration, and the
+// revocations that are due. Then it applies the access policy for that list.
+Task<Status> SynchronizeAccess(KeyValueStore& store, Config config, CertificateList additions);
+
+// Like SynchronizeAccess, if the file has an entry that etcd lacks. It then costs one read.
+Task<Status> EnrollFromFile(KeyValueStore& store, Config config);
+
+// The following use the cluster directory too, if the client's configuration is in one.
+
+// Returns every certificate that is on record, and those of the registered legacy gateways.
+Result<CertificateList> CollectCertificates(ClusterClient& client);
+// Likewise, but fails while the cluster has a process that would refuse a new gateway certificate.
+Result<CertificateList> CollectCertificatesForIssue(ClusterClient& client);
+// Records `list`, and applies it to etcd's users.
+Status PublishCertificates(ClusterClient& client, const CertificateList& list);
+
+// Adds the new gateway certificate in `directory` to `list`, in place of the earlier ones.
+Status RecordReplacement(const std::filesystem::path& directory, CertificateList& list);
+
+}  // namespace walbd

@@ -1,0 +1,89 @@
+#include "cli/cluster/reissuing.h"
+
+#include "cli/cluster/certificate_files.h"
+#include "cli/cluster/enrollment.h"
+#include "cli/volume/grant_commands.h"
+
+namespace walbd {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Reissue {
+  fs::path directory;
+  tls::Subject subject;
+  std::chrono::days validity{};
+};
+
+Result<Reissue> PlanReissue(const ClusterDirectoryOptions& options, const std::string& name,
+                            bool reaches_all_volumes) {
+  if (Status valid = ValidateName("gateway", name); !valid) return std::unexpected(valid.error());
+  const fs::path directory = options.directory / name;
+  const Result<PeerIdentity> identity = ReadIdentity(directory);
+  if (!identity) return std::unexpected(identity.error());
+  if (identity->role != Role::kGateway) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} has the role '{}', and only a gateway is reissued; revoke it, and run "
+                     "`walbd cluster issue` again",
+                     name, GetRoleName(identity->role));
+  }
+  const Result<tls::CertificatePointer> previous =
+      tls::ReadCertificate(directory / kCertificateFileName);
+  if (!previous) return std::unexpected(previous.error());
+  return Reissue{
+      directory,
+      {Role::kGateway, name, tls::ListHosts(**previous), GetGatewayTrust(reaches_all_volumes)},
+      options.GetValidity().value_or(tls::GetValidity(**previous))};
+}
+
+// Its VMs would otherwise lose their disks at the gateway's restart.
+Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string>& gateway_names) {
+  const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
+  if (!cluster) return std::unexpected(cluster.error());
+  for (const VolumeStatus& volume : cluster->volumes) {
+    for (const std::string& gateway_name : gateway_names) {
+      if (!IsUsedByGateway(volume, gateway_name)) continue;
+      const Result<VolumeLayout> layout =
+          GrantVolume(client, volume.record.layout.name, gateway_name);
+      if (!layout) return std::unexpected(layout.error());
+      fmt::print("Granted volume {} to {}, which has it attached\n", layout->name, gateway_name);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status ReissueGateways(const ClusterDirectoryOptions& options,
+                       const std::vector<std::string>& names, bool reaches_all_volumes) {
+  const Result<Issuer> issuer = Issuer::Load(options.directory);
+  if (!issuer) return std::unexpected(issuer.error());
+  std::vector<Reissue> plans;
+  for (const std::string& name : names) {
+    const Result<Reissue> plan = PlanReissue(options, name, reaches_all_volumes);
+    if (!plan) return std::unexpected(plan.error());
+    plans.push_back(*plan);
+  }
+  const Result<Config> config = LoadConfig(options.directory / kConfigFileName);
+  if (!config) return std::unexpected(config.error());
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(*config);
+  if (!client) return std::unexpected(client.error());
+  Result<CertificateList> list = CollectCertificatesForIssue(**client);
+  if (!list) return std::unexpected(list.error());
+  if (!reaches_all_volumes) {
+    if (Status granted = GrantAttachedVolumes(**client, names); !granted) return granted;
+  }
+
+  for (const auto& [directory, subject, validity] : plans) {
+    Status status = issuer->Reissue(subject, validity, directory);
+    if (status) status = RecordReplacement(directory, *list);
+    if (!status) return status;
+    fmt::print(
+        "Copy {} and {} to the host of {}, and restart it. That revokes its old certificate.\n",
+        (directory / kKeyFileName).string(), (directory / kCertificateFileName).string(),
+        subject.name);
+  }
+  return PublishCertificates(**client, *list);
+}
+
+}  // namespace walbd

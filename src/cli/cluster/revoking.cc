@@ -1,0 +1,210 @@
+#include "cli/cluster/revoking.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "cli/audit.h"
+#include "cli/cluster/certificate_files.h"
+#include "cli/cluster/enrollment.h"
+#include "controller/survey.h"
+#include "metadata/gateway_certificates.h"
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 10s;
+constexpr Duration kPollInterval = 100ms;
+constexpr RoleSet kNbdClientRoles = {Role::kNbdClient, Role::kAdmin};
+
+using Lines = std::vector<std::string>;
+
+Result<std::vector<PeerIdentity>> FindCertificates(const ClusterClient& client,
+                                                   const CertificateList& list,
+                                                   const std::string& name) {
+  const std::filesystem::path directory = client.GetDirectory();
+  const PeerIdentity& own = tls::GetProcessCredentials()->GetIdentity();
+  const Result<PeerIdentity> issued = name == own.name ? own : ReadIdentity(directory / name);
+  if (!issued || issued->role == Role::kGateway) {
+    if (std::vector<PeerIdentity> found = list.ListIssued(name); !found.empty()) return found;
+    return MakeError(ErrorCode::kNotFound,
+                     "no gateway is named {}, and '{}' holds no certificate; pass the cluster's "
+                     "--dir",
+                     name, (directory / name).string());
+  }
+  if (*issued == own) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "{} is the certificate that this command uses; revoke it as another "
+                     "administrator",
+                     name);
+  }
+  if (issued->role == Role::kEtcd) {
+    return MakeError(ErrorCode::kUnsupported,
+                     "etcd does not check revocations; remove the member {} with `etcdctl member "
+                     "remove`, and replace the CA",
+                     name);
+  }
+  return std::vector{*issued};
+}
+
+Status RecordRevocations(ClusterClient& client, CertificateList list,
+                         const std::vector<PeerIdentity>& certificates) {
+  Lines actions;
+  for (const PeerIdentity& certificate : certificates) {
+    if (list.IsRevoked(certificate)) continue;
+    list.AddRevoked(FormatCertificateId(certificate));
+    actions.push_back("revoke certificate " + FormatCertificateId(certificate));
+  }
+  KeyValueStore& store = client.GetAccess().metadata;
+  const Result<RecordedCertificates> merged =
+      client.GetLoop().RunTask(MergeCertificates(store, list));
+  if (!merged) return std::unexpected(merged.error());
+  client.GetLoop().RunTask(RecordAudit(store, std::move(actions)));
+  return PublishCertificates(client, list);
+}
+
+// etcd lets any certificate renew a lease, so the gateway would count as running.
+Task<Status> DeleteLiveKey(KeyValueStore& store, std::string gateway_name) {
+  Transaction transaction;
+  transaction.mutations.push_back({keys::kLiveGatewayPrefix + gateway_name, std::nullopt});
+  const Result<Revision> deleted = co_await store.Commit(std::move(transaction));
+  if (!deleted) co_return std::unexpected(deleted.error());
+  co_return Status();
+}
+
+Lines DescribeEtcdAccess(const GatewayCertificates& gateways, const PeerIdentity& certificate) {
+  if (certificate.role == Role::kNbdClient || certificate.IsNamedGateway()) return {};
+  if (certificate.role != Role::kGateway) {
+    return {
+        fmt::format("etcd still admits it, because every {} has the same user there; only "
+                    "replacing the CA ends that",
+                    GetRoleName(certificate.role))};
+  }
+  if (gateways.list.GetRevokedIds().contains(std::string(kLegacyGatewayUser))) return {};
+  Lines names;
+  for (const PeerIdentity& other : gateways.ListLegacyCertificates()) names.push_back(other.name);
+  return {
+      fmt::format("etcd still admits it, as the user that release 0.1's certificates share; "
+                  "that ends when you have reissued or revoked these: {}",
+                  fmt::join(names, " "))};
+}
+
+Task<Result<Lines>> ListUnconfirmedStores(ClusterAccess cluster, uint32_t list_digest) {
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  SurveyRequests requests = RequestStatistics(*topology);
+  const Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
+  Lines lines;
+  for (const auto& [store_id, location] : topology->GetStores()) {
+    const GetStatusReply* reply = survey.FindReply(store_id);
+    if (reply != nullptr && reply->certificate_digest == list_digest) continue;
+    lines.push_back(fmt::format(
+        "store {} of node {} {}; it applies the revocation when it reconnects to etcd or restarts",
+        location.record.store.address, location.node_name,
+        reply != nullptr ? "has not confirmed" : "does not answer"));
+  }
+  co_return lines;
+}
+
+// A gateway that is down reads the list before it listens.
+Task<Result<Lines>> ListUnconfirmedGateways(KeyValueStore& store,
+                                            const GatewayCertificates& certificates) {
+  Catalog catalog(store);
+  const auto gateways = co_await catalog.ListGateways();
+  if (!gateways) co_return std::unexpected(gateways.error());
+  Lines lines;
+  for (const auto& [record, is_live] : *gateways) {
+    const auto report = certificates.reports.find(record.name);
+    const bool has_report = report != certificates.reports.end();
+    if (!HasTcpAddress(record.nbd_addresses) ||
+        (has_report && report->second.list_digest == certificates.list.ComputeDigest())) {
+      continue;
+    }
+    lines.push_back(fmt::format(
+        "gateway {} {}; it applies the revocation when it reads etcd or restarts", record.name,
+        has_report ? "has not confirmed" : "cannot confirm with a certificate of release 0.1"));
+  }
+  co_return lines;
+}
+
+Task<Result<Lines>> ListUnconfirmedProcesses(ClusterAccess cluster, Role role) {
+  const Result<GatewayCertificates> gateways = co_await ReadGatewayCertificates(cluster.metadata);
+  if (!gateways) co_return std::unexpected(gateways.error());
+  Result<Lines> lines;
+  if (role != Role::kNbdClient) {
+    lines = co_await ListUnconfirmedStores(cluster, gateways->list.ComputeDigest());
+  }
+  if (!lines || !kNbdClientRoles.Contains(role)) co_return lines;
+  Result<Lines> gateway_lines = co_await ListUnconfirmedGateways(cluster.metadata, *gateways);
+  if (gateway_lines) gateway_lines->insert(gateway_lines->begin(), lines->begin(), lines->end());
+  co_return gateway_lines;
+}
+
+Task<Result<Lines>> WaitForConfirmations(ClusterAccess cluster, Role role) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kConfirmationTimeout;
+  for (;; co_await Sleep(loop, kPollInterval)) {
+    Result<Lines> lines = co_await ListUnconfirmedProcesses(cluster, role);
+    if ((lines && lines->empty()) || loop.GetTime() >= deadline) co_return lines;
+  }
+}
+
+// Appends what `certificates` may still do in etcd.
+Status AddEtcdAccess(ClusterClient& client, const std::vector<PeerIdentity>& certificates,
+                     Lines& lines) {
+  const Result<GatewayCertificates> gateways =
+      client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
+  if (!gateways) return std::unexpected(gateways.error());
+  for (const PeerIdentity& certificate : certificates) {
+    std::ranges::move(DescribeEtcdAccess(*gateways, certificate), std::back_inserter(lines));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status RevokeCertificate(ClusterClient& client, const std::string& name) {
+  Status status = ValidateName("certificate", name);
+  if (status) status = client.RequireExtensibleFormat("`walbd cluster revoke`");
+  if (!status) return status;
+  const Result<CertificateList> list = CollectCertificates(client);
+  if (!list) return std::unexpected(list.error());
+  const Result<std::vector<PeerIdentity>> certificates = FindCertificates(client, *list, name);
+  if (!certificates) return std::unexpected(certificates.error());
+  const Role role = certificates->front().role;
+  status = RecordRevocations(client, *list, *certificates);
+  if (status && role == Role::kGateway) {
+    status = client.GetLoop().RunTask(DeleteLiveKey(client.GetAccess().metadata, name));
+  }
+  if (!status) return status;
+
+  Result<Lines> remaining = client.Run(WaitForConfirmations, role);
+  if (!remaining) return std::unexpected(remaining.error());
+  if (status = AddEtcdAccess(client, *certificates, *remaining); !status) return status;
+  if (!remaining->empty()) {
+    return MakeError(ErrorCode::kUnavailable, "the revocation of {} {} is recorded, but:\n  {}",
+                     GetRoleName(role), name, fmt::join(*remaining, "\n  "));
+  }
+  fmt::print("Revoked {} {}\n", GetRoleName(role), name);
+  return {};
+}
+
+Status RemoveAndRevokeGateway(ClusterClient& client, const std::string& name) {
+  // It finds a legacy certificate by the record that is removed next.
+  const Result<CertificateList> list = CollectCertificates(client);
+  if (!list) return std::unexpected(list.error());
+  Status status = AuditResult(client, "remove gateway " + name, client.Run(RemoveGateway, name));
+  if (!status) return status;
+  const std::vector<PeerIdentity> certificates = list->ListIssued(name);
+  Lines remaining;
+  status = RecordRevocations(client, *list, certificates);
+  if (status) status = AddEtcdAccess(client, certificates, remaining);
+  for (const std::string& line : remaining) {
+    fmt::print(stderr, "note: the certificate of {} is revoked, but {}\n", name, line);
+  }
+  return status;
+}
+
+}  // namespace walbd

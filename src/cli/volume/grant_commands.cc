@@ -1,0 +1,193 @@
+#include "cli/volume/grant_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "cli/audit.h"
+#include "cli/cluster_command.h"
+#include "cli/volume/commands.h"
+#include "controller/attachment_admin.h"
+#include "controller/settings_update.h"
+#include "metadata/gateway_certificates.h"
+
+namespace walbd {
+namespace {
+
+// A layout has at most 8 KiB, and a handover adds one more.
+constexpr size_t kMaxGrantCount = 32;
+// A gateway releases a volume shortly after its last connection closes.
+constexpr Duration kReleaseTimeout = 1s;
+constexpr Duration kReleasePollInterval = 50ms;
+
+struct GrantArguments {
+  std::string name;
+  std::optional<std::string> gateway_name;
+  bool is_forced = false;
+  bool prints_json = false;
+};
+
+Result<GatewayAccess> GetGatewayAccess(ClusterClient& client, const std::string& name) {
+  if (Status valid = ValidateName("gateway", name); !valid) return std::unexpected(valid.error());
+  const Result<GatewayCertificates> gateways =
+      client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
+  if (!gateways) return std::unexpected(gateways.error());
+  if (gateways->registered_names.contains(name) || !gateways->list.ListIssued(name).empty()) {
+    return gateways->GetAccess(name);
+  }
+  return MakeError(ErrorCode::kNotFound,
+                   "gateway {0} does not exist; `walbd cluster issue gateway {0}` creates it",
+                   name);
+}
+
+void NoteIfGrantIsUnneeded(const std::string& gateway_name, GatewayAccess access) {
+  if (access <= GatewayAccess::kConfined) return;
+  fmt::print(stderr, "note: gateway {} is not confined, and reaches every volume without a grant\n",
+             gateway_name);
+}
+
+Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
+  const std::string gateway_name = arguments.gateway_name.value_or("");
+  if (Status ready = client.RequireExtensibleFormat("`walbd volume attach`"); !ready) return ready;
+  const Result<GatewayAccess> access = GetGatewayAccess(client, gateway_name);
+  if (!access) return std::unexpected(access.error());
+  if (*access == GatewayAccess::kRevoked) {
+    return MakeError(ErrorCode::kConflict,
+                     "gateway {0} is revoked; `walbd cluster reissue {0}` makes a new certificate",
+                     gateway_name);
+  }
+  const Result<VolumeLayout> layout = GrantVolume(client, arguments.name, gateway_name);
+  if (!layout) return std::unexpected(layout.error());
+  PrintValue(*layout, arguments.prints_json, [](const VolumeLayout& granted) {
+    return fmt::format("Volume {} is granted to {}\n", granted.name,
+                       fmt::join(granted.settings.granted_gateways, ", "));
+  });
+  NoteIfGrantIsUnneeded(gateway_name, *access);
+  return {};
+}
+
+Status CheckDetachable(const VolumeStatus& volume, const GrantArguments& arguments) {
+  if (arguments.is_forced) return {};
+  const std::optional<std::string> owner = DescribeOwner(volume);
+  if (arguments.gateway_name ? IsUsedByGateway(volume, *arguments.gateway_name)
+                             : owner.has_value()) {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} is attached by {}; stop that client, or pass --force to take the "
+                     "volume from it",
+                     arguments.name, owner.value_or(""));
+  }
+  return {};
+}
+
+Task<Status> WaitUntilDetachable(ClusterAccess cluster, GrantArguments arguments) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kReleaseTimeout;
+  for (;; co_await Sleep(loop, kReleasePollInterval)) {
+    const Result<VolumeStatus> volume = co_await GetVolumeStatus(cluster, arguments.name);
+    if (!volume) co_return std::unexpected(volume.error());
+    const Status is_detachable = CheckDetachable(*volume, arguments);
+    if (is_detachable || loop.GetTime() >= deadline) co_return is_detachable;
+  }
+}
+
+// The grant ends first, so that a confined gateway cannot attach again in between.
+Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, GrantArguments arguments) {
+  const Status is_detachable = co_await WaitUntilDetachable(cluster, arguments);
+  if (!is_detachable) co_return std::unexpected(is_detachable.error());
+  const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) {
+    std::erase_if(settings.granted_gateways, [&](const std::string& gateway_name) {
+      return arguments.gateway_name.value_or(gateway_name) == gateway_name;
+    });
+    return CheckDetachable(volume, arguments);
+  };
+  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, arguments.name, edit);
+  if (!layout || !arguments.is_forced) co_return layout;
+  const Status ended = co_await RevokeAttachment(cluster, arguments.name, arguments.gateway_name);
+  if (!ended) co_return std::unexpected(ended.error());
+  co_return layout;
+}
+
+Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
+  if (Status ready = client.RequireExtensibleFormat("`walbd volume detach`"); !ready) return ready;
+  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  if (!volume) return std::unexpected(volume.error());
+  if (const std::optional<std::string>& name = arguments.gateway_name) {
+    // A gateway that was removed may still have a grant, or a recorded VM.
+    const Result<GatewayAccess> access = GetGatewayAccess(client, *name);
+    if (!access && !IsUsedByGateway(*volume, *name) &&
+        !std::ranges::binary_search(volume->record.layout.settings.granted_gateways, *name)) {
+      return std::unexpected(access.error());
+    }
+    if (access) NoteIfGrantIsUnneeded(*name, *access);
+  }
+  const std::string subject =
+      fmt::format("volume {} from {}", arguments.name,
+                  arguments.gateway_name ? "gateway " + *arguments.gateway_name : "all gateways");
+  const Result<VolumeLayout> layout = AuditResult(
+      client, fmt::format("detach {}{}", subject, arguments.is_forced ? " by force" : ""),
+      client.Run(DetachVolume, arguments));
+  if (!layout) return std::unexpected(layout.error());
+  PrintValue(*layout, arguments.prints_json,
+             [&](const VolumeLayout&) { return fmt::format("Detached {}\n", subject); });
+  return {};
+}
+
+}  // namespace
+
+Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volume_name,
+                                 const std::string& gateway_name) {
+  const auto edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
+    if (volume.ownership.HasCompletedHandover(settings) &&
+        !settings.IsHandoverDestination(gateway_name)) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "volume {0} was handed over to {1}; run `walbd volume handover end {0}` first",
+          volume_name, settings.handover.value_or(Handover()).destination_name);
+    }
+    // The grant now outlasts a cancellation of the handover.
+    if (settings.handover && settings.IsHandoverDestination(gateway_name)) {
+      settings.handover->adds_grant = false;
+    }
+    std::vector<std::string>& names = settings.granted_gateways;
+    const auto position = std::ranges::lower_bound(names, gateway_name);
+    if (position != names.end() && *position == gateway_name) return {};
+    if (names.size() >= kMaxGrantCount) {
+      return MakeError(ErrorCode::kNoSpace,
+                       "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
+                       "volume detach {0} --from GATEWAY`",
+                       volume_name, names.size());
+    }
+    names.insert(position, gateway_name);
+    return {};
+  };
+  return AuditResult(client,
+                     fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
+                     client.Run(UpdateSettings, volume_name, edit));
+}
+
+bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
+  return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
+}
+
+void AddGrantCommands(CommandLine& command_line, CLI::App& volume) {
+  auto arguments = std::make_shared<GrantArguments>();
+  CLI::App& attach = *volume.add_subcommand("attach", "Grant a volume to a confined gateway");
+  CLI::App& detach = *volume.add_subcommand("detach", "End a volume's grants");
+  SetClusterAction(command_line, attach, arguments, RunAttach);
+  SetClusterAction(command_line, detach, arguments, RunDetach);
+  for (CLI::App* command : {&attach, &detach}) {
+    AddVolumeName(*command, arguments->name);
+    AddJsonFlag(*command, arguments->prints_json);
+  }
+  attach.add_option("--to", arguments->gateway_name, "The gateway that may use the volume")
+      ->type_name("GATEWAY")
+      ->required();
+  detach.add_option("--from", arguments->gateway_name, "Only this gateway (default: all)")
+      ->type_name("GATEWAY");
+  detach.add_flag("--force", arguments->is_forced,
+                  "Also take the volume from a VM or a client, whose I/O then fails");
+}
+
+}  // namespace walbd

@@ -1,0 +1,23 @@
+#pragma once
+
+// Which confined gateways may use a volume.
+
+#include <string>
+
+#include "base/result.h"
+#include "cli/cluster_client.h"
+#include "cli/command_line.h"
+
+namespace walbd {
+
+// `attach` and `detach`.
+void AddGrantCommands(CommandLine& command_line, CLI::App& volume);
+
+// Adds the grant, and an audit line. The cluster has kExtensibleFormatVersion.
+Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volume_name,
+                                 const std::string& gateway_name);
+
+// Whether a client of the gateway is connected to the volume, or one of its VMs is recorded.
+bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name);
+
+}  // namespace walbd

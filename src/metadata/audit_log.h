@@ -1,0 +1,25 @@
+#pragma once
+
+// Who deleted, took over, recovered, granted or revoked what. Each line is one key in etcd, and the
+// controllers copy it to their logs.
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/key_value_store.h"
+
+namespace walbd {
+
+inline constexpr size_t kMaxAuditLineCount = 10'000;
+
+Task<Status> AppendAuditLines(KeyValueStore& store, std::vector<std::string> lines);
+// Returns the entries in the order in which they were written. Each value is a line.
+Task<Result<RangePage>> ReadAuditLog(KeyValueStore& store);
+// Logs each line that is written from now on, also during an outage of its own, and deletes the
+// oldest ones beyond kMaxAuditLineCount. It never returns.
+Task<> FollowAuditLog(KeyValueStore& store);
+
+}  // namespace walbd

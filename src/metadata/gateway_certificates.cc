@@ -1,0 +1,128 @@
+#include "metadata/gateway_certificates.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "io/address.h"
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+PeerIdentity MakeLegacyIdentity(const std::string& name) {
+  return {.role = Role::kGateway, .name = name};
+}
+
+GatewayAccess GetCertificateAccess(const PeerIdentity& certificate) {
+  if (certificate.IsLegacyGateway()) return GatewayAccess::kUnconfined;
+  return certificate.is_confined ? GatewayAccess::kConfined : GatewayAccess::kAllVolumes;
+}
+
+// A report is "ID DIGEST".
+std::optional<GatewayReport> ParseReport(const std::string& text) {
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, ' ');
+  const std::optional<PeerIdentity> certificate = ParseCertificateId(fields.first);
+  uint32_t list_digest = 0;
+  if (!certificate || !absl::SimpleHexAtoi(fields.second, &list_digest)) return std::nullopt;
+  return GatewayReport{*certificate, list_digest};
+}
+
+// Such a gateway runs with a legacy certificate that no command has recorded yet.
+bool HasUnlistedCertificate(const GatewayCertificates& gateways, const std::string& name) {
+  return !gateways.reports.contains(name) && gateways.list.ListIssued(name).empty() &&
+         !gateways.list.IsRevoked(MakeLegacyIdentity(name));
+}
+
+}  // namespace
+
+std::string_view GetGatewayAccessName(GatewayAccess access) {
+  constexpr std::array kNames{"revoked", "confined", "all-volumes", "unconfined"};
+  return kNames.at(std::to_underlying(access));
+}
+
+bool HasTcpAddress(const std::vector<std::string>& nbd_addresses) {
+  return std::ranges::any_of(nbd_addresses, [](const std::string& text) {
+    return !ParseAddress(text).value_or(Address()).IsUnix();
+  });
+}
+
+Task<Status> WriteGatewayReport(KeyValueStore& store, GatewayReport report) {
+  const std::string key = keys::kGatewayReportPrefix + report.certificate.name;
+  const std::string value =
+      fmt::format("{} {:08x}", FormatCertificateId(report.certificate), report.list_digest);
+  const Result<KeyValue> entry = co_await store.Get(key);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->value == value) co_return Status();
+  Transaction transaction;
+  transaction.mutations.push_back({key, value});
+  const Result<Revision> written = co_await store.Commit(std::move(transaction));
+  if (!written) co_return std::unexpected(written.error());
+  co_return Status();
+}
+
+GatewayAccess GatewayCertificates::GetAccess(const std::string& name) const {
+  if (HasUnlistedCertificate(*this, name)) return GatewayAccess::kUnconfined;
+  std::vector<PeerIdentity> certificates = list.ListUnrevoked(name);
+  // etcd may have lost the list's entry. The report can only raise the result.
+  if (const auto report = reports.find(name);
+      report != reports.end() && !list.IsRevoked(report->second.certificate)) {
+    certificates.push_back(report->second.certificate);
+  }
+  GatewayAccess access = GatewayAccess::kRevoked;
+  for (const PeerIdentity& certificate : certificates) {
+    access = std::max(access, GetCertificateAccess(certificate));
+  }
+  return access;
+}
+
+std::vector<PeerIdentity> GatewayCertificates::ListLegacyCertificates() const {
+  std::vector<PeerIdentity> certificates = list.ListUnrevoked();
+  std::erase_if(certificates, std::mem_fn(&PeerIdentity::IsNamedGateway));
+  for (const std::string& name : registered_names) {
+    if (HasUnlistedCertificate(*this, name)) certificates.push_back(MakeLegacyIdentity(name));
+  }
+  return certificates;
+}
+
+CertificateList GatewayCertificates::FindDueRevocations() const {
+  GatewayCertificates after = *this;
+  for (const auto& [name, report] : reports) {
+    for (const PeerIdentity& certificate : list.ListUnrevoked(name)) {
+      if (!list.IsReplacedBy(certificate, report.certificate)) continue;
+      after.list.AddRevoked(FormatCertificateId(certificate));
+    }
+  }
+  if (std::ranges::any_of(list.ListIssued(), &PeerIdentity::IsLegacyGateway) &&
+      after.ListLegacyCertificates().empty()) {
+    after.list.AddRevoked(kLegacyGatewayUser);
+  }
+  return after.list.Subtract(list);
+}
+
+// A named gateway reports before it registers, so the registrations are read first.
+Task<Result<GatewayCertificates>> ReadGatewayCertificates(KeyValueStore& store) {
+  const Result<RangePage> records = co_await store.ReadPrefix(keys::kGatewayPrefix);
+  if (!records) co_return std::unexpected(records.error());
+  const Result<RangePage> reports = co_await store.ReadPrefix(keys::kGatewayReportPrefix);
+  if (!reports) co_return std::unexpected(reports.error());
+  Result<RecordedCertificates> recorded = co_await ReadCertificates(store);
+  if (!recorded) co_return std::unexpected(recorded.error());
+  GatewayCertificates gateways{.list = std::move(recorded->list)};
+  for (const KeyValue& entry : records->entries) {
+    gateways.registered_names.insert(entry.key.substr(std::strlen(keys::kGatewayPrefix)));
+  }
+  for (const KeyValue& entry : reports->entries) {
+    const std::optional<GatewayReport> report = ParseReport(entry.value);
+    if (report && entry.key == keys::kGatewayReportPrefix + report->certificate.name) {
+      gateways.reports[report->certificate.name] = *report;
+    }
+  }
+  co_return gateways;
+}
+
+}  // namespace walbd

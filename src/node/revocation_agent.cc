@@ -1,0 +1,41 @@
+#include "node/revocation_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace walbd {
+namespace {
+
+std::string_view GetStoredText(const Store& store) {
+  const ByteSpan bytes = store.GetProperty(StoreProperty::kRevocations);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
+
+RevocationAgent::RevocationAgent(Store& store, KeyValueStore& metadata, Enforcer enforce)
+    : store_(store),
+      enforce_(std::move(enforce)),
+      mirror_(metadata, {.initial_list = CertificateList::Parse(GetStoredText(store)),
+                         .on_updated = [this] { OnListUpdated(); }}) {}
+
+void RevocationAgent::OnListUpdated() {
+  if (enforce_) enforce_(mirror_.GetList().GetRevokedIds());
+  if (save_task_.GetTaskCount() == 0) save_task_.Spawn(SaveList());
+}
+
+Task<> RevocationAgent::SaveList() {
+  co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
+  const std::string text = mirror_.GetList().Format();
+  if (text == GetStoredText(store_)) co_return;
+  if (text.size() > GetMaxPropertySize(StoreProperty::kRevocations)) {
+    spdlog::error("store {:016x} cannot keep a certificate list of {} bytes; only etcd has it",
+                  store_.GetIdentity().store_id, text.size());
+    co_return;
+  }
+  const ByteSpan bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  store_.SetProperty(StoreProperty::kRevocations, bytes, [] {});
+}
+
+}  // namespace walbd

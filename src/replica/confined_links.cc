@@ -1,0 +1,56 @@
+#include "replica/confined_links.h"
+
+#include <algorithm>
+
+#include "replica/access_control.h"
+
+namespace walbd {
+
+Status ConfinedLinks::Add(ClientLink& link) {
+  std::vector<ClientLink*>& links = links_[link.peer.name];
+  links.push_back(&link);
+  if (links.size() <= kMaxConnectionCount) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "gateway {} has more than {} connections",
+                   link.peer.name, kMaxConnectionCount);
+}
+
+void ConfinedLinks::Remove(ClientLink& link) {
+  std::vector<ClientLink*>& links = links_[link.peer.name];
+  std::erase(links, &link);
+  if (links.empty()) links_.erase(link.peer.name);
+}
+
+Status ConfinedLinks::CheckUnreadBytes(const ClientLink& link) const {
+  size_t unread_bytes = 0;
+  for (const ClientLink* other : links_.at(link.peer.name)) {
+    unread_bytes += other->channel->GetQueuedBytes();
+  }
+  if (unread_bytes <= kMaxUnreadBytes) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "gateway {} leaves more than {} MiB unread",
+                   link.peer.name, kMaxUnreadBytes / kMiB);
+}
+
+Status ConfinedLinks::AdmitEpoch(const ReplicaCore& core) {
+  if (loop_.GetTime() - count_start_time_ >= 1s) {
+    count_start_time_ = loop_.GetTime();
+    recent_epoch_counts_.clear();
+  }
+  const size_t recent_count = ++recent_epoch_counts_[core.GetReplicaId()];
+  if (std::max(recent_count, core.log.GetEpochs().size()) <= kMaxEpochCount) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "a gateway starts too many epochs of volume {}",
+                   core.metadata.layout.name);
+}
+
+void ConfinedLinks::ReleaseUngrantedClaim(Replica& replica) {
+  const auto links = links_.find(replica.GetStatus().owner_name);
+  if (links == links_.end()) return;
+  const auto is_claim = [&replica](const auto& claim) { return claim.second == &replica; };
+  for (const ClientLink* link : links->second) {
+    if (std::ranges::any_of(link->claimed_replicas, is_claim) &&
+        !MayUseReplica(link->peer, replica.GetCore())) {
+      replica.ReleaseClaim();
+    }
+  }
+}
+
+}  // namespace walbd

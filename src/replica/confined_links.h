@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "io/event_loop.h"
+#include "replica/replica.h"
+#include "replica/reply_address.h"
+
+namespace walbd {
+
+// The connections of confined gateways to one store. It bounds the memory and the journal space
+// that each gateway can take from the store's other volumes. A gateway that follows the protocol
+// stays far below every bound, so an error closes the connection.
+class ConfinedLinks {
+ public:
+  // A gateway has one connection for each of at most 256 threads, and may just have restarted.
+  static constexpr size_t kMaxConnectionCount = 512;
+  static constexpr size_t kMaxFrameSize = 512 * kKiB;
+  static constexpr size_t kMaxUnreadBytes = 512 * kMiB;
+  // Of one replica: per second, and in its log above the stable entries.
+  static constexpr size_t kMaxEpochCount = 1024;
+
+  explicit ConfinedLinks(EventLoop& loop) : loop_(loop) {}
+
+  // `link` is open until Remove, which may follow a failed Add.
+  Status Add(ClientLink& link);
+  void Remove(ClientLink& link);
+
+  // Checks what all connections of the link's gateway have left unread.
+  Status CheckUnreadBytes(const ClientLink& link) const;
+  // Counts a promise or an epoch-start entry, both of which bypass the journal's throttle.
+  Status AdmitEpoch(const ReplicaCore& core);
+  // Releases the replica's claim if its gateway has lost the grant.
+  void ReleaseUngrantedClaim(Replica& replica);
+
+ private:
+  EventLoop& loop_;
+  absl::btree_map<std::string, std::vector<ClientLink*>> links_;  // By gateway name.
+  absl::btree_map<uint64_t, size_t> recent_epoch_counts_;         // By replica id.
+  TimePoint count_start_time_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,244 @@
+"""A confined gateway reaches only the volumes that were granted to it."""
+
+import getpass
+import json
+import shutil
+import socket
+
+import nbd
+import pytest
+
+from harness.access import (get_gateway_access, get_grants, issue_confined_gateways, issue_gateway,
+                            run_as)
+from harness.cluster import MIB
+from harness.etcd import run_etcdctl
+from harness.processes import run_command
+from harness.volume import connect
+
+SIZE = 16 * MIB
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    """As in docs/deployment.md, the gateways are issued before etcd has ever run."""
+    new_cluster.configure(gateways=2)
+    issue_confined_gateways(new_cluster)
+    new_cluster.start(*new_cluster.list_processes())
+    return new_cluster
+
+
+def assert_fails(result, expected_text):
+    assert result.returncode != 0 and expected_text in result.stderr, result
+
+
+def grant(cluster, volume, gateway):
+    cluster.run("volume", "attach", volume.name, "--to", gateway)
+
+
+def assert_refused(volume, gateway):
+    assert_fails(run_command("qemu-io", "-f", "raw", "-c", "read 0 512", volume.get_uri(gateway),
+                             check=False), f"walbd volume attach {volume.name} --to {gateway}")
+
+
+def count_visible_replicas(cluster, volume, gateway):
+    info = json.loads(run_as(cluster, gateway, "volume", "info", volume.name, "--json").stdout)
+    return sum(replica["condition"] != "missing" for replica in info["replicas"])
+
+
+def read_data(volume, gateway):
+    with connect(volume.get_uri(gateway)) as handle:
+        return handle.pread(4, 0)
+
+
+def write_data(volume, gateway, data):
+    with connect(volume.get_uri(gateway)) as handle:
+        handle.pwrite(data, 0)
+
+
+def test_gateways_that_were_issued_offline_start_without_any_command(new_cluster):
+    new_cluster.configure(gateways=2)
+    issue_confined_gateways(new_cluster)
+    (new_cluster.directory / "certificates.txt").unlink()  # Only the controller's copy remains.
+    new_cluster.start(*new_cluster.list_processes())
+    assert get_gateway_access(new_cluster) == {"gateway0": "confined", "gateway1": "confined"}
+
+
+def test_any_command_enrolls_a_gateway_that_the_controller_does_not_know(cluster):
+    cluster.stop("gateway1", "controller0")
+    issue_gateway(cluster, "gateway1", "--offline", "--all-volumes")
+    (cluster.directory / "controller0/certificates.txt").unlink()
+    cluster.run("volume", "list")
+    cluster.start("gateway1")
+    assert get_gateway_access(cluster) == {"gateway0": "confined", "gateway1": "all-volumes"}
+    assert "Trusted:     gateway1\n" in cluster.run("status").stdout
+
+
+@pytest.mark.sanitize
+def test_gateway_reaches_only_its_own_volumes(cluster, create_volume, directory):
+    own, other = create_volume("own", SIZE), create_volume("other", SIZE)
+    grant(cluster, own, "gateway0")
+    grant(cluster, other, "gateway1")
+    write_data(own, "gateway0", b"mine")
+    write_data(other, "gateway1", b"text")
+    assert get_grants(cluster, "own") == ["gateway0"]
+    assert "granted to gateway0" in cluster.run("volume", "info", "own").stdout
+    assert_refused(other, "gateway0")
+    listing = run_command("nbdinfo", "--list", own.get_uri().replace("/own?", "/?")).stdout
+    assert 'export="own"' in listing and "other" not in listing
+
+    # These commands talk to the stores themselves, so no gateway's check protects the volume.
+    assert run_as(cluster, "gateway0", "volume", "export", "own", directory / "own").returncode == 0
+    assert (directory / "own").read_bytes()[:4] == b"mine"
+    assert_fails(run_as(cluster, "gateway0", "volume", "export", "other", directory / "other"),
+                 "not granted")
+    assert not (directory / "other").exists()
+    for arguments in (["attach", "other", "--to", "gateway0"], ["detach", "other", "--force"],
+                      ["takeover", "other", "--to", "gateway0", "--yes"]):
+        assert run_as(cluster, "gateway0", "volume", *arguments).returncode == 1, arguments
+    assert get_grants(cluster, "other") == ["gateway1"]
+    assert read_data(other, "gateway1") == b"text"
+
+
+def test_hypervisor_needs_only_its_gateways_certificate(cluster, create_volume):
+    volume = create_volume(size=SIZE)
+    grant(cluster, volume, "gateway1")
+    assert not list((cluster.directory / "gateway1").glob("layout-key.pem"))
+    assert run_as(cluster, "gateway1", "volume", "uri", volume.name).stdout.strip() == (
+        volume.get_uri("gateway1"))
+    assert cluster.run("volume", "uri", volume.name).stdout.strip() == volume.get_uri("gateway1")
+    for front_end in ("nbd", "vhost-user"):
+        result = run_as(cluster, "gateway1", "volume", "attach-args", volume.name, "--front-end",
+                        front_end)
+        assert result.returncode == 0 and "/gateway1/" in result.stdout, result
+    assert f"walbd volume attach {volume.name} --to gateway0" in (
+        run_as(cluster, "gateway0", "volume", "uri", volume.name).stderr)
+
+
+@pytest.mark.sanitize
+def test_detach_ends_an_open_session_only_by_force(cluster, create_volume):
+    volume = create_volume(size=SIZE)
+    assert_fails(cluster.run("volume", "attach", volume.name, "--to", "gatewya0", check=False),
+                 "gateway gatewya0 does not exist")
+    for gateway in ("gateway0", "gateway1"):
+        grant(cluster, volume, gateway)
+    handle = nbd.NBD()
+    handle.connect_uri(volume.get_uri("gateway0"))
+    handle.pwrite(b"kept", 0)
+    for arguments in ([], ["--from", "gateway0"]):
+        assert_fails(cluster.run("volume", "detach", volume.name, *arguments, check=False),
+                     "pass --force")
+    cluster.run("volume", "detach", volume.name, "--from", "gateway1")
+    assert get_grants(cluster, volume.name) == ["gateway0"]
+    assert handle.pread(4, 0) == b"kept"
+
+    cluster.run("volume", "detach", volume.name, "--force")
+    with pytest.raises(nbd.Error):
+        handle.pwrite(b"late", 0)
+    assert_refused(volume, "gateway0")
+    grant(cluster, volume, "gateway1")
+    assert read_data(volume, "gateway1") == b"kept"
+    cluster.run("volume", "detach", volume.name)
+    assert get_grants(cluster, volume.name) == []
+
+
+@pytest.mark.parametrize("command", [["handover", "start"], ["takeover", "--yes"]],
+                         ids=["handover", "takeover"])
+def test_moving_a_volume_moves_its_grant(cluster, create_volume, command):
+    volume = create_volume(size=SIZE)
+    grant(cluster, volume, "gateway0")
+    source = nbd.NBD()
+    source.connect_uri(volume.get_uri("gateway0"))
+    source.pwrite(b"from", 0)
+    cluster.run("volume", *command, volume.name, "--to", "gateway1")
+    with connect(volume.get_uri("gateway1")) as destination:
+        assert destination.pread(4, 0) == b"from"
+        destination.pwrite(b"next", 0)
+    cluster.wait_until(lambda: count_visible_replicas(cluster, volume, "gateway0") == 0,
+                       "the stores refuse the source")
+    assert count_visible_replicas(cluster, volume, "gateway1") == 3
+    cluster.run("volume", "handover", "end", volume.name)
+    assert get_grants(cluster, volume.name) == ["gateway1"]
+    assert_refused(volume, "gateway0")
+
+
+def test_gateway_cannot_pose_as_another(cluster, create_volume):
+    cluster.stop("gateway0")
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["name"] = "gateway1"
+    assert_fails(run_as(cluster, "gateway0", "gateway"), "the certificate was issued for gateway0")
+    for prefix in ("gateways", "live-gateways", "gateway-reports"):
+        for name in ("gateway1", "gateway00"):
+            assert_fails(run_etcdctl(cluster, "gateway0", "put", f"/walbd/{prefix}/{name}", "x"),
+                         "permission denied")
+    for key in ("certificates/revoked/gateway", "audit/0"):
+        assert_fails(run_etcdctl(cluster, "gateway0", "put", f"/walbd/{key}", "x"),
+                     "permission denied")
+
+    volume = create_volume(size=SIZE)
+    other_record = run_etcdctl(cluster, "gateway0", "get", "--print-value-only",
+                               "/walbd/gateways/gateway1").stdout
+    for record in ("{", '{"version":99}', other_record.replace("/gateway1/", "/gateway0/")):
+        run_etcdctl(cluster, "gateway0", "put", "/walbd/gateways/gateway0", record, check=True)
+        assert list(get_gateway_access(cluster)) == ["gateway0", "gateway1"]
+        assert cluster.run("volume", "uri", volume.name, "--gateway",
+                           "gateway1").stdout.strip() == volume.get_uri("gateway1")
+
+
+@pytest.mark.parametrize("has_backup", [True, False], ids=["restored", "lost"])
+def test_grants_outlast_etcd(cluster, create_volume, directory, has_backup):
+    volume = create_volume(size=SIZE)
+    grant(cluster, volume, "gateway0")
+    write_data(volume, "gateway0", b"data")
+    data_directory = cluster.directory / "etcd0" / "data"
+    cluster.stop("etcd0")
+    shutil.copytree(data_directory, directory / "backup")
+    cluster.start("etcd0")
+    cluster.run("volume", "detach", volume.name)
+    grant(cluster, volume, "gateway1")
+
+    cluster.stop("controller0", "gateway0", "gateway1", "etcd0")
+    shutil.rmtree(data_directory)
+    if has_backup:
+        (directory / "backup").rename(data_directory)
+    cluster.start("etcd0")
+    if has_backup:
+        assert get_grants(cluster, volume.name) == ["gateway0"], "etcd has the ended grant again"
+        assert_fails(run_as(cluster, "gateway0", "volume", "export", volume.name, directory / "x"),
+                     "not granted")
+    cluster.start("controller0", "gateway0", "gateway1")
+
+    def has_current_grants():
+        cluster.run("catalog", "rebuild", check=False)
+        return (cluster.run("volume", "info", volume.name, check=False).returncode == 0
+                and get_grants(cluster, volume.name) == ["gateway1"])
+
+    cluster.wait_until(has_current_grants, "the record has the grants of the replicas")
+    assert read_data(volume, "gateway1") == b"data"
+    assert_refused(volume, "gateway0")
+
+
+def test_audit_log_says_who_did_what(cluster, create_volume):
+    cluster.run("cluster", "issue", "admin", "alice", "--dir", cluster.directory)
+    volume = create_volume(size=SIZE)
+    commands = [
+        (["volume", "attach", "volume0", "--to", "gateway0"],
+         "grant volume volume0 to gateway gateway0"),
+        (["volume", "takeover", "volume0", "--to", "gateway1", "--yes"],
+         "takeover of volume volume0 for gateway gateway1"),
+        (["volume", "handover", "end", "volume0"], "end the handover of volume volume0"),
+        (["volume", "detach", "volume0", "--force"],
+         "detach volume volume0 from all gateways by force"),
+        (["volume", "delete", "volume0", "--yes"],
+         f"delete volume volume0 (id {volume.get_info()['id']})"),
+        (["cluster", "revoke", "gateway0"], "revoke certificate gateway:gateway0:")]
+    for arguments, _ in commands:
+        assert run_as(cluster, "alice", *arguments).returncode == 0, arguments
+    assert run_as(cluster, "alice", "volume", "delete", "volume0", "--yes").returncode == 1
+
+    lines = cluster.run("cluster", "audit").stdout.splitlines()
+    assert len(lines) == len(commands), lines
+    for line, (_, action) in zip(lines, commands):
+        assert f"Z admin alice ({getpass.getuser()}@{socket.gethostname()}" in line
+        assert f"): {action}" in line
+        cluster.wait_until(lambda: f"audit: {line}" in cluster.read_log("controller0"),
+                           "the controller logs the line")
