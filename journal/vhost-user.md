@@ -46,6 +46,25 @@ QEMU sends nothing to a stopped device, so the migration of a paused guest is in
 destination waits for the source to exit. After a gateway restart, a paused guest looks like a
 destination and owns nothing until it resumes.
 
+With a [record on the replicas](vm-identity.md), that rule applies only before the format switch. Afterwards no
+stop releases anything, and a migration needs a handover.
+
+## A migration while the source's gateway is down
+
+The in-flight region stays with the source. We expected a gap between the used index and the base that QEMU
+migrates, but a QEMU that has lost its back end takes the used index as the base. If request B has overtaken A, the
+destination would skip A and execute B twice.
+
+| Option | Why not |
+|---|---|
+| Complete in order | A slow read would delay every write behind it. |
+| Complete in order only while the dirty log is on | The migration may start after the gateway has died. |
+| Compare the two rings | Drivers reuse descriptors, so the difference needs a point at which both rings had the same requests. |
+| List the unfinished requests in the used ring's free slots | Completions overwrite them before the index is published, so a kill in between loses one. |
+| **Count the completions since that point, in the used ring's flags** | Chosen. The flags and the index are one 32-bit store. |
+
+The cost is one stored number per request. If the point is more than a ring back, the queue does not start.
+
 ## Truncated memory
 
 Requiring `F_SEAL_SHRINK` would be simplest, but only a memfd can be sealed, which excludes

@@ -1,0 +1,66 @@
+# Telling VMs apart, and knowing when one is gone
+
+## Problem
+
+The [record on the replicas](ownership-record.md) names a VM. The gateway must supply that name, give
+the same one to a QEMU that reconnects and another to a second QEMU with the same arguments, and end
+the record without ever taking silence for an exit. Neither protocol carries an identity.
+
+## Identity
+
+| Option | Why not |
+|---|---|
+| A random token in the arguments | Two VMs that are started from one definition share it. |
+| The inode of the guest's memory | Only vhost-user has one, and nothing tells when it is gone. |
+| **The Unix socket's peer process** | Chosen. A pidfd needs no privilege and reports the exit. |
+
+A process id is reused, so the identity adds a token: the pidfd's inode number from Linux 6.9 on, and
+otherwise the start time in `/proc`. With `hidepid` on an older kernel there is neither, and the token
+is 0. We expected that to be unsafe. It is not: if the id has been reused, the first VM is dead, so
+confusing the two never gives two writers. The dangerous error is the opposite one, a VM that looks new
+because its token became visible. So 0 matches any token, and a listed VM keeps its first identity.
+
+"Another boot id means that the host has rebooted" was wrong too. A copy of a host's image has the same
+gateway name, machine id and state file, while the original's VMs may still run. Only another boot id
+with the same host id, which includes the network cards' addresses, is proof. A PID namespace counts as a
+host of its own, because a missing process id proves nothing about another namespace.
+
+A VM on loopback TCP, or outside the gateway's PID namespace, has no peer process. Treating all of those
+as one VM would fence them together, so a client that says it is a VM is refused there.
+
+## Unplugging
+
+On NBD, QEMU sends `NBD_CMD_DISC` when it deletes the node, and not when it reconnects. vhost-user has no
+such message. `device_del` stops the queues, as a pause does, and leaves the socket open. But it closes the
+back-end channel, which a pause does not, and a disconnect closes only after the socket. That order is the
+signal. If the gateway sees both closed with stopped queues, it cannot tell `chardev-remove` from a paused
+VM that dropped its connection, and gives QEMU three of its reconnect intervals.
+
+## The gateway's list
+
+The replicas know who has a volume, but a gateway cannot ask 120,000 of them which records name it, and
+they cannot know that the name `db0` once meant another volume to some process. A local file holds that.
+It is synced before a VM's first attach, so that a record never outlives a power cut unlisted. If it cannot
+be written the VM starts anyway, since the file only ends records sooner and refuses more.
+
+## A second VM on vhost-user
+
+It cannot be refused in the handshake, so it waits. What it may do later depends on its used ring:
+
+| Used index when refused | It is | It gets the volume |
+|---|---|---|
+| 0 | A new guest without caches | When the owner is gone. Not by a handover to its host, which would let it steal from the source. |
+| Above 0 | A migration's destination without a handover | Only by command, because the source may have run on. |
+
+Refusing every guest with a used ring and no record was simpler, but would have ended `virsh save` and
+`restore`. Such a guest attaches if it finds the volume free.
+
+## Read-only clients
+
+The first version gave read-only VMs a check that no writer had attached since, and counted every session
+of plain clients as a writer, because a writable connection may join one. A backup through `NAME@ro`
+then locked out a read-only VM that was idle and disconnected. A plain session now attaches again, as
+a writer, when its first writable connection arrives.
+
+A VM is refused while an ordinary reader is connected. Closing the reader instead would also have
+failed its copy, but a client that reconnects by itself could have continued after the VM's exit.
