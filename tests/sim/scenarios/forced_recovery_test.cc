@@ -102,6 +102,24 @@ TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
   EXPECT_TRUE(client.session.HasEnded());
 }
 
+TEST_P(ForcedRecoveryTest, WriterOfAnEpochThatTheSurvivorMissedIsFencedByTheNextSession) {
+  Scenario scenario(GetParam());
+  scenario.Partition(kFirstGateway, {kA});
+  scenario.GetControllers().front().Kill();
+  Client& old_client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(old_client, 0);
+  scenario.GetGateway(kFirstGateway).Pause();
+  WipeDisks(scenario, {kB, kC});
+  Recover(scenario);
+  ASSERT_TRUE(scenario.GetVolume().history.RollBackTo(Buffer::AllocateZeroed(kBlockSize).span()));
+  Client& new_client = scenario.Attach(kSecondGateway);
+  scenario.WriteBlocks(new_client, 0, 16);
+  new_client.session.Close();
+  scenario.ClearFaults();
+  scenario.RunFor(30s);
+  EXPECT_TRUE(old_client.session.HasEnded());
+}
+
 TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
   Scenario scenario(GetParam());
   WriteAndDetach(scenario);
