@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "io/address.h"
 #include "store/inspection.h"
 #include "store/store.h"
 
@@ -66,7 +67,11 @@ std::string_view FindRefusalCause(const StoreClaimant& claimant, const StoreHold
     return "this disk is an old copy of its disk";
   }
   if (disk.inspection.was_closed_cleanly && progress.boot_count == last_boot_count) return "";
-  if (!holder.has_recorded_claim && holder.node_name == claimant.node_name) return "";
+  // Such an address changes with its directory, and only a cluster on one host can use it.
+  const bool had_unix_address = ParseAddress(holder.claim.address).value_or(Address()).IsUnix();
+  if (!holder.has_recorded_claim && holder.node_name == claimant.node_name && had_unix_address) {
+    return "";
+  }
   return "it has not stopped cleanly at this disk's position";
 }
 

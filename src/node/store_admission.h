@@ -9,7 +9,7 @@
 //   The disk names this node, and has run since etcd's record (a restore)      admitted
 //   The disk is behind the published progress                                  refused
 //   The disk has the clean stop of the holder's last run                       admitted
-//   The holder has this node's name and ran release 0.1                        admitted
+//   The holder has this node's name, and ran release 0.1 on a Unix socket      admitted
 //   Otherwise                                                                  refused
 //
 // An admitted disk may still be an old copy in the holder's place. Store::Open detects that.

@@ -237,6 +237,31 @@ TEST_P(DiskCopyTest, R17FormerHolderYieldsAfterEtcdHasLostItsData) {
   ExpectLastWriteIsRead();
 }
 
+TEST_P(DiskCopyTest, R17RestoredRecordOfACleanStopDoesNotAdmitACopyOfARunningNode) {
+  Stop(original);
+  const auto backup = scenario.GetMetadataServer().TakeSnapshot();
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  ExpectStart(original);
+  WriteInNewSession();
+  original.SetMetadataFaults({.is_partitioned = true});
+  scenario.GetMetadataServer().Restore(backup);
+  EXPECT_THAT(ExpectRefusal(copy), HasSubstr("it is running"));
+  ExpectLastWriteIsRead();
+}
+
+TEST_P(DiskCopyTest, R17MovedDiskRestartsAfterEtcdHasForgottenTheMove) {
+  const auto backup = scenario.GetMetadataServer().TakeSnapshot();
+  Stop(original);
+  NodeHost& moved = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  ExpectStart(moved);
+  WriteInNewSession();
+  moved.Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  ExpectStart(moved);
+  EXPECT_THAT(ExpectRefusal(original), HasSubstr("held by node copy0"));
+  ExpectLastWriteIsRead();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskCopyTest, ScenarioTest::GetSeeds());
 
 }  // namespace
