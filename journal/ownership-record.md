@@ -36,7 +36,8 @@ record to new members. A change of the record is a new epoch.
 | Who continues after `force-recover`? | Only the recorded VM's open session. | It knows its commit seq. A new session cannot tell whether the VM's writes were lost. |
 
 The survivor of a forced recovery may have an old record, which does not fence a VM that lost the volume later.
-Its log is as old, so no later writer's data is in it.
+Its log is as old, so no later writer's data is in it. The recovery marks the record, and neither that VM nor its
+successor can resume.
 
 ## The format switch
 

@@ -175,7 +175,9 @@ class Decider {
     if (IsOwner()) return ResumeAttachment();
     // It may have had the volume since before the volume had a record.
     const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
-    if (options_.resumes_attachment && !IsAtDestination() && !may_be_unrecorded_owner) {
+    // A command may give the volume to such a VM, unless a recovery may have lost its record.
+    const bool may_be_successor = IsAtDestination() && !record_.may_have_lost_writes;
+    if (options_.resumes_attachment && !may_be_successor && !may_be_unrecorded_owner) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "volume {} is no longer attached to this VM, and may have been written "
                        "since; stop the VM",
@@ -189,6 +191,7 @@ class Decider {
       return RefuseForHandover();
     }
     record_.attachment = self;
+    record_.may_have_lost_writes = false;
     return {};
   }
 

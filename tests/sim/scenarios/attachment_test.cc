@@ -32,8 +32,8 @@ class VmScenarioTest : public ScenarioTest {
     return scenario.GetLayout(volume).settings.granted_gateways;
   }
 
-  VirtualMachine& LaunchVm(size_t gateway_index) {
-    return vms.emplace_back(scenario, scenario.GetGateway(gateway_index), volume);
+  VirtualMachine& LaunchVm(size_t gateway_index, const VirtualMachineOptions& options = {}) {
+    return vms.emplace_back(scenario, scenario.GetGateway(gateway_index), volume, options);
   }
   VirtualMachine& StartVm(size_t gateway_index) {
     VirtualMachine& vm = LaunchVm(gateway_index);
@@ -106,6 +106,17 @@ class AttachmentTest : public VmScenarioTest {
 
   NodeHost& GetMemberNode(size_t member_index) {
     return scenario.GetMemberNode(scenario.GetLayout(volume).members.at(member_index));
+  }
+
+  void RecoverFromFirstMember() {
+    for (NodeHost* node : {&GetMemberNode(1), &GetMemberNode(2)}) {
+      node->Kill();
+      node->GetDisk().Wipe();
+    }
+    for (NodeHost& node : scenario.GetNodes()) node.Start();
+    scenario.RunFor(20s);
+    const RecoveryPlan plan = Run(PlanForcedRecovery(GetAccess(), volume.name)).value();
+    RunRevocation(ForceRecovery(GetAccess(), plan));
   }
 
   VirtualMachine& owner = StartVm(kFirstGateway);
@@ -253,20 +264,30 @@ TEST_P(AttachmentTest, P7AfterAForcedRecoveryOnlyAnOpenSessionContinues) {
     Write(owner);
     CheckHealthBecomesOk(scenario);
     if (restarts_gateway) owner_gateway.Kill(KillMode::kCrash);
-    for (NodeHost* node : {&GetMemberNode(1), &GetMemberNode(2)}) {
-      node->Kill();
-      node->GetDisk().Wipe();
-      node->Start();
-    }
-    scenario.RunFor(20s);
-    const RecoveryPlan plan = Run(PlanForcedRecovery(GetAccess(), volume.name)).value();
-    RunRevocation(ForceRecovery(GetAccess(), plan));
+    RecoverFromFirstMember();
   }
   EXPECT_FALSE(owner.GetLastError());
   owner_gateway.Start();
   ExpectRefusal(owner, ErrorCode::kPermissionDenied, "may have lost writes");
   StopVm(owner);
   Write(StartVm(kSecondGateway));
+}
+
+TEST_P(AttachmentTest, P7NeitherVmResumesAfterARecoveryFromAReplicaThatMissedATakeover) {
+  scenario.RunFor(1s);
+  GetMemberNode(0).Kill(KillMode::kCrash);
+  TakeOver(kSecondGateway);
+  VirtualMachine& successor = LaunchVm(kSecondGateway, {.reports_resumption = true});
+  WaitUntilAttached(successor);
+  successor.GetGateway().Kill(KillMode::kCrash);
+  RecoverFromFirstMember();
+  successor.GetGateway().Start();
+  ExpectRefusal(owner, ErrorCode::kPermissionDenied, "may have lost writes");
+  ExpectRefusal(successor, ErrorCode::kPermissionDenied, "no longer attached");
+  StopVm(successor);
+  TakeOver(kSecondGateway);
+  EXPECT_EQ(Read(StartVm(kSecondGateway)), first_write_id);
+  CloseHandover();
 }
 
 TEST_P(AttachmentTest, P7RecordMovesWithTheDestinationsFirstWrite) {
