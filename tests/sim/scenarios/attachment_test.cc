@@ -1,12 +1,7 @@
 // The ownership record of a VM's volume (P7).
 
-#include <gmock/gmock.h>
-
-#include "controller/attachment_admin.h"
 #include "controller/node_admin.h"
-#include "metadata/registration.h"
-#include "tests/sim/cluster/virtual_machine.h"
-#include "tests/sim/scenarios/scenario.h"
+#include "tests/sim/scenarios/vm_scenario.h"
 
 namespace walbd::sim {
 namespace {
@@ -14,90 +9,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-class VmScenarioTest : public ScenarioTest {
- protected:
-  explicit VmScenarioTest(const ClusterOptions& options) : scenario(GetParam(), options) {}
-
-  void TearDown() override {
-    scenario.ClearFaults();
-    for (VirtualMachine& vm : vms) vm.Exit();
-    for (VirtualMachine& vm : vms) WaitUntilReleased(vm);
-  }
-
-  auto Run(auto task) { return scenario.GetSimulation().RunTask(std::move(task)); }
-  ClusterAccess GetAccess() { return scenario.GetAdminAccess(); }
-  VolumeStatus GetStatus() { return Run(GetVolumeStatus(GetAccess(), volume.name)).value(); }
-  std::vector<std::string> GetGrants() {
-    return scenario.GetLayout(volume).settings.granted_gateways;
-  }
-
-  VirtualMachine& LaunchVm(size_t gateway_index, const VirtualMachineOptions& options = {}) {
-    return vms.emplace_back(scenario, scenario.GetGateway(gateway_index), volume, options);
-  }
-  VirtualMachine& StartVm(size_t gateway_index) {
-    VirtualMachine& vm = LaunchVm(gateway_index);
-    WaitUntilAttached(vm);
-    return vm;
-  }
-  void WaitUntilAttached(VirtualMachine& vm) {
-    scenario.WaitUntil("the VM attaches", [&vm] { return vm.IsAttached(); });
-  }
-  void WaitUntilReleased(VirtualMachine& vm) {
-    scenario.WaitUntil("the attachment ends", [&vm] { return vm.IsReleased(); });
-  }
-  void StopVm(VirtualMachine& vm) {
-    vm.Exit();
-    WaitUntilReleased(vm);
-  }
-  uint64_t Write(VirtualMachine& vm) {
-    WaitUntilAttached(vm);
-    return scenario.WriteBlock(*vm.GetClient(), 0);
-  }
-  uint64_t Read(VirtualMachine& vm) {
-    WaitUntilAttached(vm);
-    return scenario.ReadBlock(*vm.GetClient(), 0);
-  }
-
-  // Waits for longer than any connection takes to time out.
-  void ExpectRefusal(VirtualMachine& vm, ErrorCode code, const std::string& text) {
-    scenario.RunFor(15s);
-    EXPECT_FALSE(vm.IsAttached());
-    const Error error = vm.GetLastError().value_or(Error());
-    EXPECT_EQ(error.code, code);
-    EXPECT_THAT(error.message, HasSubstr(text));
-  }
-  void ExpectFenced(VirtualMachine& vm) {
-    ExpectRefusal(vm, ErrorCode::kPermissionDenied, "cannot attach it again");
-  }
-
-  const std::string& NameDestination(size_t gateway_index) {
-    const std::string& name = scenario.GetGateway(gateway_index).GetName();
-    volume.handover_destinations.insert(name);
-    volume.attachments.BeginHandover(name);
-    return name;
-  }
-  void OpenHandover(size_t gateway_index) {
-    ASSERT_TRUE(Run(StartHandover(GetAccess(), volume.name, NameDestination(gateway_index))));
-  }
-  void CloseHandover() {
-    const LogicalTime begin_time = volume.attachments.AdvanceTime();
-    ASSERT_TRUE(Run(EndHandover(GetAccess(), volume.name)));
-    volume.attachments.EndHandover(begin_time);
-  }
-  void RunRevocation(auto task) {
-    volume.attachments.BeginRevocation();
-    ASSERT_TRUE(Run(std::move(task)));
-    volume.attachments.EndRevocation();
-  }
-  void TakeOver(size_t gateway_index) {
-    RunRevocation(TakeOverVolume(GetAccess(), volume.name, NameDestination(gateway_index)));
-  }
-
-  Scenario scenario;
-  CheckedVolume& volume = scenario.GetVolume();
-  std::deque<VirtualMachine> vms;
-};
 
 // A VM at the first gateway has written block 0.
 class AttachmentTest : public VmScenarioTest {
@@ -358,67 +269,6 @@ TEST_P(AttachmentTest, P7MigrationWhoseSourceGatewayIsDownEndsByATakeover) {
   EXPECT_FALSE(destination.GetLastError());
   owner_gateway.Start();
   ExpectFenced(owner);
-}
-
-// The cluster starts at format version 1, and switches after some seconds.
-class AttachmentSwitchTest : public VmScenarioTest {
- protected:
-  AttachmentSwitchTest() : VmScenarioTest({.initial_format_version = kFirstFormatVersion}) {}
-
-  void WaitForSwitch() { scenario.RunFor(2 * kLeaseTimeToLive); }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, AttachmentSwitchTest, ScenarioTest::GetSeeds());
-
-TEST_P(AttachmentSwitchTest, P7IdleVmGetsItsRecordAtTheSwitch) {
-  VirtualMachine& vm = StartVm(kFirstGateway);
-  EXPECT_EQ(GetStatus().ownership, OwnershipRecord());
-  WaitForSwitch();
-  EXPECT_EQ(DescribeOwner(GetStatus()), "gateway0 (VM process 0)");
-  EXPECT_FALSE(vm.GetLastError());
-}
-
-TEST_P(AttachmentSwitchTest, P7HandoverThatSpansTheSwitchGetsARecord) {
-  VirtualMachine& source = StartVm(kFirstGateway);
-  OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
-  EXPECT_THAT(GetGrants(), IsEmpty());
-  source.GetGateway().Kill(KillMode::kCrash);
-  source.GetGateway().Start();
-  WaitForSwitch();
-  EXPECT_TRUE(GetStatus().ownership.attachment && GetStatus().ownership.destination);
-  Write(source);
-  Write(destination);
-  CloseHandover();
-  ExpectFenced(source);
-}
-
-TEST_P(AttachmentSwitchTest, P7HandoverCompletedBeforeTheSwitchStillBarsTheSource) {
-  VirtualMachine& source = StartVm(kFirstGateway);
-  OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
-  Write(destination);
-  destination.GetGateway().Kill(KillMode::kCrash);
-  WaitForSwitch();
-  ExpectRefusal(source, ErrorCode::kConflict, "was handed over to gateway1");
-  destination.GetGateway().Start();
-  Write(destination);
-  CloseHandover();
-  EXPECT_EQ(DescribeOwner(GetStatus()), "gateway1 (VM process 1)");
-}
-
-TEST_P(AttachmentSwitchTest, P7StoreOfVersion1DoesNotCommitARecord) {
-  scenario.RunFor(kLeaseTimeToLive - 3s);  // Its lease outlasts the switch.
-  scenario.GetNode(kC).SetMetadataFaults({.is_partitioned = true});
-  VirtualMachine& first_vm = StartVm(kFirstGateway);
-  scenario.RunFor(8s);
-  scenario.GetControllers().front().Kill();
-  ASSERT_EQ(DescribeOwner(GetStatus()), "gateway0 (VM process 0)");
-  scenario.GetNode(kA).Kill(KillMode::kCrash);
-  first_vm.Exit();
-  scenario.RunFor(5s);
-  EXPECT_FALSE(first_vm.IsReleased());
-  scenario.GetNode(kC).SetMetadataFaults({});
-  WaitUntilReleased(first_vm);
 }
 
 }  // namespace

@@ -1,0 +1,65 @@
+"""P7 and P8 together: the attachments of VMs at confined gateways."""
+
+import pytest
+
+from harness.access import get_grants, issue_confined_gateways
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    new_cluster.configure(gateways=2)
+    issue_confined_gateways(new_cluster)
+    new_cluster.start(*new_cluster.list_processes())
+    return new_cluster
+
+
+@pytest.fixture
+def source(hosts):
+    hosts.run_volume("attach", "--to", "gateway0")
+    return hosts.start_owner()
+
+
+def start_standby_vm(hosts):
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination = hosts.start_vm("gateway1")
+    assert destination.read(0) == "a"
+    return destination
+
+
+@pytest.mark.parametrize("writes_first", [True, False], ids=["first_write", "source_exit"])
+def test_grant_moves_with_the_attachment(cluster, hosts, source, writes_first):
+    destination = start_standby_vm(hosts)
+    if writes_first:
+        destination.write(0, "b")
+    source.kill()
+    hosts.run_volume("handover", "end")
+    assert get_grants(cluster, hosts.volume.name) == ["gateway1"]
+    destination.write(0, "c")
+    hosts.wait_for_attachment("gateway1", destination)
+    destination.kill()
+    hosts.wait_until_free()
+
+
+def test_destination_of_a_cancelled_handover_stays_out_after_a_new_grant(cluster, hosts, source):
+    destination = start_standby_vm(hosts)
+    hosts.run_volume("handover", "end")
+    assert get_grants(cluster, hosts.volume.name) == ["gateway0"]
+    source.write(0, "b")
+    source.kill()
+    hosts.wait_until_free()
+    hosts.run_volume("attach", "--to", "gateway1")
+    request = destination.submit_write(0, "x")
+    cluster.wait_until(lambda: "cannot attach it again" in cluster.read_log("gateway1"),
+                       "the destination is refused")
+    destination.assert_blocked(request)
+    assert hosts.read_block(0, "--gateway", "gateway0") == "b"
+
+
+def test_vm_that_was_detached_by_force_stays_out_after_a_new_grant(cluster, hosts, source):
+    hosts.run_volume("detach", "--force")
+    hosts.run_volume("attach", "--to", "gateway0")
+    request = source.submit_write(0, "x")
+    cluster.wait_until(lambda: "cannot attach it again" in cluster.read_log("gateway0"),
+                       "the VM is refused")
+    source.assert_blocked(request)
+    assert hosts.start_vm().read(0) == "a"
