@@ -40,6 +40,15 @@ bool IsCatalogUnreachable(const Error& error) {
 
 }  // namespace
 
+Status CheckVolumeId(const VolumeLayout& layout, uint64_t expected_id) {
+  if (expected_id == 0 || layout.volume_id == expected_id) return {};
+  return MakeError(ErrorCode::kNotFound,
+                   "volume {0} with id {1:016x} no longer exists, and the name belongs to another "
+                   "volume; to use that, restart the VM with the output of `walbd volume "
+                   "attach-args {0}`",
+                   layout.name, expected_id);
+}
+
 class ExportRouter::Handle final : public ExportHandle {
  public:
   Handle(ExportRouter& router, ExportWorker& worker, const SessionKey& key, uint64_t handle_id)
@@ -144,12 +153,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
 Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name) {
   Result<VolumeLayout> layout = co_await LookUpName(name.volume_name);
   if (!layout) co_return layout;
-  if (name.volume_id != 0 && layout->volume_id != name.volume_id) {
-    co_return MakeError(ErrorCode::kNotFound,
-                        "volume {0} with id {1:016x} no longer exists, and the name belongs to "
-                        "another volume; to use that, restart the VM with the output of `walbd "
-                        "volume attach-args {0}`",
-                        name.volume_name, name.volume_id);
+  if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
+    co_return std::unexpected(std::move(same.error()));
   }
   if (IsGranted(*layout)) co_return layout;
   co_return MakeError(

@@ -18,6 +18,9 @@
 
 namespace walbd {
 
+// Fails with kNotFound unless `expected_id` is 0 or the layout's.
+Status CheckVolumeId(const VolumeLayout& layout, uint64_t expected_id);
+
 // Resolves volume names in the catalog and assigns each session to the worker that has the fewest.
 // A session stays with its worker while it has an export there. Only that worker's thread touches
 // the export, and only the router's thread touches the router.
@@ -46,7 +49,7 @@ class ExportRouter final : public ExportProvider {
   Task<Result<ExportInfo>> GetInfo(ExportClient client) override;
   Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
 
-  // Fails with kNotFound if `name` has the id of another volume than the one that has the name.
+  // Checks the id in `name`.
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.

@@ -113,8 +113,7 @@ std::shared_ptr<VmTracker::Entry> VmTracker::FindEntry(const VmIdentity& vm,
   const auto entry = std::ranges::find_if(entries_, [&](const std::shared_ptr<Entry>& candidate) {
     const VmDisk& disk = candidate->disk;
     return MayBeSameProcess(disk.vm, vm) && disk.volume_name == name.volume_name &&
-           disk.is_read_only == name.IsReadOnly() &&
-           (name.volume_id == 0 || name.volume_id == disk.volume_id);
+           disk.is_read_only == name.IsReadOnly();
   });
   return entry != entries_.end() ? *entry : nullptr;
 }
@@ -159,11 +158,13 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   std::shared_ptr<Entry> entry;
   while ((entry = FindEntry(*vm, name)) && entry->is_ending) co_await entry_removed_.Wait();
   std::optional<Use> use;
-  if (entry) {
-    use.emplace(*this, *entry);
-    name.volume_id = entry->disk.volume_id;
-  }
+  if (entry) use.emplace(*this, *entry);
   Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
+  if (layout && entry) {
+    if (Status same = CheckVolumeId(*layout, entry->disk.volume_id); !same) {
+      layout = std::unexpected(std::move(same.error()));
+    }
+  }
   if (!layout) {
     if (entry) SetRefusal(*entry, layout.error().message);
     co_return std::unexpected(std::move(layout.error()));
@@ -267,12 +268,12 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   std::string logged_message;
   for (Backoff backoff = kEndBackoff; !disk.is_read_only;) {
     const Status status = co_await router_.EndAttachment(name, disk.vm);
-    if (status) break;
+    // A gateway loses its grant only together with its attachment.
+    if (status || status.error().code == ErrorCode::kPermissionDenied) break;
     if (std::exchange(logged_message, status.error().message) != status.error().message) {
       spdlog::warn("volume {}: cannot end the attachment of process {}: {}", disk.volume_name,
                    disk.vm.process_id, logged_message);
     }
-    if (status.error().code == ErrorCode::kPermissionDenied) break;
     co_await Sleep(loop_, backoff.TakeDelay());
   }
   RemoveEntry(*entry);

@@ -53,7 +53,7 @@ class VmTracker final : public ExportProvider {
   class Use;
 
   bool IsVm(const ExportClient& client, const ExportName& name) const;
-  // Both return null if the disk is not listed. A name without an id finds the VM's oldest disk.
+  // Both return null if the disk is not listed. They ignore the id in the name.
   std::shared_ptr<Entry> FindEntry(const VmIdentity& vm, const ExportName& name) const;
   std::shared_ptr<Entry> FindEntry(const ExportClient& client) const;
   std::shared_ptr<Entry> AddEntry(VmDisk disk);
@@ -77,7 +77,7 @@ class VmTracker final : public ExportProvider {
   ExportRouter& router_;
   ProcessMonitor& processes_;
   Options options_;
-  std::vector<std::shared_ptr<Entry>> entries_;  // Oldest first.
+  std::vector<std::shared_ptr<Entry>> entries_;
   std::vector<VmDisk> saved_disks_;
   Condition entry_removed_{loop_};
   Condition saved_{loop_};

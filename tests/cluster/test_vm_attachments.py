@@ -1,5 +1,6 @@
 """P7: a running VM keeps its volume, and no other client reaches it."""
 
+import re
 import shutil
 import time
 import uuid
@@ -10,7 +11,7 @@ import pytest
 from harness.attachments import VmHosts
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.processes import run_command
-from harness.scripted_vm import BLOCKED_SECONDS, get_start_error
+from harness.scripted_vm import BLOCKED_SECONDS, ScriptedVm, get_start_error
 from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -38,6 +39,40 @@ def test_vm_never_reaches_a_new_volume_of_the_same_name(cluster, hosts, director
     vm.assert_blocked(*requests)
     assert f"gateway0 (VM process {vm.pid})" in cluster.get_status()["problems"][0]["description"]
     assert hosts.start_vm().read(1) == "n"
+
+
+@only_on("vhost-user")
+def test_link_without_the_id_leads_only_a_new_vm_to_a_new_volume(cluster, hosts, directory,
+                                                                 request):
+    def start_vm():
+        vm = ScriptedVm(directory, [re.sub("@[0-9a-f]+", "", word) for word in hosts.get_arguments()])
+        request.addfinalizer(vm.kill)
+        return vm
+
+    old_vm = start_vm()
+    old_vm.write(0, "a")
+    with old_vm.suspend_process():
+        hosts.run_volume("delete", "--yes", "--force")
+        hosts.run_volume("create", "--size", "1M")
+        hosts.get_arguments()
+        hosts.restart_gateway()
+    old_vm.assert_blocked(old_vm.submit_write(0, "x"))
+    assert "no longer exists" in cluster.read_log("gateway0")
+    assert start_vm().read(0) == "\0"
+
+
+@only_on("nbd")
+@pytest.mark.cluster_options(nbd_tcp=True)
+def test_vm_on_tcp_is_refused(cluster, hosts):
+    uri = f"{hosts.get_uri('--tcp')}@{hosts.volume.get_info()['id']}"
+    assert "must connect to a Unix socket" in get_start_error(["-drive", f"file={uri},format=raw"])
+    cluster.stop("gateway0")
+    with cluster.edit_config("gateway0") as config:
+        del config["gateway"]["listen"][0]
+    cluster.start("gateway0")
+    result = cluster.run("volume", "attach-args", hosts.volume.name, "--front-end", "nbd",
+                         check=False)
+    assert result.returncode != 0 and "has no Unix socket" in result.stderr
 
 
 def test_arguments_of_a_deleted_volume_start_no_vm(cluster, hosts):
@@ -136,6 +171,7 @@ def test_dropped_connection_ends_no_attachment(hosts, qemu_version):
         hosts.assert_deletion_is_refused(vm)
 
 
+@pytest.mark.sanitize
 def test_volume_is_free_as_soon_as_its_vm_is_killed(hosts):
     for gateway, character in [("gateway0", "a"), ("gateway0", "b"), ("gateway1", "c")]:
         vm = hosts.start_vm(gateway)
@@ -232,6 +268,7 @@ def test_plain_clients_share_a_volume_with_each_other_but_not_with_a_vm(hosts):
     assert hosts.is_plain_client_refused()
 
 
+@pytest.mark.sanitize
 def test_reading_beside_a_vm_is_an_explicit_choice(cluster, hosts, directory):
     with connect(hosts.get_uri("--read-only")):  # A copy is running.
         hosts.assert_second_vm_is_refused("gateway0", "attached by gateway0")

@@ -2,7 +2,9 @@
 
 import pytest
 
-from harness.cluster import NODES
+from harness.access import get_grants, issue_confined_gateways
+from harness.attachments import VmHosts
+from harness.cluster import MIB, NODES
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -130,3 +132,24 @@ def test_saved_vm_is_restored_without_a_command(hosts, directory):
     restored = hosts.start_vm(arguments=["-incoming", f"exec:cat {directory}/state"])
     restored.wait_for_migration("completed")
     assert restored.read(0) == "a"
+
+
+def test_vm_migrates_between_confined_gateways(new_cluster, create_volume, directory, resources,
+                                               front_end):
+    new_cluster.configure(gateways=2)
+    issue_confined_gateways(new_cluster)
+    new_cluster.start_all()
+    hosts = VmHosts(new_cluster, create_volume(size=MIB), directory, front_end)
+    resources.callback(hosts.close)
+    hosts.run_volume("attach", "--to", "gateway0")
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    source.kill()
+    hosts.run_volume("handover", "end")
+    destination.write(0, "b")
+    assert get_grants(new_cluster, hosts.volume.name) == ["gateway1"]
+    destination.kill()
+    hosts.wait_until_free()
+    assert hosts.read_block(0, "--gateway", "gateway1") == "b"

@@ -94,6 +94,12 @@ Status RunAttachArguments(ClusterClient& client, const AttachArguments& argument
   const Result<DiskAttachment> disk = PrepareAttachment(
       client, arguments.name, arguments.gateway_name, front_end, arguments.access);
   if (!disk) return std::unexpected(disk.error());
+  if (front_end == FrontEnd::kVhostUser && disk->has_id_in_name) {
+    Status linked = vhost_user::LinkSocketWithoutId(
+        std::filesystem::path(disk->address.unix_path).parent_path(),
+        {disk->volume_name, disk->access, disk->volume_id});
+    if (!linked) return linked;
+  }
   const bool is_libvirt = arguments.format == "libvirt";
   fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
                               : FormatQemuArguments(*disk, arguments.memory_bytes,

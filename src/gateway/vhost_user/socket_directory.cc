@@ -13,7 +13,6 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/export_name.h"
 #include "io/system_error.h"
 
 namespace walbd::vhost_user {
@@ -44,6 +43,18 @@ Result<fs::path> GetSocketPath(const fs::path& directory, const std::string& exp
   if (path.native().size() < sizeof(sockaddr_un::sun_path)) return path;
   return MakeError(ErrorCode::kInvalidArgument, "socket path '{}' exceeds the maximum of {} bytes",
                    path.native(), sizeof(sockaddr_un::sun_path) - 1);
+}
+
+Status LinkSocketWithoutId(const fs::path& directory, const ExportName& export_name) {
+  const std::string target = export_name.Format().append(kSocketExtension);
+  const fs::path path =
+      directory /
+      ExportName{export_name.volume_name, export_name.access}.Format().append(kSocketExtension);
+  std::error_code error;
+  if (fs::is_symlink(path, error) && fs::read_symlink(path, error) != target)
+    fs::remove(path, error);
+  if (::symlink(target.c_str(), path.c_str()) == 0 || errno == EEXIST) return {};
+  return MakeSystemError(errno, fmt::format("cannot create '{}'", path.native()));
 }
 
 Result<std::unique_ptr<SocketDirectory>> SocketDirectory::Open(UringLoop& loop, fs::path path,
@@ -118,7 +129,7 @@ Status SocketDirectory::UpdateListener(const std::string& export_name) {
     if (exists && socket->second.inode == old_file.st_ino) return {};
     sockets_.erase(socket);
   }
-  if (!exists) return {};
+  if (!exists || S_ISLNK(old_file.st_mode)) return {};
   if (!S_ISSOCK(old_file.st_mode) && (!S_ISREG(old_file.st_mode) || old_file.st_size != 0)) {
     return MakeError(ErrorCode::kAlreadyExists, "'{}' is neither a socket nor an empty file",
                      path->native());

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "gateway/export_name.h"
 #include "io/file_descriptor.h"
 #include "io/uring_loop.h"
 
@@ -16,6 +17,10 @@ namespace walbd::vhost_user {
 // Fails if the path is too long for a Unix socket.
 Result<std::filesystem::path> GetSocketPath(const std::filesystem::path& directory,
                                             const std::string& export_name);
+
+// Makes the path that `export_name` has without its id a symbolic link to its socket, so that a VM
+// definition from release 0.1 still finds it. It replaces only an earlier link.
+Status LinkSocketWithoutId(const std::filesystem::path& directory, const ExportName& export_name);
 
 // Listens on each EXPORT.sock of a directory (see ExportName). The files are the only record of
 // which volumes have a socket (journal/vhost-user.md): creating an empty file requests one,

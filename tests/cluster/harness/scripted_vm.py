@@ -46,7 +46,8 @@ def get_vm_arguments(cluster: Cluster, volume_name: str, front_end: str, gateway
     arguments = [re.sub(r"@[0-9a-f]{16}", "", argument) for argument in arguments]
     if front_end == "vhost-user":
         path = Path(re.findall(r",path=([^,]+)", " ".join(arguments))[0])
-        if not path.exists():
+        if path.is_symlink():
+            path.unlink()
             path.touch()
         wait_until(path.is_socket, f"{path} is a socket")
     return arguments
