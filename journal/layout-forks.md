@@ -34,6 +34,9 @@ volume needs `force-recover`, like any volume with two lost disks. The direct re
 Three commands skip rule 2: `force-recover`, which gives up writes by design, the cancellation of a deletion
 that has raced with an attach, and `catalog rebuild` with an absent store.
 
+A change of settings alone is a successor too, under the same rules
+([settings-and-membership.md](settings-and-membership.md)).
+
 ## How it was checked
 
 Random runs are the wrong tool here. With a fault that restores a record just after a change, 5 of 10,000 seeds reach

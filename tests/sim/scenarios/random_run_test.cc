@@ -55,6 +55,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "controller.learner_dropped",
       "controller.maintenance_writer_started",
       "controller.orphan_deleted",
+      "controller.record_rebuilt",
       "controller.replica_replaced",
       "controller.separation_move_started",
       "controller.stopped_leading",
@@ -132,6 +133,8 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
                                           // one.
       76433,                              // Two probing sessions each kept one claim.
       79239,   // The last good copy of a block was replaced while its node was down.
+      102194,  // A restore of etcd left a working store marked as failed.
+      107295,  // A forced recovery reused an epoch.
       421400,  // A handover's destination read an older version from a resent write.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());

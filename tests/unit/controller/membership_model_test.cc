@@ -34,6 +34,7 @@ struct Bounds {
   size_t layout_count = 0;
   uint8_t restore_count = 0;
   uint8_t loss_count = 0;
+  bool changes_settings = false;
 };
 
 struct ModelReplica {
@@ -172,7 +173,7 @@ class MembershipModel {
       return {InternLayout(ResolveLayoutConflict(volume, layouts).value_or(layout))};
     }
     std::vector<LayoutId> ids;
-    if (IsRecordAccepted(volume)) {
+    if (bounds_.changes_settings && IsRecordAccepted(volume)) {
       VolumeLayout with_new_settings = layout;
       with_new_settings.AdvanceSettings();
       ids.push_back(InternLayout(with_new_settings));
@@ -234,6 +235,8 @@ class MembershipModel {
         if (id == state.replicas[index].layout_id || !AcceptsLayout(state, index, id)) continue;
         State next = state;
         next.replicas[index].layout_id = id;
+        // Only a change of settings makes an older commit matter. This merges equivalent states.
+        if (!bounds_.changes_settings) next.replicas[index].committed_generation = 0;
         AddState(next);
       }
     }
@@ -306,10 +309,15 @@ void ExpectNoViolation(Bounds bounds) {
 }
 
 TEST(MembershipModel, NoWriteIsLostWithARestoreAndALostDisk) {
-  ExpectNoViolation({.layout_count = 4, .restore_count = 1, .loss_count = 1});
+  ExpectNoViolation(
+      {.layout_count = 4, .restore_count = 1, .loss_count = 1, .changes_settings = true});
 }
 
-// These take 10 to 20 minutes and several GiB. Run them after a change of the planner.
+// These take up to 20 minutes and several GiB. Run them after a change of the planner.
+TEST(MembershipModel, DISABLED_NoWriteIsLostWithFiveLayoutsAndChangesOfSettings) {
+  ExpectNoViolation({.layout_count = 5, .restore_count = 1, .changes_settings = true});
+}
+
 TEST(MembershipModel, DISABLED_NoWriteIsLostWithTwoRestoresAndALostDisk) {
   ExpectNoViolation({.layout_count = 6, .restore_count = 2, .loss_count = 1});
 }

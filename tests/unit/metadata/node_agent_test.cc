@@ -136,6 +136,18 @@ TEST_F(NodeAgentTest, IdleNodeCorrectsARestoredSnapshotThatHasItsLease) {
   EXPECT_EQ(GetNode().record.stores.at(0).failure, "sync failed");
 }
 
+TEST_F(NodeAgentTest, QuickRestoreDoesNotBringBackTheFailureOfAnEarlierProcess) {
+  StartAgent("node0", {1, 10});
+  agent_->ReportStoreFailure(kStoreId, {ErrorCode::kIo, "sync failed"});
+  Await(agent_->WaitUntilPublished());
+  MemoryKeyValueServer::Snapshot snapshot = server_.TakeSnapshot();
+  StartAgent("node0", {2, 10});
+  snapshot.lease_durations = server_.TakeSnapshot().lease_durations;  // Granted before the write.
+  server_.Restore(snapshot);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(GetNode().record.stores.at(0).failure, "");
+}
+
 TEST_F(NodeAgentTest, LeaseIsRenewedWhileTheRecordCannotBeWritten) {
   StartAgent("node0", {1, 10});
   store_.ExceedQuota();
