@@ -87,6 +87,7 @@ def test_volume_that_release_0_1_recovered_from_a_half_copy(new_cluster, create_
     assert refusal.returncode != 0 and "upgrade that node" in refusal.stderr
 
     assert "on node2" in upgrade.run_old("volume", "force-recover", volume.name, "--yes").stdout
+    upgrade.restart_new("node1")
     recovery = cluster.run("volume", "force-recover", volume.name, "--yes")
     assert "its replica on node1" in recovery.stdout
     assert_filled_with(volume, b"a")

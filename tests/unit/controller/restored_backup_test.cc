@@ -9,6 +9,7 @@ namespace {
 class RestoredBackupTest : public StubClusterTest {
  protected:
   void SetUp() override {
+    ASSERT_TRUE(Await(catalog_.InitializeCluster(1)));
     AddNodes(3);
     layout_ = Create("vm").value();
   }
