@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "controller/node_admin.h"
@@ -170,7 +171,11 @@ struct AdoptArguments {
 Status RunAdopt(ClusterClient& client, const AdoptArguments& arguments) {
   StoreAdoption adoption = arguments.adoption;
   adoption.store.store_id = ParseClusterId(arguments.store_id).value_or(0);
-  if (Status adopted = client.Run(AdoptStore, adoption); !adopted) return adopted;
+  const std::string action =
+      fmt::format("adopt store {} on node {}{}", FormatId(adoption.store.store_id),
+                  adoption.node_name, adoption.is_forced ? " by force" : "");
+  Status adopted = AuditResult(client, action, client.Run(AdoptStore, adoption));
+  if (!adopted) return adopted;
   fmt::print("Store {} now belongs to {} at {}. Start that node.\n",
              FormatId(adoption.store.store_id), adoption.node_name, adoption.store.address);
   return {};

@@ -206,6 +206,7 @@ def test_r17_disks_of_all_crashed_nodes_move_by_force(cluster):
         cluster.start(spare)
     wait_until_healthy_on(cluster, SPARE_NODES)
     check_version(cluster, 1)
+    assert "on node node5 by force" in cluster.run("cluster", "audit").stdout
 
 
 def test_crashed_node_restarts_at_another_port(cluster):
