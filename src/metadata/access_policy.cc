@@ -103,7 +103,6 @@ std::vector<Account> ListAccounts(const CertificateList& certificates) {
       if (grant.role == Role::kGateway) account.AllowKey(grant.key_prefix + gateway.name);
     }
     account.AllowKey(keys::kGatewayReportPrefix + gateway.name);
-    account.AllowPrefix(Permission::kReadWrite, keys::GetGatewayStatePrefix(gateway.name));
   }
   return accounts;
 }

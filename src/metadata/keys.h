@@ -62,11 +62,6 @@ inline std::string GetPublisherKey(uint64_t store_id) {
   return fmt::format("{}{:016x}", kPublisherPrefix, store_id);
 }
 
-// Only that gateway may write under it.
-inline std::string GetGatewayStatePrefix(std::string_view gateway_name) {
-  return fmt::format("/walbd/gateway-state/{}/", gateway_name);
-}
-
 // The value is the name that the deleted volume had.
 inline std::string GetTombstoneKey(uint64_t volume_id) {
   return fmt::format("{}{:016x}", kTombstonePrefix, volume_id);

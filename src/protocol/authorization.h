@@ -1,6 +1,7 @@
 #pragma once
 
-// Which certificate roles may send which messages to a store.
+// Which certificate roles may send which messages to a store. replica/access_control.h limits a
+// confined gateway further.
 
 #include <array>
 #include <concepts>
@@ -44,7 +45,7 @@ consteval RoleSet GetSenderRoles() {
   } else {
     static_assert(AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
                         AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply,
-                        ReadBlocksReply, HashBlocksReply, FetchEntriesReply, StoreActivity>,
+                        ReadBlocksReply, HashBlocksReply, FetchEntriesReply, StoreActivity, ProgressReceipt>,
                   "list the message with the roles that may send it, or here if only stores do");
     return {};
   }

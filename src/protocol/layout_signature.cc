@@ -8,9 +8,7 @@
 
 namespace walbd {
 
-LayoutSignature ComputeSignature(VolumeLayout layout, const LayoutKey& key) {
-  layout.signature = {};
-  const std::vector<uint8_t> message = Encode(layout);
+LayoutSignature SignBytes(ByteSpan message, const LayoutKey& key) {
   std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
   WALBD_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), message.data(),
                    message.size(), digest.data(), nullptr) != nullptr);
@@ -20,9 +18,17 @@ LayoutSignature ComputeSignature(VolumeLayout layout, const LayoutKey& key) {
   return signature;
 }
 
+bool AreSignaturesEqual(const LayoutSignature& first, const LayoutSignature& second) {
+  return CRYPTO_memcmp(&first, &second, sizeof(first)) == 0;
+}
+
+LayoutSignature ComputeSignature(VolumeLayout layout, const LayoutKey& key) {
+  layout.signature = {};
+  return SignBytes(Encode(layout), key);
+}
+
 bool HasValidSignature(const VolumeLayout& layout, const LayoutKey& key) {
-  const LayoutSignature expected = ComputeSignature(layout, key);
-  return CRYPTO_memcmp(&expected, &layout.signature, sizeof(expected)) == 0;
+  return AreSignaturesEqual(layout.signature, ComputeSignature(layout, key));
 }
 
 }  // namespace walbd

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/buffer.h"
 #include "protocol/layout.h"
 
 namespace walbd {
@@ -13,7 +14,12 @@ namespace walbd {
 // The secret that a cluster's administrators, controllers and nodes share.
 using LayoutKey = std::array<uint8_t, 32>;
 
-// Returns the first 16 bytes of the HMAC-SHA-256 of `layout`, encoded with a zero signature.
+// Returns the first 16 bytes of the HMAC-SHA-256 of `message`.
+LayoutSignature SignBytes(ByteSpan message, const LayoutKey& key);
+// It takes the same time wherever they differ.
+bool AreSignaturesEqual(const LayoutSignature& first, const LayoutSignature& second);
+
+// Signs `layout`, encoded with a zero signature.
 LayoutSignature ComputeSignature(VolumeLayout layout, const LayoutKey& key);
 bool HasValidSignature(const VolumeLayout& layout, const LayoutKey& key);
 

@@ -38,6 +38,6 @@ using Message = std::variant<
     DetachRequest, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest,
     GetLayoutReply, GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
     ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply, FetchEntriesRequest,
-    FetchEntriesReply, VolumeActivity, GetActivityRequest, StoreActivity>;
+    FetchEntriesReply, VolumeActivity, GetActivityRequest, StoreActivity, ProgressReceipt>;
 
 }  // namespace walbd

@@ -13,6 +13,7 @@
 #include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
+#include "protocol/status.h"
 
 namespace walbd {
 
@@ -21,6 +22,19 @@ enum class AttachMode : uint8_t {
   kClient,
   kForced,  // A client that takes the volume from its owner.
   kLast = kForced,
+};
+
+// A store's signed statement of its progress. It answers each FollowRequest and VolumeActivity of a
+// confined gateway.
+struct ProgressReceipt {
+  uint64_t run_id = 0;  // See AttachReply.
+  StoreProgress progress;
+  LayoutSignature signature;
+
+  bool operator==(const ProgressReceipt&) const = default;
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.run_id, self.progress, self.signature);
+  }
 };
 
 // Asks for a promise. Epoch 0 is always rejected, which probes the replica without changing it.
@@ -36,11 +50,13 @@ struct AttachRequest {
   // that epoch. A replica that is behind them was restored from an old copy.
   LogPosition acknowledged;
   uint64_t acknowledged_run_id = 0;  // The `run_id` of the last AttachReply, or 0 if none.
+  ProgressReceipt receipt;  // The last one from this replica's store.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,
           self.layout, self.acknowledged, self.acknowledged_run_id);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.receipt); }
 };
 
 // How long a new session waits for the last member's promise if another member is unconfirmed. That

@@ -47,18 +47,29 @@ Status ReplicaSet::Load() {
   return {};
 }
 
-bool ReplicaSet::AdmitFromConfined(const auto& request, Replica& replica,
-                                   const ReplyAddress& client) {
+bool ReplicaSet::AdmitFromGateway(const auto& request, const ReplicaCore& core,
+                                  const ReplyAddress& client) {
   using Request = std::remove_cvref_t<decltype(request)>;
+  const PeerIdentity& peer = client.link->peer;
+  if constexpr (std::same_as<Request, FollowRequest>) {
+    // The connection stays open, because a replica that missed an epoch also refuses an honest one.
+    if (peer.IsNamedGateway() && !MayWriteRecord(peer, request.ownership, core.metadata)) {
+      context_.GetLoop().CountEvent("replica.foreign_record_ignored");
+      return false;
+    }
+  }
+  if (!peer.is_confined) return true;
   Status status;
-  if constexpr (std::same_as<Request, AttachRequest>) {
-    if (request.epoch != 0) status = confined_links_.AdmitEpoch(replica.GetCore());
+  if constexpr (AnyOf<Request, FollowRequest, VolumeActivity>) {
+    client.Send(receipts_.CreateReceipt());
+  } else if constexpr (std::same_as<Request, AttachRequest>) {
+    if (request.epoch != 0) status = confined_links_.AdmitEpoch(core);
   } else if constexpr (std::same_as<Request, AppendRequest>) {
-    if (request.entry.kind != EntryKind::kEpochStart) return true;
-    status = confined_links_.AdmitEpoch(replica.GetCore());
+    if (request.entry.kind == EntryKind::kEpochStart) status = confined_links_.AdmitEpoch(core);
   } else if constexpr (std::same_as<Request, CatchUpRequest>) {
-    if (request.source_replica_ids.size() <= kMaxMemberCount) return true;
-    status = MakeError(ErrorCode::kCorruption, "a catch-up request has too many sources");
+    if (request.source_replica_ids.size() > kMaxMemberCount) {
+      status = MakeError(ErrorCode::kCorruption, "a catch-up request has too many sources");
+    }
   }
   if (!status) client.Fail(status.error());
   return status.has_value();
@@ -74,18 +85,7 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
           const auto claimed = client.link->claimed_replicas.find(client.tag);
           if (claimed == client.link->claimed_replicas.end()) return;
           Replica& replica = *claimed->second;
-          if constexpr (std::same_as<T, FollowRequest>) {
-            // A replica that missed the entry's epoch cannot tell it from a forgery. It does not
-            // follow.
-            const PeerIdentity& peer = client.link->peer;
-            if (peer.IsNamedGateway() &&
-                !MayWriteRecord(peer, request.ownership, replica.GetCore().metadata)) {
-              return context_.GetLoop().CountEvent("replica.foreign_record_ignored");
-            }
-          }
-          if (!client.link->peer.is_confined || AdmitFromConfined(request, replica, client)) {
-            replica.OnWriterMessage(message);
-          }
+          if (AdmitFromGateway(request, replica.GetCore(), client)) replica.OnWriterMessage(message);
         } else if constexpr (AnyOf<T, ListBlocksRequest, ReadBlocksRequest, HashBlocksRequest,
                                    FetchEntriesRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {
@@ -141,7 +141,7 @@ void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
       replica == nullptr ? RejectionReason::kUnknownReplica
                          : FindAccessRefusal(peer, request, replica->GetCore());
   if (refusal) return client.Send(Rejection{.request_id = request.request_id, .reason = *refusal});
-  if (peer.is_confined && !AdmitFromConfined(request, *replica, client)) return;
+  if (!AdmitFromGateway(request, replica->GetCore(), client)) return;
   if (peer.IsNamedGateway()) {
     const ReplicaStatus status = replica->GetStatus();
     if (IsSessionOfAnotherGateway(peer, request, status)) {
@@ -154,12 +154,14 @@ void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
 }
 
 // A disk can be replaced by an old copy only between two runs of its store. A report that rests on
-// no earlier run is therefore no evidence against the other replicas.
+// no earlier run is therefore no evidence against the other replicas, and neither is the word
+// of a gateway that may not use them.
 void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
                                 const PeerIdentity& reporter) {
   context_.GetLoop().CountEvent("replica.rollback_detected");
-  if (request.acknowledged_run_id == 0 || request.acknowledged_run_id == context_.GetRunId() ||
-      reporter.is_confined) {
+  const bool is_from_earlier_run =
+      request.acknowledged_run_id != 0 && request.acknowledged_run_id != context_.GetRunId();
+  if (!(reporter.is_confined ? receipts_.ProvesRollback(request.receipt) : is_from_earlier_run)) {
     spdlog::error(
         "replica {:016x} will be replaced: its writer reports that it acknowledged ({}, {}), which "
         "it lacks. Nothing shows that the disk is an old copy, so the report may be false",

@@ -6,6 +6,7 @@
 #include "replica/activity_monitor.h"
 #include "replica/confined_links.h"
 #include "replica/load_meter.h"
+#include "replica/progress_receipts.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
 #include "replica/replica_seeder.h"
@@ -40,8 +41,8 @@ class ReplicaSet {
     client.Send(monitor_.GetActivity(request));
   }
 
-  // Closes the connection and returns false if a confined gateway exceeds a limit with `request`.
-  bool AdmitFromConfined(const auto& request, Replica& replica, const ReplyAddress& client);
+  // Applies the rules for gateways to a writer's request. Returns whether the replica may see it.
+  bool AdmitFromGateway(const auto& request, const ReplicaCore& core, const ReplyAddress& client);
   void HandleRollback(Replica& replica, const AttachRequest& request, const PeerIdentity& reporter);
   Replica* FindReplica(uint64_t replica_id);
   // Sends an error to `client` if the replica does not exist, or is not granted to it.
@@ -53,6 +54,7 @@ class ReplicaSet {
   ReplicaSeeder seeder_{context_, replicas_, scrubber_};
   ActivityMonitor monitor_;
   ConfinedLinks confined_links_{context_.GetLoop()};
+  ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};
 };
 

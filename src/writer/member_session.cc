@@ -79,6 +79,7 @@ void MemberSession::SendAttach() {
   ++request_.request_id;
   request_.acknowledged = acknowledged_;
   request_.acknowledged_run_id = promise_.run_id;
+  request_.receipt = receipt_;
   state_ = State::kRequested;
   exchange_->Send(request_);
 }
@@ -167,6 +168,8 @@ void MemberSession::OnMessage(Message& message) {
     }
   } else if (auto* rejection = std::get_if<Rejection>(&message)) {
     if (rejection->request_id == request_.request_id) OnRejection(*rejection);
+  } else if (const auto* receipt = std::get_if<ProgressReceipt>(&message)) {
+    receipt_ = *receipt;
   } else if (const auto* update = std::get_if<GetLayoutReply>(&message)) {
     if (state_ >= State::kMatching) handler_.OnSettingsChanged(update->layout);
   } else {

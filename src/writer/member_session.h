@@ -120,6 +120,7 @@ class MemberSession : private Exchange::Handler {
   AttachReply promise_;
   Progress progress_;
   LogPosition acknowledged_;
+  ProgressReceipt receipt_;
   std::string connection_error_;
   uint64_t sent_seq_ = 0;
   LogMarks sent_marks_;

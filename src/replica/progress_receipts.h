@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/writer_messages.h"
+#include "replica/store_context.h"
+
+namespace walbd {
+
+// A confined gateway is not believed when it says that the whole store was rolled back. It presents
+// the store's own signed statement instead. The object is created when the store starts to serve.
+class ProgressReceipts {
+ public:
+  explicit ProgressReceipts(StoreContext& context)
+      : context_(context), initial_progress_(context.GetStore().GetProgress()) {}
+
+  // Returns a receipt for the store's present progress.
+  ProgressReceipt CreateReceipt() const;
+  // Whether an earlier run of this store signed `receipt`, and this run started behind it.
+  bool ProvesRollback(const ProgressReceipt& receipt) const;
+
+ private:
+  LayoutSignature ComputeSignature(const ProgressReceipt& receipt) const;
+
+  StoreContext& context_;
+  const StoreProgress initial_progress_;
+};
+
+}  // namespace walbd
