@@ -70,6 +70,6 @@ attach. [Layout signatures](layout-signatures.md) prevent that.
 
 ## Expiry
 
-There is no revocation list, because 600 nodes would have to receive it reliably, and etcd separately.
+Release 0.1 had no revocation list ([the later design](gateway-confinement.md)), because 600 nodes would have to receive it reliably, and etcd separately.
 Short lifetimes without automatic renewal turn a forgotten task into an outage of every volume. The
 default is therefore 10 years, with a metric, an alert and renewal without a restart.

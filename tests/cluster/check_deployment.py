@@ -48,6 +48,8 @@ class CheckedVolume:
         self._uris = [template.replace("{volume}", self.name)
                       for template in random.sample(options.uri, len(options.uri))]
         self._run_volume_command("create", "--size", options.size)
+        for gateway in options.gateway:
+            self._run_volume_command("attach", "--to", gateway)
         for uri in self._uris:
             if uri.startswith(VHOST_USER_SCHEME):
                 Path(uri.removeprefix(VHOST_USER_SCHEME)).touch()
@@ -135,6 +137,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--uri", action="append", required=True,
                         help="a gateway's NBD URI or vhost-user:SOCKET, with {volume} for the "
                              "name; repeat it")
+    parser.add_argument("--gateway", action="append", default=[],
+                        help="a confined gateway that is granted the volumes; repeat it; without "
+                             "it, all of them are")
     parser.add_argument("--directory", type=Path, required=True, help="receives the histories")
     parser.add_argument("--name-prefix", default="check", help="of the new volumes")
     parser.add_argument("--volumes", type=int, default=len(LOAD_PROFILES), help="their number")
@@ -155,6 +160,9 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     options.directory.mkdir(parents=True, exist_ok=True)
+    gateways = json.loads(run_walbd(options, "status", "--json").stdout)["gateways"]
+    options.gateway = options.gateway or [gateway["name"] for gateway in gateways
+                                          if gateway["access"] == "confined"]
     volumes = [CheckedVolume(options, index) for index in range(options.volumes)]
     print("the volumes exist; inject faults now", file=sys.stderr, flush=True)
     stop_operator, stop_loads = threading.Event(), threading.Event()

@@ -2,6 +2,7 @@
 
 import getpass
 import json
+import re
 import shutil
 import socket
 
@@ -10,9 +11,10 @@ import pytest
 
 from harness.access import (get_gateway_access, get_grants, issue_confined_gateways, issue_gateway,
                             run_as)
-from harness.cluster import MIB
+from harness.cluster import BLOCK_SIZE, JOURNAL_SIZE, MIB
 from harness.etcd import run_etcdctl
 from harness.processes import run_command
+from harness.vhost_user import FrontEnd
 from harness.volume import connect
 
 SIZE = 16 * MIB
@@ -139,6 +141,55 @@ def test_detach_ends_an_open_session_only_by_force(cluster, create_volume):
     assert read_data(volume, "gateway1") == b"kept"
     cluster.run("volume", "detach", volume.name)
     assert get_grants(cluster, volume.name) == []
+
+
+def test_detach_is_refused_while_a_vm_is_recorded(cluster, create_volume):
+    volume = create_volume(size=SIZE)
+    grant(cluster, volume, "gateway0")
+    arguments = run_as(cluster, "gateway0", "volume", "attach-args", volume.name).stdout
+    front_end = FrontEnd(re.search(r"path=([^,]+)", arguments)[1], BLOCK_SIZE)
+    cluster.wait_until(lambda: volume.get_info()["attachment"], "the VM is recorded")
+    cluster.kill("gateway0")
+    assert_fails(cluster.run("volume", "detach", volume.name, check=False), "VM process")
+    assert get_grants(cluster, volume.name) == ["gateway0"]
+    cluster.run("volume", "detach", volume.name, "--from", "gateway0", "--force")
+    assert not volume.get_info()["attachment"] and get_grants(cluster, volume.name) == []
+    front_end.close()
+
+
+@pytest.mark.sanitize
+def test_confined_gateway_keeps_its_volume_through_repairs(cluster, create_volume):
+    volume = create_volume()
+    grant(cluster, volume, "gateway0")
+    load = volume.start_load()
+    cluster.kill("node1")
+    load.wait_for_writes(2 * JOURNAL_SIZE)
+    cluster.start("node1")
+    volume.wait_until_healthy()
+    cluster.kill("node2")
+    cluster.get_store_path("node2").unlink()
+    cluster.start("node2")
+    grant(cluster, volume, "gateway1")
+    cluster.run("volume", "detach", volume.name, "--from", "gateway1")
+    volume.wait_until_healthy()
+    load.wait_for_writes(MIB)
+    assert load.get_counter("session_count") == 1
+    volume.check_promises(disk_was_damaged=True)
+
+
+def test_forced_recovery_keeps_grants_and_is_audited(cluster, create_volume):
+    volume = create_volume(size=SIZE)
+    grant(cluster, volume, "gateway0")
+    write_data(volume, "gateway0", b"data")
+    volume.wait_until_healthy()
+    cluster.kill("node1", "node2")
+    for node in ("node1", "node2"):
+        cluster.get_store_path(node).unlink()
+    cluster.start("node1", "node2")
+    cluster.run("volume", "force-recover", volume.name, "--yes")
+    assert "): force-recover volume volume0 from" in cluster.run("cluster", "audit").stdout
+    assert read_data(volume, "gateway0") == b"data"
+    assert_refused(volume, "gateway1")
 
 
 @pytest.mark.parametrize("command", [["handover", "start"], ["takeover", "--yes"]],
