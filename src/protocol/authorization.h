@@ -43,10 +43,11 @@ consteval RoleSet GetSenderRoles() {
                              GetActivityRequest>) {
     return {Role::kAdmin, Role::kController};
   } else {
-    static_assert(AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
-                        AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply,
-                        ReadBlocksReply, HashBlocksReply, FetchEntriesReply, StoreActivity, ProgressReceipt>,
-                  "list the message with the roles that may send it, or here if only stores do");
+    static_assert(
+        AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
+              AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply, ReadBlocksReply,
+              HashBlocksReply, FetchEntriesReply, StoreActivity, ProgressReceipt>,
+        "list the message with the roles that may send it, or here if only stores do");
     return {};
   }
 }

@@ -50,7 +50,7 @@ struct AttachRequest {
   // that epoch. A replica that is behind them was restored from an old copy.
   LogPosition acknowledged;
   uint64_t acknowledged_run_id = 0;  // The `run_id` of the last AttachReply, or 0 if none.
-  ProgressReceipt receipt;  // The last one from this replica's store.
+  ProgressReceipt receipt;           // The last one from this replica's store.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,

@@ -85,7 +85,8 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
           const auto claimed = client.link->claimed_replicas.find(client.tag);
           if (claimed == client.link->claimed_replicas.end()) return;
           Replica& replica = *claimed->second;
-          if (AdmitFromGateway(request, replica.GetCore(), client)) replica.OnWriterMessage(message);
+          if (AdmitFromGateway(request, replica.GetCore(), client))
+            replica.OnWriterMessage(message);
         } else if constexpr (AnyOf<T, ListBlocksRequest, ReadBlocksRequest, HashBlocksRequest,
                                    FetchEntriesRequest>) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {

@@ -148,7 +148,7 @@ def test_detach_is_refused_while_a_vm_is_recorded(cluster, create_volume):
     grant(cluster, volume, "gateway0")
     arguments = run_as(cluster, "gateway0", "volume", "attach-args", volume.name).stdout
     front_end = FrontEnd(re.search(r"path=([^,]+)", arguments)[1], BLOCK_SIZE)
-    cluster.wait_until(lambda: volume.get_info()["attachment"], "the VM is recorded")
+    front_end.write(0, BLOCK_SIZE)
     cluster.kill("gateway0")
     assert_fails(cluster.run("volume", "detach", volume.name, check=False), "VM process")
     assert get_grants(cluster, volume.name) == ["gateway0"]

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "controller/attachment_admin.h"
 #include "controller/settings_update.h"
 #include "protocol/validation.h"
 #include "replica/confined_links.h"
@@ -213,12 +214,14 @@ TEST_F(ConfinementTest, GatewayNeitherPosesAsAnotherNorDisplacesIt) {
 TEST_F(ConfinementTest, RecordCannotNameAnotherGateway) {
   const auto session = Open(MakeAttach(kOwn));
   FollowRequest follow = MakeFollow();
-  follow.ownership = {.epoch = kEpoch, .attachment = Attachment{"another"}};
+  follow.ownership = {.epoch = kEpoch, .attachment = walbd::Attachment{"another"}};
   Send(*session, follow);
   EXPECT_EQ(FetchStatus(kOwn).ownership, OwnershipRecord());
-  follow.ownership.attachment = Attachment{gateway_.GetName()};
+  follow.ownership.attachment = walbd::Attachment{gateway_.GetName()};
   Send(*session, follow);
   EXPECT_EQ(FetchStatus(kOwn).ownership, follow.ownership);
+  ASSERT_TRUE(scenario_.GetSimulation().RunTask(
+      RevokeAttachment(scenario_.GetAdminAccess(), GetLayout(kOwn).name, std::nullopt)));
 }
 
 TEST_F(ConfinementTest, EpochsCannotBeUsedUp) {
@@ -278,8 +281,9 @@ TEST_F(ConfinementTest, FalseRollbackReportAffectsOnlyItsOwnReplica) {
     request.acknowledged = {kEpoch, 1000};
     request.acknowledged_run_id = request.receipt.run_id;
     ASSERT_TRUE(scenario_.GetSimulation().RunTask(scenario_.AddVolume(64)));
-    scenario_.GetNode(kA).Kill();
+    scenario_.GetNode(kA).Kill(KillMode::kCrash);
     scenario_.StartNodes({kA});
+    scenario_.RunFor(2s);
     Open(request);
     EXPECT_EQ(FetchStatus(volume_index).state, ReplicaState::kSuspect);
     EXPECT_NE(FetchStatus(scenario_.GetVolumes().size() - 1).state, ReplicaState::kSuspect);

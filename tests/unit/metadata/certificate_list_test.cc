@@ -19,8 +19,10 @@ PeerIdentity MakeGateway(const std::string& name, uint64_t key_id, bool is_trust
 }
 
 TEST(CertificateIdTest, ParsesOnlyWhatItFormats) {
-  for (const PeerIdentity& identity : {MakeGateway("a", 0), MakeGateway("a", 1),
-                                       MakeGateway("a", 1, true), {Role::kAdmin, "a", false, 2}}) {
+  for (const PeerIdentity& identity : {MakeGateway("a", 0),
+                                       MakeGateway("a", 1),
+                                       MakeGateway("a", 1, true),
+                                       {Role::kAdmin, "a", false, 2}}) {
     EXPECT_EQ(ParseCertificateId(FormatCertificateId(identity)), identity);
   }
   for (const char* id : {"", "gateway", "admin:a", "gateway:a:1", "gateway:a:0000000000000001:x",
