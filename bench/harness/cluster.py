@@ -6,19 +6,23 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 import tomllib
 
-from .model import MIB, BenchmarkError, Context, Json, Load, Topology
+from .machine import attach_loop_device
+from .model import GIB, MIB, BenchmarkError, Context, Json, Load, Topology
 from .processes import run_cleanup, run_command, wait_until
 
 NODE_NAMES = ("node0", "node1", "node2")
 # A status request costs etcd CPU time, which counts as the servers'. Only plots need the fast rate.
 STATUS_INTERVAL_SECONDS = 1.0
 PLOTTED_STATUS_INTERVAL_SECONDS = 0.25
+STORE_SIZE = 1024 * GIB  # The default of `dev up`.
+# Release 0.1 lacks --connection-per-volume. It needs a loop for each volume of a gateway.
+GATEWAY_THREADS_IN_RELEASE_0_1 = 50
 
 
 @dataclass(frozen=True)
@@ -122,22 +126,42 @@ def set_config_value(config_path: Path, section: str, key: str, value: int) -> N
     config_path.write_text("\n".join(lines) + "\n")
 
 
+def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
+    topology = cluster.topology
+    options = ["--gateways", topology.gateway_count, "--journal-size", topology.journal_mib * MIB,
+               *(["--base-port", base_port] if base_port else []),
+               *(["--encrypt-local"] if topology.is_encrypted else [])]
+    gateway_threads = topology.gateway_threads
+    if topology.has_connection_per_volume:
+        if "--connection-per-volume" in run_command([cluster.binary, "dev", "up", "--help"]):
+            options.append("--connection-per-volume")
+        else:
+            gateway_threads = GATEWAY_THREADS_IN_RELEASE_0_1
+    cluster.run_dev_command("up", "--no-start", *options)
+    for section, key, value in (("gateway", "threads", gateway_threads),
+                                ("node", "flusher_count", topology.flusher_count)):
+        if value is not None:
+            for config_path in cluster.directory.glob(f"{section}*/walbd.toml"):
+                set_config_value(config_path, section, key, value)
+
+
+@contextmanager
+def move_store_to_loop_device(node_directory: Path) -> Iterator[None]:
+    config_path = node_directory / "walbd.toml"
+    with attach_loop_device(node_directory / "store0.img", STORE_SIZE) as device:
+        config_path.write_text(config_path.read_text().replace('"store0.img"', f'"{device}"'))
+        yield
+
+
 @contextmanager
 def start_cluster(context: Context, topology: Topology) -> Iterator[Cluster]:
     directory = context.directories[topology.medium] / "cluster"
     cluster = Cluster(context.server_binary, directory, topology)
-    port_options = ["--base-port", context.base_port] if context.base_port else []
-    cluster.run_dev_command("up", "--no-start", "--stores-per-node", topology.stores_per_node,
-                            "--gateways", topology.gateway_count,
-                            "--journal-size", topology.journal_mib * MIB, *port_options,
-                            *(["--encrypt-local"] if topology.is_encrypted else []))
-    for section, key, value in (("gateway", "threads", topology.gateway_threads),
-                                ("node", "flusher_count", topology.flusher_count)):
-        if value is not None:
-            for config_path in directory.glob(f"{section}*/walbd.toml"):
-                set_config_value(config_path, section, key, value)
-    try:
+    configure_cluster(cluster, context.base_port)
+    with ExitStack() as exit_stack:
+        if topology.medium == "loop":
+            for name in NODE_NAMES:
+                exit_stack.enter_context(move_store_to_loop_device(directory / name))
+        exit_stack.callback(run_cleanup, lambda: cluster.run_dev_command("down"))
         cluster.run_dev_command("up")
         yield cluster
-    finally:
-        run_cleanup(lambda: cluster.run_dev_command("down"))

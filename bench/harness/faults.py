@@ -82,7 +82,8 @@ def compute_interval_metrics(report: Json, name: str, start_seconds: float,
 def measure_fault(fault: Fault, context: Context, row: Row) -> Measurement:
     """Keeps the load running until the cluster has three current replicas again."""
     with start_cluster(context, row.topology) as cluster:
-        options = [*build_checked_options(cluster, row.load, cluster.create_volumes(row.load)),
+        volumes = cluster.create_volumes(row.load)
+        options = [*build_checked_options(context, cluster, row.load, volumes),
                    "--warmup", context.warmup_seconds, "--duration", 3600]
         with (cluster.record_status(is_plotted=True) as samples,
               start_load(context, row.load, options) as load):

@@ -1,18 +1,21 @@
 """fio as a client of walbd or Ceph, and as the measure of a device's limits."""
 
 import json
+import math
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from .model import BLOCK_SIZE, KIB, MIB, Context, Json, Load
+from .machine import attach_loop_device
+from .model import BLOCK_SIZE, KIB, MIB, REPLICA_COUNT, Context, Json, Load
 from .processes import collect_output, sample_cpu, start_process
 
 Job = Mapping[str, object]
 
 DEVICE_DURATION_SECONDS = 5
 JOURNAL_BATCH_SIZE = 128 * KIB
-REPLICA_COUNT = 3
+JOURNAL_MIB = 128
 
 
 def run_fio(jobs: Sequence[Job], while_running: Callable[[], None] = lambda: None,
@@ -74,38 +77,77 @@ def run_client(context: Context, load: Load, engine_options: Sequence[Job],
     return extract_metrics(reports[0]), cores
 
 
-def build_device_jobs(directory: Path, file_prefix: str, file_mib: int, job: Job) -> list[Job]:
-    """Returns `job` once per replica, on files that fio first writes in full."""
-    return [{"filename": escape_path(directory / f"{file_prefix}{index}"), "size": file_mib * MIB,
-             "overwrite": 1, "ioengine": "io_uring", "direct": 1, "time_based": 1,
-             "runtime": DEVICE_DURATION_SECONDS, **job} for index in range(REPLICA_COUNT)]
-
-
 def escape_path(path: Path) -> str:
     return str(path).replace(":", r"\:")
 
 
-def measure_synchronous_write_ms(directory: Path) -> float:
-    """Returns the mean latency of three parallel streams of synchronous 4 KiB writes."""
-    jobs = build_device_jobs(directory, "synchronous", 64, {
-        "rw": "write", "bs": BLOCK_SIZE, "sync": "dsync", "group_reporting": 1})
-    return extract_metrics(run_fio(jobs)[0])["write_mean_ms"]
+def build_device_jobs(devices: Sequence[Path], job: Job) -> list[Job]:
+    """Returns `job` once per device. By default it runs in the journal's area, for a fixed time."""
+    return [{"filename": escape_path(device), "size": JOURNAL_MIB * MIB, "ioengine": "io_uring",
+             "direct": 1, "time_based": 1, "runtime": DEVICE_DURATION_SECONDS, **job}
+            for device in devices]
 
 
-def measure_journaled_write_rate(directory: Path, data_mib: int) -> float:
-    """Returns the client writes/s that the device allows with no merging or absorption.
+@contextmanager
+def create_devices(context: Context, medium: str, load: Load) -> Iterator[list[Path]]:
+    """Yields one fully written file or loop device per replica, for a journal and the volumes."""
+    size_bytes = (JOURNAL_MIB + load.volume_count * load.volume_mib) * MIB
+    devices = []
+    with ExitStack() as exit_stack:
+        for index in range(REPLICA_COUNT):
+            path = context.directories[medium] / f"device{index}"
+            exit_stack.callback(path.unlink, missing_ok=True)
+            devices.append(exit_stack.enter_context(attach_loop_device(path, size_bytes))
+                           if medium == "loop" else path)
+        run_fio(build_device_jobs(devices, {"rw": "write", "bs": MIB, "iodepth": 4,
+                                            "size": size_bytes, "time_based": 0, "runtime": 0}))
+        yield devices
 
-    Each replica writes every block twice: in synchronous sequential batches, and at a random
-    offset with an occasional sync. fio's flow weights keep the two byte counts equal.
+
+def build_synchronous_jobs(devices: Sequence[Path]) -> list[Job]:
+    return build_device_jobs(devices, {"rw": "write", "bs": BLOCK_SIZE, "sync": "dsync",
+                                       "group_reporting": 1})
+
+
+def measure_synchronous_write_ms(devices: Sequence[Path]) -> float:
+    """Returns the mean latency of parallel streams of synchronous 4 KiB writes."""
+    return extract_metrics(run_fio(build_synchronous_jobs(devices))[0])["write_mean_ms"]
+
+
+def list_mix_streams(load: Load) -> list[tuple[Job, float]]:
+    """Returns the I/O of one replica with no merging or absorption, as jobs and relative rates.
+
+    Each block is written twice: in synchronous sequential batches, which have the rate 1, and at a
+    random offset with an occasional sync. Each read goes to one of the replicas.
     """
-    journal_jobs = build_device_jobs(directory, "journal", 128, {
-        "rw": "write", "bs": JOURNAL_BATCH_SIZE, "sync": "dsync", "iodepth": 2, "flow": 1})
-    region_jobs = build_device_jobs(directory, "region", data_mib, {
-        "rw": "randwrite", "bs": BLOCK_SIZE, "iodepth": 128, "norandommap": 1, "fdatasync": 8192,
-        "flow": JOURNAL_BATCH_SIZE // BLOCK_SIZE})
-    rates = [report["write"]["bw_bytes"] / BLOCK_SIZE
-             for report in run_fio(journal_jobs + region_jobs)]
+    region = {"offset": JOURNAL_MIB * MIB, "size": load.volume_count * load.volume_mib * MIB,
+              "bs": BLOCK_SIZE, "iodepth": 128, "norandommap": 1}
+    blocks_per_batch = JOURNAL_BATCH_SIZE // BLOCK_SIZE
+    streams: list[tuple[Job, float]] = [
+        ({"rw": "write", "bs": JOURNAL_BATCH_SIZE, "sync": "dsync", "iodepth": 2}, 1),
+        ({**region, "rw": "randwrite", "fdatasync": 8192}, blocks_per_batch)]
+    if reads_per_write := load.read_percent / (100 - load.read_percent):
+        streams.append(({**region, "rw": "randread"},
+                        blocks_per_batch * reads_per_write / REPLICA_COUNT))
+    return streams
+
+
+def measure_journaled_write_rate(devices: Sequence[Path], load: Load) -> float:
+    """Returns the client writes/s that `devices` allow. Flow weights keep the streams in ratio."""
+    jobs = [job for stream, weight in list_mix_streams(load)
+            for job in build_device_jobs(devices, {**stream, "flow": round(weight)})]
+    rates = [report["write"]["bw_bytes"] / BLOCK_SIZE for report in run_fio(jobs)]
     return float(min(sum(rates[:REPLICA_COUNT]), sum(rates[REPLICA_COUNT:])) / REPLICA_COUNT)
+
+
+def measure_synchronous_p99_beside_mix(devices: Sequence[Path], load: Load,
+                                       write_rate: float) -> float:
+    """Returns the p99 in ms of synchronous 4 KiB writes beside `write_rate` client writes/s."""
+    batch_rate = write_rate * BLOCK_SIZE / JOURNAL_BATCH_SIZE
+    jobs: list[Job] = [job for stream, weight in list_mix_streams(load)
+                       for job in build_device_jobs(devices, {
+                           **stream, "new_group": 1, "rate_iops": math.ceil(batch_rate * weight)})]
+    return extract_metrics(run_fio(build_synchronous_jobs(devices) + jobs)[0])["write_p99_ms"]
 
 
 def measure_sequential_read_seconds(path: Path, size_bytes: int) -> float:

@@ -4,10 +4,11 @@ import json
 import signal
 import subprocess
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 from itertools import cycle
+from queue import SimpleQueue
 from urllib.parse import quote
 
 from .cluster import Cluster
@@ -20,9 +21,28 @@ FLOOR_DURATION_SECONDS = 2
 class LoadGenerator:
     """A running `walbd bench --json`."""
 
-    def __init__(self, process: "subprocess.Popen[str]", stdout: "Future[str]") -> None:
+    def __init__(self, process: "subprocess.Popen[str]") -> None:
         self.process = process
-        self._stdout = stdout
+        self._reports: SimpleQueue[Json] = SimpleQueue()
+
+    def read_reports(self) -> None:
+        """Runs on its own thread until the process exits, so that stdout's pipe never fills."""
+        assert self.process.stdout
+        try:
+            for line in self.process.stdout:
+                self._reports.put(json.loads(line))
+        finally:
+            self._reports.put({})
+
+    def start_step(self, rate: float, warmup_seconds: float, duration_seconds: float) -> None:
+        print(rate, warmup_seconds, duration_seconds, file=self.process.stdin, flush=True)
+
+    def wait_for_step_report(self) -> Json:
+        report = self._reports.get()
+        if not report or report["error"]:
+            raise BenchmarkError(
+                f"walbd bench exited with code {self.process.wait()}: {report.get('error')}")
+        return report
 
     def wait_for_stage(self, stage: str) -> None:
         """Returns when a progress line of `stage` arrives."""
@@ -45,10 +65,12 @@ class LoadGenerator:
         self.process.send_signal(signal.SIGINT)
 
     def wait_for_report(self) -> Json:
-        assert self.process.stderr
+        """Ends the steps, if there are any, and returns the last report."""
+        assert self.process.stdin and self.process.stderr
+        self.process.stdin.close()
         stderr = self.process.stderr.read()
         exit_code = self.process.wait()
-        report: Json = json.loads(self._stdout.result() or "{}")
+        report = self._reports.get()
         if exit_code != 0:
             cause = report.get("error") or stderr.strip()[-500:]
             raise BenchmarkError(f"walbd bench exited with code {exit_code}: {cause}")
@@ -56,17 +78,22 @@ class LoadGenerator:
 
 
 @contextmanager
-def start_load(context: Context, load: Load, options: Command) -> Iterator[LoadGenerator]:
+def start_load(context: Context, load: Load, options: Command,
+               has_steps: bool = False) -> Iterator[LoadGenerator]:
     """Starts the load. `options` holds the targets and whatever `load` does not specify."""
+    pacing: Command = (["--steps"] if has_steps
+                       else ["--rate", load.rate, "--rate-limit", load.rate_limit])
     command = [
         context.client_binary, "bench", "--json", "--overwrite", "--depth", load.depth,
         "--pattern", load.pattern, "--block-size", load.block_size,
-        "--read-percent", load.read_percent, "--rate", load.rate, "--rate-limit", load.rate_limit,
+        "--read-percent", load.read_percent, *pacing,
         "--volume-zipf", load.volume_zipf, "--burst-volumes", load.burst_volumes,
         "--threads", load.threads, *(["--vhost-user"] if load.uses_vhost_user else []), *options]
-    with ThreadPoolExecutor(1) as executor, start_process(command) as process:
-        assert process.stdout
-        yield LoadGenerator(process, executor.submit(process.stdout.read))
+    with (ThreadPoolExecutor(1) as executor,
+          start_process(command, stdin=subprocess.PIPE) as process):
+        generator = LoadGenerator(process)
+        executor.submit(generator.read_reports)
+        yield generator
 
 
 def run_load(context: Context, load: Load, options: Command) -> Json:

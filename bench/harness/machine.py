@@ -25,7 +25,7 @@ def describe_machine(parent_directories: dict[str, Path]) -> Json:
     cpu = Path("/proc/cpuinfo").read_text().partition("model name")[2].partition("\n")[0]
     return {"cpu": cpu.strip("\t :"), "core_count": len(os.sched_getaffinity(0)),
             "kernel": platform.release(), "load_average": os.getloadavg()[0],
-            "file_systems": file_systems}
+            "file_systems": {**file_systems, "loop": "loop device over tmpfs"}}
 
 
 @contextmanager
@@ -35,6 +35,18 @@ def create_scratch_directory(parent_directory: Path) -> Iterator[Path]:
         yield directory
     finally:
         run_cleanup(lambda: shutil.rmtree(directory, ignore_errors=True))
+
+
+@contextmanager
+def attach_loop_device(backing_path: Path, size_bytes: int) -> Iterator[Path]:
+    """Creates the sparse file `backing_path`, and yields its block device. It needs root."""
+    with backing_path.open("wb") as backing_file:
+        backing_file.truncate(size_bytes)
+    device = run_command(["losetup", "--find", "--show", backing_path]).strip()
+    try:
+        yield Path(device)
+    finally:
+        run_cleanup(lambda: run_command(["losetup", "--detach", device]))
 
 
 def save_logs(scratch_directory: Path, log_directory: Path) -> None:

@@ -15,6 +15,8 @@ from .model import BenchmarkError, Context, Json, Measurement, Row, RowResult, S
 from .processes import run_program
 from .rows import ROWS
 
+SHRINK_SIZE_DIVISOR = 32
+
 
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description="Benchmarks walbd on a local cluster.")
@@ -31,6 +33,14 @@ def build_parser() -> argparse.ArgumentParser:
     add("--warmup", type=float, default=4, help="seconds of load before that (default: 4)")
     add("--full-size", action="store_true",
         help="do not shrink journals and volumes; a disk row then takes minutes")
+    add("--quick", action="store_true", help="prefill once; such a run does not count")
+    add("--shrink", type=int, metavar="N",
+        help="use at most N volumes and a 32nd of each size; such a run does not count")
+    add("--rate", type=float, metavar="WRITES",
+        help="fixed writes/s for the rows *hosts-p99 and hosts-25k, instead of their own")
+    add("--during", metavar="COMMAND",
+        help="shell command, such as perf, to start with each measurement; it gets $NODE_PIDS, "
+             "$GATEWAY_PIDS and $CLIENT_PIDS")
     add("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="default: /dev/shm")
     add("--disk-directory", type=Path, default=Path("/var/tmp"), help="default: /var/tmp")
     add("--output-directory", type=Path, default=BUILD_DIRECTORY / "bench-results",
@@ -49,6 +59,12 @@ def select_rows(patterns: list[str]) -> list[Row]:
     return list(selected.values())
 
 
+def resize_row(arguments: argparse.Namespace, row: Row) -> Row:
+    if arguments.shrink:
+        return row.shrink(SHRINK_SIZE_DIVISOR, arguments.shrink)
+    return row if arguments.full_size else row.shrink(row.size_divisor)
+
+
 def parse_binaries(values: list[str] | None) -> dict[str, Path]:
     binaries = {}
     for value in values or [f"walbd={BUILD_DIRECTORY / 'walbd'}"]:
@@ -62,13 +78,13 @@ def parse_binaries(values: list[str] | None) -> dict[str, Path]:
 def check_requirements(arguments: argparse.Namespace, binaries: list[Path]) -> None:
     if arguments.repeats < 1 or not arguments.duration >= 1 or not arguments.warmup >= 0:
         raise BenchmarkError("--repeats and --duration must be at least 1, --warmup at least 0")
+    if any(value is not None and not value >= 1 for value in (arguments.rate, arguments.shrink)):
+        raise BenchmarkError("--rate and --shrink must be at least 1")
     for binary in binaries:
         if not (binary.is_file() and os.access(binary, os.X_OK)):
             raise BenchmarkError(f"{binary} is not an executable; scripts/build.sh builds walbd")
     programs = ("etcd", "fio", "nbdkit", *(ceph.PROGRAMS if arguments.ceph else ()))
     missing = [program for program in programs if not shutil.which(program)]
-    if not importlib.util.find_spec("matplotlib"):
-        missing.append("matplotlib")
     if missing:
         raise BenchmarkError(f"missing {', '.join(missing)}; run scripts/install-dependencies.sh "
                              + ("ceph" if arguments.ceph else "bench"))
@@ -80,12 +96,16 @@ def run_scenario(arguments: argparse.Namespace, scenario: Scenario, row: Row, se
     with (create_scratch_directory(arguments.tmpfs_directory) as tmpfs_directory,
           create_scratch_directory(arguments.disk_directory) as disk_directory):
         context = Context(server_binary, arguments.client,
-                          {"tmpfs": tmpfs_directory, "disk": disk_directory},
-                          arguments.duration, arguments.warmup, arguments.base_port)
+                          {"tmpfs": tmpfs_directory, "loop": tmpfs_directory,
+                           "disk": disk_directory},
+                          arguments.duration, arguments.warmup, arguments.base_port,
+                          arguments.quick, arguments.rate, arguments.during)
         try:
             measurement = scenario(context, row)
         except (BenchmarkError, OSError) as error:
             measurement = Measurement(error=str(error))
+        if arguments.shrink:
+            measurement.conditions["defined_size"] = False
         if report.list_problems([measurement]):
             save_logs(context.directories[row.topology.medium], log_directory)
     return measurement
@@ -112,20 +132,24 @@ def run_row(arguments: argparse.Namespace, binaries: dict[str, Path], result: Ro
 
 def write_results(results: list[RowResult], labels: list[str], settings: Json,
                   output_directory: Path) -> None:
-    from .plots import write_plots  # After check_requirements, because it imports matplotlib.
-
     (output_directory / "results.json").write_text(report.format_json(results, settings))
     (output_directory / "results.md").write_text(
         report.format_markdown(results, labels, settings["machine"]), encoding="utf-8")
-    write_plots(results, settings["machine"]["file_systems"], output_directory)
+    if importlib.util.find_spec("matplotlib"):
+        from .plots import write_plots
+        write_plots(results, settings["machine"]["file_systems"], output_directory)
+    else:
+        print("No plots were written: matplotlib is missing")
     print(f"\nResults are in {output_directory}\n{report.format_summary(results, labels)}")
+    if results:
+        print(report.format_headlines(results[0]))
 
 
 def run_suite(arguments: argparse.Namespace) -> int:
     rows = select_rows(arguments.rows)
     if arguments.list:
         for row in rows:
-            print(f"{row.name:<18} {row.topology.medium:<6} {row.title}")
+            print(f"{row.name:<22} {row.topology.medium:<6} {row.title}")
         return 0
     binaries = parse_binaries(arguments.walbd)
     arguments.client = (arguments.client or list(binaries.values())[-1]).resolve()
@@ -137,7 +161,7 @@ def run_suite(arguments: argparse.Namespace) -> int:
         "machine": describe_machine({"tmpfs": arguments.tmpfs_directory,
                                      "disk": arguments.disk_directory})}
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
-    results = [RowResult(row if arguments.full_size else row.apply_size_divisor()) for row in rows]
+    results = [RowResult(resize_row(arguments, row)) for row in rows]
     try:
         for result in results:
             run_row(arguments, binaries, result)

@@ -11,6 +11,7 @@ GIB = 1024 * MIB
 BLOCK_SIZE = 4 * KIB
 DEFAULT_JOURNAL_MIB = 2048
 REQUIRED_JOURNAL_WRAPS = 10
+REPLICA_COUNT = 3
 
 Json = dict[str, Any]
 
@@ -36,16 +37,19 @@ class Load:
     threads: int = 4
     uses_vhost_user: bool = False
 
+    def with_write_rate(self, write_rate: float) -> "Load":
+        return replace(self, rate=write_rate * 100 / (100 - self.read_percent))
+
 
 @dataclass(frozen=True)
 class Topology:
     """A three-node cluster on this machine."""
 
-    medium: str = "tmpfs"  # Or "disk".
+    medium: str = "tmpfs"  # Or "disk", or "loop" for loop devices over tmpfs.
     journal_mib: int = DEFAULT_JOURNAL_MIB
-    stores_per_node: int = 1
     gateway_count: int = 1
     is_encrypted: bool = False  # Between the gateways and the stores, as on separate machines.
+    has_connection_per_volume: bool = False
     # None for the server's default.
     gateway_threads: int | None = None
     flusher_count: int | None = None
@@ -90,6 +94,9 @@ class Context:
     duration_seconds: float
     warmup_seconds: float
     base_port: int | None
+    is_quick: bool = False  # One prefill pass, so the journals do not wrap often enough.
+    write_rate: float | None = None  # Replaces the search or the rate of a many_hosts row.
+    concurrent_command: str | None = None  # A shell command that starts with the measurement.
 
 
 Scenario = Callable[[Context, "Row"], Measurement]
@@ -109,12 +116,14 @@ class Row:
     # Divides the sizes of the journal and of the volumes, so that ten journal wraps take seconds.
     size_divisor: int = 4
 
-    def apply_size_divisor(self) -> "Row":
+    def shrink(self, size_divisor: int, max_volume_count: int | None = None) -> "Row":
+        volume_count = min(self.load.volume_count, max_volume_count or self.load.volume_count)
         return replace(
             self,
-            load=replace(self.load, volume_mib=self.load.volume_mib // self.size_divisor),
-            topology=replace(self.topology,
-                             journal_mib=self.topology.journal_mib // self.size_divisor))
+            load=replace(self.load, volume_count=volume_count,
+                         volume_mib=max(1, self.load.volume_mib // size_divisor)),
+            topology=replace(self.topology, journal_mib=self.topology.journal_mib // size_divisor,
+                             gateway_count=min(self.topology.gateway_count, volume_count)))
 
 
 @dataclass

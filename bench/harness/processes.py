@@ -15,6 +15,7 @@ from .model import KIB, BenchmarkError
 
 Command = Sequence[object]
 TERMINATION_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+KERNEL_THREAD_FLAG = 0x200000  # PF_KTHREAD.
 
 
 def install_signal_handlers() -> None:
@@ -52,12 +53,12 @@ def run_cleanup(cleanup: Callable[[], object]) -> None:
 
 @contextmanager
 def start_process(command: Command, log_path: Path | None = None,
-                  environment: Mapping[str, str] | None = None
-                  ) -> Iterator["subprocess.Popen[str]"]:
+                  environment: Mapping[str, str] | None = None,
+                  stdin: int = subprocess.DEVNULL) -> Iterator["subprocess.Popen[str]"]:
     """Starts `command`, and kills it on exit. Output goes to `log_path`, or else to pipes."""
     with open(log_path or os.devnull, "a", encoding="utf-8") as log:
         output = log.fileno() if log_path else subprocess.PIPE
-        with subprocess.Popen([str(argument) for argument in command], stdin=subprocess.DEVNULL,
+        with subprocess.Popen([str(argument) for argument in command], stdin=stdin,
                               stdout=output, stderr=output, text=True, start_new_session=True,
                               env={**os.environ, **(environment or {})}) as process:
             try:
@@ -106,14 +107,39 @@ class CpuSample:
                 for name, seconds in self.cpu_seconds.items() if name in earlier.cpu_seconds}
 
 
+def read_stat_fields(process_id: int) -> list[str] | None:
+    """Returns the fields of /proc/PID/stat from the state on, or None if the process is gone."""
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+
+
+def convert_ticks(fields: Sequence[str]) -> float:
+    return sum(map(int, fields)) / os.sysconf("SC_CLK_TCK")
+
+
+def sample_machine_cpu() -> CpuSample:
+    """Returns the machine's `busy` time, and the time of each process that is no kernel thread.
+
+    The difference is the work of kernel threads, and of interrupts on idle cores. `busy` is derived
+    from the idle time, which the kernel measures, whereas it samples the rest of /proc/stat.
+    """
+    times = os.times()
+    cpu_seconds = {"reaped children": times.children_user + times.children_system}
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        fields = read_stat_fields(int(name))
+        if fields and not int(fields[6]) & KERNEL_THREAD_FLAG:
+            cpu_seconds[name] = convert_ticks(fields[11:13])
+    now = time.monotonic()
+    _, _, _, _, idle, iowait, _, _, steal, *_ = Path("/proc/stat").read_text().split()
+    busy_seconds = now * os.sysconf("SC_NPROCESSORS_ONLN") - convert_ticks([idle, iowait, steal])
+    return CpuSample(now, {**cpu_seconds, "busy": busy_seconds})
+
+
 def sample_cpu(process_ids: Mapping[str, int]) -> CpuSample:
-    cpu_seconds = {}
-    for name, process_id in process_ids.items():
-        try:
-            fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-        except (FileNotFoundError, ProcessLookupError):
-            continue
-        cpu_seconds[name] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    cpu_seconds = {name: convert_ticks(fields[11:13]) for name, process_id in process_ids.items()
+                   if (fields := read_stat_fields(process_id))}
     return CpuSample(time.monotonic(), cpu_seconds)
 
 

@@ -112,3 +112,15 @@ def format_summary(results: Sequence[RowResult], labels: Sequence[str]) -> str:
                        for label, measurements in result.measurements.items())
             for target in targets))
     return "\n".join(lines)
+
+
+def format_headlines(result: RowResult) -> str:
+    """Returns, for programs, one line per system with the median of the row's main figure."""
+    metric = result.row.targets[0].metric
+    lines = []
+    for label, measurements in result.measurements.items():
+        values = list_values(measurements, metric)
+        problems = ",".join(list_problems(measurements)) or "none"
+        lines.append(f"headline row={result.row.name} system={label} problems={problems} {metric}="
+                     + (f"{statistics.median(values):.3f}" if values else "none"))
+    return "\n".join(lines)

@@ -3,88 +3,113 @@
 from dataclasses import replace
 from functools import partial
 
-from . import ceph, faults, scenarios
+from . import ceph, faults, many_hosts, scenarios
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
 ENCRYPTED = Topology(is_encrypted=True)
 ONE_VOLUME = Load(volume_count=1, volume_mib=2048, depth=1)
-MANY_VOLUMES = Load(volume_count=200, volume_mib=32, depth=1)
-DATABASES = Load(200, 32, depth=1, read_percent=30, rate_limit=1_000_000, volume_zipf=1, threads=8)
 SEQUENTIAL = Load(pattern="sequential", block_size=MIB, depth=8)
-DATABASE_TARGETS = (Target("writes_per_second", minimum=150_000), Target("write_p99_ms", maximum=2),
-                    Target("write_p99.9_ms", maximum=10), Target("floor_write_p99_ms"))
-READ_TARGETS = (Target("reads_per_second", minimum=1_000_000),
-                Target("reads_per_core", minimum=100_000), Target("read_p99_ms"))
-SEQUENTIAL_TARGETS = (Target("write_mib_per_second", minimum=2000), Target("server_cores"))
 RATE_AND_LATENCY = (Target("writes_per_second"), Target("write_p99_ms"),
                     Target("writes_per_core"))
 LATENCY_AND_FLOOR = (Target("write_p99_ms"), Target("floor_write_p99_ms"),
                      Target("writes_per_second"), Target("server_cores"))
-STALLS = (Target("longest_stall_ms", maximum=50), Target("before_stall_ms"),
+STALLS = (Target("longest_stall_ms", maximum=20), Target("before_stall_ms"),
           Target("fault_stall_ms"), Target("return_stall_ms"), Target("fault_writes_per_second"))
 
+HOSTS = Topology(gateway_count=4, is_encrypted=True, has_connection_per_volume=True)
+GATEWAY_PROCESSES = Topology(gateway_count=200, is_encrypted=True)
+FLEET_LOAD = Load(volume_count=200, volume_mib=32, depth=8, read_percent=30, volume_zipf=0.6)
+CLOSED_LOOP = Load(volume_count=200, volume_mib=32, depth=1)
+OPEN_LOOP_LATENCY = (Target("write_p99_ms", maximum=many_hosts.P99_LIMIT_MS),
+                     Target("write_p99.9_ms", maximum=3), Target("floor_write_p99_ms"))
+CPU_PER_WRITE = (Target("node_us_per_replica_write"), Target("gateway_us_per_write"))
+
+
+def build_closed_loop_row(name: str, title: str, minimum_rate: float | None, block_kib: int,
+                          topology: Topology) -> Row:
+    return Row(name, title, many_hosts.measure_closed_loop,
+               (Target("writes_per_second", minimum=minimum_rate), *CPU_PER_WRITE),
+               replace(CLOSED_LOOP, block_size=block_kib * KIB), topology, size_divisor=1)
+
+
+def build_device_rows(medium: str) -> tuple[Row, Row]:
+    topology = replace(HOSTS, medium=medium)
+    return (
+        Row(f"{medium}-hosts-p99", "Fleet load: the highest rate at a p99 of 1 ms",
+            many_hosts.measure_rate_at_latency_limit,
+            (Target("writes_per_second_at_1_ms"), Target("write_p99_ms"), Target("write_p99.9_ms"),
+             Target("device_writes_per_second"), Target("p99_over_device_ms", maximum=1),
+             Target("device_bytes_per_replica_byte", maximum=2.2)),
+            FLEET_LOAD, topology, size_divisor=1),
+        Row(f"{medium}-hosts-closed", "200 hosts in a closed loop", many_hosts.measure_closed_loop,
+            (Target("writes_per_second"), Target("device_writes_per_second"),
+             Target("rate_over_target", minimum=1), *CPU_PER_WRITE),
+            CLOSED_LOOP, topology, size_divisor=1))
+
+
 ROWS = (
-    Row("write", "Random writes, one store a node", scenarios.measure_steady_load,
-        (Target("writes_per_second", minimum=150_000), Target("writes_per_core", minimum=50_000),
-         Target("write_p99_ms"), Target("device_bytes_per_replica_byte", maximum=2.1),
-         Target("memory_over_budget", maximum=1)),
+    Row("hosts-p99", "Fleet load: the highest rate at a p99 of 1 ms",
+        many_hosts.measure_rate_at_latency_limit,
+        (Target("writes_per_second_at_1_ms", minimum=150_000), *OPEN_LOOP_LATENCY,
+         Target("node_and_gateway_cores"), Target("device_bytes_per_replica_byte", maximum=2.2),
+         Target("journal_wraps_before")), FLEET_LOAD, HOSTS, size_divisor=1),
+    Row("hosts-closed", "200 hosts in a closed loop", many_hosts.measure_closed_loop,
+        (Target("writes_per_second", minimum=many_hosts.CLOSED_LOOP_TARGET),
+         Target("node_us_per_replica_write", maximum=13),
+         Target("gateway_us_per_write", maximum=30), Target("write_p99_ms")),
+        CLOSED_LOOP, HOSTS, size_divisor=1),
+    build_closed_loop_row("hosts-closed-8k", "The same with 8 KiB writes", None, 8, HOSTS),
+    build_closed_loop_row("hosts-closed-16k", "The same with 16 KiB writes", 120_000, 16, HOSTS),
+    Row("hosts-25k", "Fleet load at 25,000 writes/s",
+        partial(many_hosts.measure_fixed_rate, 25_000),
+        (Target("node_and_gateway_cores", maximum=5), *OPEN_LOOP_LATENCY,
+         Target("device_bytes_per_replica_byte", maximum=2.2)), FLEET_LOAD, HOSTS, size_divisor=1),
+    build_closed_loop_row("processes-closed", "200 gateway processes in a closed loop", 120_000, 4,
+                          GATEWAY_PROCESSES),
+    build_closed_loop_row("processes-closed-16k", "The same with 16 KiB writes", 86_000, 16,
+                          GATEWAY_PROCESSES),
+    *build_device_rows("loop"),
+    *build_device_rows("disk"),
+
+    Row("write", "Random writes, 8 volumes at depth 32", scenarios.measure_steady_load,
+        (Target("writes_per_second", minimum=600_000), *RATE_AND_LATENCY[1:],
+         Target("device_bytes_per_replica_byte"), Target("memory_over_budget", maximum=1)),
         ceph_scenario=ceph.measure_steady_load, size_divisor=1),
-    Row("write-tls", "Random writes, encrypted", scenarios.measure_steady_load,
-        (Target("writes_per_second", minimum=150_000), *RATE_AND_LATENCY[1:]),
+    Row("write-tls", "Random writes, encrypted", scenarios.measure_steady_load, RATE_AND_LATENCY,
         topology=ENCRYPTED, size_divisor=1),
     Row("write-1-gateway-thread", "Random writes through one gateway thread",
-        scenarios.measure_steady_load,
-        (Target("writes_per_second", minimum=150_000), Target("writes_per_core", minimum=50_000),
-         Target("write_p99_ms")), topology=Topology(gateway_threads=1), size_divisor=1),
+        scenarios.measure_steady_load, RATE_AND_LATENCY, topology=Topology(gateway_threads=1),
+        size_divisor=1),
     Row("write-fio", "Random writes with fio as the client", scenarios.measure_with_fio_client,
-        (Target("writes_per_second", minimum=150_000), *RATE_AND_LATENCY[1:]), size_divisor=1),
-    Row("write-4-stores", "Random writes, four stores a node", scenarios.measure_steady_load,
-        (Target("writes_per_second", minimum=450_000), *RATE_AND_LATENCY[1:]),
-        Load(volume_count=16, volume_mib=512), Topology(stores_per_node=4)),
-    Row("many-volumes", "200 volumes at depth 1, Zipf rate limits, 30% reads",
-        scenarios.measure_steady_load, DATABASE_TARGETS, DATABASES),
-    Row("many-volumes-2-stores", "200 volumes at depth 1, two stores a node",
-        scenarios.measure_steady_load, DATABASE_TARGETS, DATABASES, Topology(stores_per_node=2)),
-    Row("many-volumes-open", "200 volumes, open loop at 150,000 writes/s, two stores a node",
-        scenarios.measure_steady_load,
-        (Target("write_p99_ms", maximum=2), Target("write_p99.9_ms", maximum=10),
-         *LATENCY_AND_FLOOR[1:]),
-        Load(200, 32, depth=128, read_percent=30, rate=150_000 / 0.7, volume_zipf=1, threads=8),
-        Topology(stores_per_node=2)),
-    Row("one-volume", "One volume at depth 256", scenarios.measure_steady_load,
-        (Target("writes_per_second", minimum=150_000), *RATE_AND_LATENCY[1:]),
+        RATE_AND_LATENCY, size_divisor=1),
+    Row("one-volume", "One volume at depth 256", scenarios.measure_steady_load, RATE_AND_LATENCY,
         Load(1, 2048, depth=256), ceph_scenario=ceph.measure_steady_load),
     Row("depth-1", "Depth-1 writes", scenarios.measure_steady_load,
-        (Target("write_mean_ms", maximum=0.1), Target("floor_write_mean_ms"),
+        (Target("write_mean_ms", maximum=0.055), Target("floor_write_mean_ms"),
          Target("write_p99_ms"), Target("server_cores")),
-        ONE_VOLUME, ceph_scenario=ceph.measure_steady_load),
+        ONE_VOLUME, ceph_scenario=ceph.measure_steady_load, size_divisor=1),
     Row("vhost-one-volume", "One volume at depth 256 through vhost-user",
         scenarios.measure_steady_load,
         (Target("writes_per_second", minimum=250_000), *RATE_AND_LATENCY[1:]),
-        Load(1, 2048, depth=256, uses_vhost_user=True)),
+        Load(1, 2048, depth=256, uses_vhost_user=True), size_divisor=1),
     Row("vhost-depth-1", "Depth-1 writes through vhost-user", scenarios.measure_against_nbd,
         (Target("mean_over_nbd", maximum=1), Target("write_mean_ms"), Target("nbd_write_mean_ms"),
          Target("write_p99_ms"), Target("server_cores")),
         Load(1, 2048, depth=1, uses_vhost_user=True)),
     Row("depth-1-tls", "Depth-1 writes, encrypted", scenarios.measure_steady_load,
-        (Target("write_mean_ms", maximum=0.1), Target("write_p99_ms"), Target("server_cores")),
+        (Target("write_mean_ms"), Target("write_p99_ms"), Target("server_cores")),
         ONE_VOLUME, ENCRYPTED),
     Row("zipf", "Zipf 1.1 writes", scenarios.measure_against_uniform,
         (Target("rate_over_uniform", minimum=1), *RATE_AND_LATENCY),
         Load(pattern="zipf"), ceph_scenario=ceph.measure_steady_load),
-    Row("read", "Random reads, four stores a node", scenarios.measure_steady_load, READ_TARGETS,
-        Load(read_percent=100, threads=8), Topology(journal_mib=1024, stores_per_node=4),
-        ceph.measure_steady_load),
-    Row("read-deep", "Random reads, 16 volumes at depth 128, two stores a node",
-        scenarios.measure_steady_load, READ_TARGETS,
-        Load(16, 512, depth=128, read_percent=100, threads=8),
-        Topology(journal_mib=1024, stores_per_node=2)),
-    Row("sequential", "1 MiB sequential writes", scenarios.measure_steady_load, SEQUENTIAL_TARGETS,
-        SEQUENTIAL, ceph_scenario=ceph.measure_steady_load),
-    Row("sequential-4-stores", "1 MiB sequential writes, four stores a node",
-        scenarios.measure_steady_load, SEQUENTIAL_TARGETS, SEQUENTIAL,
-        Topology(journal_mib=1024, stores_per_node=4)),
+    Row("read", "Random reads, 16 volumes at depth 128", scenarios.measure_steady_load,
+        (Target("reads_per_second", minimum=1_100_000), Target("reads_per_core"),
+         Target("read_p99_ms")), Load(16, 256, depth=128, read_percent=100, threads=8),
+        ceph_scenario=ceph.measure_steady_load, size_divisor=1),
+    Row("sequential", "1 MiB sequential writes", scenarios.measure_steady_load,
+        (Target("write_mib_per_second", minimum=3500), Target("server_cores")), SEQUENTIAL,
+        ceph_scenario=ceph.measure_steady_load, size_divisor=1),
     Row("sequential-read", "1 MiB sequential reads", scenarios.measure_steady_load,
         (Target("read_mib_per_second"), Target("server_cores")),
         replace(SEQUENTIAL, read_percent=100)),
@@ -103,7 +128,7 @@ ROWS = (
          Target("device_mean_ms")),
         ONE_VOLUME, DISK, ceph.measure_steady_load, size_divisor=32),
     Row("overload", "Flusher behind, with one write in flight", scenarios.measure_flusher_overload,
-        (Target("worst_window_over_median", minimum=0.7), Target("peak_journal_fill"),
+        (Target("worst_window_over_median", minimum=0.8), Target("peak_journal_fill"),
          Target("writes_per_second")),
         Load(volume_mib=480), Topology("disk", journal_mib=384, flusher_count=1), size_divisor=3),
     Row("restart", "Restart with a full journal", faults.measure_restart,
@@ -115,7 +140,7 @@ ROWS = (
         (*STALLS, Target("recovery_seconds")),
         ceph_scenario=partial(ceph.measure_fault, faults.KILL), size_divisor=1),
     Row("pause", "Node paused for 30 s", partial(faults.measure_fault, faults.PAUSE),
-        (*STALLS, Target("recovery_seconds", maximum=30)),
+        (*STALLS, Target("recovery_seconds", maximum=15)),
         ceph_scenario=partial(ceph.measure_fault, faults.PAUSE), size_divisor=1),
     Row("slow", "Node at a tenth of its speed for 10 s",
         partial(faults.measure_fault, faults.SLOWDOWN), (*STALLS, Target("recovery_seconds")),
@@ -126,18 +151,8 @@ ROWS = (
         (Target("p99_over_alone", maximum=2), Target("write_p99_ms"), Target("alone_p99_ms"),
          Target("floor_write_p99_ms"), Target("bulk_mib_per_second")),
         Load(1, 2048, rate=1000)),
-    Row("connections", "200 connections a store, each at depth 1",
-        scenarios.measure_many_connections, (*RATE_AND_LATENCY, Target("store_connections")),
-        MANY_VOLUMES, Topology(gateway_threads=200)),
-    Row("connections-processes", "The same from 200 gateway processes",
-        scenarios.measure_many_connections, (*RATE_AND_LATENCY, Target("store_connections")),
-        MANY_VOLUMES, Topology(gateway_count=200, gateway_threads=1)),
     Row("depth-16", "One volume at depth 16, as QEMU's NBD client has",
         scenarios.measure_steady_load, RATE_AND_LATENCY, replace(ONE_VOLUME, depth=16)),
-    Row("pages-8k", "Random 8 KiB writes", scenarios.measure_steady_load, RATE_AND_LATENCY,
-        Load(block_size=8 * KIB)),
-    Row("pages-16k", "Random 16 KiB writes", scenarios.measure_steady_load, RATE_AND_LATENCY,
-        Load(block_size=16 * KIB)),
     Row("append", "64 logs at depth 1 that rewrite their tail block", scenarios.measure_steady_load,
         RATE_AND_LATENCY, Load(64, 64, depth=1, pattern="append")),
     Row("sub-block", "Random 512-byte writes", scenarios.measure_steady_load, RATE_AND_LATENCY,

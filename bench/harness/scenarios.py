@@ -8,7 +8,7 @@ from . import fio
 from .cluster import Cluster, start_cluster
 from .load_generator import build_volume_options, extract_metrics, run_on_null_server, start_load
 from .model import MIB, Context, Load, Measurement, Row
-from .processes import count_tcp_connections, run_command
+from .processes import run_command
 from .steady_state import (add_cluster_conditions, add_cpu_metrics, build_checked_options,
                            compute_prefill_passes, measure_load, prefill_volumes, verify_replicas)
 
@@ -18,12 +18,12 @@ SWEEP_RATE_FRACTIONS = (0.1, 0.3, 0.5, 0.7, 0.9)
 
 def measure_new_volumes(context: Context, cluster: Cluster, load: Load) -> Measurement:
     return measure_load(context, cluster, load,
-                        build_checked_options(cluster, load, cluster.create_volumes(load)))
+                        build_checked_options(context, cluster, load, cluster.create_volumes(load)))
 
 
 def add_floor_metrics(context: Context, load: Load, measurement: Measurement) -> None:
     floor = extract_metrics(run_on_null_server(context, load))
-    for name in ("write_mean_ms", "write_p99_ms", "write_p99.9_ms"):
+    for name in ("writes_per_second", "write_mean_ms", "write_p99_ms", "write_p99.9_ms"):
         measurement.metrics[f"floor_{name}"] = floor[name]
 
 
@@ -41,25 +41,14 @@ def measure_steady_load(context: Context, row: Row) -> Measurement:
     return measurement
 
 
-def measure_many_connections(context: Context, row: Row) -> Measurement:
-    """Also counts a store's connections, which a gateway keeps open after its clients close."""
-    with start_cluster(context, row.topology) as cluster:
-        measurement = measure_new_volumes(context, cluster, row.load)
-        connection_count = count_tcp_connections(cluster.get_first_store_port())
-        verify_replicas(cluster, measurement)
-    measurement.metrics["store_connections"] = connection_count
-    measurement.conditions["connection_per_volume"] = connection_count >= row.load.volume_count
-    return measurement
-
-
 def measure_with_reference(context: Context, row: Row,
                            reference_load: Load) -> tuple[Measurement, Measurement]:
     """Measures `reference_load` and then the row's on the same volumes. Returns the row's first."""
     context = replace(context, duration_seconds=context.duration_seconds / 2)
     with start_cluster(context, row.topology) as cluster:
         reference = measure_new_volumes(context, cluster, reference_load)
-        measurement = measure_load(context, cluster, row.load,
-                                   build_checked_options(cluster, row.load, cluster.volume_names))
+        options = build_checked_options(context, cluster, row.load, cluster.volume_names)
+        measurement = measure_load(context, cluster, row.load, options)
         verify_replicas(cluster, measurement)
     merge_conditions(measurement, reference)
     return measurement, reference
@@ -86,8 +75,9 @@ def measure_beside_bulk_writer(context: Context, row: Row) -> Measurement:
     bulk_load = replace(BULK_LOAD, volume_mib=row.load.volume_mib)
     with start_cluster(context, row.topology) as cluster:
         alone = measure_new_volumes(context, cluster, row.load)
-        quiet_options = build_checked_options(cluster, row.load, cluster.volume_names)
-        bulk_options = build_checked_options(cluster, bulk_load, cluster.create_volumes(bulk_load))
+        quiet_options = build_checked_options(context, cluster, row.load, cluster.volume_names)
+        bulk_options = build_checked_options(context, cluster, bulk_load,
+                                             cluster.create_volumes(bulk_load))
         with start_load(context, bulk_load, [*bulk_options, "--duration", 3600]) as bulk_writer:
             bulk_writer.wait_for_stage("measure")
             measurement = measure_load(context, cluster, row.load, quiet_options)
@@ -126,7 +116,8 @@ def measure_flusher_overload(context: Context, row: Row) -> Measurement:
     """Starts the load on flushed journals, so that the series includes the onset of throttling."""
     with start_cluster(context, row.topology) as cluster:
         volumes = cluster.create_volumes(row.load)
-        prefill_volumes(context, cluster, volumes, compute_prefill_passes(cluster, row.load))
+        prefill_volumes(context, cluster, volumes,
+                        compute_prefill_passes(context, cluster, row.load))
         cluster.wait_until_flushed()
         measurement = measure_load(replace(context, warmup_seconds=0), cluster, row.load,
                                    build_volume_options(cluster, volumes), is_plotted=True)
@@ -143,8 +134,8 @@ def measure_flusher_overload(context: Context, row: Row) -> Measurement:
 
 def measure_against_device_rate(context: Context, row: Row) -> Measurement:
     measurement = measure_steady_load(context, row)
-    device_rate = fio.measure_journaled_write_rate(context.directories[row.topology.medium],
-                                                   row.load.volume_count * row.load.volume_mib)
+    with fio.create_devices(context, row.topology.medium, row.load) as devices:
+        device_rate = fio.measure_journaled_write_rate(devices, row.load)
     measurement.metrics["device_writes_per_second"] = device_rate
     measurement.metrics["rate_over_device"] = measurement.metrics["writes_per_second"] / device_rate
     return measurement
@@ -152,7 +143,8 @@ def measure_against_device_rate(context: Context, row: Row) -> Measurement:
 
 def measure_against_device_latency(context: Context, row: Row) -> Measurement:
     measurement = measure_steady_load(context, row)
-    device_ms = fio.measure_synchronous_write_ms(context.directories[row.topology.medium])
+    with fio.create_devices(context, row.topology.medium, row.load) as devices:
+        device_ms = fio.measure_synchronous_write_ms(devices)
     measurement.metrics["device_mean_ms"] = device_ms
     measurement.metrics["mean_over_device"] = measurement.metrics["write_mean_ms"] / device_ms
     return measurement
@@ -161,7 +153,8 @@ def measure_against_device_latency(context: Context, row: Row) -> Measurement:
 def measure_with_fio_client(context: Context, row: Row) -> Measurement:
     with start_cluster(context, row.topology) as cluster:
         volumes = cluster.create_volumes(row.load)
-        prefill_volumes(context, cluster, volumes, compute_prefill_passes(cluster, row.load))
+        prefill_volumes(context, cluster, volumes,
+                        compute_prefill_passes(context, cluster, row.load))
         uris = [cluster.run_admin_command("volume", "uri", name).strip() for name in volumes]
         engines = [{"ioengine": "nbd", "uri": uri} for uri in uris]
         process_ids, first_status = cluster.get_process_ids(), cluster.sample_status()
@@ -186,7 +179,7 @@ def measure_machine_limits(context: Context, row: Row) -> Measurement:
         run_on_null_server(context, row.load))["writes_per_second"]
     metrics["null_depth_1_mean_ms"] = extract_metrics(
         run_on_null_server(context, Load(volume_count=1, depth=1)))["write_mean_ms"]
-    metrics["device_mean_ms"] = fio.measure_synchronous_write_ms(directory)
-    metrics["device_writes_per_second"] = fio.measure_journaled_write_rate(
-        directory, row.load.volume_count * row.load.volume_mib)
+    with fio.create_devices(context, "disk", row.load) as devices:
+        metrics["device_mean_ms"] = fio.measure_synchronous_write_ms(devices)
+        metrics["device_writes_per_second"] = fio.measure_journaled_write_rate(devices, row.load)
     return Measurement(metrics=metrics)

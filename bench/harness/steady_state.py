@@ -1,21 +1,26 @@
 """Measures a load on a healthy cluster, and checks the conditions under which the run counts."""
 
-from collections.abc import Mapping, Sequence
+import os
+import subprocess
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 
 from .cluster import NODE_NAMES, Cluster, StatusSample, compute_journal_fill
-from .load_generator import build_volume_options, extract_metrics, run_load, start_load
-from .model import (BLOCK_SIZE, GIB, MIB, REQUIRED_JOURNAL_WRAPS, Context, Json, Load,
-                    Measurement)
-from .processes import read_peak_memory_bytes, sample_cpu
+from .load_generator import (LoadGenerator, build_volume_options, extract_metrics, run_load,
+                             start_load)
+from .model import (BLOCK_SIZE, GIB, MIB, REPLICA_COUNT, REQUIRED_JOURNAL_WRAPS, BenchmarkError,
+                    Context, Json, Load, Measurement)
+from .processes import read_peak_memory_bytes, sample_cpu, sample_machine_cpu
 
 MEMORY_PER_ALLOCATED_BYTE = 1.25 / 1024
 MEMORY_PER_STORE_BYTES = 256 * MIB
 
 
-def compute_prefill_passes(cluster: Cluster, load: Load) -> float:
+def compute_prefill_passes(context: Context, cluster: Cluster, load: Load) -> float:
     """Returns how often the volumes must be written for each journal to wrap often enough."""
-    wraps_per_pass = (load.volume_count // cluster.topology.stores_per_node * load.volume_mib
-                      / cluster.topology.journal_mib)
+    if context.is_quick:
+        return 1
+    wraps_per_pass = load.volume_count * load.volume_mib / cluster.topology.journal_mib
     missing_wraps = REQUIRED_JOURNAL_WRAPS - count_journal_wraps(cluster.sample_status())
     return max(1, missing_wraps / wraps_per_pass)
 
@@ -26,11 +31,13 @@ def count_journal_wraps(status: StatusSample) -> float:
                       for store in status.stores.values()), default=0))
 
 
-def build_checked_options(cluster: Cluster, load: Load, volumes: Sequence[str]) -> list[object]:
+def build_checked_options(context: Context, cluster: Cluster, load: Load,
+                          volumes: Sequence[str]) -> list[object]:
     """Returns the options with which every block is prefilled, and read back at the end."""
     targets = (["--config", cluster.config_path, *volumes] if load.uses_vhost_user
                else build_volume_options(cluster, volumes))
-    return [*targets, "--read-back", "--prefill-passes", compute_prefill_passes(cluster, load)]
+    return [*targets, "--read-back",
+            "--prefill-passes", compute_prefill_passes(context, cluster, load)]
 
 
 def prefill_volumes(context: Context, cluster: Cluster, volumes: Sequence[str],
@@ -46,10 +53,22 @@ def were_all_reads_verified(report: Json) -> bool:
 
 
 def add_cpu_metrics(measurement: Measurement, cores: Mapping[str, float],
-                    process_ids: Mapping[str, int]) -> None:
-    """`cores` is the CPU use of the servers in `process_ids` during the measurement."""
+                    process_ids: Mapping[str, int], kernel_cores: float = 0) -> None:
+    """`cores` is the CPU use of the servers in `process_ids` during the measurement.
+
+    `kernel_cores` is divided among the servers in proportion to it.
+    """
     metrics = measurement.metrics
-    metrics["server_cores"] = sum(cores.values())
+    metrics["kernel_cores"] = kernel_cores
+    metrics["server_cores"] = sum(cores.values()) + kernel_cores
+    scale = metrics["server_cores"] / (sum(cores.values()) or 1)
+    node_cores, gateway_cores = (
+        scale * sum(value for name, value in cores.items() if name.startswith(role))
+        for role in ("node", "gateway"))
+    if node_cores and (write_rate := metrics.get("writes_per_second")):
+        metrics["node_and_gateway_cores"] = node_cores + gateway_cores
+        metrics["node_us_per_replica_write"] = 1e6 * node_cores / (REPLICA_COUNT * write_rate)
+        metrics["gateway_us_per_write"] = 1e6 * gateway_cores / write_rate
     for operation in ("writes", "reads"):
         if f"{operation}_per_second" in metrics and metrics["server_cores"] > 0:
             metrics[f"{operation}_per_core"] = (metrics[f"{operation}_per_second"]
@@ -113,24 +132,55 @@ def build_timeline(report: Json, samples: Sequence[StatusSample], is_plotted: bo
             "writes_per_second": [window["writes"] / window_seconds for window in windows]}
 
 
+@contextmanager
+def run_concurrent_command(command: str | None, process_ids: Mapping[str, int]) -> Iterator[None]:
+    """Starts the shell command `command`, if there is one, and waits for it on exit."""
+    if command is None:
+        yield
+        return
+    variables = {f"{role.upper()}_PIDS": ",".join(
+        str(process_id) for name, process_id in process_ids.items() if name.startswith(role))
+        for role in ("node", "gateway", "client")}
+    with subprocess.Popen(command, shell=True, env={**os.environ, **variables}) as process:
+        yield
+    if process.returncode != 0:
+        raise BenchmarkError(f"--during: '{command}' exited with code {process.returncode}")
+
+
 def measure_load(context: Context, cluster: Cluster, load: Load,
                  options: Sequence[object], is_plotted: bool = False) -> Measurement:
     """`options` are those of build_checked_options, or of build_volume_options for writes only."""
-    process_ids = cluster.get_process_ids()
     timing = ["--warmup", context.warmup_seconds, "--duration", context.duration_seconds]
     with start_load(context, load, [*options, *timing]) as generator:
-        sampled_ids = {**process_ids, "client": generator.process.pid}
-        generator.wait_for_stage("measure")
-        first_cpu, first_status = sample_cpu(sampled_ids), cluster.sample_status()
+        return observe_measurement(context, cluster, load, generator, generator.wait_for_report,
+                                   is_plotted)
+
+
+def observe_measurement(context: Context, cluster: Cluster, load: Load, generator: LoadGenerator,
+                        wait_for_report: Callable[[], Json], is_plotted: bool = False
+                        ) -> Measurement:
+    """Samples the cluster during the next measurement of `generator`."""
+    process_ids = cluster.get_process_ids()
+    sampled_ids = {**process_ids, "client": generator.process.pid}
+    generator.wait_for_stage("measure")
+    with run_concurrent_command(context.concurrent_command, sampled_ids):
+        first_cpu, first_machine_cpu = sample_cpu(sampled_ids), sample_machine_cpu()
+        first_status = cluster.sample_status()
         with cluster.record_status(is_plotted) as samples:
             generator.wait_for_measurement_end()
-            last_cpu, last_status = sample_cpu(sampled_ids), cluster.sample_status()
-        report = generator.wait_for_report()
+            last_cpu, last_machine_cpu = sample_cpu(sampled_ids), sample_machine_cpu()
+            last_status = cluster.sample_status()
+    report = wait_for_report()
 
     measurement = Measurement(metrics=extract_metrics(report))
     cores = last_cpu.compute_cores_since(first_cpu)
-    measurement.details["client_cores"] = cores.pop("client", None)
-    add_cpu_metrics(measurement, cores, process_ids)
+    machine_cores = last_machine_cpu.compute_cores_since(first_machine_cpu)
+    busy_cores = machine_cores.pop("busy")
+    process_cores = sum(machine_cores.values())
+    measurement.metrics["other_cores"] = max(0, process_cores - sum(cores.values()))
+    if "client" in cores:
+        measurement.metrics["client_cores"] = cores.pop("client")
+    add_cpu_metrics(measurement, cores, process_ids, max(0, busy_cores - process_cores))
     # A sample that ends after the measurement may show the client's disconnection.
     end_time = report["start_monotonic_seconds"] + report["duration_seconds"]
     add_cluster_conditions(measurement, first_status, [
@@ -138,7 +188,7 @@ def measure_load(context: Context, cluster: Cluster, load: Load,
         if sample.monotonic_seconds + sample.duration_seconds < end_time])
     measurement.metrics |= compute_store_metrics(first_status, last_status)
     measurement.metrics |= compute_memory_metrics(cluster, last_status)
-    if "--read-back" in options or load.read_percent > 0:
+    if report["verified_block_count"] + report["unverified_block_count"] > 0:
         measurement.conditions["reads_verified"] = were_all_reads_verified(report)
     if load.rate > 0:
         measurement.metrics["unsent_fraction"] = (report["unsent_request_count"]

@@ -164,6 +164,7 @@ class SectionReader {
     gateway.state_directory = SelectStateDirectory(gateway);
     table.ReadString("state_directory", StorePath(gateway.state_directory));
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
+    table.ReadBoolean("connection_per_volume", gateway.connection_per_volume);
   }
 
   std::string SelectStateDirectory(const GatewayOptions& gateway) const {

@@ -144,8 +144,11 @@ class ThreadedGateway final : public Gateway {
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
     std::vector<UringLoop*> loops;
     while (workers_.size() < count) {
-      Result<std::unique_ptr<LoopWorker>> worker = LoopWorker::Create(
-          loop, {.cluster_id = cluster_id, .owner_name = options.name, .processes = *processes_});
+      Result<std::unique_ptr<LoopWorker>> worker =
+          LoopWorker::Create(loop, {.cluster_id = cluster_id,
+                                    .owner_name = options.name,
+                                    .processes = *processes_,
+                                    .connection_per_volume = options.connection_per_volume});
       if (!worker) return std::unexpected(std::move(worker.error()));
       loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));

@@ -23,6 +23,8 @@ struct GatewayOptions {
   std::string state_directory = ".";  // Where it keeps the list of its VMs.
   bool is_confined = false;  // Its certificate reaches only the volumes that are granted to it.
   size_t thread_count = 0;   // Threads that serve I/O. Zero derives it from the number of cores.
+  // No two volumes share a connection to a store, as if each were on its own host.
+  bool connection_per_volume = false;
 };
 
 // Exports the cluster's volumes to the clients on this host. Connections are accepted and

@@ -16,11 +16,12 @@ LoopWorker::LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop,
                        const Options& options)
     : router_loop_(router_loop),
       loop_(std::move(loop)),
-      client_(*loop_, options.cluster_id),
       table_(*loop_, [this, options](WriterOptions writer_options) {
         writer_options.owner_name = options.owner_name;
         writer_options.is_vm_gone = std::bind_front(&ProcessMonitor::HasExited, &options.processes);
-        return Writer::Create(client_, std::move(writer_options));
+        const uint64_t key = options.connection_per_volume ? writer_options.layout.volume_id : 0;
+        StoreClient& client = clients_.try_emplace(key, *loop_, options.cluster_id).first->second;
+        return Writer::Create(client, std::move(writer_options));
       }) {}
 
 void LoopWorker::Post(Callback<ExportTable&> function) {

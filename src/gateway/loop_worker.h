@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -17,8 +18,9 @@ class LoopWorker final : public ExportWorker {
  public:
   struct Options {
     uint64_t cluster_id = 0;
-    std::string owner_name;           // See WriterOptions.
-    const ProcessMonitor& processes;  // It outlives the worker.
+    std::string owner_name;              // See WriterOptions.
+    const ProcessMonitor& processes;     // It outlives the worker.
+    bool connection_per_volume = false;  // See GatewayOptions.
   };
 
   // `router_loop` outlives the worker.
@@ -38,7 +40,9 @@ class LoopWorker final : public ExportWorker {
 
   UringLoop& router_loop_;
   std::unique_ptr<UringLoop> loop_;
-  StoreClient client_;
+  // By volume id with `connection_per_volume`, and otherwise one with the key 0. A client outlives
+  // its writers, to send their last messages, and closes its unused connections by itself.
+  std::map<uint64_t, StoreClient> clients_;
   ExportTable table_;
 };
 

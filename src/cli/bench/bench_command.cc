@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <cstdio>
+#include <iostream>
 #include <memory>
 #include <random>
 
@@ -85,9 +87,9 @@ void AddLoadOptions(CLI::App& command, Workload& workload) {
   AddSizeOption(command, "--span", workload.span_bytes, "Use only this prefix of each volume");
   AddNumberOption(command, "--read-percent", workload.read_percent, 0, 100, "Share of reads");
   AddNumberOption(command, "--depth", workload.depth, 1, 4096, "Requests in flight per volume");
-  AddNumberOption(command, "--rate", workload.rate, 0, 1e9,
+  AddNumberOption(command, "--rate", workload.rate, 0, kMaxRate,
                   "Open loop: total requests/s, with latency from the intended send time");
-  AddNumberOption(command, "--rate-limit", workload.rate_limit, 0, 1e9,
+  AddNumberOption(command, "--rate-limit", workload.rate_limit, 0, kMaxRate,
                   "Closed loop: the most total requests/s");
   AddNumberOption(command, "--volume-zipf", workload.volume_zipf_exponent, 0, 4,
                   "Zipf exponent with which the rate is divided among the volumes");
@@ -104,8 +106,14 @@ void AddRunOptions(CLI::App& command, BenchOptions& options) {
   AddNumberOption(command, "--prefill-passes", workload.prefill_passes, 1, 1000,
                   "Write every block this many times first")
       ->excludes(prefill);
-  AddNumberOption(command, "--warmup", workload.warmup_seconds, 0, 1e6, "Seconds before measuring");
-  AddNumberOption(command, "--duration", workload.duration_seconds, 0.1, 1e6, "Seconds to measure");
+  AddNumberOption(command, "--warmup", workload.warmup_seconds, 0, kMaxDurationSeconds,
+                  "Seconds before measuring");
+  AddNumberOption(command, "--duration", workload.duration_seconds, kMinDurationSeconds,
+                  kMaxDurationSeconds, "Seconds to measure");
+  command
+      .add_flag("--steps", workload.has_steps,
+                "Measure once for each line 'RATE WARMUP DURATION' of stdin")
+      ->excludes("--rate", "--rate-limit", "--warmup", "--duration");
   command.add_flag("--read-back", workload.reads_back, "Read and check every block at the end");
   command.add_flag("!--no-verify", workload.verifies, "Do not check reads");
   AddNumberOption(command, "--threads", workload.thread_count, 1, 1024, "Client threads");
@@ -143,17 +151,28 @@ Status ValidateOptions(const BenchOptions& options) {
   return options.workload.Validate();
 }
 
+Result<std::optional<Step>> ReadStep() {
+  std::string line;
+  if (!std::getline(std::cin, line)) return std::nullopt;
+  return ParseStep(line);
+}
+
 Status RunAndReport(const BenchOptions& options, std::span<const Target> targets) {
   const auto print_progress = [&options](std::string_view line) {
     if (!options.is_quiet) fmt::print(stderr, "{}\n", line);
   };
+  const auto print_report = [&options](const Workload& workload, const BenchmarkResult& result) {
+    if (options.prints_json) {
+      fmt::print("{}", FormatJsonReport(workload, result));
+    } else if (result.measured_duration > 0s) {
+      fmt::print("{}", FormatTextReport(workload, result));
+    }
+    std::fflush(stdout);
+  };
   const BenchmarkResult result =
-      RunBenchmark(options.workload, targets, interrupt_count, print_progress);
-  if (options.prints_json) {
-    fmt::print("{}", FormatJsonReport(options.workload, result));
-  } else if (result.measured_duration > 0s) {
-    fmt::print("{}", FormatTextReport(options.workload, result));
-  }
+      RunBenchmark(options.workload, targets, interrupt_count, print_progress,
+                   {.read_step = ReadStep, .report_step = print_report});
+  print_report(options.workload, result);
   return result.status;
 }
 

@@ -7,6 +7,7 @@
 #include <deque>
 #include <future>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 #include "cli/bench/worker.h"
@@ -31,7 +32,8 @@ class Benchmark {
  public:
   Benchmark(const Workload& workload, std::span<const Target> targets,
             const std::atomic<int>& interrupt_count, const ProgressSink& progress_sink)
-      : run_{.workload = workload,
+      : workload_(workload),
+        run_{.workload = workload_,
              .generator = DataGenerator(workload.seed),
              .volume_count = targets.size()},
         interrupt_count_(interrupt_count),
@@ -40,37 +42,63 @@ class Benchmark {
     for (size_t index = 0; index < worker_count; ++index) {
       workers_.emplace_back(run_, workload.seed + index + 1);
     }
-    const std::vector<double> rates = ComputeVolumeRates(workload, targets.size());
     for (size_t index = 0; index < targets.size(); ++index) {
       Worker& worker = workers_[index % worker_count];
-      drivers_.push_back(&worker.AddVolume(targets[index], index, rates[index]));
+      drivers_.push_back(&worker.AddVolume(targets[index], index));
     }
   }
 
-  BenchmarkResult Run() {
+  BenchmarkResult Run(const StepHandlers& step_handlers) {
     BenchmarkResult result{.volume_count = run_.volume_count};
-    result.status = RunPhases(result);
-    for (const Worker& worker : workers_) result.statistics.Merge(worker.GetStatistics());
-    if (result.statistics.mismatch_count > 0) {
-      result.status = MakeError(ErrorCode::kCorruption, "{} mismatches; the first: {}",
-                                result.statistics.mismatch_count, result.statistics.first_mismatch);
-    }
+    result.status = RunPhases(step_handlers, result);
+    CollectStatistics(result);
     return result;
   }
 
  private:
-  Status RunPhases(BenchmarkResult& result) {
-    const Workload& workload = run_.workload;
+  void CollectStatistics(BenchmarkResult& result) {
+    for (Worker& worker : workers_) result.statistics.Merge(worker.TakeStatistics());
+    if (result.statistics.mismatch_count > 0) {
+      result.status = MakeError(ErrorCode::kCorruption, "{} mismatches; the first: {}",
+                                result.statistics.mismatch_count, result.statistics.first_mismatch);
+    }
+  }
+
+  Status RunPhases(const StepHandlers& step_handlers, BenchmarkResult& result) {
     Status status = RunPhase(Phase::kConnect, TimePoint::max());
     if (status) status = AllocateVolumeState();
-    if (status && workload.prefill_passes > 0) status = RunPhase(Phase::kPrefill, TimePoint::max());
-    if (!status) return status;
+    if (status && workload_.prefill_passes > 0)
+      status = RunPhase(Phase::kPrefill, TimePoint::max());
+    if (status) status = workload_.has_steps ? RunSteps(step_handlers, result) : RunLoad(result);
+    if (status && workload_.reads_back) status = RunPhase(Phase::kReadBack, TimePoint::max());
+    return status;
+  }
 
-    const TimePoint start = ReadClock() + ToDuration(workload.warmup_seconds);
+  // Leaves the statistics of a step that fails in `result`.
+  Status RunSteps(const StepHandlers& handlers, BenchmarkResult& result) {
+    while (true) {
+      stage_ = "idle";
+      progress_sink_(stage_);
+      const Result<std::optional<Step>> step = handlers.read_step();
+      if (!step) return std::unexpected(step.error());
+      if (!*step) return {};
+      workload_.rate = (*step)->rate;
+      workload_.warmup_seconds = (*step)->warmup_seconds;
+      workload_.duration_seconds = (*step)->duration_seconds;
+      result.status = RunLoad(result);
+      CollectStatistics(result);
+      if (!result.status) return result.status;
+      handlers.report_step(workload_, std::exchange(result, {.volume_count = run_.volume_count}));
+    }
+  }
+
+  Status RunLoad(BenchmarkResult& result) {
+    const std::vector<double> rates = ComputeVolumeRates(workload_, drivers_.size());
+    for (size_t index = 0; index < drivers_.size(); ++index) drivers_[index]->SetRate(rates[index]);
+    const TimePoint start = ReadClock() + ToDuration(workload_.warmup_seconds);
     run_.measurement_start = result.measurement_start = start;
-    status = RunPhase(Phase::kLoad, start + ToDuration(workload.duration_seconds));
+    Status status = RunPhase(Phase::kLoad, start + ToDuration(workload_.duration_seconds));
     result.measured_duration = std::clamp(ReadClock(), start, run_.phase_end.load()) - start;
-    if (status && workload.reads_back) status = RunPhase(Phase::kReadBack, TimePoint::max());
     return status;
   }
 
@@ -154,6 +182,7 @@ class Benchmark {
     last_progress_ = progress;
   }
 
+  Workload workload_;  // With the fields of the current step.
   RunState run_;
   const std::atomic<int>& interrupt_count_;
   const ProgressSink& progress_sink_;
@@ -171,8 +200,8 @@ class Benchmark {
 
 BenchmarkResult RunBenchmark(const Workload& workload, std::span<const Target> targets,
                              const std::atomic<int>& interrupt_count,
-                             const ProgressSink& progress_sink) {
-  return Benchmark(workload, targets, interrupt_count, progress_sink).Run();
+                             const ProgressSink& progress_sink, const StepHandlers& step_handlers) {
+  return Benchmark(workload, targets, interrupt_count, progress_sink).Run(step_handlers);
 }
 
 }  // namespace walbd::bench

@@ -20,12 +20,11 @@ uint64_t GetScanRequestSize(size_t volume_count) {
 }  // namespace
 
 VolumeDriver::VolumeDriver(RunState& run, ThreadState& thread, const Target& target,
-                           uint64_t volume_index, double rate)
+                           uint64_t volume_index)
     : run_(run),
       thread_(thread),
       target_(target),
       volume_index_(volume_index),
-      rate_(rate),
       client_(target.create_client(thread.poller, *this)) {}
 
 void VolumeDriver::AllocateState() {

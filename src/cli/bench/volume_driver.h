@@ -51,15 +51,16 @@ struct ThreadState {
 // Issues one volume's requests, records their latency, and resends them after a reconnect.
 class VolumeDriver final : public BlockClient::Observer {
  public:
-  // The references must outlive the driver. `rate` is the volume's share of the paced rate.
-  VolumeDriver(RunState& run, ThreadState& thread, const Target& target, uint64_t volume_index,
-               double rate);
+  // The references must outlive the driver.
+  VolumeDriver(RunState& run, ThreadState& thread, const Target& target, uint64_t volume_index);
 
   // Valid after Phase::kConnect.
   uint64_t GetSpanBytes() const { return span_bytes_; }
   // Allocates the state that depends on the volume's size. Required before the later phases.
   void AllocateState();
 
+  // Sets the volume's share of the paced rate, between phases.
+  void SetRate(double rate) { rate_ = rate; }
   void BeginPhase(TimePoint now);
   bool IsPhaseComplete(TimePoint now) const;
   // Counts the requests that were due before `end` in an open loop and that were not sent.
@@ -99,7 +100,7 @@ class VolumeDriver final : public BlockClient::Observer {
   ThreadState& thread_;
   const Target& target_;
   uint64_t volume_index_;
-  double rate_;
+  double rate_ = 0;
 
   ConnectionState connection_state_ = ConnectionState::kDisconnected;
   Error last_connection_error_;

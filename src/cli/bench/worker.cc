@@ -13,9 +13,9 @@ constexpr Duration kTickInterval = 10ms;
 
 }  // namespace
 
-VolumeDriver& Worker::AddVolume(const Target& target, uint64_t volume_index, double rate) {
+VolumeDriver& Worker::AddVolume(const Target& target, uint64_t volume_index) {
   return *drivers_.emplace_back(
-      std::make_unique<VolumeDriver>(run_, thread_, target, volume_index, rate));
+      std::make_unique<VolumeDriver>(run_, thread_, target, volume_index));
 }
 
 void Worker::RunPhase() {

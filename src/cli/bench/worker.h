@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "cli/bench/volume_driver.h"
@@ -20,14 +21,15 @@ class Worker {
   // `run` must outlive the worker.
   Worker(RunState& run, uint64_t seed) : run_(run), thread_{.random = RandomEngine(seed)} {}
 
-  VolumeDriver& AddVolume(const Target& target, uint64_t volume_index, double rate);
+  VolumeDriver& AddVolume(const Target& target, uint64_t volume_index);
 
   // Runs the current phase on the calling thread until it is complete or the run is aborted.
   void RunPhase();
 
   // Returns the totals of all phases, as of the last tick.
   Progress GetProgress() const { return {published_request_count_, published_bytes_}; }
-  const Statistics& GetStatistics() const { return thread_.statistics; }
+  // Returns the statistics since the last call.
+  Statistics TakeStatistics() { return std::exchange(thread_.statistics, {}); }
   const Status& GetStatus() const { return thread_.status; }
 
  private:

@@ -1,6 +1,7 @@
 #include "cli/bench/workload.h"
 
 #include <numeric>
+#include <sstream>
 
 namespace walbd::bench {
 namespace {
@@ -16,6 +17,21 @@ std::map<std::string, Pattern> GetPatternsByName() {
           {"sequential", Pattern::kSequential},
           {"append", Pattern::kAppend},
           {"hot-block", Pattern::kHotBlock}};
+}
+
+Result<Step> ParseStep(const std::string& line) {
+  Step step;
+  std::istringstream fields(line);
+  fields >> step.rate >> step.warmup_seconds >> step.duration_seconds;
+  if (fields && (fields >> std::ws).eof() && step.rate >= 0 && step.rate <= kMaxRate &&
+      step.warmup_seconds >= 0 && step.duration_seconds >= kMinDurationSeconds &&
+      step.warmup_seconds + step.duration_seconds <= kMaxDurationSeconds) {
+    return step;
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "--steps: '{}' is not 'RATE WARMUP DURATION', with a rate from 0 to {}, a "
+                   "duration of at least {} s and at most {} s in total",
+                   line, kMaxRate, kMinDurationSeconds, kMaxDurationSeconds);
 }
 
 Status Workload::Validate() const {
@@ -35,7 +51,7 @@ Status Workload::Validate() const {
   if (rate > 0 && rate_limit > 0) {
     return MakeError(kCode, "--rate and --rate-limit exclude each other");
   }
-  if ((volume_zipf_exponent > 0 || burst_volume_count > 0) && GetPacedRate() == 0) {
+  if ((volume_zipf_exponent > 0 || burst_volume_count > 0) && GetPacedRate() == 0 && !has_steps) {
     return MakeError(kCode, "--volume-zipf and --burst-volumes require --rate or --rate-limit");
   }
   if (reads_back && !verifies) {

@@ -12,6 +12,9 @@ namespace walbd::bench {
 inline constexpr uint64_t kSectorSize = 512;
 // The requests per volume that prefill and read-back keep in flight.
 inline constexpr uint32_t kScanDepth = 8;
+inline constexpr double kMaxRate = 1e9;
+inline constexpr double kMinDurationSeconds = 0.1;
+inline constexpr double kMaxDurationSeconds = 1e6;
 
 enum class Pattern : uint8_t {
   kUniform,
@@ -23,6 +26,16 @@ enum class Pattern : uint8_t {
 
 // Maps the command-line name of each pattern to its value.
 std::map<std::string, Pattern> GetPatternsByName();
+
+// One of several measurements in a run. Its fields replace those of the Workload.
+struct Step {
+  double rate = 0;
+  double warmup_seconds = 0;
+  double duration_seconds = 0;
+};
+
+// Parses a line "RATE WARMUP DURATION".
+Result<Step> ParseStep(const std::string& line);
 
 // The parameters of one run. docs/benchmarking.md describes each of them.
 struct Workload {
@@ -43,6 +56,7 @@ struct Workload {
   double prefill_passes = 0;
   double warmup_seconds = 2;
   double duration_seconds = 15;
+  bool has_steps = false;
   bool reads_back = false;
   bool verifies = true;
 

@@ -69,6 +69,8 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
                   "Keep unsynced writes in process memory, so that SIGKILL is a power cut");
   AddOptionalFlag(command, "--encrypt-local", options.encrypt_local,
                   "Encrypt the connections to stores, as between separate machines");
+  AddOptionalFlag(command, "--connection-per-volume", options.connection_per_volume,
+                  "Give each volume its own connections to the stores, as on separate hosts");
   AddOptionalFlag(command, "--nbd-tcp,!--no-nbd-tcp", options.nbd_tcp,
                   "Serve NBD on a loopback port too, where every local user can use every volume");
   command.add_flag("--no-start", arguments.skips_start, "Only write the configuration files");

@@ -43,10 +43,15 @@ std::vector<Address> ListEtcdMembers(const DevLayout& layout) {
   return members;
 }
 
+// Omits a false value, because release 0.1 refuses a key that it does not know.
+std::string FormatFlag(std::string_view key, bool value) {
+  return value ? fmt::format("{} = true\n", key) : "";
+}
+
 std::string MakeClusterSection(const DevLayout& layout) {
   return FormatClusterSection(layout.cluster_id, layout.initial_format_version,
                               ListEtcdEndpoints(ListEtcdMembers(layout))) +
-         (layout.encrypt_local ? "encrypt_local = true\n" : "");
+         FormatFlag("encrypt_local", layout.encrypt_local);
 }
 
 // A single member elects itself, so the short election timeout only shortens the start.
@@ -88,8 +93,9 @@ std::string MakeGatewayConfig(const DevLayout& layout, uint32_t index) {
   if (layout.FitsNbdSocket(index)) addresses.emplace_back("unix:nbd.sock");
   if (layout.nbd_tcp) addresses.push_back(GetNbdTcpAddress(layout, index));
   return fmt::format(
-      "{}\n[gateway]\nname = \"{}\"\nlisten = [\"{}\"]\nvhost_user_directory = \"vhost\"\n",
-      MakeClusterSection(layout), name, fmt::join(addresses, "\", \""));
+      "{}\n[gateway]\nname = \"{}\"\nlisten = [\"{}\"]\nvhost_user_directory = \"vhost\"\n{}",
+      MakeClusterSection(layout), name, fmt::join(addresses, "\", \""),
+      FormatFlag("connection_per_volume", layout.connection_per_volume));
 }
 
 // A process or the administrator.
@@ -157,6 +163,7 @@ Result<DevLayout> LoadDevLayout(const fs::path& directory) {
     table.ReadInteger("etcd_members", layout.etcd_member_count, 1, kMaxDevEtcdMemberCount);
     table.ReadInteger("controllers", layout.controller_count, 1, kMaxDevControllerCount);
     table.ReadBoolean("encrypt_local", layout.encrypt_local);
+    table.ReadBoolean("connection_per_volume", layout.connection_per_volume);
     table.ReadBoolean("nbd_tcp", layout.nbd_tcp);
     table.ReadInteger("base_port", layout.base_port, 1, UINT16_MAX);
     table.ReadSize("journal_size", layout.journal_size, kMinJournalSize);
@@ -180,8 +187,9 @@ Status SaveDevLayout(const DevLayout& layout) {
       layout.stores_per_node, layout.gateway_count, layout.base_port, layout.journal_size,
       layout.store_size, layout.volatile_cache, layout.nodes_per_rack, layout.etcd_member_count,
       layout.controller_count, layout.encrypt_local);
-  // Release 0.1 refuses a key that it does not know.
-  return WriteTextFile(layout.GetLayoutPath(), text + (layout.nbd_tcp ? "nbd_tcp = true\n" : ""));
+  return WriteTextFile(layout.GetLayoutPath(),
+                       text + FormatFlag("nbd_tcp", layout.nbd_tcp) +
+                           FormatFlag("connection_per_volume", layout.connection_per_volume));
 }
 
 DevProcesses ListDevProcesses(const DevLayout& layout) {

@@ -35,6 +35,7 @@ struct DevLayout {
   uint64_t store_size = kTiB;
   bool volatile_cache = false;
   bool encrypt_local = false;
+  bool connection_per_volume = false;
   bool nbd_tcp = false;
 
   uint32_t GetPortCount() const;

@@ -41,6 +41,8 @@ Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout)
   apply("--etcd-members", options.etcd_member_count, layout.etcd_member_count, is_new);
   apply("--controllers", options.controller_count, layout.controller_count, is_new);
   apply("--encrypt-local", options.encrypt_local, layout.encrypt_local, is_new);
+  apply("--connection-per-volume", options.connection_per_volume, layout.connection_per_volume,
+        is_new);
   apply("--base-port", options.base_port, layout.base_port, is_new);
   apply("--journal-size", options.journal_size, layout.journal_size, is_new);
   apply("--store-size", options.store_size, layout.store_size, is_new);

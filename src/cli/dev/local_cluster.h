@@ -25,6 +25,7 @@ struct DevUpOptions {
   std::optional<uint64_t> store_size;
   std::optional<bool> volatile_cache;
   std::optional<bool> encrypt_local;
+  std::optional<bool> connection_per_volume;
   std::optional<bool> nbd_tcp;
 };
 
