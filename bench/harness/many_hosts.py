@@ -12,7 +12,7 @@ from .model import Context, Load, Measurement, Row
 from .processes import count_tcp_connections, wait_until
 from .scenarios import add_floor_metrics
 from .steady_state import (build_checked_options, observe_measurement, verify_replicas,
-                           were_all_reads_verified)
+                           was_machine_idle, were_all_reads_verified)
 
 P99_LIMIT_MS = 1.0
 CLOSED_LOOP_TARGET = 300_000  # Writes/s.
@@ -66,6 +66,7 @@ class SteppedLoad:
         step = observe_measurement(context, self.cluster, load, self.generator,
                                    self.generator.wait_for_step_report)
         step.metrics["offered_writes_per_second"] = write_rate
+        step.conditions["machine_idle"] = was_machine_idle(step)
         step.conditions["connection_per_volume"] = (
             count_tcp_connections(self.cluster.get_first_store_port()) >= load.volume_count)
         self.steps.append(step)

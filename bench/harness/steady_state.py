@@ -14,6 +14,8 @@ from .processes import read_peak_memory_bytes, sample_cpu, sample_machine_cpu
 
 MEMORY_PER_ALLOCATED_BYTE = 1.25 / 1024
 MEMORY_PER_STORE_BYTES = 256 * MIB
+# With more load from other processes, the kernel's time cannot be attributed to the servers.
+MAX_OTHER_CORES = 1
 
 
 def compute_prefill_passes(context: Context, cluster: Cluster, load: Load) -> float:
@@ -50,6 +52,10 @@ def prefill_volumes(context: Context, cluster: Cluster, volumes: Sequence[str],
 
 def were_all_reads_verified(report: Json) -> bool:
     return bool(report["verified_block_count"] > 0 and report["unverified_block_count"] == 0)
+
+
+def was_machine_idle(measurement: Measurement) -> bool:
+    return measurement.metrics["other_cores"] <= MAX_OTHER_CORES
 
 
 def add_cpu_metrics(measurement: Measurement, cores: Mapping[str, float],
@@ -180,7 +186,8 @@ def observe_measurement(context: Context, cluster: Cluster, load: Load, generato
     measurement.metrics["other_cores"] = max(0, process_cores - sum(cores.values()))
     if "client" in cores:
         measurement.metrics["client_cores"] = cores.pop("client")
-    add_cpu_metrics(measurement, cores, process_ids, max(0, busy_cores - process_cores))
+    kernel_cores = max(0, busy_cores - process_cores) if was_machine_idle(measurement) else 0
+    add_cpu_metrics(measurement, cores, process_ids, kernel_cores)
     # A sample that ends after the measurement may show the client's disconnection.
     end_time = report["start_monotonic_seconds"] + report["duration_seconds"]
     add_cluster_conditions(measurement, first_status, [
