@@ -13,6 +13,7 @@ constexpr Duration kSlotDuration = Channel::kHeartbeatInterval / kSlotCount;
 // client is first, so an idle server only answers.
 constexpr int kClientIdleIntervals = 2;
 constexpr int kServerIdleIntervals = 3;
+constexpr Duration kRefusalLingerTimeout = 250ms;
 
 }  // namespace
 
@@ -40,6 +41,18 @@ void Channel::Fail(Error error) {
   error_ = std::move(error);
   heartbeat_timer_.Stop();
   failure_timer_.Start(Duration::zero());  // Lets the queued bytes leave first.
+}
+
+void Channel::Refuse(const Error& error) {
+  if (error_) return;
+  Send(0, ErrorReply{error});
+  Fail(error);
+  failure_timer_.Start(kRefusalLingerTimeout);
+}
+
+void Channel::OnClosed(const Error& error) {
+  Fail(error);
+  if (failure_timer_.IsPending()) failure_timer_.Start(Duration::zero());
 }
 
 StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {

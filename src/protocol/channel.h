@@ -58,11 +58,14 @@ class Channel : private StreamHandler {
 
   // Stops sending and delivering messages, and schedules OnFailed.
   void Fail(Error error);
+  // Like Fail, after sending `error` to the peer. OnFailed waits briefly for the peer to close: a
+  // socket that is closed while bytes arrive answers with a reset, which can discard the reply.
+  void Refuse(const Error& error);
 
  private:
   Consumption OnReceive(const Buffer& data) override;
   Consumption DeliverFrames(const Buffer& data);
-  void OnClosed(const Error& error) override { Fail(error); }
+  void OnClosed(const Error& error) override;
   void BecomeClient();
   void OnHeartbeatTimer();
   void StartHeartbeatTimer(int64_t slot_count);

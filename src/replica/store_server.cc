@@ -79,14 +79,14 @@ class ClientConnection : private Channel::Handler {
       Status status = link.peer.is_confined ? replicas_.GetConfinedLinks().Add(link) : Status();
       if (status) status = CheckHello(message, store_.GetIdentity());
       if (!status) {
-        Refuse(status.error());
+        channel_.Refuse(status.error());
       } else if (link.format_version < kFormatVersion) {
         tasks_.Spawn(RefuseOnceOutdated());
       }
     } else if (!MaySend(link.peer.role, message)) {
-      Refuse({ErrorCode::kPermissionDenied,
-              fmt::format("a certificate with the role '{}' may not send message type {}",
-                          GetRoleName(link.peer.role), message.index())});
+      channel_.Refuse({ErrorCode::kPermissionDenied,
+                       fmt::format("a certificate with the role '{}' may not send message type {}",
+                                   GetRoleName(link.peer.role), message.index())});
     } else if (!is_store_extensible_ && NeedsRaise(message)) {
       tasks_.Spawn(HandleAfterRaise(std::move(message), client_));
     } else {
@@ -101,10 +101,11 @@ class ClientConnection : private Channel::Handler {
   Task<> RefuseOnceOutdated() {
     const uint32_t client_version = client_.link->format_version;
     co_await store_.WaitForFormatVersion(client_version + 1);
-    Refuse({ErrorCode::kUnsupported,
-            fmt::format("the cluster has format version {}, and the client's release of walbd "
-                        "supports only version {}; upgrade the client",
-                        store_.GetFormatVersion(), client_version)});
+    channel_.Refuse(
+        {ErrorCode::kUnsupported,
+         fmt::format("the cluster has format version {}, and the client's release of walbd "
+                     "supports only version {}; upgrade the client",
+                     store_.GetFormatVersion(), client_version)});
   }
 
   bool NeedsRaise(const Message& message) {
@@ -128,11 +129,6 @@ class ClientConnection : private Channel::Handler {
     }
     co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
     replicas_.OnRequest(request, client);
-  }
-
-  void Refuse(const Error& error) {
-    channel_.Send(0, ErrorReply{error});
-    channel_.Fail(error);
   }
 
   void OnFailed(const Error& error) override { std::exchange(on_closed_, nullptr)(error); }
