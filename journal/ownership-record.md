@@ -32,12 +32,14 @@ record to new members. A change of the record is a new epoch.
 | Does the recorded VM displace a stale claim? | No, it waits up to 6 s. | On an outdated probe it would displace a takeover or a destination's first write. |
 | Does a release of a VM that the record does not name do nothing? | It commits an epoch if the volume is free. | The VM's attach may have reached one replica outside the quorum, and would be adopted later. |
 | Is a handover's destination recorded before it writes? | Yes, at the price of two attaches for the source. | Otherwise a cancelled destination could take the volume later, and a third VM could race it. |
-| What does `handover end` do if the source is recorded but not connected? | It refuses. | The migration may have completed while the source's gateway was down. Cancelling would fence the running VM. |
+| What does `handover end` do if the source is recorded but not connected? | It refuses. | The migration may have completed while the source's gateway was down. The running VM would wait for that gateway. |
+| And if both VMs are recorded and the source is connected? | The source's next write fences the destination, and its exit promotes it. | The first version fenced the destination at once. An idle guest that had migrated then lost its disk if `end` ran before the source had quit. The record holds the seq of its epoch start, so the next attach sees any write. |
 | Who continues after `force-recover`? | Only the recorded VM's open session. | It knows its commit seq. A new session cannot tell whether the VM's writes were lost. |
 
 The survivor of a forced recovery may have an old record, which does not fence a VM that lost the volume later.
-Its log is as old, so no later writer's data is in it. The recovery marks the record, and neither that VM nor its
-successor can resume.
+Its log is as old, so no later writer's data is in it. The recovery marks the record, so that VM cannot resume.
+Nor can its successor, because a VM that has been served resumes only if the record names it. An exception for a handover's
+destination let such a VM take the volume from a newer one, and was removed.
 
 ## The format switch
 

@@ -101,8 +101,8 @@ bool HasSourceAndDestination(const VolumeStatus& volume) {
          volume.ownership.destination;
 }
 
-// Ending the handover while both VMs are recorded fences the destination. That is wrong if the
-// migration has completed, and only the source's release is missing.
+// After the end, a recorded destination must wait for the source's release. That blocks a migrated
+// VM for as long as the source's gateway is down.
 Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
   EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint deadline = loop.GetTime() + kReleaseTimeout;
@@ -138,7 +138,8 @@ void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
   const std::optional<std::string> owner_name =
       attachment ? attachment->gateway_name : volume.owner_name;
   // If nobody has the volume, a plain client of the destination may be about to attach.
-  if (handover.adds_grant && owner_name && owner_name != handover.destination_name) {
+  if (handover.adds_grant && !volume.ownership.destination && owner_name &&
+      owner_name != handover.destination_name) {
     std::erase(settings.granted_gateways, handover.destination_name);
   }
 }

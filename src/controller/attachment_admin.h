@@ -16,10 +16,10 @@ namespace walbd {
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
                                          std::string destination_name);
 
-// Completes the handover if the destination has the volume or the source has exited, which leaves
-// only the destination's grant. Otherwise it cancels the handover, which fences the destination's
-// VM. Fails with kConflict if both VMs are recorded and the source is not connected, because either
-// may be the one that runs. Succeeds if no handover is open.
+// If the destination has the volume, only its grant remains. If the destination has exited, it
+// loses a grant that the handover added. If both VMs are still recorded, both grants remain: the
+// destination gets the volume if the source exits without another write. Fails with kConflict if
+// that source is not connected. Succeeds if no handover is open.
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
 
 // Opens a handover, in place of any to another gateway, and completes it at once: it fences the

@@ -152,6 +152,7 @@ void Export::CreateWriter() {
   options.vm = clients_.vm;
   options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
   options.resumes_attachment = vm_conditions_.resumes_attachment;
+  options.requires_handover = vm_conditions_.requires_handover;
   options.declines_handover = vm_conditions_.declines_handover;
   options.on_attachment_recorded = [this] {
     is_attachment_recorded_ = true;

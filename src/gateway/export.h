@@ -31,6 +31,7 @@ struct SessionClients {
 // See WriterOptions.
 struct VmConditions {
   bool resumes_attachment = false;
+  bool requires_handover = false;
   bool declines_handover = false;
 };
 

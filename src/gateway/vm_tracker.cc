@@ -16,7 +16,7 @@ VmConditions GetConditions(const VmDisk& disk) {
   if (disk.has_attached) return {.resumes_attachment = true};
   // The caches of a migrated guest may be older than what the other client has written. A guest
   // that has no caches was started by mistake, and may only succeed a VM that is gone.
-  return {.resumes_attachment = disk.was_refused && disk.was_migrated,
+  return {.requires_handover = disk.was_refused && disk.was_migrated,
           .declines_handover = disk.was_refused && !disk.was_migrated};
 }
 

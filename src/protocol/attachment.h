@@ -40,10 +40,13 @@ struct Attachment {
 struct HandoverDestination {
   Attachment attachment;
   uint64_t handover_generation = 0;
+  // Once the handover has ended: the seq of the last epoch start. A later entry is a write of the
+  // source, which shows that the migration did not complete.
+  uint64_t idle_seq = 0;
 
   bool operator==(const HandoverDestination&) const = default;
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.attachment, self.handover_generation);
+    visit(self.attachment, self.handover_generation, self.idle_seq);
   }
 };
 

@@ -56,10 +56,8 @@ bool IsSessionOfAnotherGateway(const PeerIdentity& peer, const AttachRequest& re
 AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& request,
                            const ReplicaStatus& status) {
   if (request.mode != AttachMode::kForced) return request.mode;
-  const std::optional<Attachment>& recorded = status.ownership.attachment;
   const bool may_force = request.layout.settings.IsHandoverDestination(peer.name) ||
-                         (recorded && recorded->gateway_name == peer.name) ||
-                         status.owner_name == peer.name;
+                         status.ownership.NamesGateway(peer.name) || status.owner_name == peer.name;
   return may_force ? AttachMode::kForced : AttachMode::kClient;
 }
 

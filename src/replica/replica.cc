@@ -369,7 +369,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
   }
   if (request.clear_suspect) {
     OwnershipRecord& ownership = core_.metadata.ownership;
-    ownership.may_have_lost_writes = ownership.epoch != 0;
+    ownership.may_have_lost_writes = ownership.attachment.has_value();
     core_.metadata.promised_epoch =
         std::max(core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout));
     core_.SaveMetadata();

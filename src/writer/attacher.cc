@@ -320,7 +320,9 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
-  OwnershipState state{.record = MergePromises(members_), .last_session_id = last_epoch.session_id};
+  OwnershipState state{.record = MergePromises(members_),
+                       .last_session_id = last_epoch.session_id,
+                       .last_seq = promise.last_position.seq};
   if (state.record->epoch == 0 && !HasQuorum(CanSaveRecord)) state.record.reset();
   const Result<OwnershipDecision> decision = Decide(state);
   if (!Proceed(decision)) return;

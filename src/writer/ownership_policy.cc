@@ -72,12 +72,26 @@ class Decider {
     if (record_.epoch == 0) record_.has_unrecorded_client = last_session_id != 0;
     if (HasOpenHandoverTag(settings_, last_session_id)) CompleteOpenHandover();
     if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
-    if (record_.destination && settings_.handover.value_or(Handover()).generation !=
-                                   record_.destination->handover_generation) {
-      const bool has_source = record_.attachment || (IsClient() && session_.has_attached);
-      has_source ? FenceDestination() : EndAttachment();
-    }
+    if (record_.destination) UpdateDestination(*record_.destination);
     if (record_.attachment && IsGone(*record_.attachment)) EndAttachment();
+  }
+
+  // The end of a handover does not show which of two recorded VMs runs. The source's next step
+  // does.
+  void UpdateDestination(HandoverDestination& destination) {
+    if (settings_.handover && settings_.handover->generation == destination.handover_generation &&
+        destination.idle_seq == 0) {
+      return;
+    }
+    const std::optional<uint64_t> last_seq = decision_.state.last_seq;
+    if (!record_.attachment) {
+      const bool is_plain_source = IsClient() && session_.has_attached;
+      is_plain_source ? FenceDestination() : EndAttachment();
+    } else if (destination.idle_seq != 0 && last_seq > destination.idle_seq) {
+      FenceDestination();
+    } else if (last_seq) {
+      destination.idle_seq = *last_seq + 1;
+    }
   }
 
   void CompleteOpenHandover() {
@@ -115,7 +129,8 @@ class Decider {
     if (IsOwner()) {
       EndAttachment();
       decision_.contention_rule = ContentionRule::kWait;
-    } else if (self_ && IsAtDestination() && !record_.HasCompletedHandover(settings_)) {
+    } else if (IsRegistered() ||
+               (self_ && IsAtDestination() && !record_.HasCompletedHandover(settings_))) {
       // Its registration may have reached only a replica outside the quorum.
       if (IsRegistered()) record_.destination.reset();
       decision_.contention_rule = ContentionRule::kDisplace;
@@ -139,8 +154,10 @@ class Decider {
       decision_.state.last_session_id = session_.id;
     }
     const bool is_takeover = IsDestinationSession();
-    if (!is_takeover && record_.destination && is_revoked(record_.destination->attachment)) {
-      FenceDestination();
+    if (record_.destination) {
+      const Attachment& waiting = record_.destination->attachment;
+      if (is_takeover ? waiting.gateway_name != options_.owner_name : is_revoked(waiting))
+        FenceDestination();
     }
     if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) FenceAttachment();
     if (is_takeover) CompleteOpenHandover();
@@ -175,9 +192,9 @@ class Decider {
     if (IsOwner()) return ResumeAttachment();
     // It may have had the volume since before the volume had a record.
     const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
-    // A command may give the volume to such a VM, unless a recovery may have lost its record.
-    const bool may_be_successor = IsAtDestination() && !record_.may_have_lost_writes;
-    if (options_.resumes_attachment && !may_be_successor && !may_be_unrecorded_owner) {
+    const bool needs_record =
+        options_.resumes_attachment || (options_.requires_handover && !IsAtDestination());
+    if (needs_record && !IsRegistered() && !may_be_unrecorded_owner) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "volume {} is no longer attached to this VM, and may have been written "
                        "since; stop the VM",
@@ -191,7 +208,6 @@ class Decider {
       return RefuseForHandover();
     }
     record_.attachment = self;
-    record_.may_have_lost_writes = false;
     return {};
   }
 

@@ -7,7 +7,8 @@
 // - The record ends by the VM's release, by proof at its gateway that it has exited, or by an
 //   operator's command. A VM that loses it while it runs is fenced, and never attaches again.
 // - Under an open handover, one VM at the destination registers, and takes the record with its
-//   first write or when the source ends. If the handover ends first, that VM is fenced.
+//   first write or when the source ends. If the handover ends first, only the latter remains, and a
+//   write of the source fences that VM.
 
 #include <cstdint>
 #include <optional>
@@ -31,7 +32,8 @@ enum class ContentionRule : uint8_t {
 struct OwnershipState {
   // Absent while the stores have format version 1. Its epoch is 0 for the volume's first record.
   std::optional<OwnershipRecord> record;
-  uint64_t last_session_id = 0;  // Of the last client session, as the log names it.
+  uint64_t last_session_id = 0;      // Of the last client session, as the log names it.
+  std::optional<uint64_t> last_seq;  // Of the adopted log. A probe does not show it.
 };
 
 struct OwnershipDecision {

@@ -209,6 +209,7 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .owner_name = outer.owner_name,
                         .vm = outer.vm,
                         .resumes_attachment = outer.resumes_attachment,
+                        .requires_handover = outer.requires_handover,
                         .declines_handover = outer.declines_handover,
                         .is_read_only = outer.is_read_only,
                         .purpose = purpose};

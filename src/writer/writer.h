@@ -30,8 +30,10 @@ struct WriterOptions {
   // The virtual machine that this session serves. The attach records it on the replicas, and no
   // other client session attaches until that record ends. Absent for a plain client.
   std::optional<VmIdentity> vm;
-  // `vm` has had the record before, so the session attaches only if the record still names it.
+  // `vm` has been served before, so the session attaches only if the record still names it.
   bool resumes_attachment = false;
+  // `vm` may have outdated caches, so only a handover or a takeover to this gateway admits it.
+  bool requires_handover = false;
   // `vm` is known to be no migration's destination, so no handover gives it another VM's volume.
   bool declines_handover = false;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.

@@ -40,14 +40,28 @@ def test_grant_moves_with_the_attachment(cluster, hosts, source, writes_first):
     hosts.wait_until_free()
 
 
-def test_destination_of_a_cancelled_handover_stays_out_after_a_new_grant(cluster, hosts, source):
-    destination = start_standby_vm(hosts)
+def test_failed_migration_ends_the_grant_that_it_added(cluster, hosts, source):
+    start_standby_vm(hosts).kill()
     hosts.run_volume("handover", "end")
     assert get_grants(cluster, hosts.volume.name) == ["gateway0"]
     source.write(0, "b")
+
+
+def test_destination_succeeds_a_source_that_exits_after_the_end(cluster, hosts, source):
+    destination = start_standby_vm(hosts)
+    result = cluster.run("volume", "handover", "end", hosts.volume.name)
+    assert "neither VM has exited" in result.stderr
+    source.kill()
+    destination.write(0, "b")
+    hosts.wait_for_attachment("gateway1", destination)
+
+
+def test_write_of_the_source_after_the_end_fences_the_destination(cluster, hosts, source):
+    destination = start_standby_vm(hosts)
+    hosts.run_volume("handover", "end")
+    source.write(0, "b")
     source.kill()
     hosts.wait_until_free()
-    hosts.run_volume("attach", "--to", "gateway1")
     request = destination.submit_write(0, "x")
     cluster.wait_until(lambda: "cannot attach it again" in cluster.read_log("gateway1"),
                        "the destination is refused")

@@ -8,6 +8,7 @@
 #include "controller/attachment_admin.h"
 #include "controller/settings_update.h"
 #include "metadata/keys.h"
+#include "protocol/attachment_text.h"
 
 namespace walbd {
 namespace {
@@ -68,9 +69,22 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
 }
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  return PrintLayout(AuditResult(client, "end the handover of volume " + arguments.name,
-                                 client.Run(EndHandover, arguments.name)),
-                     arguments, fmt::format("Volume {} has no open handover", arguments.name));
+  const Result<VolumeLayout> layout =
+      AuditResult(client, "end the handover of volume " + arguments.name,
+                  client.Run(EndHandover, arguments.name));
+  if (!layout) return std::unexpected(layout.error());
+  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  if (volume && volume->ownership.attachment && volume->ownership.destination) {
+    fmt::print(
+        stderr,
+        "note: neither VM has exited. {} keeps the volume, and {} gets it only if that VM exits "
+        "without another write. Stop one of them, and end its gateway's grant with `walbd "
+        "volume detach {} --from GATEWAY`\n",
+        FormatAttachment(*volume->ownership.attachment),
+        FormatAttachment(volume->ownership.destination->attachment), arguments.name);
+  }
+  return PrintLayout(layout, arguments,
+                     fmt::format("Volume {} has no open handover", arguments.name));
 }
 
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {

@@ -227,12 +227,29 @@ TEST_P(AttachmentTest, P7DestinationOfACancelledHandoverIsFenced) {
   VirtualMachine& destination = StartVm(kSecondGateway);
   destination.GetGateway().Kill(KillMode::kCrash);
   CloseHandover();
-  EXPECT_THAT(GetGrants(), IsEmpty());
   Write(owner);
   EXPECT_FALSE(owner.GetLastError());
   StopVm(owner);
   destination.GetGateway().Start();
   ExpectFenced(destination);
+}
+
+TEST_P(AttachmentTest, CancelledHandoverEndsTheGrantThatItAdded) {
+  OpenHandover(kSecondGateway);
+  EXPECT_THAT(GetGrants(), ElementsAre("gateway1"));
+  StopVm(StartVm(kSecondGateway));
+  CloseHandover();
+  EXPECT_THAT(GetGrants(), IsEmpty());
+}
+
+TEST_P(AttachmentTest, P7DestinationSucceedsASourceThatExitsAfterTheEnd) {
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = LaunchVm(kSecondGateway, {.reports_resumption = true});
+  EXPECT_EQ(Read(destination), first_write_id);
+  CloseHandover();
+  ExpectRefusal(destination, ErrorCode::kConflict, "attached by gateway0 (VM process 0)");
+  StopVm(owner);
+  Write(destination);
 }
 
 TEST_P(AttachmentTest, P7IdleDestinationSucceedsASourceThatExits) {

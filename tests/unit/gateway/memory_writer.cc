@@ -89,7 +89,8 @@ void MemoryWriter::RunPending() {
   }
   if (options_.on_attached) {
     if (volume_.attach_error) return Stop(*volume_.attach_error);
-    const bool is_held = volume_.recorded_vm || options_.resumes_attachment;
+    const bool is_held =
+        volume_.recorded_vm || options_.resumes_attachment || options_.requires_handover;
     if (volume_.writer != this || (is_held && volume_.recorded_vm != options_.vm)) {
       return Stop({ErrorCode::kConflict, "another client has the volume"});
     }

@@ -42,6 +42,7 @@ class OwnershipPolicyTest : public testing::Test {
     const SessionState session{GenerateSessionId(options, 2 * ++epoch_), has_attached};
     Result<OwnershipDecision> decision = DecideOwnership(options, session, state_);
     if (decision) state_ = decision->state;
+    if (decision) AppendEntry();
     if (decision && state_.record) state_.record->epoch = epoch_;
     return decision;
   }
@@ -50,6 +51,7 @@ class OwnershipPolicyTest : public testing::Test {
     return decision ? std::nullopt : std::optional(decision.error().code);
   }
 
+  void AppendEntry() { state_.last_seq = state_.last_seq.value_or(0) + 1; }
   void OpenHandover() { layout_.settings.handover = Handover{"destination", kHandoverGeneration}; }
   Result<OwnershipDecision> Register(uint32_t process_id) {
     return Attach(MakeOptions("destination", process_id, AttachPurpose::kRegisterDestination));
@@ -172,10 +174,36 @@ TEST_F(OwnershipPolicyTest, DestinationThatHasExitedIsReplaced) {
   EXPECT_TRUE(Register(3));
 }
 
-TEST_F(OwnershipPolicyTest, SourceThatExitsAfterTheCancellationHasNoSuccessor) {
+TEST_F(OwnershipPolicyTest, HandoverAdmitsAMigratedVmButNoEarlierOwner) {
+  const auto make_options = [this](bool has_been_served) {
+    WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
+    (has_been_served ? options.resumes_attachment : options.requires_handover) = true;
+    return options;
+  };
+  EXPECT_EQ(GetRefusal(make_options(false)), ErrorCode::kPermissionDenied);
+  OpenHandover();
+  EXPECT_EQ(GetRefusal(make_options(true)), ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(Attach(make_options(false)));
+  EXPECT_TRUE(Attach(make_options(true)));
+}
+
+TEST_F(OwnershipPolicyTest, DestinationSucceedsASourceThatWritesNothingAfterTheEnd) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  AppendEntry();
+  layout_.settings.handover.reset();
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(Attach(MakeResumingOptions("source", 1)));
+  EXPECT_EQ(GetRefusal(MakeResumingOptions("destination", 2)), ErrorCode::kConflict);
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_EQ(GetOwnerId(), 2);
+}
+
+TEST_F(OwnershipPolicyTest, SourceThatWritesAfterTheEndHasNoSuccessor) {
   OpenHandover();
   ASSERT_TRUE(Register(2));
   layout_.settings.handover.reset();
+  ASSERT_TRUE(Attach(MakeResumingOptions("source", 1)));
+  AppendEntry();
   ASSERT_TRUE(Release("source", 1));
   EXPECT_EQ(GetRecord().FindHolder(), nullptr);
   EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
