@@ -34,7 +34,8 @@ Task<> RecordAudit(KeyValueStore& store, std::vector<std::string> actions) {
   const std::string author =
       fmt::format("{:%FT%TZ} {} {} ({})", fmt::gmtime(std::time(nullptr)),
                   GetRoleName(identity.role), identity.name, DescribeLocalUser());
-  for (std::string& action : actions) action = absl::Utf8SafeCEscape(author + ": " + action);
+  for (std::string& action : actions)
+    action = absl::Utf8SafeCEscape(fmt::format("{}: {}", author, action));
   const Status recorded = co_await AppendAuditLines(store, actions);
   if (recorded) co_return;
   for (const std::string& line : actions) {

@@ -18,8 +18,8 @@ inline constexpr size_t kMaxAuditLineCount = 10'000;
 Task<Status> AppendAuditLines(KeyValueStore& store, std::vector<std::string> lines);
 // Returns the entries in the order in which they were written. Each value is a line.
 Task<Result<RangePage>> ReadAuditLog(KeyValueStore& store);
-// Logs each line that is written from now on, also during an outage of its own, and deletes the
-// oldest ones beyond kMaxAuditLineCount. It never returns.
+// Logs each line that is written from now on, and deletes the oldest ones beyond
+// kMaxAuditLineCount. It survives any outage of etcd, and never returns.
 Task<> FollowAuditLog(KeyValueStore& store);
 
 }  // namespace walbd

@@ -42,9 +42,9 @@ def assert_refused(volume, gateway):
                              check=False), f"walbd volume attach {volume.name} --to {gateway}")
 
 
-def count_visible_replicas(cluster, volume, gateway):
-    info = json.loads(run_as(cluster, gateway, "volume", "info", volume.name, "--json").stdout)
-    return sum(replica["condition"] != "missing" for replica in info["replicas"])
+def list_visible_volumes(cluster, gateway):
+    status = json.loads(run_as(cluster, gateway, "status", "--json").stdout)
+    return [volume["name"] for volume in status["volumes"]]
 
 
 def read_data(volume, gateway):
@@ -95,8 +95,10 @@ def test_gateway_reaches_only_its_own_volumes(cluster, create_volume, directory)
                  "not granted")
     assert not (directory / "other").exists()
     for arguments in (["attach", "other", "--to", "gateway0"], ["detach", "other", "--force"],
-                      ["takeover", "other", "--to", "gateway0", "--yes"]):
-        assert run_as(cluster, "gateway0", "volume", *arguments).returncode == 1, arguments
+                      ["takeover", "other", "--to", "gateway0", "--yes"], ["info", "other"],
+                      ["attach", "own", "--to", "gateway1"]):
+        assert_fails(run_as(cluster, "gateway0", "volume", *arguments), "an administrator's")
+    assert list_visible_volumes(cluster, "gateway0") == ["own"]
     assert get_grants(cluster, "other") == ["gateway1"]
     assert read_data(other, "gateway1") == b"text"
 
@@ -204,9 +206,9 @@ def test_moving_a_volume_moves_its_grant(cluster, create_volume, command):
     with connect(volume.get_uri("gateway1")) as destination:
         assert destination.pread(4, 0) == b"from"
         destination.pwrite(b"next", 0)
-    cluster.wait_until(lambda: count_visible_replicas(cluster, volume, "gateway0") == 0,
+    cluster.wait_until(lambda: list_visible_volumes(cluster, "gateway0") == [],
                        "the stores refuse the source")
-    assert count_visible_replicas(cluster, volume, "gateway1") == 3
+    assert list_visible_volumes(cluster, "gateway1") == [volume.name]
     cluster.run("volume", "handover", "end", volume.name)
     assert get_grants(cluster, volume.name) == ["gateway1"]
     assert_refused(volume, "gateway0")

@@ -8,6 +8,7 @@
 
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
+#include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "controller/attachment_admin.h"
 #include "controller/settings_update.h"
@@ -51,6 +52,9 @@ void NoteIfGrantIsUnneeded(const std::string& gateway_name, GatewayAccess access
 Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
   const std::string gateway_name = arguments.gateway_name.value_or("");
   if (Status ready = client.RequireExtensibleFormat("`walbd volume attach`"); !ready) return ready;
+  if (const auto volume = GetVisibleVolumeStatus(client, arguments.name); !volume) {
+    return std::unexpected(volume.error());
+  }
   const Result<GatewayAccess> access = GetGatewayAccess(client, gateway_name);
   if (!access) return std::unexpected(access.error());
   if (*access == GatewayAccess::kRevoked) {
@@ -111,7 +115,7 @@ Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, GrantArguments ar
 
 Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
   if (Status ready = client.RequireExtensibleFormat("`walbd volume detach`"); !ready) return ready;
-  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   if (const std::optional<std::string>& name = arguments.gateway_name) {
     // A gateway that was removed may still have a grant, or a recorded VM.

@@ -1,6 +1,7 @@
 #include <chrono>
 
 #include "cli/cluster_command.h"
+#include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/image_conversion.h"
 #include "cli/volume/image_transfer.h"
@@ -118,7 +119,7 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout->name, handover->destination_name);
   }
-  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   if (!HasQuorum(*volume, CanVote)) {
     fmt::print(stderr, "note: waiting for volume {}: {}\n", arguments.name, volume->problem);

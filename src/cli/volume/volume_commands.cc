@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/confirmation.h"
 #include "cli/status/status_text.h"
+#include "cli/status/visible_status.h"
 #include "cli/volume/attach_command.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/progress_bar.h"
@@ -83,14 +84,14 @@ Status RunResize(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 Status RunList(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
+  const Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
   if (!cluster) return std::unexpected(cluster.error());
   PrintValue(cluster->volumes, arguments.prints_json, FormatVolumeList);
   return {};
 }
 
 Status RunInfo(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   PrintValue(*volume, arguments.prints_json, FormatVolumeDetails);
   return {};
@@ -193,7 +194,7 @@ std::string FormatVerifyReport(const VerifyReport& report) {
 
 Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
   // VerifyVolume would wait silently for a node that is down.
-  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   for (const MemberStatus& member : volume->members) {
     const MemberRole role = member.member.role;
