@@ -2,15 +2,12 @@
 
 import pytest
 
-from harness.access import get_grants, issue_confined_gateways
+from harness.access import get_grants, start_confined_cluster
 
 
 @pytest.fixture
 def cluster(new_cluster):
-    new_cluster.configure(gateways=2)
-    issue_confined_gateways(new_cluster)
-    new_cluster.start(*new_cluster.list_processes())
-    return new_cluster
+    return start_confined_cluster(new_cluster)
 
 
 @pytest.fixture

@@ -10,10 +10,10 @@ import nbd
 import pytest
 
 from harness.access import (get_gateway_access, get_grants, issue_confined_gateways, issue_gateway,
-                            run_as)
+                            run_as, start_confined_cluster)
 from harness.cluster import BLOCK_SIZE, JOURNAL_SIZE, MIB
 from harness.etcd import run_etcdctl
-from harness.processes import run_command
+from harness.processes import assert_fails, run_command
 from harness.vhost_user import FrontEnd
 from harness.volume import connect
 
@@ -22,15 +22,7 @@ SIZE = 16 * MIB
 
 @pytest.fixture
 def cluster(new_cluster):
-    """As in docs/deployment.md, the gateways are issued before etcd has ever run."""
-    new_cluster.configure(gateways=2)
-    issue_confined_gateways(new_cluster)
-    new_cluster.start(*new_cluster.list_processes())
-    return new_cluster
-
-
-def assert_fails(result, expected_text):
-    assert result.returncode != 0 and expected_text in result.stderr, result
+    return start_confined_cluster(new_cluster)
 
 
 def grant(cluster, volume, gateway):

@@ -8,10 +8,10 @@ import nbd
 import pytest
 
 from harness.access import (copy_credentials, get_gateway_access, get_grants, is_admitted_by_etcd,
-                            is_admitted_by_store, issue_confined_gateways, run_as)
+                            is_admitted_by_store, run_as, start_confined_cluster)
 from harness.cluster import MIB, NODES
 from harness.etcd import run_etcdctl
-from harness.processes import run_command
+from harness.processes import assert_fails, run_command
 from harness.upgrade import OLD_EXECUTABLE, Upgrade
 from harness.volume import connect
 
@@ -20,14 +20,7 @@ SIZE = 16 * MIB
 
 @pytest.fixture
 def cluster(new_cluster):
-    new_cluster.configure(gateways=2, nbd_tcp=True)
-    issue_confined_gateways(new_cluster)
-    new_cluster.start(*new_cluster.list_processes())
-    return new_cluster
-
-
-def assert_fails(result, expected_text):
-    assert result.returncode != 0 and expected_text in result.stderr, result
+    return start_confined_cluster(new_cluster, nbd_tcp=True)
 
 
 def assert_locked_out(cluster, holder):

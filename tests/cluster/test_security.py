@@ -11,7 +11,7 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB, NODES
 from harness.etcd import run_etcdctl
-from harness.processes import TIMEOUT_SECONDS, run_command, start_child
+from harness.processes import TIMEOUT_SECONDS, assert_fails, run_command, start_child
 from harness.volume import connect
 
 
@@ -23,10 +23,6 @@ def issue(cluster, role, name):
 def create_other_cluster(cluster, directory):
     cluster.run("cluster", "init", "--dir", directory / "other", "--etcd", "127.0.0.1:1")
     return directory / "other"
-
-
-def assert_fails(result, expected_text):
-    assert result.returncode != 0 and expected_text in result.stderr, result
 
 
 def get_store_address(cluster, node):

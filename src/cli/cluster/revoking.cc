@@ -188,6 +188,11 @@ Status RevokeCertificate(ClusterClient& client, const std::string& name) {
                      GetRoleName(role), name, fmt::join(*remaining, "\n  "));
   }
   fmt::print("Revoked {} {}\n", GetRoleName(role), name);
+  if (role == Role::kGateway) {
+    fmt::print(stderr,
+               "note: etcd cannot end a watch that the host has open, which shows it changes of "
+               "records; if it is compromised, restart etcd's members one at a time\n");
+  }
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/confirmation.h"
+#include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "cli/volume/grant_commands.h"
 #include "cli/volume/settings_format.h"
@@ -73,7 +74,7 @@ Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments)
       AuditResult(client, "end the handover of volume " + arguments.name,
                   client.Run(EndHandover, arguments.name));
   if (!layout) return std::unexpected(layout.error());
-  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (volume && volume->ownership.attachment && volume->ownership.destination) {
     fmt::print(
         stderr,
@@ -89,7 +90,7 @@ Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments)
 
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
   if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
-  const Result<VolumeStatus> volume = client.Run(GetVolumeStatus, arguments.name);
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   Status confirmed =
       Confirm(arguments.is_confirmed,

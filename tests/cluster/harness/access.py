@@ -32,6 +32,14 @@ def issue_confined_gateways(cluster: Cluster) -> None:
         issue_gateway(cluster, name, "--offline")
 
 
+def start_confined_cluster(cluster: Cluster, nbd_tcp: bool = False) -> Cluster:
+    """As in docs/deployment.md, the two gateways are issued before etcd has ever run."""
+    cluster.configure(gateways=2, nbd_tcp=nbd_tcp)
+    issue_confined_gateways(cluster)
+    cluster.start(*cluster.list_processes())
+    return cluster
+
+
 def copy_credentials(cluster: Cluster, name: str, copy_name: str) -> Path:
     """Returns a directory of the cluster that keeps the present files of `name`."""
     copy = cluster.directory / "copies" / copy_name

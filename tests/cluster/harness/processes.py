@@ -67,3 +67,7 @@ class DetachedProcess:
         poller = select.poll()
         poller.register(self._pidfd, select.POLLIN)
         return bool(poller.poll(timeout_seconds * 1000))
+
+
+def assert_fails(result: subprocess.CompletedProcess[str], expected_text: str) -> None:
+    assert result.returncode != 0 and expected_text in result.stderr, result
