@@ -67,5 +67,19 @@ TEST_P(LayoutConflictTest, ChoosesTheExpectedMembers) {
 INSTANTIATE_TEST_SUITE_P(Cases, LayoutConflictTest, testing::ValuesIn(kCases),
                          [](const auto& parameter) { return parameter.param.name; });
 
+TEST(LayoutConflictGrantTest, RestoredRecordDoesNotBringBackAnEndedGrant) {
+  VolumeStatus volume{.record = {.layout = MakeLayout("VVV-")}};
+  VolumeLayout lost = volume.record.layout;
+  volume.record.layout.settings.granted_gateways = {"ended", "kept"};
+  lost.settings.granted_gateways = {"kept"};
+  for (const Member& member : lost.members) {
+    volume.members.push_back({.member = member,
+                              .condition = MemberCondition::kCurrent,
+                              .replica = ReplicaStatus{.generation = lost.generation,
+                                                       .layout_hash = lost.ComputeHash()}});
+  }
+  EXPECT_EQ(ResolveLayoutConflict(volume, {lost}).value().settings, lost.settings);
+}
+
 }  // namespace
 }  // namespace walbd
