@@ -34,7 +34,8 @@ On NBD, QEMU sends `NBD_CMD_DISC` when it deletes the node, and not when it reco
 such message. `device_del` stops the queues, as a pause does, and leaves the socket open. But it closes the
 back-end channel, which a pause does not, and a disconnect closes only after the socket. That order is the
 signal. If the gateway sees both closed with stopped queues, it cannot tell `chardev-remove` from a paused
-VM that dropped its connection, and gives QEMU three of its reconnect intervals.
+VM that dropped its connection, and gives QEMU three of its reconnect intervals. That is a timeout, so it can be
+wrong: the disk stays listed, and a guest that returns with a used ring is refused.
 
 ## The gateway's list
 
@@ -42,6 +43,9 @@ The replicas know who has a volume, but a gateway cannot ask 120,000 of them whi
 they cannot know that the name `db0` once meant another volume to some process. A local file holds that.
 It is synced before a VM's first attach, so that a record never outlives a power cut unlisted. If it cannot
 be written the VM starts anyway, since the file only ends records sooner and refuses more.
+
+A gateway that starts without the file, as after an upgrade, attaches every vhost-user client that is older than
+itself at once. Otherwise a paused VM would own nothing until it resumed.
 
 ## A second VM on vhost-user
 
@@ -51,6 +55,9 @@ It cannot be refused in the handshake, so it waits. What it may do later depends
 |---|---|---|
 | 0 | A new guest without caches | When the owner is gone. Not by a handover to its host, which would let it steal from the source. |
 | Above 0 | A migration's destination without a handover | Only by command, because the source may have run on. |
+
+The first version attached only when a queue started. A paused guest that was migrated then had no record once its
+source had exited. Under an open handover a device now attaches at its handshake.
 
 Refusing every guest with a used ring and no record was simpler, but would have ended `virsh save` and
 `restore`. Such a guest attaches if it finds the volume free.

@@ -18,6 +18,7 @@ struct ExportInfo {
   uint64_t size_bytes = 0;
   // For the front end to advertise. The volume itself fails writes with kReadOnly.
   bool is_read_only = false;
+  bool has_open_handover = false;
   // The rest is known only to a handle.
   bool is_attachment_recorded = false;  // The replicas' record names the client's VM.
   uint64_t last_writer_session_id = 0;  // See Writer::GetLastWriterSessionId.
@@ -31,7 +32,9 @@ struct ExportClient {
 };
 
 inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {
-  return {layout.size_bytes, has_read_only_suffix || layout.settings.is_read_only};
+  return {.size_bytes = layout.size_bytes,
+          .is_read_only = has_read_only_suffix || layout.settings.is_read_only,
+          .has_open_handover = layout.settings.handover.has_value()};
 }
 
 // Whether ExportProvider::Open failed because of who the client is or who has the volume.
@@ -66,7 +69,7 @@ class ExportProvider {
   // Resumes when the volume is attached, which takes as long as it has no quorum. Fails with
   // kConflict if another client has it, and with kPermissionDenied if this one may not.
   virtual Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) = 0;
-  // Whether `client` is a VM that has obtained the volume's record, and has not unplugged it.
+  // Whether `client` is a VM that has the volume even while it does not use it.
   virtual bool HasAttachment(const ExportClient& /*client*/) const { return false; }
   // For a connection that closes while no handle serves it.
   virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}

@@ -76,6 +76,12 @@ class LinuxProcessMonitor final : public ProcessMonitor {
     return program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
   }
 
+  // Both kinds of token grow with time.
+  bool IsOlderThanGateway(const VmIdentity& vm) const override {
+    return vm.process_token != 0 &&
+           vm.process_token < Identify(::getpid()).value_or(VmIdentity()).process_token;
+  }
+
   bool HasExited(const VmIdentity& vm) const override {
     if (vm.boot_id != boot_id_) return host_id_ != 0 && vm.host_id == host_id_;
     const FileDescriptor process = OpenProcess(vm.process_id);

@@ -63,6 +63,8 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
   } else {
     spdlog::warn("starting with an empty list of VMs: {}", disks.error().message);
   }
+  std::error_code ignored_error;
+  has_started_without_list_ = !std::filesystem::exists(options_.list_path, ignored_error);
   for (const VmDisk& disk : saved_disks_) AddEntry(disk);
 }
 
@@ -85,8 +87,12 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client)
 }
 
 bool VmTracker::HasAttachment(const ExportClient& client) const {
-  const std::shared_ptr<Entry> entry = FindEntry(client);
-  return entry && entry->disk.is_recorded && !entry->IsOver();
+  if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
+    return entry->disk.is_recorded && !entry->IsOver();
+  }
+  // Release 0.1 kept no list, and may have served this VM.
+  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  return has_started_without_list_ && vm && processes_.IsOlderThanGateway(*vm);
 }
 
 void VmTracker::OnDisconnected(const ExportClient& client, Disconnection disconnection) {
@@ -276,7 +282,15 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
     }
     co_await Sleep(loop_, backoff.TakeDelay());
   }
+  const bool was_presumed = entry->unplug_timer && !entry->has_exited && !disk.is_read_only;
   RemoveEntry(*entry);
+  // After a presumed unplug, a guest that returns with a used ring is refused. A new device is not.
+  if (was_presumed) {
+    AddEntry({.vm = disk.vm,
+              .volume_name = disk.volume_name,
+              .volume_id = disk.volume_id,
+              .was_refused = true});
+  }
 }
 
 Task<> VmTracker::WaitUntilSaved() {

@@ -79,6 +79,7 @@ class VmTracker final : public ExportProvider {
   Options options_;
   std::vector<std::shared_ptr<Entry>> entries_;
   std::vector<VmDisk> saved_disks_;
+  bool has_started_without_list_ = false;
   Condition entry_removed_{loop_};
   Condition saved_{loop_};
   Timer update_timer_{loop_, [this] { Update(); }};

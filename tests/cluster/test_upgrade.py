@@ -388,3 +388,15 @@ def test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another(upg
     hosts.wait_until_free()
     vm.assert_blocked(vm.submit_write(0, "x"))
     assert "stop the VM" in hosts.wait_until_waiting(vm)
+
+
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+def test_vm_that_is_paused_throughout_the_upgrade_gets_its_attachment(upgrade, hosts):
+    vm = hosts.start_vm()
+    vm.write(0, "a")
+    vm.execute("stop")
+    upgrade.restart_new(*GATEWAYS, *NODES, *CONTROLLERS)
+    upgrade.wait_for_switch(NODES)
+    hosts.wait_for_attachment("gateway0", vm)
+    vm.execute("cont")
+    assert vm.read(0) == "a"

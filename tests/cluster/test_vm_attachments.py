@@ -45,7 +45,8 @@ def test_vm_never_reaches_a_new_volume_of_the_same_name(cluster, hosts, director
 def test_link_without_the_id_leads_only_a_new_vm_to_a_new_volume(cluster, hosts, directory,
                                                                  request):
     def start_vm():
-        vm = ScriptedVm(directory, [re.sub("@[0-9a-f]+", "", word) for word in hosts.get_arguments()])
+        arguments = [re.sub("@[0-9a-f]+", "", word) for word in hosts.get_arguments()]
+        vm = ScriptedVm(directory, arguments)
         request.addfinalizer(vm.kill)
         return vm
 
@@ -169,6 +170,25 @@ def test_dropped_connection_ends_no_attachment(hosts, qemu_version):
                                       if "walbd-" in str(instance)])
         time.sleep(BLOCKED_SECONDS)
         hosts.assert_deletion_is_refused(vm)
+
+
+@only_on("vhost-user")
+def test_paused_vm_that_was_taken_for_unplugged_does_not_return_after_another(hosts):
+    vm = hosts.start_owner()
+    vm.execute("stop")
+    vm.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{hosts.volume.name}"}])
+    with vm.suspend_process():
+        time.sleep(BLOCKED_SECONDS)
+        if hosts.volume.get_info()["owner"]:
+            pytest.skip("QEMU reconnected before it was suspended")
+        hosts.start_owner("gateway1").kill()
+        hosts.wait_until_free()
+    hosts.cluster.wait_until(lambda: any(
+        device["label"].startswith("walbd-") and "disconnected" not in device["filename"]
+        for device in vm.execute("query-chardev")), "QEMU has reconnected")
+    vm.execute("cont")
+    vm.assert_blocked(vm.submit_write(0, "x"))
+    assert "stop the VM" in hosts.wait_until_waiting(vm)
 
 
 @pytest.mark.sanitize

@@ -2,9 +2,7 @@
 
 import pytest
 
-from harness.access import get_grants, issue_confined_gateways
-from harness.attachments import VmHosts
-from harness.cluster import MIB, NODES
+from harness.cluster import NODES
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -45,6 +43,30 @@ def test_source_resumes_until_the_destination_has_written(hosts):
     hosts.wait_until_free()
     destination.assert_blocked(destination.submit_write(0, "x"))
     assert hosts.read_block(0) == "b"
+
+
+def test_paused_vm_keeps_its_volume_in_a_migration(hosts, qemu_version):
+    source = hosts.start_owner()
+    source.execute("stop")
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    source.kill()
+    hosts.wait_for_attachment("gateway1", destination)
+    hosts.run_volume("handover", "end")
+    hosts.assert_second_vm_is_refused("gateway0", f"VM process {destination.pid}")
+    hosts.assert_deletion_is_refused(destination)
+    destination.execute("cont")
+    assert destination.read(0) == "a"
+
+
+@on_vhost_user
+def test_destination_may_start_before_the_handover(cluster, hosts):
+    hosts.start_owner()
+    destination, _ = hosts.start_destination("gateway1")
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    cluster.wait_until(lambda: hosts.volume.get_info()["destination"] == {
+        "gateway": "gateway1", "process_id": destination.pid}, "the destination is recorded")
 
 
 @pytest.mark.parametrize("event", ["pause", "reboot"])
@@ -132,24 +154,3 @@ def test_saved_vm_is_restored_without_a_command(hosts, directory):
     restored = hosts.start_vm(arguments=["-incoming", f"exec:cat {directory}/state"])
     restored.wait_for_migration("completed")
     assert restored.read(0) == "a"
-
-
-def test_vm_migrates_between_confined_gateways(new_cluster, create_volume, directory, resources,
-                                               front_end):
-    new_cluster.configure(gateways=2)
-    issue_confined_gateways(new_cluster)
-    new_cluster.start_all()
-    hosts = VmHosts(new_cluster, create_volume(size=MIB), directory, front_end)
-    resources.callback(hosts.close)
-    hosts.run_volume("attach", "--to", "gateway0")
-    source = hosts.start_owner()
-    hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination, uri = hosts.start_destination("gateway1")
-    source.migrate_to(destination, uri)
-    source.kill()
-    hosts.run_volume("handover", "end")
-    destination.write(0, "b")
-    assert get_grants(new_cluster, hosts.volume.name) == ["gateway1"]
-    destination.kill()
-    hosts.wait_until_free()
-    assert hosts.read_block(0, "--gateway", "gateway1") == "b"

@@ -159,6 +159,7 @@ Status Device::HandleMessage(Message& message) {
 Status Device::HandleDeviceMessage(Message& message) {
   switch (message.header.type) {
     case RequestType::kGetFeatures:
+      has_started_handshake_ = true;
       has_read_only_feature_ = IsReadOnly();
       return SendReply(message, GetBytes(kFeatures | (IsReadOnly() ? kFeatureReadOnly : 0)));
     case RequestType::kSetFeatures:

@@ -49,6 +49,8 @@ class Device {
   bool MustReleaseVolume() const {
     return (features_ & kFeatureLogAll) != 0 && !NeedsVolume() && !info_.is_attachment_recorded;
   }
+  // False for a socket that no device of the front end uses, such as after `device_del`.
+  bool HasStartedHandshake() const { return has_started_handshake_; }
   // Whether this or another back end has completed a request of a started queue.
   bool HasCompletedRequests() const;
 
@@ -109,6 +111,7 @@ class Device {
   bool is_size_change_pending_ = false;
   bool has_read_only_feature_ = false;  // It was offered to or negotiated by the guest.
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
+  bool has_started_handshake_ = false;
   bool has_stopped_queue_ = false;
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;

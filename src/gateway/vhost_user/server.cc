@@ -14,6 +14,8 @@ namespace {
 
 // How long the handshake waits to learn whether the volume is read-only.
 constexpr Duration kLookupTimeout = 1s;
+// A migration's destination may connect before its handover starts.
+constexpr Duration kHandoverPollInterval = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
 constexpr Duration kWarningInterval = 10s;
 
@@ -39,14 +41,20 @@ class Server::Session {
   }
 
  private:
+  // Runs until the device is first lent.
   Task<> LookUpVolume() {
     for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
       const Result<ExportInfo> info = co_await server_.provider_.GetInfo(client_);
       if (!device_) co_return;
       // The timer also handles a message that has waited for the size.
       handshake_timer_.Start(Duration::zero());
-      if (info) co_return device_->SetInfo(*info);
-      if (!PrepareRetry(info.error())) co_return;
+      if (info) {
+        may_be_destination_ = info->has_open_handover;
+        device_->SetInfo(*info);
+        co_await Sleep(server_.loop_, kHandoverPollInterval);
+      } else if (!PrepareRetry(info.error())) {
+        co_return;
+      }
     }
   }
 
@@ -103,12 +111,17 @@ class Server::Session {
 
   void HandleMessages() {
     const Status status = device_->HandleMessages();
-    if (!status || !(device_->NeedsVolume() || attaches_while_stopped_)) {
+    if (!status || !ShouldAttach()) {
       attach_task_.CancelAll();
       if (!status) Fail(status.error());
     } else if (attach_task_.GetTaskCount() == 0) {
       attach_task_.Spawn(Attach());
     }
+  }
+
+  bool ShouldAttach() const {
+    return device_->NeedsVolume() || attaches_while_stopped_ ||
+           (may_be_destination_ && device_->HasStartedHandshake());
   }
 
   bool IsUsedByOtherDevice() const {
@@ -123,7 +136,7 @@ class Server::Session {
     StopWatchingSocket();
     lookup_task_.CancelAll();
     last_error_message_.clear();
-    attaches_while_stopped_ = false;
+    attaches_while_stopped_ = may_be_destination_ = false;
     is_writable_ = !device_->IsReadOnly();
     if (is_writable_) server_.writable_disks_.insert(GetDisk());
     auto lease = std::make_unique<DeviceLease>();
@@ -159,6 +172,8 @@ class Server::Session {
   ExportClient client_;
   // A VM that has the volume is served again as soon as it reconnects, even if it is paused.
   bool attaches_while_stopped_;
+  // A migration's destination must be recorded before the source exits, and may start paused.
+  bool may_be_destination_ = false;
   bool is_writable_ = false;        // As of the last loan of the device.
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
   std::unique_ptr<Watch> watch_;

@@ -18,7 +18,7 @@ class ProcessMonitorTest : public testing::Test {
 
 TEST_F(ProcessMonitorTest, ExitIsSeenBeforeAndAfterTheProcessIsReaped) {
   const pid_t child = ::fork();
-  while (child == 0) ::pause();
+  if (child == 0) ::_exit(::pause());
   const VmIdentity vm = monitor->Identify(child).value();
   const auto watch = monitor->WatchExit(vm, [&] { loop->Stop(); });
   EXPECT_FALSE(monitor->HasExited(vm));
@@ -44,6 +44,15 @@ TEST_F(ProcessMonitorTest, OtherBootProvesAnExitOnlyOnThisHost) {
   ++vm.host_id;
   EXPECT_FALSE(monitor->HasExited(vm));
   EXPECT_EQ(monitor->WatchExit(vm, [] {}), nullptr);
+}
+
+TEST_F(ProcessMonitorTest, AgeIsKnownOnlyFromAToken) {
+  VmIdentity vm = self;
+  EXPECT_FALSE(monitor->IsOlderThanGateway(vm));
+  --vm.process_token;
+  EXPECT_TRUE(monitor->IsOlderThanGateway(vm));
+  vm.process_token = 0;
+  EXPECT_FALSE(monitor->IsOlderThanGateway(vm));
 }
 
 TEST_F(ProcessMonitorTest, PeerWithoutAProcessIdIsNotIdentified) {

@@ -19,6 +19,7 @@ class FakeProcessMonitor final : public ProcessMonitor {
     return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
   }
   bool IsEmulator(uint32_t /*process_id*/) const override { return true; }
+  bool IsOlderThanGateway(const VmIdentity& /*vm*/) const override { return false; }
   bool HasExited(const VmIdentity& vm) const override {
     return !tokens.contains(vm.process_id) || !MayBeSameProcess(vm, *Identify(vm.process_id));
   }
