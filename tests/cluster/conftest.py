@@ -37,7 +37,8 @@ def pytest_addoption(parser):
     parser.addoption("--log-directory", type=Path, help="where to copy the logs of failed tests")
     parser.addoption("--fault-count", type=int, default=25, help="faults per randomized test")
     parser.addoption("--soak-seconds", type=int,
-                     help="also run each test of test_overlapping_faults.py, for this long")
+                     help="run each test of test_overlapping_faults.py and of "
+                          "test_vm_random_operations.py for this long")
     parser.addoption("--postgresql", action="store_true",
                      help="also run the guest tests that need the package postgresql-15")
 
