@@ -24,6 +24,12 @@ FileDescriptor OpenProcess(uint32_t process_id) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
 }
 
+// Returns 0 if the process is hidden.
+uint64_t ReadStartTicks(uint32_t process_id) {
+  uint64_t ticks = 0;
+  return absl::SimpleAtoi(ReadProcessStartTime(static_cast<pid_t>(process_id)), &ticks) ? ticks : 0;
+}
+
 // Returns the inode number of `process` if the kernel gives each process its own, and otherwise
 // the start time. It is 0 if the process is hidden.
 uint64_t ReadToken(const FileDescriptor& process, uint32_t process_id) {
@@ -32,10 +38,7 @@ uint64_t ReadToken(const FileDescriptor& process, uint32_t process_id) {
   if (::fstatfs(process.Get(), &file_system) == 0 && file_system.f_type == kPidFileSystemMagic) {
     return ::fstat(process.Get(), &file) == 0 ? file.st_ino : 0;
   }
-  uint64_t start_time = 0;
-  return absl::SimpleAtoi(ReadProcessStartTime(static_cast<pid_t>(process_id)), &start_time)
-             ? start_time
-             : 0;
+  return ReadStartTicks(process_id);
 }
 
 struct ExitWatch final : Watch {
@@ -76,10 +79,10 @@ class LinuxProcessMonitor final : public ProcessMonitor {
     return program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
   }
 
-  // Both kinds of token grow with time.
+  // Tokens have no order: the kernel allocates inode numbers from one range per CPU.
   bool IsOlderThanGateway(const VmIdentity& vm) const override {
-    return vm.process_token != 0 &&
-           vm.process_token < Identify(::getpid()).value_or(VmIdentity()).process_token;
+    const uint64_t start_ticks = ReadStartTicks(vm.process_id);
+    return start_ticks != 0 && start_ticks < ReadStartTicks(::getpid());
   }
 
   bool HasExited(const VmIdentity& vm) const override {

@@ -46,13 +46,10 @@ TEST_F(ProcessMonitorTest, OtherBootProvesAnExitOnlyOnThisHost) {
   EXPECT_EQ(monitor->WatchExit(vm, [] {}), nullptr);
 }
 
-TEST_F(ProcessMonitorTest, AgeIsKnownOnlyFromAToken) {
-  VmIdentity vm = self;
-  EXPECT_FALSE(monitor->IsOlderThanGateway(vm));
-  --vm.process_token;
-  EXPECT_TRUE(monitor->IsOlderThanGateway(vm));
-  vm.process_token = 0;
-  EXPECT_FALSE(monitor->IsOlderThanGateway(vm));
+TEST_F(ProcessMonitorTest, AgeDoesNotDependOnTheToken) {
+  EXPECT_FALSE(monitor->IsOlderThanGateway({.process_id = self.process_id, .process_token = 1}));
+  EXPECT_TRUE(monitor->IsOlderThanGateway({.process_id = 1, .process_token = UINT64_MAX}));
+  EXPECT_FALSE(monitor->IsOlderThanGateway({.process_id = 0}));
 }
 
 TEST_F(ProcessMonitorTest, PeerWithoutAProcessIdIsNotIdentified) {
