@@ -82,6 +82,18 @@ def test_removed_gateway_returns_only_with_a_new_certificate(cluster):
     assert_locked_out(cluster, old)
 
 
+def test_local_cluster_starts_without_its_removed_gateway(cluster):
+    cluster.stop("gateway1")
+    cluster.run("gateway", "remove", "gateway1")
+    cluster.stop("gateway0", "controller0", "node0", "node1", "node2", "etcd0")
+    assert "gateway1 is revoked or removed" in cluster.run_dev("up").stdout
+    assert list(get_gateway_access(cluster)) == ["gateway0"]
+
+    cluster.run("cluster", "reissue", "gateway1", "--all-volumes", "--dir", cluster.directory)
+    cluster.start_all()
+    assert get_gateway_access(cluster)["gateway1"] == "all-volumes"
+
+
 @pytest.mark.root
 @pytest.mark.parametrize("restarts", [False, True], ids=["reconnects", "restarts"])
 def test_store_that_is_cut_off_from_etcd_is_named(new_cluster, network, create_volume, restarts):

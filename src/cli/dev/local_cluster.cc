@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cli/cluster/certificate_files.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/dev/ports.h"
 #include "cli/files.h"
@@ -106,9 +107,28 @@ Status UpdateNbdPorts(const DevLayout& layout) {
   return StopProcesses(outdated_gateways);
 }
 
+// A revoked gateway would fail and stop the whole cluster, without which it cannot be reissued.
+Status SkipRevokedGateways(const DevLayout& layout, std::vector<ProcessSpec>& processes) {
+  const Result<CertificateList> certificates = ReadCertificateFile(layout.directory);
+  if (!certificates) return std::unexpected(certificates.error());
+  std::erase_if(processes, [&](const ProcessSpec& process) {
+    const Result<PeerIdentity> identity = ReadIdentity(process.directory);
+    if (!identity || identity->role != Role::kGateway || !certificates->IsRevoked(*identity)) {
+      return false;
+    }
+    fmt::print(
+        "{0} is revoked or removed, and is not started; `walbd cluster reissue {0} --all-volumes "
+        "--dir {1}` makes a new certificate\n",
+        process.name, QuoteShellWord(layout.directory));
+    return true;
+  });
+  return {};
+}
+
 // etcd is ready before the others start, so they never reach another etcd that has its port.
 Status StartAllProcesses(const DevLayout& layout) {
-  const DevProcesses processes = ListDevProcesses(layout);
+  DevProcesses processes = ListDevProcesses(layout);
+  if (Status skipped = SkipRevokedGateways(layout, processes.clients); !skipped) return skipped;
   const std::vector<ProcessSpec> specs = processes.ListAll();
   std::vector<StartedProcess> started;
   Status status = StartProcesses(processes.etcd, started);
