@@ -132,7 +132,7 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
       ->check(CLI::IsMember({"qemu", "libvirt"}))
       ->capture_default_str();
   command.add_option("--gateway", arguments->gateway_name,
-                     "Gateway name (default: the first running)");
+                     "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(command, arguments->access);
   AddSizeOption(command, "--memory", arguments->memory_bytes,
                 "For qemu: also give the guest this much shared memory, such as 4G");

@@ -191,7 +191,7 @@ void AddGrantCommands(CommandLine& command_line, CLI::App& volume) {
   detach.add_option("--from", arguments->gateway_name, "Only this gateway (default: all)")
       ->type_name("GATEWAY");
   detach.add_flag("--force", arguments->is_forced,
-                  "Also take the volume from a VM or a client, whose I/O then fails");
+                  "Also disconnect a client, or take the volume from a VM for good");
 }
 
 }  // namespace walbd

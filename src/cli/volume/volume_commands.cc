@@ -285,7 +285,8 @@ void AddVolumeCommands(CommandLine& command_line) {
                   "Delete even if it is attached. Its client loses the disk");
   remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
                   "Delete even if too few replicas answer to show that it is not attached");
-  uri.add_option("--gateway", arguments->gateway_name, "Gateway name (default: the first running)");
+  uri.add_option("--gateway", arguments->gateway_name,
+                 "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(uri, arguments->access);
   uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
 }
