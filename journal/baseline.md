@@ -69,3 +69,16 @@ used 0.1 to 0.2 more cores in some of those comparisons. No measurement shows th
 
 A first attempt measured 86,000 writes/s, on a VM whose memory had never been touched. These runs
 touched it first.
+
+## The commits of release 0.1's figures
+
+In the table of targets in [docs/performance.md](../docs/performance.md), most runs are of commit 14dd0e2, and the
+others of e1dd018. The other traffic shapes, and the single runs beside Ceph, are of e1dd018.
+
+The runs of the release are of commit b329a3d, which lacks one line of the released d2a56ff, in resync. Both
+differ from e1dd018 in layout changes and read errors, which no row exercises. Commit 14dd0e2 also lacks two 4
+KiB reads per checkpoint, and paces bulk writes, which [costs `sequential` a
+tenth](../journal/throttle.md#one-flusher-slower-than-its-peers). The runs of e1dd018 are from a second idle VM:
+three of `sequential`, two of `quiet`, and one each of `write`, `one-volume`, `vhost-one-volume`,
+`many-volumes`, `read`, `sequential-4-stores`, `disk-depth-1`, `overload` and `restart`. Every run met the
+suite's conditions, and none is omitted.

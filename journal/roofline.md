@@ -98,7 +98,7 @@ the journal back, instead of flushing from a copy in RAM, adds about 0.6 µs per
 - **Copies and checksums are cheap; system calls and cache misses are not.** A send costs 5 µs
   whatever it carries, and a block costs ten times as much to touch once it has left the cache. A
   checksum belongs directly after the receive.
-- **One store thread cannot reach 150,000 writes/s from shallow TCP connections** on this machine:
+- **One store thread cannot reach 150,000 writes/s from shallow TCP connections** on the measured VM:
   the acknowledgements alone take 58% of it. That takes several stores per node, or fewer
   acknowledgements than writes. Unix sockets would lower a store to 6.2 µs, but only on one host.
 - **0.10 ms at depth 1 allows one wakeup of the four.** The gateway and the stores have to poll.

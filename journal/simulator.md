@@ -82,3 +82,22 @@ only by position.
 | Before a checkpoint is written, erase a stale one that would follow it | Chosen: two reads of 4 KiB per checkpoint |
 
 After a lost header, the flusher now also waits until the suspect mark is durable.
+
+## Recorded runs
+
+At commit d2a56ff, seeds 1,300,001 to 1,400,000 all passed. That is 4.3 million simulated seconds, and
+took 4 minutes on 80 cores.
+
+Of seeds 1 to 1,000, these caught each deliberate bug:
+
+| Patch | Seeds that catch it, at d2a56ff |
+|---|---|
+| `acknowledge-after-one-replica` | 998 |
+| `missing-journal-sync` | 1,000 |
+| `flush-older-version-over-newer` | 963 |
+| `skip-replay-entry` | 541 |
+| `read-without-epoch-confirmation` | 149 |
+| `fenced-vm-returns` | 10 (at 7d5cfa4) |
+| `empty-disk-votes` | 21 |
+| `copied-disk-votes` | 8 (at 774311f) |
+| `free-journal-before-checkpoint-sync` | 7 |
