@@ -5,6 +5,8 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 from harness.processes import DetachedProcess, run_command
 
 README = Path(__file__).parents[2] / "README.md"
@@ -15,6 +17,7 @@ def find_command(prefix):
     return command
 
 
+@pytest.mark.cluster_options(store_size="1T")
 def test_pipeline_starts_a_vm_that_has_the_volume_until_it_exits(cluster, directory):
     def run_shell(command):
         run_command("env", "-C", directory, f"WALBD_CONFIG={cluster.get_config_path()}",
