@@ -15,7 +15,11 @@ using SettingsEditor = std::function<Status(const VolumeStatus& volume, VolumeSe
 // Records the new settings and sends them to the replicas, which pass them to the attached gateway.
 // Fails with kUnavailable if they are recorded but no quorum has confirmed them: they then take
 // effect when the controller can send them.
+//
+// With `writes_if_unchanged`, unchanged settings get a new generation too. A restore of etcd may
+// have undone a change that a gateway can still deliver, and only another layout of its generation
+// keeps it from taking effect.
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
-                                          SettingsEditor edit);
+                                          SettingsEditor edit, bool writes_if_unchanged = true);
 
 }  // namespace walbd

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/attachment_admin.h"
 #include "controller/catalog_rebuild.h"
 #include "controller/node_admin.h"
 #include "controller/settings_update.h"
@@ -118,6 +119,18 @@ TEST_P(LayoutForkTest, ReplicaWithAConflictingLayoutRejoinsAndTheLargerSizePreva
   EXPECT_EQ(layout.settings.byte_limit, RateLimit());
   scenario.GetMemberNode(lost.members[1]).Kill();
   scenario.WriteBlock(client, layout.GetBlockCount() - 1);
+}
+
+TEST_P(LayoutForkTest, HandoverThatARestoreUndidStaysEndedWhenItIsDeliveredLate) {
+  Scenario scenario(GetParam());
+  VolumeLayout lost = MakeSuccessor(scenario);
+  lost.settings.handover = Handover{"gateway1", lost.generation};
+  lost.signature = ComputeSignature(lost, kLayoutKey);
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(EndHandover(scenario.GetAdminAccess(), lost.name)));
+  for (const Member& member : lost.members) DeliverLayout(scenario, member, lost);
+  scenario.RunFor(5s);
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).settings.handover, std::nullopt);
 }
 
 TEST_P(LayoutForkTest, LearnerOfALostLayoutIsDeleted) {
