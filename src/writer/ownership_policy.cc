@@ -225,7 +225,14 @@ class Decider {
 
   Status AdmitDestination(const Attachment& self) {
     if (record_.destination && !IsRegistered()) return RefuseFor(record_.destination->attachment);
-    record_.destination = {self, settings_.handover.value_or(Handover()).generation};
+    const uint64_t handover_generation = settings_.handover.value_or(Handover()).generation;
+    // The destination of an earlier handover has the state of that migration, which the source's
+    // next write outdates.
+    if (record_.attachment && record_.destination &&
+        record_.destination->handover_generation != handover_generation) {
+      return RefuseFor(*record_.attachment);
+    }
+    record_.destination = {self, handover_generation};
     if (IsClient()) FenceAttachment();
     decision_.contention_rule = ContentionRule::kDisplace;
     return {};

@@ -198,6 +198,14 @@ TEST_F(OwnershipPolicyTest, DestinationSucceedsASourceThatWritesNothingAfterTheE
   EXPECT_EQ(GetOwnerId(), 2);
 }
 
+TEST_F(OwnershipPolicyTest, DestinationOfAnEndedHandoverCannotUseTheNextOne) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  layout_.settings.handover = Handover{"destination", kHandoverGeneration + 2};
+  EXPECT_EQ(Register(2).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(GetOwnerId(), 1);
+}
+
 TEST_F(OwnershipPolicyTest, SourceThatWritesAfterTheEndHasNoSuccessor) {
   OpenHandover();
   ASSERT_TRUE(Register(2));
