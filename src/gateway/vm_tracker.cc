@@ -23,12 +23,14 @@ VmConditions GetConditions(const VmDisk& disk) {
 }  // namespace
 
 struct VmTracker::Entry {
-  bool IsOver() const { return use_count == 0 && (has_exited || is_unplugged); }
+  enum class Unplug : uint8_t { kNone, kPresumed, kCertain };
+
+  bool IsOver() const { return use_count == 0 && (has_exited || unplug != Unplug::kNone); }
 
   VmDisk disk;
   size_t use_count = 0;  // Of running opens, handles and connections.
   bool has_exited = false;
-  bool is_unplugged = false;
+  Unplug unplug = Unplug::kNone;  // kPresumed once `unplug_timer` has expired.
   bool is_ending = false;
   std::string refusal;  // Why the last open failed. Empty if it succeeded.
   std::unique_ptr<Watch> exit_watch;
@@ -40,7 +42,7 @@ class VmTracker::Use {
  public:
   Use(VmTracker& tracker, Entry& entry) : tracker_(tracker), entry_(entry) {
     ++entry_.use_count;
-    entry_.is_unplugged = false;
+    entry_.unplug = Entry::Unplug::kNone;
     entry_.unplug_timer.reset();
   }
   Use(const Use&) = delete;
@@ -248,10 +250,10 @@ void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
 void VmTracker::OnDisconnected(Entry& entry, Disconnection disconnection) {
   update_timer_.Defer();
   if (entry.use_count > 0) return;
-  entry.is_unplugged |= disconnection == Disconnection::kUnplugged;
+  if (disconnection == Disconnection::kUnplugged) entry.unplug = Entry::Unplug::kCertain;
   if (disconnection != Disconnection::kUnpluggedUnlessReconnected) return;
   entry.unplug_timer.emplace(loop_, [this, &entry] {
-    entry.is_unplugged = true;
+    if (entry.unplug == Entry::Unplug::kNone) entry.unplug = Entry::Unplug::kPresumed;
     update_timer_.Defer();
   });
   entry.unplug_timer->Start(kReconnectTimeout);
@@ -282,7 +284,8 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
     }
     co_await Sleep(loop_, backoff.TakeDelay());
   }
-  const bool was_presumed = entry->unplug_timer && !entry->has_exited && !disk.is_read_only;
+  const bool was_presumed =
+      entry->unplug == Entry::Unplug::kPresumed && !entry->has_exited && !disk.is_read_only;
   RemoveEntry(*entry);
   // After a presumed unplug, a guest that returns with a used ring is refused. A new device is not.
   if (was_presumed) {

@@ -134,6 +134,23 @@ TEST_F(VmTrackerTest, ReconnectCancelsAPossibleUnplug) {
   }
 }
 
+TEST_F(VmTrackerTest, GuestThatReconnectsWhileItsAttachmentEndsIsRefusedLater) {
+  const ExportClient guest{"disk", 1, /*is_vhost_user=*/true, /*has_completed_requests=*/true};
+  ASSERT_TRUE(Open(1));
+  simulation.RunFor(1s);
+  disk.has_quorum = false;
+  tracker->OnDisconnected(guest, Disconnection::kUnpluggedUnlessReconnected);
+  simulation.RunFor(VmTracker::kReconnectTimeout + 1s);
+  ASSERT_TRUE(simulation.RunTask(tracker->GetInfo(guest)));
+  disk.has_quorum = true;
+  ASSERT_EQ(GetRecordedProcessId(), 0);
+
+  ASSERT_TRUE(Open(2));
+  processes.Exit(2);
+  ASSERT_EQ(GetRecordedProcessId(), 0);
+  EXPECT_FALSE(simulation.RunTask(tracker->Open(guest)));
+}
+
 TEST_F(VmTrackerTest, ListThatCannotBeSavedStopsNoVm) {
   list_path /= "missing";
   RestartTracker();
