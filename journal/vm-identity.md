@@ -37,6 +37,11 @@ signal. If the gateway sees both closed with stopped queues, it cannot tell `cha
 VM that dropped its connection, and gives QEMU three of its reconnect intervals. That is a timeout, so it can be
 wrong: the disk stays listed, and a guest that returns with a used ring is refused.
 
+One QEMU may have two NBD nodes of one volume, and reconnects each only for a request. At first, deleting the
+connected one ended the record under the other. The list now counts the connections that the VM has had open at once,
+and the record ends with the last `NBD_CMD_DISC`. A node that is added while the first is disconnected cannot be told
+from a reconnect, and is not counted.
+
 ## The gateway's list
 
 The replicas know who has a volume, but a gateway cannot ask 120,000 of them which records name it, and

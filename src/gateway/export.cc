@@ -82,9 +82,11 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   const auto handle = handles_.extract(handle_id);
   if (!handle) return;
   WALBD_CHECK(views_.has_value());
-  Volume& volume = handle.mapped().is_read_only ? views_->read_only : views_->restricted;
+  const bool is_read_only = handle.mapped().is_read_only;
+  Volume& volume = is_read_only ? views_->read_only : views_->restricted;
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
-  connections_.push_back({create_connection({loop_, volume, *this, meter_}, std::move(stream))});
+  connections_.push_back(
+      {create_connection({loop_, volume, *this, meter_}, std::move(stream)), is_read_only});
   connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
@@ -126,6 +128,13 @@ ExportSample Export::GetSample() const {
 size_t Export::CountClients() const {
   const auto is_open = [](const Connection& entry) { return !entry.connection->IsClosed(); };
   return handles_.size() + std::ranges::count_if(connections_, is_open);
+}
+
+size_t Export::CountWritableConnections() const {
+  return std::ranges::count_if(connections_, [](const Connection& entry) {
+    return !entry.is_read_only && !entry.connection->IsClosed() &&
+           !entry.connection->HasPeerClosed();
+  });
 }
 
 void Export::ReportActivity(VolumeActivity& activity) {
@@ -228,6 +237,7 @@ void Export::Update() {
     ExportInfo info = DescribeExport(layout_, handle.is_read_only);
     info.is_attachment_recorded = is_attachment_recorded_;
     info.last_writer_session_id = writer_->GetLastWriterSessionId();
+    if (clients_.vm) info.writable_connection_count = CountWritableConnections();
     // A connection that was advertised as read-only stays so if the volume becomes writable.
     handle.is_read_only = info.is_read_only;
     std::exchange(handle.on_attached, nullptr)(info);

@@ -114,6 +114,7 @@ class Export : private ExportConnection::Owner {
 
   struct Connection {
     std::unique_ptr<ExportConnection> connection;
+    bool is_read_only = false;
     bool is_started = false;
   };
 
@@ -129,6 +130,7 @@ class Export : private ExportConnection::Owner {
 
   // Returns the number of handles and open connections.
   size_t CountClients() const;
+  size_t CountWritableConnections() const;
   void ReportActivity(VolumeActivity& activity);
   void CreateWriter();
   void OnAttachRefused(const Error& error);

@@ -20,8 +20,9 @@ struct ExportInfo {
   bool is_read_only = false;
   bool has_open_handover = false;
   // The rest is known only to a handle.
-  bool is_attachment_recorded = false;  // The replicas' record names the client's VM.
-  uint64_t last_writer_session_id = 0;  // See Writer::GetLastWriterSessionId.
+  bool is_attachment_recorded = false;   // The replicas' record names the client's VM.
+  uint64_t last_writer_session_id = 0;   // See Writer::GetLastWriterSessionId.
+  size_t writable_connection_count = 0;  // Connections that the client's VM already has open.
 };
 
 struct ExportClient {

@@ -29,6 +29,7 @@ void VisitJsonFields(auto& disk, auto visit) {
   visit("refused", disk.was_refused);
   visit("attached", disk.has_attached);
   visit("recorded", disk.is_recorded);
+  visit("duplicate_count", disk.duplicate_count);
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ struct VmDisk {
   bool was_refused = false;   // At some time, another client had the volume.
   bool has_attached = false;  // This gateway has served it.
   bool is_recorded = false;   // The replicas' record has named the VM.
+  // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.
+  size_t duplicate_count = 0;
   // See Writer::GetLastWriterSessionId. Set when a read-only VM first attaches.
   std::optional<uint64_t> last_writer_session_id;
 

@@ -185,7 +185,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
 
-  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, std::move(*layout));
+  Result<std::unique_ptr<ExportHandle>> handle =
+      co_await Attach(entry, std::move(*layout), client.is_vhost_user);
   if (handle) {
     SetRefusal(*entry, "");
   } else if (client.is_vhost_user || entry->disk.has_attached) {
@@ -197,7 +198,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<Entry> entry,
-                                                              VolumeLayout layout) {
+                                                              VolumeLayout layout,
+                                                              bool is_vhost_user) {
   VmDisk& disk = entry->disk;
   co_await WaitUntilSaved();
   const bool is_reader = disk.is_read_only || disk.last_writer_session_id ||
@@ -224,13 +226,16 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     }
     co_return handle;
   }
-  if (const uint64_t writer_id = (*handle)->GetInfo().last_writer_session_id; is_reader) {
+  const ExportInfo info = (*handle)->GetInfo();
+  if (const uint64_t writer_id = info.last_writer_session_id; is_reader) {
     if (disk.last_writer_session_id.value_or(writer_id) != writer_id) {
       co_return MakeError(ErrorCode::kPermissionDenied,
                           "volume {} has had a writer since process {} read it; restart the VM",
                           disk.volume_name, disk.vm.process_id);
     }
     disk.last_writer_session_id = writer_id;
+  } else if (!is_vhost_user) {
+    disk.duplicate_count = std::max(disk.duplicate_count, info.writable_connection_count);
   }
   disk.has_attached = true;
   co_await WaitUntilSaved();
@@ -249,6 +254,11 @@ void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
 
 void VmTracker::OnDisconnected(Entry& entry, Disconnection disconnection) {
   update_timer_.Defer();
+  if (disconnection == Disconnection::kUnplugged && entry.disk.duplicate_count > 0) {
+    --entry.disk.duplicate_count;
+    save_timer_.Defer();
+    return;
+  }
   if (entry.use_count > 0) return;
   if (disconnection == Disconnection::kUnplugged) entry.unplug = Entry::Unplug::kCertain;
   if (disconnection != Disconnection::kUnpluggedUnlessReconnected) return;

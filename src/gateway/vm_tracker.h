@@ -61,7 +61,7 @@ class VmTracker final : public ExportProvider {
 
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(std::shared_ptr<Entry> entry,
-                                                     VolumeLayout layout);
+                                                     VolumeLayout layout, bool is_vhost_user);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, Disconnection disconnection);
   // Starts to end the attachments that are over.

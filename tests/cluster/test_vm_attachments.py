@@ -211,6 +211,33 @@ def test_unplugging_the_disk_ends_the_attachment(hosts, qemu_version):
     assert vm.execute("query-status")["running"]
 
 
+@only_on("nbd")
+def test_attachment_ends_only_with_the_last_of_two_disks_of_one_volume(hosts):
+    vm = hosts.start_owner()
+    path, export = re.search(r"server.path=(.+),export=([^,]+)",
+                             " ".join(hosts.get_arguments())).groups()
+
+    def add_node(name):
+        vm.execute("blockdev-add", driver="nbd", server={"type": "unix", "path": path},
+                   export=export, **{"node-name": name, "reconnect-delay": 600})
+
+    def delete_node(name):
+        vm.execute("blockdev-del", **{"node-name": name})
+
+    add_node("second")
+    hosts.restart_gateway()  # QEMU reconnects a node only for a request.
+    vm.execute("human-monitor-command", **{"command-line": 'qemu-io second "read 0 512"'})
+    hosts.wait_for_attachment("gateway0", vm)
+    delete_node("second")
+    hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
+    vm.write(0, "b")
+
+    add_node("third")
+    delete_node("third")
+    vm.unplug()
+    hosts.wait_until_free()
+
+
 def test_starting_gateway_ends_only_the_attachments_of_vms_that_have_exited(cluster, hosts):
     vm = hosts.start_owner()
     hosts.restart_gateway()
