@@ -10,6 +10,8 @@ MemoryWriter::MemoryWriter(EventLoop& loop, MemoryVolume& volume, WriterOptions 
       volume_(volume),
       options_(std::move(options)),
       timer_(loop, [this] { RunPending(); }) {
+  // Only different clients may have sessions of one volume at the same time.
+  WALBD_CHECK(volume_.writer == nullptr || volume_.writer->options_.vm != options_.vm);
   if (volume_.writer == nullptr) volume_.writer = this;
   ++volume_.created_writer_count;
   volume_.bytes.resize(GetSize());
