@@ -65,6 +65,10 @@ destination would skip A and execute B twice.
 
 The cost is one stored number per request. If the point is more than a ring back, the queue does not start.
 
+The virtio specification lets a device store only 0 or 1 in the flags, so this deviates from it. Linux tests bit 0 alone,
+but some small drivers kick only if the whole field is 0. They miss no request: the count is nonzero only while a
+request is unfinished, and each completion polls the queue again. A driver with one request at a time never sees a count.
+
 ## Truncated memory
 
 Requiring `F_SEAL_SHRINK` would be simplest, but only a memfd can be sealed, which excludes
