@@ -23,49 +23,13 @@ constexpr Duration kMaxStartTimeout = 20s;
 constexpr Duration kMinLayoutCheckDelay = 1s;
 constexpr Duration kMaxLayoutCheckDelay = 8s;
 
-bool IsRejectedFor(const MemberSession& member, RejectionReason reason) {
-  return member.GetRejection() != nullptr && member.GetRejection()->reason == reason;
-}
-
 bool IsOwned(const std::unique_ptr<MemberSession>& member) {
-  return IsRejectedFor(*member, RejectionReason::kOwned);
+  return member->IsRejectedFor(RejectionReason::kOwned);
 }
 
 bool IsHeldByEstablishedOwner(const MemberSession& member) {
-  return IsRejectedFor(member, RejectionReason::kOwned) &&
+  return member.IsRejectedFor(RejectionReason::kOwned) &&
          member.GetRejection()->is_owner_established;
-}
-
-bool HasPromised(const MemberSession& member) { return member.GetState() >= State::kPromised; }
-
-bool CanSaveRecord(const MemberSession& member) {
-  return HasPromised(member) && member.GetPromise().can_save_ownership;
-}
-
-// The member has answered a probe with its ownership record.
-bool HasReportedOwnership(const MemberSession& member) {
-  return IsRejectedFor(member, RejectionReason::kStaleEpoch) ||
-         IsRejectedFor(member, RejectionReason::kOwned);
-}
-
-OwnershipState MergeProbes(const MemberSessions& members) {
-  OwnershipRecord record;
-  EpochRecord last_epoch;
-  for (const auto& member : members) {
-    if (!HasReportedOwnership(*member)) continue;
-    const Rejection& rejection = *member->GetRejection();
-    record.KeepNewer(rejection.ownership);
-    if (rejection.last_epoch.epoch > last_epoch.epoch) last_epoch = rejection.last_epoch;
-  }
-  return {record.epoch != 0 ? std::optional(record) : std::nullopt, last_epoch.session_id};
-}
-
-OwnershipRecord MergePromises(const MemberSessions& members) {
-  OwnershipRecord record;
-  for (const auto& member : members) {
-    if (HasPromised(*member)) record.KeepNewer(member->GetPromise().ownership);
-  }
-  return record;
 }
 
 }  // namespace
@@ -76,14 +40,13 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
       options_(options),
       members_(members),
       handler_(handler),
-      session_id_(GenerateSessionId(options, loop.GenerateRandom())),
+      ownership_(loop, options, members),
       contention_timeout_(kMinContentionTimeout, kMaxContentionTimeout),
       start_timeout_(kMinStartTimeout, kMaxStartTimeout),
       layout_check_delay_(kMinLayoutCheckDelay, kMaxLayoutCheckDelay),
       evaluation_timer_(loop, [this] { Evaluate(); }),
       phase_timer_(loop, [this] { OnPhaseTimer(); }),
       layout_timer_(loop, [this] { CheckLayout(); }),
-      recorded_timer_(loop, [this] { std::exchange(options_.on_attachment_recorded, nullptr)(); }),
       attached_timer_(loop, [this] { std::exchange(options_.on_attached, nullptr)(); }),
       stopped_timer_(loop, [this] {
         std::exchange(options_.on_stopped, nullptr)(stop_error_.value_or(Error()));
@@ -92,7 +55,7 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
 void Attacher::Restart() {
   if (phase_ == Phase::kStopped) return;
   if (committed_epoch_ != 0) loop_.CountEvent("writer.reattach");
-  if (HasExpiredHandoverTag(options_.layout.settings, session_id_)) StopForcing();
+  if (ownership_.HasHandoverExpired()) StopForcing();
   handler_.OnAttachStarted();
   SendRequests(Phase::kProbing, 0);
 }
@@ -106,7 +69,7 @@ void Attacher::SendRequests(Phase phase, uint64_t epoch) {
   quorum_time_.reset();
   for (const auto& member : members_) {
     member->Attach({.epoch = epoch,
-                    .session_id = session_id_,
+                    .session_id = ownership_.GetSessionId(),
                     .mode = options_.mode,
                     .owner_name = options_.owner_name,
                     .layout = options_.layout});
@@ -116,9 +79,7 @@ void Attacher::SendRequests(Phase phase, uint64_t epoch) {
 void Attacher::OnStartCommitted() {
   phase_ = Phase::kActive;
   phase_timer_.Stop();
-  if (options_.on_attachment_recorded && IsRecordedVm(options_, ownership_)) {
-    recorded_timer_.Defer();
-  }
+  ownership_.OnCommitted();
   if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
   avoided_replica_id_ = 0;
@@ -140,7 +101,7 @@ void Attacher::Evaluate() {
     if (member->GetRejection() != nullptr && HandleRejection(*member->GetRejection())) return;
   }
   if (!HasQuorum(
-          [](auto& member) { return !IsRejectedFor(member, RejectionReason::kNotGranted); })) {
+          [](auto& member) { return !member.IsRejectedFor(RejectionReason::kNotGranted); })) {
     Stop({ErrorCode::kPermissionDenied,
           fmt::format(
               "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
@@ -155,7 +116,7 @@ void Attacher::Evaluate() {
   } else {
     FollowPromisedMembers();
     const auto is_lost_source = [this](const auto& member) {
-      return member->GetMember().replica_id == source_replica_id_ && !HasPromised(*member);
+      return member->GetMember().replica_id == source_replica_id_ && !member->HasPromised();
     };
     if (phase_ == Phase::kStarting && std::ranges::any_of(members_, is_lost_source)) Restart();
   }
@@ -174,15 +135,10 @@ bool Attacher::LacksCommittedEntries(const AttachReply& promise) const {
 
 bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
   return options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
-         last_epoch.epoch > committed_epoch_ && last_epoch.session_id != session_id_;
+         last_epoch.epoch > committed_epoch_ && last_epoch.session_id != ownership_.GetSessionId();
 }
 
-Result<OwnershipDecision> Attacher::Decide(const OwnershipState& state) {
-  return DecideOwnership(options_, {.id = session_id_, .has_attached = committed_epoch_ != 0},
-                         state);
-}
-
-bool Attacher::Proceed(const Result<OwnershipDecision>& decision) {
+bool Attacher::ContinueAfter(const Result<OwnershipDecision>& decision) {
   if (!decision) {
     loop_.CountEvent(options_.layout.settings.handover ? "writer.handed_over"
                                                        : "writer.refused_by_record");
@@ -221,14 +177,13 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
 
 // AdoptHighestLog decides again. A refusal here leaves the replicas and their owner undisturbed.
 void Attacher::EvaluateProbes() {
-  const Result<OwnershipDecision> decision = Decide(MergeProbes(members_));
-  const bool has_quorum = HasQuorum(HasReportedOwnership);
-  if (has_quorum && !Proceed(decision)) return;
+  const Result<OwnershipDecision> decision = ownership_.DecideFromProbes();
+  const bool has_quorum = ownership_.HasProbeQuorum();
+  if (has_quorum && !ContinueAfter(decision)) return;
   if (has_quorum && decision->contention_rule == ContentionRule::kDisplace) {
     options_.mode = AttachMode::kForced;
-  } else if (!HasQuorum([](auto& member) {
-               return IsRejectedFor(member, RejectionReason::kStaleEpoch);
-             })) {
+  } else if (!HasQuorum(
+                 [](auto& member) { return member.IsRejectedFor(RejectionReason::kStaleEpoch); })) {
     EvaluateContention(decision ? decision->contention_rule : ContentionRule::kRefuse);
     return;
   }
@@ -248,8 +203,8 @@ void Attacher::EvaluateContention(ContentionRule rule) {
   // an epoch, which IsSuperseded reports.
   if (owned == members_.end() || committed_epoch_ != 0) return;
   if (rule != ContentionRule::kRefuse) {
-    if (rule == ContentionRule::kSkip && HasQuorum(HasReportedOwnership)) {
-      Proceed(OwnershipDecision{.needs_attach = false});
+    if (rule == ContentionRule::kSkip && ownership_.HasProbeQuorum()) {
+      ContinueAfter(OwnershipDecision{.needs_attach = false});
     }
     return;
   }
@@ -264,7 +219,7 @@ void Attacher::EvaluateContention(ContentionRule rule) {
 
 void Attacher::EvaluatePromises() {
   const TimePoint now = loop_.GetTime();
-  if (!HasQuorum(HasPromised)) {
+  if (!HasQuorum(&MemberSession::HasPromised)) {
     // Two sessions may each hold part of a quorum.
     if (!phase_event_time_ && std::ranges::any_of(members_, IsOwned)) phase_event_time_ = now;
     if (!phase_event_time_) return;
@@ -277,15 +232,13 @@ void Attacher::EvaluatePromises() {
   bool is_any_unreachable = false;
   for (const auto& member : members_) {
     if (member->GetMember().role == MemberRole::kLearner) continue;
-    is_any_unconfirmed |= HasPromised(*member) && member->GetPromise().is_unconfirmed;
+    is_any_unconfirmed |= member->HasPromised() && member->GetPromise().is_unconfirmed;
     is_any_pending |= member->GetState() == State::kRequested;
     is_any_unreachable |= member->GetState() == State::kUnreachable;
   }
   Duration grace = Duration::zero();
   // While the stores' format versions differ, the last member may complete a quorum for the record.
-  const bool are_versions_mixed =
-      std::ranges::any_of(members_, [](const auto& member) { return CanSaveRecord(*member); }) &&
-      !HasQuorum(CanSaveRecord);
+  const bool are_versions_mixed = ownership_.AreFormatVersionsMixed();
   if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
     grace = kPromiseGrace;
   if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
@@ -299,7 +252,7 @@ void Attacher::EvaluatePromises() {
 
 void Attacher::AdoptHighestLog() {
   const auto is_preferred = [this](const MemberSession& member) {
-    return HasPromised(member) && member.GetMember().replica_id != avoided_replica_id_;
+    return member.HasPromised() && member.GetMember().replica_id != avoided_replica_id_;
   };
   const bool can_avoid = HasQuorum(is_preferred);
   const auto get_rank = [](const MemberSession* member) {
@@ -307,7 +260,7 @@ void Attacher::AdoptHighestLog() {
   };
   const MemberSession* source = nullptr;
   for (const auto& member : members_) {
-    if (!(can_avoid ? is_preferred(*member) : HasPromised(*member))) continue;
+    if (!(can_avoid ? is_preferred(*member) : member->HasPromised())) continue;
     if (source == nullptr || get_rank(member.get()) > get_rank(source)) source = member.get();
   }
   WALBD_CHECK(source != nullptr);
@@ -320,12 +273,8 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
-  OwnershipState state{.record = MergePromises(members_),
-                       .last_session_id = last_epoch.session_id,
-                       .last_seq = promise.last_position.seq};
-  if (state.record->epoch == 0 && !HasQuorum(CanSaveRecord)) state.record.reset();
-  const Result<OwnershipDecision> decision = Decide(state);
-  if (!Proceed(decision)) return;
+  const Result<OwnershipDecision> decision = ownership_.DecideFromPromises(promise);
+  if (!ContinueAfter(decision)) return;
   if (IsSuperseded(last_epoch)) {
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was written by another session", options_.layout.name)});
@@ -333,8 +282,8 @@ void Attacher::AdoptHighestLog() {
   }
   const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
   // The epoch that would show a loss may have left the history by now.
-  const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 && state.record &&
-                             state.record->may_have_lost_writes;
+  const bool may_hide_loss =
+      follows_other_writer && committed_epoch_ != 0 && decision->follows_forced_recovery;
   if (LacksCommittedEntries(promise) || may_hide_loss) {
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
@@ -344,8 +293,7 @@ void Attacher::AdoptHighestLog() {
     Stop(std::move(safe.error()));
     return;
   }
-  ownership_ = decision->state.record.value_or(OwnershipRecord());
-  if (decision->state.record) ownership_.epoch = requested_epoch_;
+  ownership_.Propose(*decision, requested_epoch_);
   source_replica_id_ = source->GetMember().replica_id;
   epochs_ = promise.epochs;
   epochs_.push_back({.epoch = requested_epoch_,
@@ -361,8 +309,8 @@ void Attacher::AdoptHighestLog() {
 void Attacher::FollowPromisedMembers() {
   for (const auto& member : members_) {
     if (member->GetState() != State::kPromised) continue;
-    member->Follow(
-        {handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(), ownership_});
+    member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(),
+                    ownership_.GetRecord()});
   }
 }
 
@@ -388,10 +336,10 @@ void Attacher::OnPhaseTimer() {
 
 void Attacher::CheckLayout() {
   const auto is_unknown = [](const auto& member) {
-    return IsRejectedFor(*member, RejectionReason::kUnknownReplica);
+    return member->IsRejectedFor(RejectionReason::kUnknownReplica);
   };
-  const bool is_doubtful = phase_ != Phase::kStopped &&
-                           (!HasQuorum(HasPromised) || std::ranges::any_of(members_, is_unknown));
+  const bool is_doubtful = phase_ != Phase::kStopped && (!HasQuorum(&MemberSession::HasPromised) ||
+                                                         std::ranges::any_of(members_, is_unknown));
   if (!is_doubtful) {
     layout_check_delay_.Reset();
     return;

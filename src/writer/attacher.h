@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
 #include "base/backoff.h"
 #include "io/event_loop.h"
 #include "writer/member_session.h"
-#include "writer/ownership_policy.h"
+#include "writer/ownership_proposer.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -19,7 +20,7 @@ namespace walbd {
 //   kStarting   waits until the epoch-start entry is committed
 //   kActive     members that rejoin are asked for the same promise again
 //
-// The epoch also commits an ownership record, which writer/ownership_policy.h decides.
+// The epoch also commits an ownership record, which OwnershipProposer selects.
 //
 // Safety rests on the promises alone. The timers only decide when to try again.
 class Attacher {
@@ -49,8 +50,7 @@ class Attacher {
   // The writer's own epoch. Requires HasLog().
   const EpochRecord& GetEpoch() const { return epochs_.back(); }
   uint64_t GetSourceReplicaId() const { return source_replica_id_; }
-  // Of the last epoch that it has started. Empty if the stores cannot save one.
-  const OwnershipRecord& GetOwnership() const { return ownership_; }
+  const OwnershipRecord& GetOwnership() const { return ownership_.GetRecord(); }
 
   void Restart();
   // Releases the replicas for good. Neither on_attached nor on_stopped runs afterwards.
@@ -78,26 +78,25 @@ class Attacher {
   void Stop(Error error);
   bool LacksCommittedEntries(const AttachReply& promise) const;
   bool IsSuperseded(const EpochRecord& last_epoch) const;
-  Result<OwnershipDecision> Decide(const OwnershipState& state);
-  // Stops or closes unless `decision` needs an attach, and returns whether it does.
-  bool Proceed(const Result<OwnershipDecision>& decision);
+  // Returns true if `decision` needs an attach. Otherwise stops the session: with the decision's
+  // error, or successfully.
+  bool ContinueAfter(const Result<OwnershipDecision>& decision);
   bool HasQuorum(auto includes_member) const {
     return options_.layout.HasQuorum(
-        [&](size_t index) { return includes_member(*members_[index]); });
+        [&](size_t index) { return std::invoke(includes_member, *members_[index]); });
   }
 
   EventLoop& loop_;
   WriterOptions& options_;
   MemberSessions& members_;
   Handler& handler_;
-  const uint64_t session_id_;
+  OwnershipProposer ownership_;
   Phase phase_ = Phase::kBackoff;
   uint64_t highest_epoch_ = 0;  // That any member has promised, as far as the writer knows.
   uint64_t requested_epoch_ = 0;
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
   EpochHistory epochs_;
-  OwnershipRecord ownership_;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
   std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.
@@ -109,7 +108,6 @@ class Attacher {
   Timer evaluation_timer_;
   Timer phase_timer_;
   Timer layout_timer_;
-  Timer recorded_timer_;
   Timer attached_timer_;
   Timer stopped_timer_;
 };

@@ -56,6 +56,10 @@ class MemberSession : private Exchange::Handler {
   const AttachReply& GetPromise() const { return promise_; }
   // The last report. Only its stable_seq is meaningful unless the member is following.
   const Progress& GetProgress() const { return progress_; }
+  bool HasPromised() const { return state_ >= State::kPromised; }
+  bool IsRejectedFor(RejectionReason reason) const {
+    return GetRejection() != nullptr && GetRejection()->reason == reason;
+  }
   // The seq up to which this member counts toward commit and can serve reads.
   uint64_t GetCountedSeq() const {
     return IsFollowing() && !progress_.is_resyncing && !lacks_record_ ? progress_.durable_seq : 0;

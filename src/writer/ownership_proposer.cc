@@ -1,0 +1,75 @@
+#include "writer/ownership_proposer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+bool CanSaveRecord(const MemberSession& member) {
+  return member.HasPromised() && member.GetPromise().can_save_ownership;
+}
+
+bool HasReportedRecord(const MemberSession& member) {
+  return member.IsRejectedFor(RejectionReason::kStaleEpoch) ||
+         member.IsRejectedFor(RejectionReason::kOwned);
+}
+
+}  // namespace
+
+OwnershipProposer::OwnershipProposer(EventLoop& loop, WriterOptions& options,
+                                     const MemberSessions& members)
+    : options_(options),
+      members_(members),
+      session_{.id = GenerateSessionId(options, loop.GenerateRandom())},
+      recorded_timer_(loop, [this] { std::exchange(options_.on_attachment_recorded, nullptr)(); }) {
+}
+
+bool OwnershipProposer::HasProbeQuorum() const { return HasQuorum(HasReportedRecord); }
+
+Result<OwnershipDecision> OwnershipProposer::DecideFromProbes() {
+  OwnershipRecord record;
+  EpochRecord last_epoch;
+  for (const auto& member : members_) {
+    if (!HasReportedRecord(*member)) continue;
+    const Rejection& rejection = *member->GetRejection();
+    record.KeepNewer(rejection.ownership);
+    if (rejection.last_epoch.epoch > last_epoch.epoch) last_epoch = rejection.last_epoch;
+  }
+  OwnershipState state{.last_session_id = last_epoch.session_id};
+  if (record.epoch != 0) state.record = std::move(record);
+  return DecideOwnership(options_, session_, state);
+}
+
+bool OwnershipProposer::AreFormatVersionsMixed() const {
+  return std::ranges::any_of(members_, [](const auto& member) { return CanSaveRecord(*member); }) &&
+         !HasQuorum(CanSaveRecord);
+}
+
+Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachReply& adopted) {
+  OwnershipRecord record;
+  for (const auto& member : members_) {
+    if (member->HasPromised()) record.KeepNewer(member->GetPromise().ownership);
+  }
+  OwnershipState state{
+      .last_session_id = adopted.epochs.empty() ? 0 : adopted.epochs.back().session_id,
+      .last_seq = adopted.last_position.seq};
+  if (record.epoch != 0 || HasQuorum(CanSaveRecord)) state.record = std::move(record);
+  return DecideOwnership(options_, session_, state);
+}
+
+void OwnershipProposer::Propose(const OwnershipDecision& decision, uint64_t epoch) {
+  record_ = decision.state.record.value_or(OwnershipRecord());
+  if (decision.state.record) record_.epoch = epoch;
+}
+
+void OwnershipProposer::OnCommitted() {
+  session_.has_attached = true;
+  if (options_.on_attachment_recorded && IsRecordedVm(options_, record_)) recorded_timer_.Defer();
+}
+
+bool OwnershipProposer::HasQuorum(bool (*includes_member)(const MemberSession&)) const {
+  return options_.layout.HasQuorum([&](size_t index) { return includes_member(*members_[index]); });
+}
+
+}  // namespace walbd

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+
+#include "io/event_loop.h"
+#include "writer/member_session.h"
+#include "writer/ownership_policy.h"
+#include "writer/writer.h"
+
+namespace walbd {
+
+// Selects the ownership record that each epoch of one session commits. It merges the records that
+// the members report and applies writer/ownership_policy.h. Attacher calls it in each phase.
+class OwnershipProposer {
+ public:
+  // `options` and `members` belong to the writer, and outlive the proposer.
+  OwnershipProposer(EventLoop& loop, WriterOptions& options, const MemberSessions& members);
+
+  uint64_t GetSessionId() const { return session_.id; }
+  // Returns the record of the last Propose. It is empty if the stores cannot save one.
+  const OwnershipRecord& GetRecord() const { return record_; }
+  // Whether the session was created to take the volume under a handover that has since ended.
+  bool HasHandoverExpired() const {
+    return HasExpiredHandoverTag(options_.layout.settings, session_.id);
+  }
+
+  // Whether a quorum has answered the probe with its record.
+  bool HasProbeQuorum() const;
+  // The decision is provisional, because a record may change until its replica has promised.
+  Result<OwnershipDecision> DecideFromProbes();
+
+  // Whether some members that have promised can save a record, but not a quorum of them.
+  bool AreFormatVersionsMixed() const;
+  // Requires a quorum of promises. `adopted` is the promise whose log the writer continues.
+  Result<OwnershipDecision> DecideFromPromises(const AttachReply& adopted);
+  void Propose(const OwnershipDecision& decision, uint64_t epoch);
+  // The start entry of the proposed epoch has committed. Schedules on_attachment_recorded.
+  void OnCommitted();
+
+ private:
+  bool HasQuorum(bool (*includes_member)(const MemberSession&)) const;
+
+  WriterOptions& options_;
+  const MemberSessions& members_;
+  SessionState session_;
+  OwnershipRecord record_;
+  Timer recorded_timer_;
+};
+
+}  // namespace walbd
