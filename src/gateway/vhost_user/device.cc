@@ -41,25 +41,6 @@ Status CheckFeatures(uint64_t features, uint64_t offered_features) {
                    features & ~offered_features);
 }
 
-// The specification's in-flight region has one table of the described size per queue. Some releases
-// of QEMU let the guest choose a larger queue than they describe, so a region that this back end
-// creates continues with one table of the maximum size per queue.
-uint64_t GetLargeTablesSize(const InflightDescription& description) {
-  return description.queue_count * InflightTable::GetSize(kMaxQueueSize);
-}
-
-// Returns the size of the specification's part of the region.
-Result<uint64_t> ValidateInflightDescription(const InflightDescription& description) {
-  if (description.queue_count == 0 || description.queue_count > kMaxQueueCount ||
-      description.queue_size > kMaxQueueSize) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "{} queues of size {} are not 1 to {} queues of size at most {}",
-                     description.queue_count, description.queue_size, kMaxQueueCount,
-                     kMaxQueueSize);
-  }
-  return description.queue_count * InflightTable::GetSize(description.queue_size);
-}
-
 }  // namespace
 
 Device::Device(FileDescriptor socket, const ExportName& export_name)
@@ -297,33 +278,17 @@ Status Device::SetConfig(const ConfigRange& range) {
 
 Status Device::CreateInflightRegion(const Message& message) {
   auto description = message.GetPayload<InflightDescription>();
-  const Result<uint64_t> size = ValidateInflightDescription(description);
-  if (!size) return std::unexpected(size.error());
-  description.size = *size + GetLargeTablesSize(description);
-  description.file_offset = 0;
-  const Result<FileDescriptor> file = CreateMemoryFile("walbd-inflight", description.size);
+  const Result<FileDescriptor> file = InflightRegion::CreateFile(description);
   if (!file) return std::unexpected(file.error());
   return SendReply(message, GetBytes(description), std::array{file->Get()});
 }
 
 Status Device::SetInflightRegion(const Message& message) {
-  if (!IsSuspended()) {
-    return MakeError(ErrorCode::kInvalidArgument, "a queue is started");
-  }
-  const auto description = message.GetPayload<InflightDescription>();
-  const Result<uint64_t> size = ValidateInflightDescription(description);
-  if (!size) return std::unexpected(size.error());
-  if (description.size < *size || description.file_offset % alignof(uint64_t) != 0) {
-    return MakeError(ErrorCode::kInvalidArgument,
-                     "the in-flight region has {} bytes at offset {}, expected {} aligned bytes",
-                     description.size, description.file_offset, *size);
-  }
-  auto mapping =
-      memory_.MapFile(message.descriptors.front(), description.file_offset,
-                      std::min(description.size, *size + GetLargeTablesSize(description)));
-  if (!mapping) return std::unexpected(std::move(mapping.error()));
-  inflight_description_ = description;
-  inflight_mapping_ = std::move(*mapping);
+  if (!IsSuspended()) return MakeError(ErrorCode::kInvalidArgument, "a queue is started");
+  Result<InflightRegion> region = InflightRegion::Map(memory_, message.descriptors.front(),
+                                                      message.GetPayload<InflightDescription>());
+  if (!region) return std::unexpected(std::move(region.error()));
+  inflight_region_ = std::move(*region);
   return {};
 }
 
@@ -336,16 +301,10 @@ Status Device::StartQueue(size_t index) {
                              .addresses = *queue.addresses,
                              .has_event_index = (features_ & kFeatureEventIndex) != 0,
                              .base = queue.base};
-  if (inflight_mapping_) {
-    const InflightDescription& region = inflight_description_;
-    options.inflight = FindInflightTable(index, queue.size);
-    if (!options.inflight) {
-      return MakeError(
-          ErrorCode::kInvalidArgument,
-          "queue {0} of size {1} exceeds the in-flight region of {2} queues of size {3}; "
-          "restart the VM with queue-size={1} (queue_size in libvirt)",
-          index, queue.size, region.queue_count, region.queue_size);
-    }
+  if (inflight_region_) {
+    Result<InflightTable> table = inflight_region_->GetTable(index, queue.size);
+    if (!table) return std::unexpected(std::move(table.error()));
+    options.inflight = *table;
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
@@ -356,29 +315,11 @@ Status Device::StartQueue(size_t index) {
   return {};
 }
 
-std::optional<InflightTable> Device::FindInflightTable(size_t index, uint16_t queue_size) const {
-  const InflightDescription& region = inflight_description_;
-  const size_t described_size = InflightTable::GetSize(region.queue_size);
-  const size_t table_offset =
-      queue_size <= region.queue_size
-          ? index * described_size
-          : (region.queue_count * described_size) + (index * InflightTable::GetSize(kMaxQueueSize));
-  const size_t table_size = InflightTable::GetSize(queue_size);
-  const std::span<uint8_t> bytes = inflight_mapping_->GetBytes();
-  if (index >= region.queue_count || table_offset + table_size > bytes.size()) return std::nullopt;
-  return InflightTable(bytes.subspan(table_offset, table_size), queue_size);
-}
-
 bool Device::HasRecoveredRequests() const {
-  for (size_t index = 0; inflight_mapping_ && index < inflight_description_.queue_count; ++index) {
-    if (index < queues_.size() && queues_[index].ring) {
-      if (queues_[index].ring->HasRecoveredRequests()) return true;
-      continue;
-    }
-    // A front end starts its queues one at a time, and only then tells their size.
-    for (const uint16_t size : {inflight_description_.queue_size, uint16_t{kMaxQueueSize}}) {
-      const std::optional<InflightTable> table = FindInflightTable(index, size);
-      if (table && table->HasInflightMark()) return true;
+  for (size_t index = 0; inflight_region_ && index < inflight_region_->GetQueueCount(); ++index) {
+    const Virtqueue* ring = index < queues_.size() ? queues_[index].ring.get() : nullptr;
+    if (ring != nullptr ? ring->HasRecoveredRequests() : inflight_region_->HasInflightMark(index)) {
+      return true;
     }
   }
   return false;

@@ -10,6 +10,7 @@
 
 #include "gateway/export_provider.h"
 #include "gateway/vhost_user/guest_memory.h"
+#include "gateway/vhost_user/inflight_region.h"
 #include "gateway/vhost_user/message_socket.h"
 #include "gateway/vhost_user/virtqueue.h"
 
@@ -92,8 +93,6 @@ class Device {
   Status CreateInflightRegion(const Message& message);
   Status SetInflightRegion(const Message& message);
   Status StartQueue(size_t index);
-  // Returns nothing if the in-flight region has no table for a queue of that size.
-  std::optional<InflightTable> FindInflightTable(size_t index, uint16_t queue_size) const;
   // Whether any queue, started or not, has a request that a previous back end left unfinished and
   // that has not been fetched again.
   bool HasRecoveredRequests() const;
@@ -117,8 +116,7 @@ class Device {
   bool are_queues_always_enabled_ = false;
 
   GuestMemory memory_;
-  InflightDescription inflight_description_;
-  std::unique_ptr<SharedMapping> inflight_mapping_;
+  std::optional<InflightRegion> inflight_region_;
   std::vector<Queue> queues_;
 };
 
