@@ -223,7 +223,7 @@ class Decoder {
   bool valid_ = true;
 };
 
-// The extensions of one record. It refers to the bytes that it has parsed.
+// The extensions of one record. The entries point into the `input` of Parse.
 class ExtensionTable {
  public:
   // Returns false unless `input` is a sequence of extensions in the order of their structs.

@@ -56,7 +56,7 @@ class Export : private ExportConnection::Owner {
     Callback<> on_finished;
     // See WriterOptions::on_layout_doubtful.
     std::move_only_function<void()> on_layout_doubtful;
-    // See WriterOptions::on_attachment_recorded. It may run again for a later writer.
+    // See WriterOptions::on_attachment_recorded. Runs once for each writer of the export.
     std::move_only_function<void()> on_attachment_recorded;
   };
 
@@ -71,7 +71,7 @@ class Export : private ExportConnection::Owner {
   Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
          SessionClients clients, Callbacks callbacks);
 
-  // Applies to later writers.
+  // `conditions` applies to the writers that the export creates from now on.
   void SetVmConditions(VmConditions conditions) { vm_conditions_ = conditions; }
   // Whether the writer is attached, and will serve a new connection.
   bool IsServing() const { return views_ && !on_attachment_ended_; }

@@ -13,9 +13,9 @@
 
 namespace walbd {
 
-// What the end of a connection says about a VM's use of its disk.
+// Whether a closed connection means that the VM has removed its disk.
 enum class Disconnection : uint8_t {
-  kInterrupted,  // Nothing. The VM may reconnect at any time.
+  kInterrupted,  // The VM still has the disk, and may reconnect at any time.
   kUnpluggedUnlessReconnected,
   kUnplugged,
 };

@@ -10,7 +10,7 @@ namespace walbd {
 
 enum class ExportAccess : uint8_t {
   kReadWrite,
-  kReadOnly,  // "@ro". It is refused while a VM has the volume.
+  kReadOnly,  // "@ro". Refused while the volume is attached to a VM.
   kLive,      // "@live". Read-only, and admitted beside a VM that writes through this gateway.
 };
 
@@ -18,7 +18,7 @@ enum class ExportAccess : uint8_t {
 struct ExportName {
   std::string volume_name;
   ExportAccess access = ExportAccess::kReadWrite;
-  // If it is not 0, the client is a virtual machine and reaches no other volume of that name.
+  // A nonzero id marks the client as a VM, and must equal the id of the volume `volume_name`.
   uint64_t volume_id = 0;
 
   // `text` is untrusted. Fails with kInvalidArgument.

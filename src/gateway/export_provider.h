@@ -19,7 +19,7 @@ struct ExportInfo {
   // For the front end to advertise. The volume itself fails writes with kReadOnly.
   bool is_read_only = false;
   bool has_open_handover = false;
-  // The rest is known only to a handle.
+  // Only ExportHandle::GetInfo sets the fields below.
   bool is_attachment_recorded = false;   // The replicas' record names the client's VM.
   uint64_t last_writer_session_id = 0;   // See Writer::GetLastWriterSessionId.
   size_t writable_connection_count = 0;  // Connections that the client's VM already has open.
@@ -38,7 +38,7 @@ inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_
           .has_open_handover = layout.settings.handover.has_value()};
 }
 
-// Whether ExportProvider::Open failed because of who the client is or who has the volume.
+// Whether `error` of ExportProvider::Open is a denial of access or an ownership conflict.
 inline bool IsRefusal(const Error& error) {
   return error.code == ErrorCode::kConflict || error.code == ErrorCode::kPermissionDenied;
 }
@@ -70,9 +70,9 @@ class ExportProvider {
   // Resumes when the volume is attached, which takes as long as it has no quorum. Fails with
   // kConflict if another client has it, and with kPermissionDenied if this one may not.
   virtual Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) = 0;
-  // Whether `client` is a VM that has the volume even while it does not use it.
+  // Whether `client` is a VM that the volume stays attached to, even while its queues are stopped.
   virtual bool HasAttachment(const ExportClient& /*client*/) const { return false; }
-  // For a connection that closes while no handle serves it.
+  // Reports a connection of `client` that has closed before ExportHandle::Serve.
   virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}
 };
 

@@ -25,7 +25,7 @@ Status CheckVolumeId(const VolumeLayout& layout, uint64_t expected_id);
 // A session stays with its worker while it has an export there. Only that worker's thread touches
 // the export, and only the router's thread touches the router.
 //
-// As an ExportProvider it treats every client as a plain one. See VmTracker.
+// Its ExportProvider functions serve clients that are not VMs. VmTracker serves VMs.
 class ExportRouter final : public ExportProvider {
  public:
   // How long a lookup of an attached volume waits for the catalog before it uses the known layout.
@@ -35,13 +35,14 @@ class ExportRouter final : public ExportProvider {
     VolumeLayout layout;
     SessionClients session;
     bool is_read_only = false;  // Of this handle.
-    bool is_observer = false;   // It joins a VM's session only while that is attached.
+    bool is_observer = false;   // The open fails unless the session of `session.vm` is serving.
     VmConditions vm_conditions;
-    std::function<void()> on_attachment_recorded;  // It runs on the router's thread.
+    std::function<void()> on_attachment_recorded;  // Runs on the router's thread.
   };
 
-  // `store` and `workers` outlive the router. If `confined_name` is not empty, it offers only the
-  // volumes that are granted to that gateway. The stores enforce that, so this only explains it.
+  // `store` and `workers` outlive the router. If `confined_name` is not empty, the router offers
+  // only the volumes that are granted to that gateway. The stores enforce the grants, and this
+  // check only provides a clear error message.
   ExportRouter(EventLoop& loop, KeyValueStore& store, std::vector<ExportWorker*> workers,
                std::string confined_name = "");
 
@@ -49,11 +50,11 @@ class ExportRouter final : public ExportProvider {
   Task<Result<ExportInfo>> GetInfo(ExportClient client) override;
   Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
 
-  // Checks the id in `name`.
+  // Fails if the volume's id differs from a nonzero `name.volume_id`, or if it is not granted.
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
-  // `name` has an id. It succeeds if the volume has been deleted.
+  // `name.volume_id` is nonzero. Returns success if the volume has been deleted.
   Task<Status> EndAttachment(ExportName name, VmIdentity vm);
 
   // Closes every connection, and resumes when every session has ended. No handle may exist.
@@ -65,7 +66,7 @@ class ExportRouter final : public ExportProvider {
   struct Route {
     VolumeLayout layout;  // As of the last request.
     size_t worker_index = 0;
-    // An export that ended before it received this request is about to be created again.
+    // The route outlasts an export that ends with a lower request id: this request recreates it.
     uint64_t last_request_id = 0;
     bool has_attached = false;
   };

@@ -24,7 +24,7 @@ class ExportTable {
   struct OpenRequest {
     VolumeLayout layout;
     SessionClients clients;
-    // They replace the callbacks of earlier requests for the same export.
+    // These three replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_doubtful;
     std::move_only_function<void()> on_attachment_recorded;  // Null keeps the earlier one.

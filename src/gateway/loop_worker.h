@@ -19,7 +19,7 @@ class LoopWorker final : public ExportWorker {
   struct Options {
     uint64_t cluster_id = 0;
     std::string owner_name;              // See WriterOptions.
-    const ProcessMonitor& processes;     // It outlives the worker.
+    const ProcessMonitor& processes;     // Outlives the worker.
     bool connection_per_volume = false;  // See GatewayOptions.
   };
 

@@ -27,8 +27,9 @@ class ProcessMonitor {
   // Thread-safe. True only with proof: the process is gone, or its host has rebooted. There is none
   // for a process of another host or PID namespace.
   virtual bool HasExited(const VmIdentity& vm) const = 0;
-  // Calls `on_exit` from the loop, until the watch is destroyed, once `vm` has exited. It may miss
-  // an earlier exit, so check HasExited afterwards. Returns null if `vm` cannot be watched.
+  // Calls `on_exit` from the loop, until the watch is destroyed, once `vm` has exited. The watch
+  // may miss an earlier exit, so check HasExited afterwards. Returns null if `vm` cannot be
+  // watched.
   virtual std::unique_ptr<Watch> WatchExit(const VmIdentity& vm,
                                            std::move_only_function<void()> on_exit) = 0;
 };

@@ -1,7 +1,7 @@
 #pragma once
 
-// A gateway's file of the VMs that use its volumes. It is advice: if it is lost, the replicas still
-// refuse the wrong VM, but a record may outlast its VM until an operator ends it.
+// A gateway's file of the VMs that use its volumes. If the file is lost, the replicas still refuse
+// the wrong VM, but a record may outlast its VM until an operator ends it.
 
 #include <cstdint>
 #include <filesystem>
@@ -20,9 +20,9 @@ struct VmDisk {
   std::string volume_name;
   uint64_t volume_id = 0;
   bool is_read_only = false;
-  bool was_migrated = false;  // Its guest had used the disk before it reached this gateway.
-  bool was_refused = false;   // At some time, another client had the volume.
-  bool has_attached = false;  // This gateway has served it.
+  bool was_migrated = false;  // The guest had completed requests before its first open here.
+  bool was_refused = false;   // An attach was refused, or the record ended on a presumed unplug.
+  bool has_attached = false;  // This gateway has opened the volume for the VM.
   bool is_recorded = false;   // The replicas' record has named the VM.
   // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.
   size_t duplicate_count = 0;

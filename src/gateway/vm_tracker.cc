@@ -14,8 +14,8 @@ constexpr Backoff kEndBackoff(100ms, 10s);
 
 VmConditions GetConditions(const VmDisk& disk) {
   if (disk.has_attached) return {.resumes_attachment = true};
-  // The caches of a migrated guest may be older than what the other client has written. A guest
-  // that has no caches was started by mistake, and may only succeed a VM that is gone.
+  // After a refusal, the caches of a migrated guest may be older than the owner's writes. A refused
+  // guest that was not migrated was started by mistake, so a handover must not admit it.
   return {.requires_handover = disk.was_refused && disk.was_migrated,
           .declines_handover = disk.was_refused && !disk.was_migrated};
 }

@@ -19,7 +19,7 @@ namespace walbd {
 // ends their attachments. Other clients pass through to the router.
 //
 // Invariants (P7):
-//   - A disk is saved in the list before it attaches, and its state before it is served.
+//   - A VmDisk is saved before its attach, and again with `has_attached` before its first request.
 //   - While a disk is listed, its VM reaches no other volume by that name.
 //   - An attachment ends only when its VM has no connection to the volume, and has provably exited
 //     or has unplugged the disk.
@@ -53,7 +53,7 @@ class VmTracker final : public ExportProvider {
   class Use;
 
   bool IsVm(const ExportClient& client, const ExportName& name) const;
-  // Both return null if the disk is not listed. They ignore the id in the name.
+  // Both return null if the disk is not listed, and ignore the volume id in the export name.
   std::shared_ptr<Entry> FindEntry(const VmIdentity& vm, const ExportName& name) const;
   std::shared_ptr<Entry> FindEntry(const ExportClient& client) const;
   std::shared_ptr<Entry> AddEntry(VmDisk disk);
@@ -64,7 +64,7 @@ class VmTracker final : public ExportProvider {
                                                      VolumeLayout layout, bool is_vhost_user);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, Disconnection disconnection);
-  // Starts to end the attachments that are over.
+  // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.
   void Update();
   Task<> EndAttachment(std::shared_ptr<Entry> entry);
 

@@ -33,7 +33,7 @@ class Device {
   // changes no content.
   virtual void Preallocate(uint64_t /*offset*/, uint64_t /*size*/) {}
   // Durably zeroes the bytes after GetSize(), which a disk has if its size is not a multiple of
-  // 4 KiB. It blocks, and no other operation may be in flight.
+  // 4 KiB. The call blocks, and no other operation may be in flight.
   virtual Status ErasePartialBlock() { return {}; }
 };
 

@@ -71,8 +71,8 @@ class Stream {
   virtual void Authenticate(const AuthenticationOptions& options) = 0;
   // Valid once OnReceive has delivered bytes that followed Authenticate.
   virtual const PeerIdentity& GetPeerIdentity() const = 0;
-  // The process that connected a Unix socket. It is 0 for any other stream, and for a process
-  // outside this PID namespace. It is called before Authenticate.
+  // Returns the id of the process that connected a Unix socket, or 0 for any other stream and for a
+  // process outside this PID namespace. Must be called before Authenticate.
   virtual uint32_t GetPeerProcessId() const { return 0; }
 };
 

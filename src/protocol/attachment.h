@@ -17,7 +17,7 @@ namespace walbd {
 
 // One process, among all that any host has ever run.
 struct VmIdentity {
-  uint64_t host_id = 0;  // Of the machine. It outlasts a reboot, and a copy has another.
+  uint64_t host_id = 0;  // Constant across reboots, and different on a cloned host.
   uint64_t boot_id = 0;  // A hash of the random id that the host's kernel draws when it boots.
   uint32_t process_id = 0;
   uint64_t process_token = 0;  // Differs between processes of one boot that have the same id.
@@ -54,7 +54,7 @@ struct HandoverDestination {
 // change it, and has the replicas save it before its epoch-start entry. The record is committed
 // with that entry.
 struct OwnershipRecord {
-  uint64_t epoch = 0;  // Of the attach that wrote it. 0 if the volume has no record yet.
+  uint64_t epoch = 0;  // The epoch that saved this record. 0 if the volume has no record yet.
   std::optional<Attachment> attachment;
   std::optional<HandoverDestination> destination;
   // The last VMs that lost the volume while they ran, oldest first. They never attach again.
@@ -64,7 +64,8 @@ struct OwnershipRecord {
   uint64_t last_writer_session_id = 0;  // Of the last client session that was not read-only.
   // The last client attached before the volume had a record, and may be a VM that still runs.
   bool has_unrecorded_client = false;
-  // A forced recovery may have lost writes of `attachment`. Only its open session can tell.
+  // A forced recovery may have lost writes of the recorded VM. Only a session that was attached
+  // before the recovery can check that, so no new session resumes the attachment.
   bool may_have_lost_writes = false;
 
   void KeepNewer(const OwnershipRecord& other) {

@@ -35,25 +35,25 @@ struct VolumeLayout {
   std::vector<Member> members;
   VolumeSettings settings;
   LayoutSignature signature;  // Of all other fields.
-  // Of the earlier layout whose membership this one keeps. 0 if the membership is its own.
+  // The generation of the last membership change, or 0 if that is `generation`.
   uint64_t inherited_generation = 0;
 
   // The generation in which the membership last changed.
   uint64_t GetMembershipGeneration() const {
     return inherited_generation != 0 ? inherited_generation : generation;
   }
-  // Makes this its own successor, in which anything may change.
+  // Increases `generation` for a change of any fields.
   void AdvanceMembership(uint64_t generation_step = 1) {
     generation += generation_step;
     inherited_generation = 0;
   }
-  // Makes this its own successor, in which only the settings may change. It requires
+  // Increases `generation` for a change of `settings` only. Requires
   // kExtensibleFormatVersion, and that a quorum has accepted this layout.
   void AdvanceSettings() {
     inherited_generation = GetMembershipGeneration();
     ++generation;
   }
-  // Whether this is newer than `previous`, and a writer's epoch under that continues under this.
+  // Whether this layout is newer than `previous`, and a writer keeps its epoch across the change.
   bool ContinuesEpochOf(const VolumeLayout& previous) const;
 
   uint64_t GetBlockCount() const { return size_bytes / kBlockSize; }

@@ -16,7 +16,7 @@ using LayoutKey = std::array<uint8_t, 32>;
 
 // Returns the first 16 bytes of the HMAC-SHA-256 of `message`.
 LayoutSignature SignBytes(ByteSpan message, const LayoutKey& key);
-// It takes the same time wherever they differ.
+// Compares in constant time.
 bool AreSignaturesEqual(const LayoutSignature& first, const LayoutSignature& second);
 
 // Signs `layout`, encoded with a zero signature.

@@ -88,8 +88,8 @@ struct ReplicaStatus {
   uint64_t overrun_duration_ms = 0;
   uint64_t layout_hash = 0;       // Of the layout of `generation`.
   bool is_layout_durable = true;  // False while the journal write of that layout is in flight.
-  bool is_resyncing = false;      // It is marked for resync, even if `state` is kSuspect.
-  OwnershipRecord ownership;      // As this replica last accepted it.
+  bool is_resyncing = false;      // Marked for resync, even if `state` is kSuspect.
+  OwnershipRecord ownership;      // The last record that the replica has saved.
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {

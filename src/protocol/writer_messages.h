@@ -73,7 +73,7 @@ struct AttachReply {
   // once sessions that ended before they attached have waited kUnconfirmedPromiseGrace in total.
   bool is_unconfirmed = false;
   uint64_t run_id = 0;              // Nonzero. The store draws it at random each time it starts.
-  bool can_save_ownership = false;  // Its store has kExtensibleFormatVersion.
+  bool can_save_ownership = false;  // The replica's store has kExtensibleFormatVersion.
   OwnershipRecord ownership;
 
   static void VisitFields(auto& self, auto& visit) {
@@ -133,7 +133,7 @@ struct FollowRequest {
   // The last entry that the writer resends, or the epoch start. An earlier one may give a block an
   // older version than the adopted log did.
   uint64_t last_resent_seq = 0;
-  // The replica saves it before any entry. It is empty, or of the writer's epoch.
+  // Empty, or its `epoch` is the writer's. The replica saves it before any entry of that epoch.
   OwnershipRecord ownership;
 
   static void VisitFields(auto& self, auto& visit) {

@@ -24,7 +24,7 @@ class ConfinedLinks {
   static constexpr size_t kMaxConnectionCount = 512;
   static constexpr size_t kMaxFrameSize = 512 * kKiB;
   static constexpr size_t kMaxUnreadBytes = 512 * kMiB;
-  // Of one replica: per second, and in its log above the stable entries.
+  // Limits both one replica's epoch requests per second and the size of its epoch history.
   static constexpr size_t kMaxEpochCount = 1024;
 
   explicit ConfinedLinks(EventLoop& loop) : loop_(loop) {}

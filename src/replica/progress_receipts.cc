@@ -5,7 +5,7 @@
 namespace walbd {
 namespace {
 
-// It is shorter than any layout, so neither signature can stand for the other.
+// The encoding is shorter than any layout's, so a receipt's signature is never valid for a layout.
 struct SignedStatement {
   uint64_t store_id = 0;
   uint64_t run_id = 0;

@@ -5,8 +5,8 @@
 
 namespace walbd {
 
-// A confined gateway is not believed when it says that the whole store was rolled back. It presents
-// the store's own signed statement instead. The object is created when the store starts to serve.
+// Signs and verifies receipts. A store accepts a confined gateway's report of a rollback only with
+// a receipt that the store has signed. The object is created when the store starts to serve.
 class ProgressReceipts {
  public:
   explicit ProgressReceipts(StoreContext& context)

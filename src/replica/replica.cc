@@ -364,7 +364,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
   const bool keeps_writer = follower_ && request.layout.ContinuesEpochOf(core_.metadata.layout);
   if (Status adopted = AdoptLayout(request.layout); !adopted) return adopted;
   if (keeps_writer && claim_) {
-    claim_->writer.Send(GetLayoutReply{request.layout});  // It precedes every later Progress.
+    claim_->writer.Send(GetLayoutReply{request.layout});  // Sent before any later Progress.
     return {};
   }
   if (request.clear_suspect) {

@@ -88,7 +88,7 @@ class Replica : private ReplicaLog::Observer {
   Rejection MakeRejection(uint64_t request_id, RejectionReason reason) const;
   // Stops obeying the claim's writer and tells it why. The claim stays.
   void RejectWriter(RejectionReason reason);
-  // Likewise, and a promise that is not yet durable is never sent.
+  // Calls RejectWriter, and cancels the reply to a promise that is not yet durable.
   void RestartWriter(RejectionReason reason);
   bool CanSaveOwnership() const;
   Task<> RestartWriterAfterUpgrade();

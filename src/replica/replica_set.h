@@ -41,7 +41,7 @@ class ReplicaSet {
     client.Send(monitor_.GetActivity(request));
   }
 
-  // Applies the rules for gateways to a writer's request. Returns whether the replica may see it.
+  // Applies the rules for gateways to a writer's request. Returns false to drop `request`.
   bool AdmitFromGateway(const auto& request, const ReplicaCore& core, const ReplyAddress& client);
   void HandleRollback(Replica& replica, const AttachRequest& request, const PeerIdentity& reporter);
   Replica* FindReplica(uint64_t replica_id);

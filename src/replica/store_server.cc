@@ -115,8 +115,8 @@ class ClientConnection : private Channel::Handler {
            std::visit([](const auto& request) { return HasExtensions(request); }, message);
   }
 
-  // The sender has seen the switch, and this store's node has not: it may be cut off from etcd. A
-  // gateway is not trusted with that decision.
+  // `request` needs a higher format version than the store has, because this node may be cut off
+  // from etcd. A request from any role except a gateway raises the store's version.
   Task<> HandleAfterRaise(Message request, ReplyAddress client) {
     const bool is_trusted = client.link->peer.role != Role::kGateway;
     if (is_trusted) store_.RaiseFormatVersion(kExtensibleFormatVersion);

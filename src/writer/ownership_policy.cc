@@ -66,7 +66,7 @@ class Decider {
            (options_.purpose == AttachPurpose::kRegisterDestination && IsAtDestination());
   }
 
-  // Adds what has happened since the record was written. Every session does so.
+  // Applies the handover changes and the VM exits that have happened since the record was saved.
   void UpdateRecord() {
     const uint64_t last_session_id = decision_.state.last_session_id;
     if (record_.epoch == 0) record_.has_unrecorded_client = last_session_id != 0;
@@ -76,8 +76,8 @@ class Decider {
     if (record_.attachment && IsGone(*record_.attachment)) EndAttachment();
   }
 
-  // The end of a handover does not show which of two recorded VMs runs. The source's next step
-  // does.
+  // The end of a handover does not show which of the two VMs runs. A later write of the source
+  // fences the destination, and the end of the source's attachment promotes the destination.
   void UpdateDestination(HandoverDestination& destination) {
     if (settings_.handover && settings_.handover->generation == destination.handover_generation &&
         destination.idle_seq == 0) {
@@ -131,7 +131,7 @@ class Decider {
       decision_.contention_rule = ContentionRule::kWait;
     } else if (IsRegistered() ||
                (self_ && IsAtDestination() && !record_.HasCompletedHandover(settings_))) {
-      // Its registration may have reached only a replica outside the quorum.
+      // The VM's registration may have reached only a replica outside the quorum.
       if (IsRegistered()) record_.destination.reset();
       decision_.contention_rule = ContentionRule::kDisplace;
     } else {
@@ -149,7 +149,7 @@ class Decider {
       const std::optional<std::string>& gateway_name = options_.revoked_gateway_name;
       return !gateway_name || attachment.gateway_name == *gateway_name;
     };
-    // A plain client is not in the record. It stops when the log names another session.
+    // The record omits plain clients. A new `last_session_id` in the log stops such a client.
     if (record_.FindHolder() == nullptr || !options_.revoked_gateway_name) {
       decision_.state.last_session_id = session_.id;
     }
@@ -190,7 +190,7 @@ class Decider {
 
   Status AdmitVm(const Attachment& self) {
     if (IsOwner()) return ResumeAttachment();
-    // It may have had the volume since before the volume had a record.
+    // The VM may have attached the volume under format version 1, which has no record.
     const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
     const bool needs_record =
         options_.resumes_attachment || (options_.requires_handover && !IsAtDestination());

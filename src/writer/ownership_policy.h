@@ -23,9 +23,9 @@ inline constexpr size_t kMaxFencedVmCount = 32;
 
 // What a session does about replicas that another client session has claimed.
 enum class ContentionRule : uint8_t {
-  kRefuse,    // It stops with kConflict.
-  kWait,      // The record entitles it, so the other claim is temporary.
-  kDisplace,  // It attaches by force.
+  kRefuse,    // The session stops with kConflict.
+  kWait,      // The record names the session's VM, so the other claim is temporary.
+  kDisplace,  // The session attaches with AttachMode::kForced.
   kSkip,      // The other session's attach has made this one unnecessary.
 };
 
@@ -33,7 +33,7 @@ struct OwnershipState {
   // Absent while the stores have format version 1. Its epoch is 0 for the volume's first record.
   std::optional<OwnershipRecord> record;
   uint64_t last_session_id = 0;      // Of the last client session, as the log names it.
-  std::optional<uint64_t> last_seq;  // Of the adopted log. A probe does not show it.
+  std::optional<uint64_t> last_seq;  // Of the adopted log. Absent in the probe phase.
 };
 
 struct OwnershipDecision {
@@ -45,11 +45,11 @@ struct OwnershipDecision {
 
 struct SessionState {
   uint64_t id = 0;
-  bool has_attached = false;  // It has committed an epoch, and no client session has come since.
+  bool has_attached = false;  // The session has committed an epoch, and no other client has since.
 };
 
 // Fails with kConflict if the session may not have the volume now, and with kPermissionDenied if
-// its VM never may. It calls `options.is_vm_gone`, and changes no option.
+// its VM never may. `options` is non-const only for the call of `is_vm_gone`.
 Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
                                           const OwnershipState& state);
 

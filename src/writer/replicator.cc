@@ -94,7 +94,8 @@ void Replicator::AllowWrites() {
   if (std::exchange(options_.is_read_only, false)) attacher_.Restart();
 }
 
-// Other members would destroy the session that calls it, and only a faulty store sends them here.
+// Different `layout.members` would destroy the calling MemberSession. Only a faulty store sends
+// them.
 void Replicator::OnSettingsChanged(const VolumeLayout& layout) {
   if (layout.members == options_.layout.members && layout.Validate()) UpdateLayout(layout);
 }

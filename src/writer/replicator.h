@@ -74,7 +74,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   WriterOptions options_;
   LogWindow window_;
   LogMarks marks_;
-  // The entries that it resends overlap, and a maintenance writer may have served reads of them.
+  // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;

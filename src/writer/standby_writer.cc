@@ -44,7 +44,7 @@ class StandbyWriter final : public Writer {
     if (options_.on_layout_changed) options_.on_layout_changed();
   }
 
-  // It may run inside a callback of `writer_`, which Close destroys.
+  // Defers Close, because the caller may be a callback of `writer_`, which Close destroys.
   void EndAttachment(Callback<> done) override {
     attached_timer_.Stop();
     options_.on_attached = nullptr;
@@ -329,7 +329,7 @@ class StandbyWriter final : public Writer {
   WriterOptions options_;
   const std::optional<Handover> handover_;  // That the session started under.
   bool is_standby_ = true;
-  bool is_ordinary_client_ = false;  // It left standby without taking the volume by force.
+  bool is_ordinary_client_ = false;  // The session left standby with kClient, not kForced.
   OwnershipRecord ownership_;        // The newest that a sample has shown.
   bool has_sample_ = false;          // A quorum has answered since the start or the registration.
   bool is_vm_recorded_ = false;      // As the owner or as the destination.

@@ -222,7 +222,7 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
   return options;
 }
 
-// A session of its own cannot resend a write of the VM after the record has ended.
+// The release uses a new session, so that no write of the VM is resent after the record has ended.
 std::unique_ptr<Writer> CreateReleaseWriter(StoreClient& client, WriterOptions& outer,
                                             Callback<> done) {
   WriterOptions options = DeriveOptions(outer, AttachMode::kClient, AttachPurpose::kRelease);

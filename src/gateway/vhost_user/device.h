@@ -55,15 +55,15 @@ class Device {
   // Whether this or another back end has completed a request of a started queue.
   bool HasCompletedRequests() const;
 
-  // Reads the back-end channel. Returns true, once, if the front end has removed the device: it has
-  // stopped the queues and closed the channel, and keeps the socket.
+  // Reads the back-end channel. Returns true, once, if the front end has removed the device, which
+  // means that the front end has stopped the queues and closed the channel, and keeps the socket.
   bool PollUnplug();
-  // Says what it means if the connection ends now.
+  // Returns the Disconnection to report if the connection closes in the present state.
   Disconnection ClassifyDisconnection() const;
 
-  // Decides what each queue may fetch. No queue fetches a new request before the recovered ones of
-  // all queues, which could otherwise overwrite it. It must follow a queue's last recovered
-  // request.
+  // Sets the fetch mode of each queue. No queue fetches a new request while any queue has a
+  // recovered request, which could overwrite the new data. The caller calls this after it has
+  // fetched the last recovered request of a queue.
   void UpdateQueues();
 
   // Tells the front end of a size that it has not read yet, now or when a queue next starts.

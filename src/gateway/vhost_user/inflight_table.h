@@ -25,8 +25,8 @@ class InflightTable {
   // which it fetched them. `used_index` is that of the used ring.
   Result<std::vector<uint16_t>> Recover(uint16_t used_index);
 
-  // Whether a back end has left an in-flight mark. It may precede Recover, which may clear the
-  // mark.
+  // Whether any entry is marked as in flight. It may be called before Recover, and then also counts
+  // the marks of published requests that Recover would clear.
   bool HasInflightMark() const;
 
   void RecordFetch(uint16_t head);

@@ -41,7 +41,7 @@ class Server::Session {
   }
 
  private:
-  // Runs until the device is first lent.
+  // Polls the export's size, access and handover state until LendDevice first runs.
   Task<> LookUpVolume() {
     for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
       const Result<ExportInfo> info = co_await server_.provider_.GetInfo(client_);
@@ -174,7 +174,7 @@ class Server::Session {
   bool attaches_while_stopped_;
   // A migration's destination must be recorded before the source exits, and may start paused.
   bool may_be_destination_ = false;
-  bool is_writable_ = false;        // As of the last loan of the device.
+  bool is_writable_ = false;        // As of the last LendDevice.
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
   std::unique_ptr<Watch> watch_;
   std::string last_error_message_;

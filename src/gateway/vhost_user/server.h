@@ -27,7 +27,7 @@ class Server {
   Server& operator=(const Server&) = delete;
   ~Server();
 
-  // `socket` is a front end's connection. It can reach no volume but the valid `export_name`.
+  // `socket` is a front end's connection. It is limited to `export_name`, which is valid.
   void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
 
  private:

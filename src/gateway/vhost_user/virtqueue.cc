@@ -63,7 +63,7 @@ Result<std::vector<uint16_t>> Virtqueue::FindUnfinishedHeads() const {
       ErrorCode::kCorruption,
       "the VM was migrated or saved while its gateway was down, and the requests that were in "
       "flight cannot be determined; reset the guest");
-  // The requests before this index are exactly those that the used ring has before it.
+  // Before `first_index`, the available ring and the used ring contain the same requests.
   const uint16_t first_index = published_index_ - reordered_count_;
   const uint16_t available_count = LoadShared(available_->idx) - first_index;
   if (available_count >= size_ || available_count < reordered_count_) return error;

@@ -19,9 +19,9 @@ namespace walbd::vhost_user {
 // the rings moves an access outside them. A guest that violates the specification makes the queue
 // fail: it then fetches nothing, and still publishes the requests that it has fetched.
 //
-// The in-flight table does not migrate. So the unused bits of the used ring's flags count the last
-// completions that were not all of the oldest requests. With that count, the rings in guest memory
-// determine the unfinished requests (journal/vhost-user.md).
+// The in-flight table does not migrate. So the unused bits of the used ring's flags hold
+// `reordered_count_`. With that count, the rings in guest memory determine the unfinished requests
+// (journal/vhost-user.md).
 class Virtqueue {
  public:
   struct Options {
@@ -97,12 +97,12 @@ class Virtqueue {
   bool has_failed_ = false;
   std::deque<uint16_t> recovered_heads_;
   std::vector<uint16_t> completed_heads_;
-  std::vector<uint64_t> fetch_numbers_;  // By head. They start at 1, and are 0 once published.
+  std::vector<uint64_t> fetch_numbers_;  // By head: its fetch order from 1, or 0 if published.
   size_t fetched_count_ = 0;             // Includes completed_heads_.
   uint64_t last_fetch_number_ = 0;
   uint64_t completed_count_ = 0;
   uint64_t highest_completed_number_ = 0;
-  // Completions since the completed requests were last exactly the oldest ones. It saturates.
+  // Completions since the completed requests last formed a prefix of the fetch order. Saturates.
   uint16_t reordered_count_ = 0;
   uint16_t flags_ = 0;  // Of the used ring.
 };

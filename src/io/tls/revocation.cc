@@ -24,7 +24,7 @@ struct ProcessState {
   std::map<int, Connection> connections;
 };
 
-// It is never destroyed, because handshake threads run until the process exits.
+// The state is never destroyed, because handshake threads run until the process exits.
 ProcessState& GetProcessState() {
   static ProcessState& state = *new ProcessState();
   return state;
