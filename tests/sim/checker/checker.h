@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "tests/sim/checker/attachment_history.h"
 #include "tests/sim/checker/durability_checker.h"
+#include "tests/sim/checker/grant_history.h"
 #include "tests/sim/checker/volume_history.h"
 
 namespace walbd::sim {
@@ -18,6 +19,7 @@ struct CheckedVolume {
   uint64_t block_count = 0;  // The size that clients may rely on.
   VolumeHistory history;
   AttachmentHistory attachments;
+  GrantHistory grants;
   // A session on one of these gateways may be in standby: it fences no other until it writes.
   std::set<std::string> handover_destinations;
 };

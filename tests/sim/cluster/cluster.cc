@@ -26,7 +26,8 @@ Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
   }
   for (size_t index = 0; index < options.gateway_count; ++index) {
     hosts_.push_back(&gateways_.emplace_back(simulation_, metadata_server_,
-                                             fmt::format("gateway{}", index), checker_));
+                                             fmt::format("gateway{}", index), checker_,
+                                             options.gateway_access));
   }
   for (size_t index = 0; index < options.controller_count; ++index) {
     ControllerOptions controller = options.controller;
@@ -72,7 +73,10 @@ Task<Status> Cluster::AddVolume(uint64_t block_count) {
   CheckedVolume& volume = volumes_.emplace_back();
   volume.name = fmt::format("volume{}", volumes_.size() - 1);
   volume.block_count = block_count;
-  const VolumeSpec spec{.name = volume.name, .size_bytes = block_count * kBlockSize};
+  VolumeSpec spec{.name = volume.name, .size_bytes = block_count * kBlockSize};
+  for (const GatewayHost& gateway : gateways_) {
+    if (gateway.IsConfined()) spec.settings.granted_gateways.push_back(gateway.GetName());
+  }
   const Result<VolumeLayout> layout = co_await CreateVolume(GetAdminAccess(), spec);
   if (!layout) co_return std::unexpected(layout.error());
   active_volumes_.push_back(&volume);

@@ -21,6 +21,8 @@ struct ClusterOptions {
   size_t node_count = 3;
   size_t rack_count = 0;  // Node i is in rack i % rack_count. With 0, nodes have no rack.
   size_t gateway_count = 2;
+  // Each new volume is granted to all gateways if they are confined.
+  GatewayAccess gateway_access = GatewayAccess::kUnconfined;
   size_t controller_count = 1;
   std::vector<uint64_t> volume_block_counts = {1024};
   NodeHostOptions node;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "tests/sim/cluster/replica_image.h"
+#include "tests/sim/cluster/volume_commands.h"
 
 namespace walbd::sim {
 namespace {
@@ -129,6 +130,15 @@ std::vector<BlockRange> SplitIntoReads(uint64_t block_count) {
   return ranges;
 }
 
+Status OpenSession(Cluster& cluster, CheckedVolume& volume) {
+  GatewayHost& gateway = cluster.GetGateways().front();
+  Status granted;
+  if (gateway.IsConfined())
+    granted = cluster.GetSimulation().RunTask(GrantVolume(cluster, volume, gateway));
+  if (granted) gateway.AddWriterClient(volume, AttachMode::kClient, {});
+  return granted;
+}
+
 // A writer passes a replica's layout on to the others, which refuse it without a valid signature.
 Status CheckLayoutSignatures(Cluster& cluster, const CheckedVolume& volume) {
   const VolumeLayout layout = cluster.GetLayout(volume);
@@ -159,8 +169,9 @@ void CheckVolumesServe(Cluster& cluster) {
     // until the stores notice that the previous owner is gone.
     ExpectSuccessWithinTimeout(cluster, [&]() -> Status {
       const std::vector<Client*> clients = cluster.ListClients(volume);
-      if (clients.empty())
-        cluster.GetGateways().front().AddWriterClient(*volume, AttachMode::kClient, {});
+      if (clients.empty()) {
+        if (Status opened = OpenSession(cluster, *volume); !opened) return opened;
+      }
       if (clients.empty() || !clients.back()->session.IsAttached()) {
         return MakeError(ErrorCode::kTimeout, "no session can attach {}", volume->name);
       }

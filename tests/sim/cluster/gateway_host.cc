@@ -18,13 +18,14 @@ constexpr const char* kNbdAddress = "unix:/nbd";
 // A gateway whose router and only worker share an event loop.
 class GatewayHost::NbdFrontEnd {
  public:
-  explicit NbdFrontEnd(Host& host)
+  explicit NbdFrontEnd(GatewayHost& host)
       : worker_(host.GetProcess(),
                 [&host](WriterOptions options) {
                   options.owner_name = host.GetName();
                   return Writer::Create(host.GetStoreClient(), std::move(options));
                 }),
-        router_(host.GetProcess(), host.GetMetadata(), {&worker_}),
+        router_(host.GetProcess(), host.GetMetadata(), {&worker_},
+                host.IsConfined() ? host.GetName() : ""),
         server_(host.GetProcess(), router_) {
     WALBD_CHECK(server_.Listen(kNbdAddress).has_value());
   }
@@ -36,8 +37,10 @@ class GatewayHost::NbdFrontEnd {
 };
 
 GatewayHost::GatewayHost(Simulation& simulation, MemoryKeyValueServer& metadata_server,
-                         std::string name, Checker& checker)
-    : Host(simulation, metadata_server, std::move(name), Role::kGateway), checker_(checker) {}
+                         std::string name, Checker& checker, GatewayAccess access)
+    : Host(simulation, metadata_server, std::move(name), Role::kGateway),
+      checker_(checker),
+      access_(access) {}
 
 GatewayHost::~GatewayHost() = default;
 
@@ -68,6 +71,10 @@ Client& GatewayHost::AddNbdClient(CheckedVolume& volume, WorkloadOptions options
 }
 
 void GatewayHost::OnStart() {
+  if (access_ != GatewayAccess::kUnconfined) {
+    GetProcess().SetIdentity(
+        {.role = Role::kGateway, .name = GetName(), .is_confined = IsConfined(), .key_id = 1});
+  }
   guest_process_ = &GetSimulation().CreateProcess(GetName());
   front_end_ = std::make_unique<NbdFrontEnd>(*this);
 }

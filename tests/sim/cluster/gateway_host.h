@@ -3,6 +3,7 @@
 #include <list>
 #include <memory>
 
+#include "metadata/gateway_certificates.h"
 #include "tests/sim/cluster/host.h"
 #include "tests/sim/cluster/session.h"
 #include "tests/sim/cluster/workload.h"
@@ -24,8 +25,10 @@ struct Client {
 class GatewayHost final : public Host {
  public:
   GatewayHost(Simulation& simulation, MemoryKeyValueServer& metadata_server, std::string name,
-              Checker& checker);
+              Checker& checker, GatewayAccess access);
   ~GatewayHost() override;
+
+  bool IsConfined() const { return access_ == GatewayAccess::kConfined; }
 
   // The host is running. A client lives as long as the host.
   Client& AddWriterClient(CheckedVolume& volume, AttachMode mode, const WorkloadOptions& options);
@@ -40,6 +43,7 @@ class GatewayHost final : public Host {
   void OnKill(KillMode mode) override;
 
   Checker& checker_;
+  GatewayAccess access_;
   Process* guest_process_ = nullptr;
   std::unique_ptr<NbdFrontEnd> front_end_;
   std::list<Client> clients_;

@@ -34,8 +34,11 @@ Session::Session(Process& process, Checker& checker, CheckedVolume& volume)
 void Session::Open(
     const std::function<std::unique_ptr<Attachment>(Attachment::Callbacks)>& attach) {
   Attachment::Callbacks callbacks;
-  callbacks.on_attached = [this, begin_time = volume_.attachments.AdvanceTime()] {
+  callbacks.on_attached = [this, begin_time = volume_.attachments.AdvanceTime(),
+                           grant_time = volume_.grants.AdvanceTime()] {
     spdlog::info("{} has attached", name_);
+    checker_.Expect(volume_.grants.CheckSuccess(process_.GetHost(), grant_time, "attached"),
+                    volume_.name);
     const bool may_be_standby = volume_.handover_destinations.contains(process_.GetHost());
     checker_.Expect(volume_.attachments.RecordAttach(vm_, begin_time, may_be_standby),
                     volume_.name);
@@ -73,7 +76,9 @@ std::string Session::DescribeState() const {
 void Session::Submit(const Request& request, Callback<> done) {
   WALBD_CHECK(is_attached_);
   const uint64_t request_id = next_request_id_++;
-  pending_requests_[request_id] = {.start_time = simulation_.GetTime(), .done = std::move(done)};
+  pending_requests_[request_id] = {.start_time = simulation_.GetTime(),
+                                   .grant_time = volume_.grants.AdvanceTime(),
+                                   .done = std::move(done)};
   if (request.kind == RequestKind::kWrite || request.kind == RequestKind::kWriteZeroes) {
     SubmitWrite(request_id, request);
   } else {
@@ -158,6 +163,9 @@ void Session::CompleteRequest(uint64_t request_id, const Status& check) {
   checker_.Expect(check, volume_.name);
   auto request = pending_requests_.extract(request_id);
   WALBD_CHECK(!request.empty());
+  checker_.Expect(volume_.grants.CheckSuccess(process_.GetHost(), request.mapped().grant_time,
+                                              request.mapped().read ? "read" : "wrote"),
+                  volume_.name);
   max_latency_ = std::max(max_latency_, simulation_.GetTime() - request.mapped().start_time);
   ++completed_count_;
   simulation_.CountEvent(request.mapped().read ? "client.read" : "client.write");

@@ -60,6 +60,7 @@ class Session {
  private:
   struct PendingRequest {
     TimePoint start_time;
+    LogicalTime grant_time = 0;  // When it began, for GrantHistory.
     std::optional<VolumeHistory::Read> read;
     Callback<> done;
   };

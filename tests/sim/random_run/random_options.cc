@@ -55,6 +55,10 @@ ClusterOptions GenerateClusterOptions(Random& random) {
     options.initial_format_version = kFirstFormatVersion;
     options.switch_delay = GenerateLogUniformDuration(random, 5ms, 30s);
   }
+  if (random.GenerateBool(0.75)) {
+    const bool is_confined = !options.switch_delay && random.GenerateBool(0.65);
+    options.gateway_access = is_confined ? GatewayAccess::kConfined : GatewayAccess::kAllVolumes;
+  }
   return options;
 }
 

@@ -9,6 +9,7 @@
 
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
+#include "tests/sim/cluster/volume_commands.h"
 #include "tests/sim/random_run/catalog_loss.h"
 #include "tests/sim/random_run/copy_run.h"
 #include "tests/sim/random_run/fault_injector.h"
@@ -30,7 +31,8 @@ class RandomRun {
         nbd_probability_(random_.GenerateBool(0.6) ? 0 : 0.8),
         session_change_probability_(random_.GenerateBool() ? 0.05 : 0.4),
         volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2),
-        handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5) {
+        handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5),
+        grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
     if (keeps_ownership_records && random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
@@ -77,6 +79,10 @@ class RandomRun {
     if (!vm_operator_ && admin_tasks_.GetTaskCount() == 0 &&
         random_.GenerateBool(handover_probability_)) {
       Migrate();
+    }
+    if (!vm_operator_ && admin_tasks_.GetTaskCount() == 0 &&
+        random_.GenerateBool(grant_change_probability_)) {
+      admin_tasks_.Spawn(ChangeGrant());
     }
     if (random_.GenerateBool(0.1)) old_snapshot_ = cluster_.GetMetadataServer().TakeSnapshot();
     injector_.InjectFault(host);
@@ -136,28 +142,38 @@ class RandomRun {
     CheckedVolume& volume = *random_.ChooseElement(cluster_.GetVolumes());
     GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
     volume.handover_destinations.insert(gateway.GetName());
-    admin_tasks_.Spawn(HandOver(volume.name, gateway.GetName()));
+    admin_tasks_.Spawn(HandOver(volume, gateway.GetName()));
     cluster_.RunFor(GenerateLogUniformDuration(random_, 1ms, 200ms));
     AddClient(volume, AttachMode::kClient, gateway);
     AddLoad();
     cluster_.RunFor(GenerateLogUniformDuration(random_, 20us, 50ms));
   }
 
-  Task<> HandOver(std::string name, std::string destination_name) {
+  Task<> HandOver(CheckedVolume& volume, std::string destination_name) {
     const ClusterAccess access = cluster_.GetAdminAccess();
     EventLoop& loop = cluster_.GetAdmin().GetProcess();
-    spdlog::info("handing {} over to {}", name, destination_name);
-    Task<Result<VolumeLayout>> start = random_.GenerateBool(0.8)
-                                           ? StartHandover(access, name, destination_name)
-                                           : TakeOverVolume(access, name, destination_name);
-    co_await start;
+    co_await OpenHandover(cluster_, volume, destination_name,
+                          /*is_takeover=*/random_.GenerateBool(0.2));
     co_await Sleep(loop, GenerateLogUniformDuration(random_, 5ms, 20s));
-    spdlog::info("ending the handover of {}", name);
+    spdlog::info("ending the handover of {}", volume.name);
     while (true) {
-      const Result<VolumeLayout> ended = co_await EndHandover(access, name);
+      const Result<VolumeLayout> ended = co_await EndHandover(access, volume.name);
       if (ended) break;
       co_await Sleep(loop, 1s);
     }
+  }
+
+  // Ends a grant under its clients, which then send more requests. It is mostly given again.
+  Task<> ChangeGrant() {
+    CheckedVolume& volume = *random_.ChooseElement(cluster_.GetVolumes());
+    GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+    if (!gateway.IsConfined()) co_return;
+    if (random_.GenerateBool(0.6)) {
+      co_await EndGrants(cluster_, volume, gateway.GetName());
+      co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                     GenerateLogUniformDuration(random_, 5ms, 20s));
+    }
+    if (random_.GenerateBool(0.8)) co_await GrantVolume(cluster_, volume, gateway);
   }
 
   // Mostly a short burst, and sometimes enough to wrap the journal.
@@ -322,6 +338,7 @@ class RandomRun {
   double session_change_probability_;
   double volume_change_probability_;
   double handover_probability_;
+  double grant_change_probability_;
   MemoryKeyValueServer::Snapshot old_snapshot_;  // Empty at first, like an etcd that lost its data.
   std::optional<std::string> event_host_;        // Present during WaitForInfrequentEvent.
   // Present in the runs that have VMs. It then gives the commands that move or delete a volume.

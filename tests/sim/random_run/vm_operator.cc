@@ -7,6 +7,7 @@
 
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
+#include "tests/sim/cluster/volume_commands.h"
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
@@ -70,8 +71,9 @@ void VmOperator::CheckEntitledVmWrites(VirtualMachine& vm) {
 }
 
 Task<> VmOperator::StartVmAnywhere(CheckedVolume& volume) {
-  StartVm(volume, random_.ChooseElement(cluster_.GetGateways()));
-  co_return;
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  if (random_.GenerateBool(0.7)) co_await GrantVolume(cluster_, volume, gateway);
+  StartVm(volume, gateway);
 }
 
 Task<> VmOperator::StopVm(CheckedVolume& volume) {
@@ -104,9 +106,8 @@ Task<> VmOperator::RestartGateway(CheckedVolume& /*volume*/) {
 
 Task<> VmOperator::Migrate(CheckedVolume& volume) {
   GatewayHost& gateway = ChooseDestination(volume);
-  spdlog::info("handing {} over to {}", volume.name, gateway.GetName());
   const std::vector<VirtualMachine*> sources = ListRunningVms(volume);
-  co_await StartHandover(cluster_.GetAdminAccess(), volume.name, gateway.GetName());
+  co_await OpenHandover(cluster_, volume, gateway.GetName(), /*is_takeover=*/false);
   VirtualMachine& destination = StartVm(volume, gateway, /*is_destination=*/true);
   co_await SleepUpTo(8s);
   const uint64_t outcome = random_.GenerateBelow(3);
@@ -119,10 +120,9 @@ Task<> VmOperator::Migrate(CheckedVolume& volume) {
 
 Task<> VmOperator::TakeOver(CheckedVolume& volume) {
   GatewayHost& gateway = ChooseDestination(volume);
-  spdlog::info("taking {} over for {}", volume.name, gateway.GetName());
-  volume.attachments.BeginRevocation();
-  co_await TakeOverVolume(cluster_.GetAdminAccess(), volume.name, gateway.GetName());
-  volume.attachments.EndRevocation();
+  co_await RunRevocation(volume, [&] {
+    return OpenHandover(cluster_, volume, gateway.GetName(), /*is_takeover=*/true);
+  });
   VirtualMachine& successor = StartVm(volume, gateway);
   co_await SleepUpTo(8s);
   if (random_.GenerateBool()) ExitVm(successor);  // The old VM then finds the volume free.
@@ -133,9 +133,19 @@ Task<> VmOperator::DetachByForce(CheckedVolume& volume) {
   std::optional<std::string> gateway_name;
   if (random_.GenerateBool())
     gateway_name = random_.ChooseElement(cluster_.GetGateways()).GetName();
-  spdlog::info("detaching {} from {} by force", volume.name, gateway_name.value_or("any gateway"));
+  co_await RunRevocation(volume,
+                         [&] { return DetachVolumeByForce(cluster_, volume, gateway_name); });
+}
+
+// A command that has failed may end a grant at any later time, and leave the record of a VM that
+// its gateway can no longer release. So with confined gateways the operator repeats it.
+Task<> VmOperator::RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command) {
   volume.attachments.BeginRevocation();
-  co_await RevokeAttachment(cluster_.GetAdminAccess(), volume.name, gateway_name);
+  while (true) {
+    const Status status = co_await run_command();
+    if (status || !cluster_.GetGateways().front().IsConfined()) break;
+    co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
+  }
   volume.attachments.EndRevocation();
 }
 

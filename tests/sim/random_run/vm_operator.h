@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ class VmOperator {
   VirtualMachine& StartVm(CheckedVolume& volume, GatewayHost& gateway, bool is_destination = false);
   void ExitVm(VirtualMachine& vm);
   GatewayHost& ChooseDestination(CheckedVolume& volume);
+  Task<> RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command);
   Task<> CloseHandover(CheckedVolume& volume);
   Task<> SleepUpTo(Duration maximum);
   std::vector<VirtualMachine*> ListRunningVms(const CheckedVolume& volume);
