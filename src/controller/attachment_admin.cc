@@ -128,7 +128,10 @@ Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
 bool ApplyCompletion(const VolumeStatus& volume, const Handover& handover,
                      VolumeSettings& settings) {
   if (volume.ownership.completed_handover_generation != handover.generation) return false;
-  RemoveOtherGrants(settings, handover.destination_name);
+  // Once the handover is closed, a VM of another gateway can succeed the destination's.
+  std::erase_if(settings.granted_gateways, [&](const std::string& name) {
+    return name != handover.destination_name && !volume.ownership.NamesGateway(name);
+  });
   return true;
 }
 
@@ -156,7 +159,7 @@ Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) 
   if (!decided) co_return std::unexpected(decided.error());
   std::optional<Handover> unsettled;
   const SettingsEditor close = [&](const VolumeStatus& volume, VolumeSettings& settings) {
-    unsettled = std::exchange(settings.handover, std::nullopt);
+    if (settings.handover) unsettled = std::exchange(settings.handover, std::nullopt);
     if (unsettled && ApplyCompletion(volume, *unsettled, settings)) unsettled.reset();
     return Status();
   };
@@ -173,7 +176,7 @@ Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) 
     }
     return Status();
   };
-  layout = co_await UpdateSettings(cluster, name, settle);
+  layout = co_await UpdateSettings(cluster, name, settle, /*writes_if_unchanged=*/false);
   if (layout) co_return layout;
   co_return MakeError(layout.error().code,
                       "the handover has ended, but both gateways may still have a grant; end one "

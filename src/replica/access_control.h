@@ -32,8 +32,8 @@ bool IsSessionOfAnotherGateway(const PeerIdentity& peer, const AttachRequest& re
 AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& request,
                            const ReplicaStatus& status);
 
-// Whether `record` names only its sender, gateways that the replica's own record names, and the
-// parties of a handover.
+// A confined gateway's `record` names only itself, gateways that have a grant or that the replica's
+// own record names, and the parties of a handover.
 bool MayWriteRecord(const PeerIdentity& peer, const OwnershipRecord& record,
                     const ReplicaMetadata& metadata);
 

@@ -1,0 +1,76 @@
+// VMs on confined gateways that follow the protocol, while replicas and commands are cut off.
+
+#include "io/concurrency.h"
+#include "tests/sim/cluster/convergence.h"
+#include "tests/sim/cluster/volume_commands.h"
+#include "tests/sim/scenarios/vm_scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using testing::IsEmpty;
+
+class ConfinedVmTest : public VmScenarioTest {
+ protected:
+  ConfinedVmTest()
+      : VmScenarioTest({.gateway_access = GatewayAccess::kConfined, .volume_block_counts = {8}}) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ConfinedVmTest, ScenarioTest::GetSeeds());
+
+TEST_P(ConfinedVmTest, ReplicaThatMissedAHandoverFollowsARecordWithItsDestination) {
+  VirtualMachine& source = StartVm(kFirstGateway);
+  Write(source);
+  scenario.GetNode(kC).Kill();
+  OpenHandover(kSecondGateway);
+  StartVm(kSecondGateway);
+  CloseHandover();
+  scenario.StartNodes({kC});
+  CheckHealthBecomesOk(scenario);
+  EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().ownership.destination);
+}
+
+TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverKeepsTheGrantOfALaterVm) {
+  VirtualMachine& source = StartVm(kFirstGateway);
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  TaskGroup command;
+  Result<VolumeLayout> ended;
+  command.Spawn(AssignResult(EndHandover(GetAccess(), volume.name), ended));
+  scenario.WaitUntil("etcd has no handover",
+                     [&] { return !scenario.GetLayout(volume).settings.handover; });
+  scenario.GetNetwork().Partition("admin",
+                                  scenario.GetNode(kC).GetName());  // It delays the command.
+  scenario.RunFor(200ms);
+  StopVm(source);
+  StopVm(destination);
+  VirtualMachine& later_vm = StartVm(kFirstGateway);
+  ASSERT_EQ(command.GetTaskCount(), 1);
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  EXPECT_TRUE(ended);
+  Write(later_vm);
+}
+
+// One replica has a grant whose command failed, and a restore of etcd hides it from the next one.
+TEST_P(ConfinedVmTest, P8EndOfAGrantOutranksAnUnconfirmedGrantThatEtcdHasLost) {
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, std::nullopt)));
+  scenario.GetControllers().front().Kill();
+  const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+  TaskGroup command;
+  Status granted;
+  command.Spawn(
+      AssignResult(GrantVolume(scenario, volume, scenario.GetGateway(kSecondGateway)), granted));
+  scenario.WaitUntil("etcd has the grant", [&] { return !GetGrants().empty(); });
+  for (const size_t node_index : {kA, kB}) scenario.GetNode(node_index).Kill();
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  ASSERT_FALSE(granted);
+  scenario.GetNode(kC).Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  scenario.StartNodes({kA, kB});
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, std::nullopt)));
+  scenario.ClearFaults();
+  scenario.RunFor(60s);
+  EXPECT_THAT(GetGrants(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace walbd::sim
