@@ -23,7 +23,7 @@ Status AttachmentHistory::RecordAttach(std::optional<VmIndex> vm, LogicalTime be
   if (!vm) return {};
   if (!may_be_standby) {
     ConfirmUse(vms_[*vm], begin_time);
-  } else if (first_attach_time_ < begin_time) {
+  } else if (std::max(first_attach_time_, records_start_time_) < begin_time) {
     vms_[*vm].standby_time = std::min(vms_[*vm].standby_time, now_);
   }
   return CheckNotDisplaced(vm, begin_time, "attached");
@@ -33,13 +33,13 @@ Status AttachmentHistory::RecordRead(std::optional<VmIndex> vm, LogicalTime begi
   return CheckNotDisplaced(vm, begin_time, "read");
 }
 
-LogicalTime AttachmentHistory::BeginWrite(std::optional<VmIndex> vm) {
+LogicalTime AttachmentHistory::BeginWrite(std::optional<VmIndex> vm, uint64_t write_id) {
   if (vm && vms_[*vm].gateway_name == destination_name_) {
     for (Vm& other : vms_) {
       if (&other != &vms_[*vm]) other.handover_end_time = kNever;
     }
   }
-  return ++now_;
+  return write_begin_times_[write_id] = ++now_;
 }
 
 Status AttachmentHistory::AcknowledgeWrite(std::optional<VmIndex> vm, LogicalTime begin_time) {
@@ -61,6 +61,15 @@ Status AttachmentHistory::RecordFinalRefusal(VmIndex vm) const {
   return MakeError(ErrorCode::kConflict, "P7: VM {} lost the volume without a command", vm);
 }
 
+void AttachmentHistory::RollBackTo(uint64_t write_id) {
+  const LogicalTime kept_time = write_id == 0 ? 0 : write_begin_times_.at(write_id);
+  for (Vm& vm : vms_) {
+    for (LogicalTime* time : {&vm.standby_time, &vm.first_use_time, &vm.displaced_time}) {
+      if (*time > kept_time) *time = kNever;
+    }
+  }
+}
+
 // A destination that does not get the volume now has seen it, and must never get it.
 void AttachmentHistory::EndHandover(LogicalTime begin_time) {
   ++now_;
@@ -69,10 +78,13 @@ void AttachmentHistory::EndHandover(LogicalTime begin_time) {
     if (vm.standby_time < begin_time) vm.first_use_time = std::min(vm.first_use_time, now_);
   }
   destination_name_.reset();
+  is_settling_grants_ = false;
 }
 
 void AttachmentHistory::ConfirmUse(Vm& vm, LogicalTime begin_time) {
+  if (begin_time < records_start_time_) return;
   vm.first_use_time = std::min(vm.first_use_time, now_);
+  if (is_settling_grants_ && vm.confirmed_time == 0 && vm.gateway_name != destination_name_) return;
   vm.confirmed_time = std::max(vm.confirmed_time, begin_time);
 }
 

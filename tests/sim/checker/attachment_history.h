@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,6 +26,11 @@ class AttachmentHistory {
   // Returns a time for the `begin_time` of a session, a request or a command.
   LogicalTime AdvanceTime() { return ++now_; }
 
+  // P7 covers the sessions and writes that begin after the stores have format version 2. The
+  // default is that they have had it from the start.
+  void SuspendRecords() { records_start_time_ = kNever; }
+  void StartRecords() { records_start_time_ = std::min(records_start_time_, ++now_); }
+
   VmIndex StartVm(std::string gateway_name);
   void StopVm(VmIndex vm) { vms_[vm].is_running = false; }
   bool IsRunning(VmIndex vm) const { return vms_[vm].is_running; }
@@ -32,15 +40,22 @@ class AttachmentHistory {
   // `vm` is absent for a plain client. A session that may be in standby has not had the volume.
   Status RecordAttach(std::optional<VmIndex> vm, LogicalTime begin_time, bool may_be_standby);
   Status RecordRead(std::optional<VmIndex> vm, LogicalTime begin_time) const;
-  LogicalTime BeginWrite(std::optional<VmIndex> vm);
+  LogicalTime BeginWrite(std::optional<VmIndex> vm, uint64_t write_id = 0);
   Status AcknowledgeWrite(std::optional<VmIndex> vm, LogicalTime begin_time);
   Status RecordFinalRefusal(VmIndex vm) const;
 
-  // These enclose a takeover or a forced detach, whether it succeeds or not. One runs at a time.
+  // These enclose a takeover, a forced detach or a forced recovery, whether it succeeds or not. One
+  // runs at a time.
   void BeginRevocation() { revocation_end_time_ = kNever; }
   void EndRevocation() { revocation_end_time_ = ++now_; }
+  // A forced recovery continues from a replica whose newest write is `write_id`, or 0 for none. Its
+  // record may lack each attach and each displacement since that write began, but no earlier one.
+  void RollBackTo(uint64_t write_id);
   // Precedes the command that may open a handover.
   void BeginHandover(std::string gateway_name) { destination_name_ = std::move(gateway_name); }
+  // Precedes the command that ends it, if that command ends grants. A VM that first gets the volume
+  // while it runs may lose the grant that it has used, as a handover's source does.
+  void BeginGrantSettlement() { is_settling_grants_ = true; }
   // Follows the success of the command that ends it.
   void EndHandover(LogicalTime begin_time);
 
@@ -60,9 +75,12 @@ class AttachmentHistory {
                            std::string_view action) const;
 
   LogicalTime now_ = 0;
+  LogicalTime records_start_time_ = 0;
   LogicalTime first_attach_time_ = kNever;
   LogicalTime revocation_end_time_ = 0;
   std::optional<std::string> destination_name_;
+  bool is_settling_grants_ = false;
+  std::map<uint64_t, LogicalTime> write_begin_times_;  // By write id.
   std::vector<Vm> vms_;
 };
 

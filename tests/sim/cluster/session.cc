@@ -113,7 +113,7 @@ void Session::SubmitWrite(uint64_t request_id, const Request& request) {
                 is_zero ? "zeros" : "data", cells.GetFirstBlock(), cells.GetEndBlock());
   volume_.history.BeginWrite(session_index_, write_id, cells, is_zero);
   auto on_written = [this, request_id, write_id, cells, is_zero,
-                     begin_time = volume_.attachments.BeginWrite(vm_)](Status status) {
+                     begin_time = volume_.attachments.BeginWrite(vm_, write_id)](Status status) {
     spdlog::trace("write {} is acknowledged", write_id);
     if (status)
       checker_.Expect(volume_.attachments.AcknowledgeWrite(vm_, begin_time), volume_.name);

@@ -19,6 +19,16 @@ namespace {
 constexpr Duration kSettlingTime = 15s;
 constexpr int kMaxAttempts = 20;
 
+uint64_t FindNewestWriteId(ByteSpan content) {
+  uint64_t write_id = kZeroContent;
+  for (uint64_t cell = 0; cell < content.size() / kBlockSize * kCellsPerBlock; ++cell) {
+    const CellRange cells{cell, cell + 1};
+    const auto found = IdentifyContent(cell, content.subspan(cells.GetOffset(), cells.GetSize()));
+    write_id = std::max(write_id, found.value_or(kZeroContent));
+  }
+  return write_id;
+}
+
 class QuorumLoss {
  public:
   QuorumLoss(Cluster& cluster, DiskDamager& damager)
@@ -27,7 +37,7 @@ class QuorumLoss {
         random_(simulation_.GetRandom()),
         damager_(damager) {}
 
-  std::vector<CheckedVolume*> Run() {
+  std::vector<CheckedVolume*> Run(const std::function<void()>& on_recovered) {
     const CheckedVolume& target = *random_.ChooseElement(cluster_.GetVolumes());
     if (random_.GenerateBool(0.4)) StartResync(*ListMemberNodes(target).back());
     LoseDisks(ListMemberNodes(target));
@@ -51,6 +61,7 @@ class QuorumLoss {
       for (Client* client : cluster_.ListClients(volume)) client->session.Close();
     }
     ClearFaults();
+    on_recovered();
     CheckVolumesServe(cluster_);
     return lost_volumes;
   }
@@ -204,6 +215,7 @@ class QuorumLoss {
     }
     if (!get_rank(survivor->second).first) simulation_.CountEvent("client.former_member_recovered");
     checker.Expect(volume.history.RollBackTo(survivor->second.content), volume.name);
+    volume.attachments.RollBackTo(FindNewestWriteId(survivor->second.content));
     last_survivor_node_ = &*std::ranges::find(cluster_.GetNodes(), plan.survivor.store.address,
                                               &NodeHost::GetAddress);
   }
@@ -232,8 +244,9 @@ class QuorumLoss {
 
 }  // namespace
 
-std::vector<CheckedVolume*> LoseQuorumAndRecover(Cluster& cluster, DiskDamager& damager) {
-  return QuorumLoss(cluster, damager).Run();
+std::vector<CheckedVolume*> LoseQuorumAndRecover(Cluster& cluster, DiskDamager& damager,
+                                                 const std::function<void()>& on_recovered) {
+  return QuorumLoss(cluster, damager).Run(on_recovered);
 }
 
 }  // namespace walbd::sim

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "tests/sim/cluster/cluster.h"
@@ -15,6 +16,8 @@ namespace walbd::sim {
 //
 // No block may have been damaged, and no other fault or command may be in progress. Returns the
 // volumes that have lost every complete copy, which it has removed from Cluster::GetVolumes.
-std::vector<CheckedVolume*> LoseQuorumAndRecover(Cluster& cluster, DiskDamager& damager);
+// `on_recovered` runs after the last recovery, before the volumes must serve a plain client.
+std::vector<CheckedVolume*> LoseQuorumAndRecover(Cluster& cluster, DiskDamager& damager,
+                                                 const std::function<void()>& on_recovered);
 
 }  // namespace walbd::sim

@@ -22,7 +22,7 @@ namespace {
 
 class RandomRun {
  public:
-  RandomRun(Cluster& cluster, bool keeps_ownership_records)
+  explicit RandomRun(Cluster& cluster)
       : cluster_(cluster),
         simulation_(cluster.GetSimulation()),
         random_(simulation_.GetRandom()),
@@ -33,7 +33,7 @@ class RandomRun {
         volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2),
         handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5),
         grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
-    if (keeps_ownership_records && random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
+    if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
   }
@@ -47,7 +47,7 @@ class RandomRun {
         if (cluster_.HasViolation()) return;
         RunStep();
       }
-      const bool has_lost_quorum = !vm_operator_ && random_.GenerateBool(0.25) && TryLoseQuorum();
+      const bool has_lost_quorum = random_.GenerateBool(0.25) && TryLoseQuorum();
       StopFaults();
       if (vm_operator_) vm_operator_->CheckAndStopVms();
       if (!has_lost_quorum && random_.GenerateBool(0.3)) CheckServiceWithOneNodeDown();
@@ -230,8 +230,12 @@ class RandomRun {
   bool TryLoseQuorum() {
     WaitForFaultTime();
     if (admin_tasks_.GetTaskCount() > 0 || damager_.HasEverDamagedBlocks()) return false;
+    if (vm_operator_ && !vm_operator_->TryBeginForcedRecovery()) return false;
     injector_.CancelRecoveries();
-    for (CheckedVolume* volume : LoseQuorumAndRecover(cluster_, damager_)) {
+    const auto on_recovered = [this] {
+      if (vm_operator_) vm_operator_->FinishForcedRecovery();
+    };
+    for (CheckedVolume* volume : LoseQuorumAndRecover(cluster_, damager_, on_recovered)) {
       admin_tasks_.Spawn(ReplaceVolume(volume));
     }
     return true;
@@ -246,7 +250,10 @@ class RandomRun {
     for (Client* client : cluster_.ListClients(volume)) client->session.Close();
     spdlog::info("deleting {}", volume->name);
     while (true) {
-      const Status deleted = co_await DeleteVolume(cluster_.GetAdminAccess(), volume->name);
+      // What is left of a lost volume may have the record of a VM.
+      const DeleteOptions options{.is_forced = vm_operator_.has_value()};
+      const Status deleted =
+          co_await DeleteVolume(cluster_.GetAdminAccess(), volume->name, options);
       if (deleted || deleted.error().code == ErrorCode::kNotFound) break;
       co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
     }
@@ -356,7 +363,7 @@ RunResult RunSeed(uint64_t seed) {
   if (option_random.GenerateBool(0.1)) {
     RunWithDiskCopies(cluster);
   } else {
-    RandomRun(cluster, options.initial_format_version >= kExtensibleFormatVersion).Run();
+    RandomRun(cluster).Run();
   }
   RunResult result{.violation = cluster.GetChecker().GetViolation().value_or(""),
                    .trace_hash = simulation.GetTraceHash(),

@@ -11,12 +11,27 @@
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
+namespace {
+
+bool HasSwitched(const NodeHost& node) {
+  return node.IsServing() && node.GetReport().record.format_version >= kExtensibleFormatVersion;
+}
+
+}  // namespace
 
 VmOperator::VmOperator(Cluster& cluster)
-    : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()) {}
+    : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()) {
+  if (HaveStoresSwitched()) return;
+  for (CheckedVolume* volume : cluster_.GetVolumes()) volume->attachments.SuspendRecords();
+}
+
+bool VmOperator::HaveStoresSwitched() const {
+  return std::ranges::all_of(cluster_.GetNodes(), HasSwitched);
+}
 
 void VmOperator::RunStep() {
   for (CheckedVolume* volume : cluster_.GetVolumes()) {
+    if (HaveStoresSwitched()) volume->attachments.StartRecords();
     if (!ListRunningVms(*volume).empty() || !random_.GenerateBool(0.8)) continue;
     for (Client* client : cluster_.ListClients(volume)) {
       if (!client->session.GetProcess().IsPaused()) client->session.Close();
@@ -51,6 +66,36 @@ void VmOperator::CheckAndStopVms() {
   for (VirtualMachine& vm : vms_) vm.Exit();
   wait_until("the attachment of a VM that has exited does not end",
              [this] { return std::ranges::all_of(vms_, &VirtualMachine::IsReleased); });
+}
+
+bool VmOperator::TryBeginForcedRecovery() {
+  const auto is_idle = [this] { return commands_.GetTaskCount() + actions_.GetTaskCount() == 0; };
+  if (!cluster_.RunUntil(is_idle, 10s)) return false;
+  for (CheckedVolume* volume : cluster_.GetVolumes()) volume->attachments.BeginRevocation();
+  return true;
+}
+
+void VmOperator::FinishForcedRecovery() {
+  const std::vector<CheckedVolume*>& volumes = cluster_.GetVolumes();
+  vms_.remove_if(
+      [&](const VirtualMachine& vm) { return std::ranges::count(volumes, &vm.GetVolume()) == 0; });
+  for (CheckedVolume* volume : volumes) volume->attachments.EndRevocation();
+  cluster_.GetSimulation().CountEvent("client.vm_forced_recovery");
+  cluster_.RaiseLoadTo(64);
+  cluster_.RunFor(GenerateLogUniformDuration(random_, 100ms, 16s));
+  CheckAndStopVms();
+  if (std::ranges::none_of(cluster_.GetNodes(), HasSwitched)) return;
+  // A recovered replica may name a VM that has exited since.
+  for (CheckedVolume* volume : volumes) {
+    Status status;
+    const auto detach = [&] {
+      status =
+          cluster_.GetSimulation().RunTask(DetachVolumeByForce(cluster_, *volume, std::nullopt));
+      return status.has_value();
+    };
+    cluster_.PollUntil(detach, kConvergenceTimeout);
+    cluster_.GetChecker().Expect(status, "detach --force after a forced recovery");
+  }
 }
 
 void VmOperator::CheckEntitledVmWrites(VirtualMachine& vm) {
@@ -187,12 +232,30 @@ Task<> VmOperator::CloseHandover(CheckedVolume& volume) {
   co_await SleepUpTo(4s);
   spdlog::info("ending the handover of {}", volume.name);
   const LogicalTime begin_time = volume.attachments.AdvanceTime();
+  const bool is_confined = cluster_.GetGateways().front().IsConfined();
+  if (is_confined) volume.attachments.BeginGrantSettlement();
   while (true) {
     const Result<VolumeLayout> ended = co_await EndHandover(cluster_.GetAdminAccess(), volume.name);
     if (ended) break;
     co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
   }
+  if (is_confined) co_await DetachUngrantedVm(volume);
   volume.attachments.EndHandover(begin_time);
+}
+
+// See AttachmentHistory::BeginGrantSettlement. The gateway of such a VM cannot end its record.
+Task<> VmOperator::DetachUngrantedVm(CheckedVolume& volume) {
+  const Result<VolumeStatus> status =
+      co_await GetVolumeStatus(cluster_.GetAdminAccess(), volume.name);
+  const walbd::Attachment* holder = status ? status->ownership.FindHolder() : nullptr;
+  if (holder == nullptr ||
+      IsGatewayGranted(status->record.layout.settings, status->ownership, holder->gateway_name)) {
+    co_return;
+  }
+  if (std::ranges::any_of(ListRunningVms(volume), &VirtualMachine::IsEntitled)) co_return;
+  cluster_.GetSimulation().CountEvent("client.ungranted_vm_detached");
+  co_await RunRevocation(
+      volume, [&] { return DetachVolumeByForce(cluster_, volume, holder->gateway_name); });
 }
 
 Task<> VmOperator::SleepUpTo(Duration maximum) {

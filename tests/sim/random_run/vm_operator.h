@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <list>
 #include <string>
 #include <vector>
 
@@ -19,8 +19,15 @@ class VmOperator {
   // it back. Then it stops every VM, and waits until their attachments have ended.
   void CheckAndStopVms();
 
+  // These enclose the loss of a quorum and its recovery. The first returns false if a command is
+  // running. The second lets the VMs try to continue, and then stops them and ends their records.
+  bool TryBeginForcedRecovery();
+  void FinishForcedRecovery();
+
  private:
-  // These start no command.
+  bool HaveStoresSwitched() const;
+
+  // These move no volume.
   Task<> StartVmAnywhere(CheckedVolume& volume);
   Task<> StopVm(CheckedVolume& volume);
   Task<> RestartVm(CheckedVolume& volume);
@@ -36,13 +43,14 @@ class VmOperator {
   GatewayHost& ChooseDestination(CheckedVolume& volume);
   Task<> RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command);
   Task<> CloseHandover(CheckedVolume& volume);
+  Task<> DetachUngrantedVm(CheckedVolume& volume);
   Task<> SleepUpTo(Duration maximum);
   std::vector<VirtualMachine*> ListRunningVms(const CheckedVolume& volume);
   void CheckEntitledVmWrites(VirtualMachine& vm);
 
   Cluster& cluster_;
   Random& random_;
-  std::deque<VirtualMachine> vms_;
+  std::list<VirtualMachine> vms_;
   bool is_deleting_ = false;  // No VM exits meanwhile, so the deletion must fail.
   TaskGroup commands_;
   TaskGroup actions_;

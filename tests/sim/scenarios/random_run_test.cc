@@ -40,7 +40,9 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
   // Each occurs in at least 1 of 200 seeds, so a change that reshuffles the runs still reaches it.
   constexpr auto kRequiredEvents = std::to_array<std::string_view>({
       "client.former_member_recovered",
+      "client.grant_ended",
       "client.session_lost",
+      "client.vm_forced_recovery",
       "client.vm_kept_volume",
       "client.vm_refused_for_good",
       "client.vm_volume_deletion_tried",

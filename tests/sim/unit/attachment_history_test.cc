@@ -47,6 +47,17 @@ TEST_F(AttachmentHistoryTest, RejectsTheReturnOfADisplacedVm) {
   EXPECT_FALSE(Attach(first_vm_));
 }
 
+TEST_F(AttachmentHistoryTest, ForcedRecoveryUndoesOnlyTheDisplacementsThatItLoses) {
+  history_.BeginWrite(first_vm_, /*write_id=*/1);
+  Revoke();
+  EXPECT_TRUE(Write(second_vm_));
+  history_.BeginWrite(second_vm_, /*write_id=*/2);
+  history_.RollBackTo(2);
+  EXPECT_FALSE(Attach(first_vm_));
+  history_.RollBackTo(1);
+  EXPECT_TRUE(Attach(first_vm_));
+}
+
 TEST_F(AttachmentHistoryTest, AcceptsALateAcknowledgementOfAnEarlierWrite) {
   const LogicalTime begin_time = history_.BeginWrite(first_vm_);
   Revoke();
