@@ -31,7 +31,8 @@ Task<Status> FormatUpgrader::TryUpgrade() {
     readiness_.reset();
     co_return Status();
   }
-  Result<FormatStatus> status = co_await ReadFormatStatus(store_);
+  Result<FormatStatus> status = co_await ReadFormatStatus(store_, /*counts_standbys=*/false);
+  if (status && status->ListBlockers().empty()) status = co_await ReadFormatStatus(store_);
   if (!status) co_return std::unexpected(status.error());
   if (!status->IsUpgradePending()) co_return Status();
   if (!status->HasLostSwitch()) {

@@ -8,7 +8,7 @@
 namespace walbd {
 namespace {
 
-// Occupies keys::kVersion1Leader for good. It is not a valid name.
+// The permanent value of keys::kVersion1Leader after the switch. It is not a valid controller name.
 constexpr std::string_view kLeaderRedirect = "(format version 2)";
 // A standby controller of release 0.1 renews a lease of this length that has no key.
 constexpr Duration kVersion1ElectionTimeToLive = 5s;
@@ -42,12 +42,15 @@ Task<Status> ReadProcesses(KeyValueStore& store, ProcessKeys kind,
 }
 
 // Controllers of release 0.1 do not register. A later one registers before it competes.
-Task<Status> AddVersion1Controllers(KeyValueStore& store, FormatStatus& status) {
+Task<Status> AddVersion1Controllers(KeyValueStore& store, bool counts_standbys,
+                                    FormatStatus& status) {
   const Result<KeyValue> leader = co_await ReadLeaderEntry(store);
   if (!leader) co_return std::unexpected(leader.error());
-  const Result<size_t> count = co_await store.CountKeylessLeases(kVersion1ElectionTimeToLive);
-  if (!count) co_return std::unexpected(count.error());
-  status.unnamed_controller_count = *count;
+  if (counts_standbys) {
+    const Result<size_t> count = co_await store.CountKeylessLeases(kVersion1ElectionTimeToLive);
+    if (!count) co_return std::unexpected(count.error());
+    status.unnamed_controller_count = *count;
+  }
   if (leader->revision == 0) co_return Status();
   std::vector<ProcessStatus>& processes = status.processes;
   auto process = std::ranges::lower_bound(
@@ -92,7 +95,7 @@ std::vector<std::string> FormatStatus::ListBlockers() const {
   return blockers;
 }
 
-Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store) {
+Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_standbys) {
   const RangeRequest request{.begin_key = keys::kCluster,
                              .end_key = std::string(keys::kCluster) + '\0'};
   const Result<RangePage> page = co_await store.ReadRange(request);
@@ -104,7 +107,7 @@ Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store) {
   for (const ProcessKeys& kind : kProcessKeys) {
     Status read = co_await ReadProcesses(store, kind, status.processes);
     if (read && kind.role == Role::kController && cluster->format_version == kFirstFormatVersion) {
-      read = co_await AddVersion1Controllers(store, status);
+      read = co_await AddVersion1Controllers(store, counts_standbys, status);
     }
     if (!read) co_return std::unexpected(read.error());
   }

@@ -36,8 +36,9 @@ struct FormatStatus {
   std::vector<std::string> ListBlockers() const;
 };
 
-// A process whose record is malformed counts as release 0.1.
-Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store);
+// A process whose record is malformed counts as release 0.1. Before the switch, `counts_standbys`
+// costs one etcd request for each running process; without it `unnamed_controller_count` is 0.
+Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_standbys = true);
 
 // Raises the cluster to kFormatVersion. Fails with kConflict if the cluster record has changed or,
 // unless `status.HasLostSwitch()`, if a process has registered after `status.revision`.
