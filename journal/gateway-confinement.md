@@ -67,3 +67,13 @@ An epoch-start entry has no cost, so it passed the window and the throttle, and 
 without bound. Promises bypass the throttle too. Replies to a gateway that does not read were queued without
 bound, an epoch at the limit blocked a volume for its next tenant, and one malformed gateway record in etcd
 failed `status` for everyone.
+
+## Costs with thousands of gateways, found by reading
+
+A reissued gateway of release 0.1 leaves four entries of about 140 bytes in all, so 1,800 of them filled a store's
+240 KiB, and the store then kept no further revocation. A list that does not fit is now reduced to its revocations.
+After a loss of etcd, every store also read the whole list again for each transaction of 128 entries. One store now
+writes all of them, and the others wait after their conflict.
+
+The controller cannot log that it has undone `auth disable`. etcd 3.4 has no request that reports the state, and
+`AuthEnable` answers alike in both.

@@ -4,21 +4,39 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/checksum.h"
 #include "io/tls/revocation.h"
 #include "metadata/keys.h"
+#include "store/store_property.h"
 
 namespace walbd {
 namespace {
 
 constexpr std::string_view kIssuedPrefix = "issued/";
 constexpr std::string_view kRevokedPrefix = "revoked/";
+constexpr Duration kConflictRetryInterval = 500ms;
 
 std::string FormatReplacement(const PeerIdentity& old_certificate,
                               const PeerIdentity& new_certificate) {
   return fmt::format("replaced/{}/{}", FormatCertificateId(old_certificate),
                      FormatCertificateId(new_certificate));
+}
+
+// Fails with kConflict if another process is writing the same entries. In descending order a
+// `revoked/` entry precedes the `issued/` one, so a revoked user is never created again.
+Task<Status> WriteEntries(KeyValueStore& store, const std::set<std::string>& entries) {
+  for (auto entry = entries.rbegin(); entry != entries.rend();) {
+    Transaction transaction;
+    for (; entry != entries.rend() && transaction.mutations.size() < kMaxTransactionSize; ++entry) {
+      transaction.mutations.push_back({keys::kCertificatePrefix + *entry, ""});
+    }
+    transaction.comparisons.push_back({transaction.mutations.front().key, 0});
+    const Result<Revision> written = co_await store.Commit(std::move(transaction));
+    if (!written) co_return std::unexpected(written.error());
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -34,6 +52,14 @@ std::string CertificateList::Format() const {
   std::string text;
   for (const std::string& entry : entries_) text.append(entry).append("\n");
   return text;
+}
+
+std::string CertificateList::FormatForStore() const {
+  std::string text = Format();
+  if (text.size() <= GetMaxPropertySize(StoreProperty::kRevocations)) return text;
+  CertificateList revocations;
+  for (const std::string& id : revoked_ids_) revocations.AddRevoked(id);
+  return revocations.Format();
 }
 
 void CertificateList::AddEntry(const std::string& entry) {
@@ -96,7 +122,7 @@ CertificateList CertificateList::Subtract(const CertificateList& other) const {
 }
 
 uint32_t CertificateList::ComputeDigest() const {
-  const std::string text = Format();
+  const std::string text = FormatForStore();
   return ComputeCrc32c({reinterpret_cast<const uint8_t*>(text.data()), text.size()});
 }
 
@@ -110,25 +136,18 @@ Task<Result<RecordedCertificates>> ReadCertificates(KeyValueStore& store) {
   co_return RecordedCertificates{CertificateList::Parse(text), page->revision};
 }
 
-// Every store does this at once after a loss of etcd. The comparison lets only the first one write.
+// After a loss of etcd every store calls this at once. One of them writes the entries, and the
+// others get a conflict and wait before they read the list again.
 Task<Result<RecordedCertificates>> MergeCertificates(KeyValueStore& store, CertificateList list) {
   while (true) {
     Result<RecordedCertificates> recorded = co_await ReadCertificates(store);
     if (!recorded) co_return recorded;
     const CertificateList missing = list.Subtract(recorded->list);
     if (missing.IsEmpty()) co_return recorded;
-    // In reverse order a revocation precedes the issue, so a revoked user is never created again.
-    Transaction transaction;
-    for (auto entry = missing.GetEntries().rbegin();
-         entry != missing.GetEntries().rend() && transaction.mutations.size() < kMaxTransactionSize;
-         ++entry) {
-      transaction.mutations.push_back({keys::kCertificatePrefix + *entry, ""});
-    }
-    transaction.comparisons.push_back({transaction.mutations.front().key, 0});
-    const Result<Revision> written = co_await store.Commit(std::move(transaction));
-    if (!written && written.error().code != ErrorCode::kConflict) {
-      co_return std::unexpected(written.error());
-    }
+    const Status written = co_await WriteEntries(store, missing.GetEntries());
+    if (written) continue;
+    if (written.error().code != ErrorCode::kConflict) co_return std::unexpected(written.error());
+    co_await Sleep(store.GetLoop(), kConflictRetryInterval);
   }
 }
 

@@ -31,6 +31,9 @@ class CertificateList {
   // The text has one entry on each line.
   static CertificateList Parse(std::string_view text);
   std::string Format() const;
+  // Returns what a store keeps: all entries if they fit in StoreProperty::kRevocations, and
+  // otherwise only the revocations, which may still be too large.
+  std::string FormatForStore() const;
 
   void AddIssued(const PeerIdentity& gateway);
   void AddRevoked(std::string_view id);
@@ -49,7 +52,7 @@ class CertificateList {
   // Returns the entries that `other` lacks.
   CertificateList Subtract(const CertificateList& other) const;
   bool IsEmpty() const { return entries_.empty(); }
-  // The CRC32C of Format. A process reports it to confirm that it has applied the list.
+  // The CRC32C of FormatForStore. A process reports it to confirm that it has applied the list.
   uint32_t ComputeDigest() const;
 
  private:

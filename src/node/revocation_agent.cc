@@ -27,10 +27,10 @@ void RevocationAgent::OnListUpdated() {
 
 Task<> RevocationAgent::SaveList() {
   co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
-  const std::string text = mirror_.GetList().Format();
+  const std::string text = mirror_.GetList().FormatForStore();
   if (text == GetStoredText(store_)) co_return;
   if (text.size() > GetMaxPropertySize(StoreProperty::kRevocations)) {
-    spdlog::error("store {:016x} cannot keep a certificate list of {} bytes; only etcd has it",
+    spdlog::error("store {:016x} cannot keep {} bytes of revocations; only etcd has the newest",
                   store_.GetIdentity().store_id, text.size());
     co_return;
   }

@@ -124,6 +124,8 @@ class NodeTest : public testing::Test {
     ASSERT_TRUE(simulation.RunTask(catalog_.UpdateVolume(record)));
   }
 
+  KeyValueStore& GetMetadata() { return client_metadata_; }
+
   void PutKey(const std::string& key, const std::string& value) {
     ASSERT_TRUE(simulation.RunTask(client_metadata_.Commit({.mutations = {{key, value}}})));
   }
@@ -273,6 +275,27 @@ TEST_F(NodeTest, StoreLastRunByTheFirstReleaseMovesOnlyAfterACleanStop) {
   drop_claims();
   const auto node = StartNode({&disk}, "node1");
   EXPECT_TRUE(GetStatus(node->GetStore()));
+}
+
+TEST_F(NodeTest, StoreKeepsTheRevocationsOfACertificateListThatDoesNotFit) {
+  CertificateList list;
+  for (uint64_t key_id = 1; key_id <= 8000; ++key_id) {
+    list.AddIssued({Role::kGateway, "hypervisor", /*is_confined=*/true, key_id});
+  }
+  list.AddRevoked("gateway:stolen");
+  ASSERT_GT(list.Format().size(), GetMaxPropertySize(StoreProperty::kRevocations));
+  ASSERT_TRUE(simulation.RunTask(MergeCertificates(GetMetadata(), list)));
+  sim::Disk& disk = AddDisk();
+  auto node = StartNode({&disk});
+  EXPECT_EQ(GetStatus(node->GetStore()).value().certificate_digest, list.ComputeDigest());
+  ASSERT_TRUE(node->Stop());
+  node.reset();
+
+  etcd.Clear();
+  node = StartNode({&disk});
+  simulation.RunFor(1s);
+  EXPECT_THAT(simulation.RunTask(ReadCertificates(GetMetadata())).value().list.GetRevokedIds(),
+              testing::ElementsAre("gateway:stolen"));
 }
 
 TEST_F(NodeTest, RefusedDiskDoesNotStopTheOthers) {
