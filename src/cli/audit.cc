@@ -26,27 +26,53 @@ std::string DescribeLocalUser() {
                      sudo_user != nullptr ? fmt::format(", sudo from {}", sudo_user) : "");
 }
 
+std::string DescribeAuthor() {
+  const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();
+  return fmt::format("{:%FT%TZ} {} {} ({})", fmt::gmtime(std::time(nullptr)),
+                     GetRoleName(identity.role), identity.name, DescribeLocalUser());
+}
+
+// An operation of several steps may have taken some of them before any error.
+std::string DescribeOutcome(const Status& result) {
+  if (result) return "";
+  return fmt::format(" ({}: {})", IsTransient(result.error()) ? "not confirmed" : "failed",
+                     result.error().message);
+}
+
 }  // namespace
 
-Task<> RecordAudit(KeyValueStore& store, std::vector<std::string> actions) {
-  if (actions.empty()) co_return;
-  const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();
-  const std::string author =
-      fmt::format("{:%FT%TZ} {} {} ({})", fmt::gmtime(std::time(nullptr)),
-                  GetRoleName(identity.role), identity.name, DescribeLocalUser());
-  for (std::string& action : actions)
-    action = absl::Utf8SafeCEscape(fmt::format("{}: {}", author, action));
-  const Status recorded = co_await AppendAuditLines(store, actions);
-  if (recorded) co_return;
-  for (const std::string& line : actions) {
+AuditBatch::AuditBatch(KeyValueStore& store, std::vector<std::string> actions)
+    : store_(store),
+      batch_id_(store.GetLoop().GenerateRandom()),
+      actions_(std::move(actions)),
+      author_(DescribeAuthor()) {}
+
+// RecordResults reports a failure of etcd.
+Task<> AuditBatch::RecordStart() {
+  std::vector<std::string> lines;
+  lines.reserve(actions_.size());
+  for (const std::string& action : actions_) {
+    lines.push_back(FormatLine(action, " (not confirmed: started)"));
+  }
+  co_await WriteAuditLines(store_, batch_id_, std::move(lines));
+}
+
+Task<> AuditBatch::RecordResults(std::vector<Status> results) {
+  std::vector<std::string> lines;
+  lines.reserve(actions_.size());
+  for (size_t index = 0; index < actions_.size(); ++index) {
+    lines.push_back(FormatLine(actions_[index], DescribeOutcome(results.at(index))));
+  }
+  const Status recorded = co_await WriteAuditLines(store_, batch_id_, lines);
+  // A certificate that may not write the log may not perform the actions either.
+  if (recorded || recorded.error().code == ErrorCode::kPermissionDenied) co_return;
+  for (const std::string& line : lines) {
     spdlog::warn("etcd may lack this audit line ({}): {}", recorded.error().message, line);
   }
 }
 
-void AddAuditedAction(std::string action, const Status& status, std::vector<std::string>& actions) {
-  if (!status && !IsTransient(status.error())) return;
-  if (!status) action += fmt::format(" (not confirmed: {})", status.error().message);
-  actions.push_back(std::move(action));
+std::string AuditBatch::FormatLine(const std::string& action, std::string_view outcome) const {
+  return absl::Utf8SafeCEscape(fmt::format("{}: {}{}", author_, action, outcome));
 }
 
 }  // namespace walbd

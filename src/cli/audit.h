@@ -2,7 +2,9 @@
 
 // Writes the lines of metadata/audit_log.h on behalf of this process.
 
+#include <cstdint>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -12,19 +14,36 @@
 
 namespace walbd {
 
-// Prefixes each of `actions` with the time, the certificate, and the local user and host. If etcd
-// fails, it logs the lines instead, because the actions have happened.
-Task<> RecordAudit(KeyValueStore& store, std::vector<std::string> actions);
+// The audit lines of `actions`, such as "delete volume vm1". Each starts with the time, the
+// certificate, and the local user and host. `store` outlives it.
+class AuditBatch {
+ public:
+  AuditBatch(KeyValueStore& store, std::vector<std::string> actions);
 
-// Appends an operation that ended with `status` to `actions`, unless it was refused.
-void AddAuditedAction(std::string action, const Status& status, std::vector<std::string>& actions);
+  // Writes the lines as "not confirmed", which is what an interrupted command leaves.
+  Task<> RecordStart();
+  // Replaces them. `results` has one element for each action. If etcd fails, it logs the lines.
+  Task<> RecordResults(std::vector<Status> results);
+  // For actions that succeed or fail together.
+  Task<> RecordResult(const Status& result) {
+    return RecordResults(std::vector<Status>(actions_.size(), result));
+  }
 
-// Records `action`, such as "delete volume vm1", unless `result` is a refusal. Returns `result`.
-template <typename T>
-Result<T> AuditResult(ClusterClient& client, std::string action, Result<T> result) {
-  std::vector<std::string> actions;
-  AddAuditedAction(std::move(action), result ? Status() : std::unexpected(result.error()), actions);
-  client.GetLoop().RunTask(RecordAudit(client.GetAccess().metadata, std::move(actions)));
+ private:
+  std::string FormatLine(const std::string& action, std::string_view outcome) const;
+
+  KeyValueStore& store_;
+  const uint64_t batch_id_;
+  const std::vector<std::string> actions_;
+  const std::string author_;
+};
+
+// Returns `client.Run(operation, arguments...)`, and records `action` before and after it.
+auto RunAudited(ClusterClient& client, std::string action, auto operation, auto&&... arguments) {
+  AuditBatch audit(client.GetAccess().metadata, {std::move(action)});
+  client.GetLoop().RunTask(audit.RecordStart());
+  auto result = client.Run(operation, std::forward<decltype(arguments)>(arguments)...);
+  client.GetLoop().RunTask(audit.RecordResult(result ? Status() : std::unexpected(result.error())));
   return result;
 }
 

@@ -174,7 +174,7 @@ Status RunAdopt(ClusterClient& client, const AdoptArguments& arguments) {
   const std::string action =
       fmt::format("adopt store {} on node {}{}", FormatId(adoption.store.store_id),
                   adoption.node_name, adoption.is_forced ? " by force" : "");
-  Status adopted = AuditResult(client, action, client.Run(AdoptStore, adoption));
+  Status adopted = RunAudited(client, action, AdoptStore, adoption);
   if (!adopted) return adopted;
   fmt::print("Store {} now belongs to {} at {}. Start that node.\n",
              FormatId(adoption.store.store_id), adoption.node_name, adoption.store.address);

@@ -41,8 +41,8 @@ Task<> WatchAuditLog(KeyValueStore& store, Revision revision, std::function<void
 
 }  // namespace
 
-Task<Status> AppendAuditLines(KeyValueStore& store, std::vector<std::string> lines) {
-  const uint64_t batch_id = store.GetLoop().GenerateRandom();
+Task<Status> WriteAuditLines(KeyValueStore& store, uint64_t batch_id,
+                             std::vector<std::string> lines) {
   std::vector<Mutation> mutations;
   mutations.reserve(lines.size());
   for (std::string& line : lines) {
@@ -60,16 +60,18 @@ Task<Result<RangePage>> ReadAuditLog(KeyValueStore& store) {
 }
 
 Task<> FollowAuditLog(KeyValueStore& store) {
-  std::optional<std::set<std::string>> seen_keys;  // A restore of etcd lowers the revisions.
+  // Keys with their lines. Revisions cannot identify new lines, because a restore lowers them.
+  using EntrySet = std::set<std::pair<std::string, std::string>>;
+  std::optional<EntrySet> seen_entries;
   for (;; co_await Sleep(store.GetLoop(), kRetryInterval)) {
     const Result<RangePage> page = co_await ReadAuditLog(store);
     if (!page) continue;
-    std::set<std::string> present_keys;
+    EntrySet present_entries;
     for (const KeyValue& entry : page->entries) {
-      if (seen_keys && !seen_keys->contains(entry.key)) spdlog::info("audit: {}", entry.value);
-      present_keys.insert(entry.key);
+      const auto present = present_entries.emplace(entry.key, entry.value).first;
+      if (seen_entries && !seen_entries->contains(*present)) spdlog::info("audit: {}", entry.value);
     }
-    seen_keys = std::move(present_keys);
+    seen_entries = std::move(present_entries);
     const Status trimmed = co_await TrimAuditLog(store, page->entries);
     if (!trimmed) continue;
     Condition changed(store.GetLoop());

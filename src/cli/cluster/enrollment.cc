@@ -32,7 +32,8 @@ Task<Result<CertificateList>> RecordDueRevocations(KeyValueStore& store) {
                           ? "revoke the shared etcd user of release 0.1's gateway certificates"
                           : fmt::format("revoke certificate {}, whose replacement is in use", id));
   }
-  co_await RecordAudit(store, std::move(actions));
+  AuditBatch audit(store, std::move(actions));
+  co_await audit.RecordResult(Status());
   co_return std::move(merged->list);
 }
 

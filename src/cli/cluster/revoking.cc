@@ -58,11 +58,13 @@ Status RecordRevocations(ClusterClient& client, CertificateList list,
     actions.push_back("revoke certificate " + FormatCertificateId(certificate));
   }
   KeyValueStore& store = client.GetAccess().metadata;
+  AuditBatch audit(store, std::move(actions));
+  client.GetLoop().RunTask(audit.RecordStart());
   const Result<RecordedCertificates> merged =
       client.GetLoop().RunTask(MergeCertificates(store, list));
-  if (!merged) return std::unexpected(merged.error());
-  client.GetLoop().RunTask(RecordAudit(store, std::move(actions)));
-  return PublishCertificates(client, list);
+  const Status recorded = merged ? Status() : std::unexpected(merged.error());
+  client.GetLoop().RunTask(audit.RecordResult(recorded));
+  return recorded ? PublishCertificates(client, list) : recorded;
 }
 
 // etcd lets any certificate renew a lease, so the gateway would count as running.
@@ -114,12 +116,13 @@ Task<Result<Lines>> ListUnconfirmedGateways(KeyValueStore& store,
   Catalog catalog(store);
   const auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
+  const uint32_t list_digest = certificates.list.ComputeDigest();
   Lines lines;
   for (const auto& [record, is_live] : *gateways) {
     const auto report = certificates.reports.find(record.name);
     const bool has_report = report != certificates.reports.end();
     if (!HasTcpAddress(record.nbd_addresses) ||
-        (has_report && report->second.list_digest == certificates.list.ComputeDigest())) {
+        (has_report && report->second.list_digest == list_digest)) {
       continue;
     }
     lines.push_back(fmt::format(
@@ -200,7 +203,7 @@ Status RemoveAndRevokeGateway(ClusterClient& client, const std::string& name) {
   // It finds a legacy certificate by the record that is removed next.
   const Result<CertificateList> list = CollectCertificates(client);
   if (!list) return std::unexpected(list.error());
-  Status status = AuditResult(client, "remove gateway " + name, client.Run(RemoveGateway, name));
+  Status status = RunAudited(client, "remove gateway " + name, RemoveGateway, name);
   if (!status) return status;
   const std::vector<PeerIdentity> certificates = list->ListIssued(name);
   Lines remaining;

@@ -129,9 +129,9 @@ Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
   const std::string subject =
       fmt::format("volume {} from {}", arguments.name,
                   arguments.gateway_name ? "gateway " + *arguments.gateway_name : "all gateways");
-  const Result<VolumeLayout> layout = AuditResult(
+  const Result<VolumeLayout> layout = RunAudited(
       client, fmt::format("detach {}{}", subject, arguments.is_forced ? " by force" : ""),
-      client.Run(DetachVolume, arguments));
+      DetachVolume, arguments);
   if (!layout) return std::unexpected(layout.error());
   PrintValue(*layout, arguments.prints_json,
              [&](const VolumeLayout&) { return fmt::format("Detached {}\n", subject); });
@@ -166,9 +166,8 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
     names.insert(position, gateway_name);
     return {};
   };
-  return AuditResult(client,
-                     fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
-                     client.Run(UpdateSettings, volume_name, edit));
+  return RunAudited(client, fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
+                    UpdateSettings, volume_name, edit);
 }
 
 bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {

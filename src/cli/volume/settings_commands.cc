@@ -59,10 +59,10 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
 Status RunStartHandover(ClusterClient& client, const SettingsArguments& arguments) {
   if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
   return PrintLayout(
-      AuditResult(client,
-                  fmt::format("start a handover of volume {} to gateway {}", arguments.name,
-                              arguments.gateway_name),
-                  client.Run(StartHandover, arguments.name, arguments.gateway_name)),
+      RunAudited(client,
+                 fmt::format("start a handover of volume {} to gateway {}", arguments.name,
+                             arguments.gateway_name),
+                 StartHandover, arguments.name, arguments.gateway_name),
       arguments,
       fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
                   "When one of the two VMs has exited, run: walbd volume handover end {0}",
@@ -70,9 +70,8 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
 }
 
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
-  const Result<VolumeLayout> layout =
-      AuditResult(client, "end the handover of volume " + arguments.name,
-                  client.Run(EndHandover, arguments.name));
+  const Result<VolumeLayout> layout = RunAudited(
+      client, "end the handover of volume " + arguments.name, EndHandover, arguments.name);
   if (!layout) return std::unexpected(layout.error());
   const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (volume && volume->ownership.attachment && volume->ownership.destination) {
@@ -98,10 +97,10 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
                           arguments.name, DescribeOwner(*volume).value_or("its last owner")));
   if (!confirmed) return confirmed;
   return PrintLayout(
-      AuditResult(client,
-                  fmt::format("takeover of volume {} for gateway {}", arguments.name,
-                              arguments.gateway_name),
-                  client.Run(TakeOverVolume, arguments.name, arguments.gateway_name)),
+      RunAudited(client,
+                 fmt::format("takeover of volume {} for gateway {}", arguments.name,
+                             arguments.gateway_name),
+                 TakeOverVolume, arguments.name, arguments.gateway_name),
       arguments,
       fmt::format(
           "Only {1} can attach volume {0} now.\n"

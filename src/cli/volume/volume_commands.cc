@@ -126,12 +126,25 @@ std::string DescribeDeletion(const std::vector<VolumeLayout>& layouts) {
                      FormatSize(size_bytes));
 }
 
+std::vector<std::string> ListDeletionActions(const std::vector<VolumeLayout>& layouts,
+                                             bool is_forced) {
+  std::vector<std::string> actions;
+  actions.reserve(layouts.size());
+  for (const VolumeLayout& layout : layouts) {
+    actions.push_back(fmt::format("delete volume {} (id {}){}", layout.name,
+                                  FormatId(layout.volume_id), is_forced ? " by force" : ""));
+  }
+  return actions;
+}
+
 Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<std::vector<VolumeLayout>> layouts = FindLayouts(client, arguments.names);
   if (!layouts) return std::unexpected(layouts.error());
   if (Status confirmed = Confirm(arguments.is_confirmed, DescribeDeletion(*layouts)); !confirmed) {
     return confirmed;
   }
+  AuditBatch audit(client.GetAccess().metadata, ListDeletionActions(*layouts, arguments.is_forced));
+  client.GetLoop().RunTask(audit.RecordStart());
   std::vector<Status> results(layouts->size());
   client.GetLoop().RunTask(
       RunConcurrently(client.GetLoop(), results.size(), kMaxConcurrentDeletions, [&](size_t index) {
@@ -142,19 +155,13 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
                                     .detach_timeout = kDetachTimeout};
         return AssignResult(DeleteVolume(client.GetAccess(), layout.name, options), results[index]);
       }));
+  client.GetLoop().RunTask(audit.RecordResults(results));
   std::vector<VolumeLayout> deleted_layouts;
-  std::vector<std::string> actions;
   Status status;
   for (size_t index = 0; index < results.size(); ++index) {
-    const VolumeLayout& layout = (*layouts)[index];
-    if (results[index]) deleted_layouts.push_back(layout);
+    if (results[index]) deleted_layouts.push_back((*layouts)[index]);
     if (status) status = results[index];
-    AddAuditedAction(
-        fmt::format("delete volume {} (id {}){}", layout.name, FormatId(layout.volume_id),
-                    arguments.is_forced ? " by force" : ""),
-        results[index], actions);
   }
-  client.GetLoop().RunTask(RecordAudit(client.GetAccess().metadata, std::move(actions)));
   PrintValue(deleted_layouts, arguments.prints_json, [](const auto& deleted) {
     std::string text;
     for (const VolumeLayout& layout : deleted)
@@ -227,8 +234,8 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   if (!status) return status;
   const std::string action = fmt::format("force-recover volume {} from its replica at {}",
                                          arguments.name, plan->survivor.store.address);
-  return PrintChangedLayout(AuditResult(client, action, client.Run(ForceRecovery, *plan)),
-                            arguments, "Started recovery of");
+  return PrintChangedLayout(RunAudited(client, action, ForceRecovery, *plan), arguments,
+                            "Started recovery of");
 }
 
 }  // namespace

@@ -86,14 +86,26 @@ TEST_F(CertificateMirrorTest, MergesBothWaysAcrossAnOutageAndADeletion) {
   EXPECT_THAT(Await(ReadCertificates(reliable_store_))->list.GetRevokedIds(), ElementsAre("x"));
 }
 
+TEST_F(CertificateMirrorTest, RestoreDoesNotReadTheListAgainForEachTransaction) {
+  constexpr uint64_t kTransactionCount = 20;
+  CertificateList list;
+  for (uint64_t key_id = 1; key_id <= kTransactionCount * kMaxTransactionSize; ++key_id) {
+    list.AddIssued(MakeGateway("a", key_id));
+  }
+  const uint64_t request_count = server_.GetRequestCount();
+  EXPECT_EQ(Await(MergeCertificates(reliable_store_, list))->list.Format(), list.Format());
+  EXPECT_EQ(server_.GetRequestCount() - request_count, kTransactionCount + 2);
+}
+
 using AuditLogTest = SimulatedFixture;
 
 TEST_F(AuditLogTest, KeepsTheNewestLinesInOrder) {
   TaskGroup follower;
-  ASSERT_TRUE(Await(AppendAuditLines(store_, {"oldest", "second"})));
-  ASSERT_TRUE(Await(AppendAuditLines(store_, std::vector<std::string>(kMaxAuditLineCount - 2))));
+  ASSERT_TRUE(Await(WriteAuditLines(store_, 3, {"oldest", "second"})));
+  ASSERT_TRUE(Await(WriteAuditLines(store_, 2, std::vector<std::string>(kMaxAuditLineCount - 2))));
   follower.Spawn(FollowAuditLog(store_));
-  ASSERT_TRUE(Await(AppendAuditLines(store_, {"newest"})));
+  ASSERT_TRUE(Await(WriteAuditLines(store_, 1, {"replaced"})));
+  ASSERT_TRUE(Await(WriteAuditLines(store_, 1, {"newest"})));
   simulation_.RunFor(5s);
   const std::vector<KeyValue> entries = Await(ReadAuditLog(store_)).value().entries;
   ASSERT_EQ(entries.size(), kMaxAuditLineCount);
