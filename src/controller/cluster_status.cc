@@ -6,6 +6,7 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "io/concurrency.h"
+#include "metadata/gateway_name.h"
 
 namespace walbd {
 namespace {
@@ -169,6 +170,8 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   if (!replacement_delays) co_return std::unexpected(replacement_delays.error());
   auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
+  auto name_conflicts = co_await ListGatewayNameConflicts(cluster.metadata);
+  if (!name_conflicts) co_return std::unexpected(name_conflicts.error());
   co_await OpenStoreConnections(cluster);
   const EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint store_deadline = loop.GetTime() + kStoreTimeout;
@@ -186,6 +189,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   ClusterStatus status{.controller_name = std::move(*controller_name),
                        .gateways = std::move(*gateways),
                        .replacement_delays = std::move(*replacement_delays)};
+  status.warnings = std::move(*name_conflicts);
   if (!status.controller_name) {
     status.warnings.emplace_back("no controller is running, so no replica will be replaced");
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,11 @@ enum class Permission : uint8_t { kRead = 0, kReadWrite = 2 };
 // etcd's superuser role. It enables authentication only if a user of this name has it.
 constexpr std::string_view kRootName = "root";
 
+// What a named gateway may not read. Neither it nor a command on its host needs these keys.
+constexpr std::array kPrefixesHiddenFromGateways = {keys::kAccessPolicyPrefix, keys::kAuditPrefix,
+                                                    keys::kProgressPrefix, keys::kPublisherPrefix};
+static_assert(std::ranges::is_sorted(kPrefixesHiddenFromGateways, std::less<std::string_view>()));
+
 struct Request {
   const char* method;
   std::string body;
@@ -50,18 +56,26 @@ class Account {
              .Build()});
     requests_.push_back(
         {"Auth/UserGrantRole", FormatName(user).AddBytes(field::kGrantedRole, role).Build()});
-    if (role != kRootName) AllowPrefix(Permission::kRead, keys::kRootPrefix);
   }
 
   void AllowPrefix(Permission type, const std::string& prefix) {
     AllowRange(type, prefix, GetPrefixEnd(prefix));
   }
   void AllowKey(const std::string& key) { AllowRange(Permission::kReadWrite, key, ""); }
+  // Allows reading every key of walbd that is not under one of `prefixes`, which are sorted.
+  void AllowReadsExcept(std::span<const char* const> prefixes) {
+    std::string begin_key = keys::kRootPrefix;
+    for (const char* prefix : prefixes) {
+      AllowRange(Permission::kRead, begin_key, prefix);
+      begin_key = GetPrefixEnd(prefix);
+    }
+    AllowRange(Permission::kRead, begin_key, GetPrefixEnd(keys::kRootPrefix));
+  }
 
   const std::string& GetUser() const { return user_; }
   const std::vector<Request>& GetRequests() const { return requests_; }
-  // It is written after the last request. It depends on the requests, so that controllers of two
-  // versions do not take turns.
+  // Returns the key that records that all requests were applied. It contains their checksum, so
+  // controllers of two releases do not overwrite each other's marker.
   std::string GetMarkerKey() const {
     std::string bytes;
     for (const Request& request : requests_) bytes += request.body;
@@ -92,6 +106,7 @@ std::vector<Account> ListAccounts(const CertificateList& certificates) {
   }
   for (const Role role : {Role::kNode, Role::kGateway}) {
     Account& account = accounts.emplace_back(GetRoleName(role), GetRoleName(role));
+    account.AllowPrefix(Permission::kRead, keys::kRootPrefix);
     for (const WriteGrant& grant : kWriteGrants) {
       if (grant.role == role) account.AllowPrefix(Permission::kReadWrite, grant.key_prefix);
     }
@@ -99,6 +114,7 @@ std::vector<Account> ListAccounts(const CertificateList& certificates) {
   for (const PeerIdentity& gateway : certificates.ListIssued()) {
     if (gateway.IsLegacyGateway()) continue;
     Account& account = accounts.emplace_back(GetCommonName(gateway), GetCommonName(gateway));
+    account.AllowReadsExcept(kPrefixesHiddenFromGateways);
     for (const WriteGrant& grant : kWriteGrants) {
       if (grant.role == Role::kGateway) account.AllowKey(grant.key_prefix + gateway.name);
     }

@@ -3,7 +3,8 @@
 // What each role may do in etcd, which takes a certificate's common name for the user's name.
 // Administrators and controllers may do anything. Nodes and gateways may read every key, and write
 // under their prefixes below. A named gateway has a user of its own, which may write only the key
-// of its name under each. Other roles have no user.
+// of its name under each, and may not read the audit log or the stores' progress. Other roles have
+// no user.
 
 #include <array>
 #include <string_view>
@@ -31,6 +32,7 @@ inline constexpr std::array kWriteGrants = {
     WriteGrant{Role::kNode, keys::kCertificatePrefix},
     WriteGrant{Role::kGateway, keys::kGatewayPrefix},
     WriteGrant{Role::kGateway, keys::kLiveGatewayPrefix},
+    WriteGrant{Role::kGateway, keys::kGatewayConflictPrefix},
 };
 
 inline constexpr RoleSet kUnrestrictedRoles = {Role::kAdmin, Role::kController};

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cstring>
 #include <sstream>
 #include <utility>
 
@@ -17,6 +18,8 @@
 
 namespace walbd {
 namespace {
+
+constexpr size_t kMaxConflictMessageSize = 1024;
 
 struct GatewayProcess {
   explicit GatewayProcess(const std::string& text) {
@@ -96,6 +99,19 @@ Task<Status> ClaimGatewayName(KeyValueStore& store, GatewayRecord record, std::s
   const Status claimed = co_await WaitUntilNameIsFree(store.GetLoop(), try_to_claim);
   // The name is free, and VMs must not wait for an etcd that is full.
   co_return claimed || claimed.error().code == ErrorCode::kNoSpace ? Status() : claimed;
+}
+
+Task<Result<std::vector<std::string>>> ListGatewayNameConflicts(KeyValueStore& store) {
+  const Result<RangePage> page = co_await store.ReadPrefix(keys::kGatewayConflictPrefix);
+  if (!page) co_return std::unexpected(page.error());
+  std::vector<std::string> lines;
+  for (const KeyValue& entry : page->entries) {
+    lines.push_back(absl::Utf8SafeCHexEscape(
+        fmt::format("an unregistered gateway {} reports: {}",
+                    entry.key.substr(std::strlen(keys::kGatewayConflictPrefix)),
+                    entry.value.substr(0, kMaxConflictMessageSize))));
+  }
+  co_return lines;
 }
 
 }  // namespace walbd

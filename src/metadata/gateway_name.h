@@ -6,6 +6,7 @@
 // value empty; its gateway is taken for a predecessor if it has a common address.
 
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
@@ -26,5 +27,8 @@ Task<Result<KeyValue>> CheckGatewayName(KeyValueStore& store, GatewayRecord reco
 // Reserves the name for a Registration that follows within kLeaseTimeToLive. Fails with
 // kAlreadyExists if its holder keeps running. It waits for as long as etcd is unreachable.
 Task<Status> ClaimGatewayName(KeyValueStore& store, GatewayRecord record, std::string own_process);
+
+// Returns a printable line for each name under which two gateways are running.
+Task<Result<std::vector<std::string>>> ListGatewayNameConflicts(KeyValueStore& store);
 
 }  // namespace walbd

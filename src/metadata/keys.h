@@ -34,6 +34,8 @@ inline constexpr const char* kControllerPrefix = "/walbd/controllers/";
 inline constexpr const char* kLiveControllerPrefix = "/walbd/live-controllers/";
 inline constexpr const char* kGatewayPrefix = "/walbd/gateways/";
 inline constexpr const char* kLiveGatewayPrefix = "/walbd/live-gateways/";
+// The error of a running gateway whose name another one holds, under the former's lease.
+inline constexpr const char* kGatewayConflictPrefix = "/walbd/gateway-conflicts/";
 // A GatewayReport for each gateway that has its own etcd user.
 inline constexpr const char* kGatewayReportPrefix = "/walbd/gateway-reports/";
 // Followed by each entry of the CertificateList. The values are empty.

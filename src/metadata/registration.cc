@@ -82,6 +82,7 @@ Task<> Registration::Run() {
     } else if (status && is_failing) {
       spdlog::info("refreshed {}", record_key_);
     }
+    if (gateway_) co_await PublishNameConflict(status);
     is_failing = !status;
     if (is_failing) {
       if (status.error().code == ErrorCode::kNotFound) lease_id_ = 0;
@@ -146,6 +147,21 @@ Task<Status> Registration::WriteRecord() {
   registered_revision_ = *revision;
   registered_.NotifyAll();
   co_return Status{};
+}
+
+// A gateway that loses its name while it runs keeps serving its VMs, so `walbd status` must show
+// it. After a failure, the next refresh tries again.
+Task<> Registration::PublishNameConflict(Status refresh_status) {
+  if (!refresh_status && refresh_status.error().code != ErrorCode::kAlreadyExists) co_return;
+  const LeaseId lease_id = refresh_status ? 0 : lease_id_;
+  if (lease_id == conflict_lease_id_) co_return;
+  std::optional<std::string> message;
+  if (!refresh_status) message = refresh_status.error().message;
+  Transaction transaction;
+  transaction.mutations.push_back(
+      {keys::kGatewayConflictPrefix + gateway_->name, message, lease_id});
+  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (revision) conflict_lease_id_ = lease_id;
 }
 
 }  // namespace walbd

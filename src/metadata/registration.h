@@ -29,9 +29,8 @@ class Registration {
   // For a controller.
   Registration(EventLoop& loop, KeyValueStore& store, const ProcessRecord& record);
 
-  // Replaces the record that the first constructor was given. The name is the same.
+  // Replaces the record that the constructor was given. `record` has the same type and name.
   void UpdateRecord(const NodeRecord& record);
-  // The same for the second.
   void UpdateRecord(const GatewayRecord& record);
   // Resumes when etcd has the current record.
   Task<> WaitUntilRegistered();
@@ -49,13 +48,15 @@ class Registration {
   Task<> Run();
   Task<Status> Refresh(bool follows_failure);
   Task<Status> WriteRecord();
+  Task<> PublishNameConflict(Status refresh_status);
 
   KeyValueStore& store_;
   const std::string record_key_;
   const std::string live_key_;
-  std::optional<NodeRecord> node_;  // As it was constructed. Absent for another role.
+  // The record that the constructor was given. Both are absent for a controller.
+  std::optional<NodeRecord> node_;
+  std::optional<GatewayRecord> gateway_;
   NameCheck check_stores_;
-  std::optional<GatewayRecord> gateway_;  // Likewise.
   std::string live_value_;
   std::string value_;
   bool was_updated_ = false;      // etcd has had another record while this process ran.
@@ -63,6 +64,7 @@ class Registration {
   Revision registered_revision_ = 0;
   uint64_t registration_count_ = 0;
   LeaseId lease_id_ = 0;
+  LeaseId conflict_lease_id_ = 0;  // Of the key that PublishNameConflict wrote, or 0.
   Condition value_changed_;
   Condition registered_;
   TaskGroup tasks_;

@@ -299,3 +299,11 @@ def test_second_gateway_of_one_name_is_refused(cluster):
     cluster.wait_until(lambda: "is used by a running gateway" in cluster.read_log("gateway0"),
                        "gateway0 reports the other gateway")
     assert "gateway1/nbd.sock" in read_persistent_keys(cluster)["/walbd/gateways/gateway0"]
+
+    def has_warning():
+        return "gateway name gateway0 is used by a running gateway" in cluster.run("status").stdout
+
+    cluster.wait_until(has_warning, "status shows both gateways")
+    cluster.stop("gateway1")
+    cluster.wait_until(lambda: not has_warning(), "gateway0 has its name again")
+    assert "gateway0/nbd.sock" in read_persistent_keys(cluster)["/walbd/gateways/gateway0"]

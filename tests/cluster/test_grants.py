@@ -13,7 +13,7 @@ from harness.access import (get_gateway_access, get_grants, issue_confined_gatew
                             run_as, start_confined_cluster)
 from harness.cluster import BLOCK_SIZE, JOURNAL_SIZE, MIB
 from harness.etcd import run_etcdctl
-from harness.processes import assert_fails, run_command
+from harness.processes import assert_fails, run_command, start_child
 from harness.vhost_user import FrontEnd
 from harness.volume import connect
 
@@ -206,12 +206,20 @@ def test_moving_a_volume_moves_its_grant(cluster, create_volume, command):
     assert_refused(volume, "gateway0")
 
 
+def test_gateway_reads_only_the_keys_that_it_needs(cluster):
+    for prefix in ("", "access-policies/", "audit/", "progress/", "publishers/"):
+        assert_fails(run_etcdctl(cluster, "gateway0", "get", "--prefix", f"/walbd/{prefix}"),
+                     "permission denied")
+    assert_fails(run_as(cluster, "gateway0", "cluster", "audit"), "permission denied")
+    assert run_as(cluster, "gateway0", "status", "--check").returncode == 0
+
+
 def test_gateway_cannot_pose_as_another(cluster, create_volume):
     cluster.stop("gateway0")
     with cluster.edit_config("gateway0") as config:
         config["gateway"]["name"] = "gateway1"
     assert_fails(run_as(cluster, "gateway0", "gateway"), "the certificate was issued for gateway0")
-    for prefix in ("gateways", "live-gateways", "gateway-reports"):
+    for prefix in ("gateways", "live-gateways", "gateway-reports", "gateway-conflicts"):
         for name in ("gateway1", "gateway00"):
             assert_fails(run_etcdctl(cluster, "gateway0", "put", f"/walbd/{prefix}/{name}", "x"),
                          "permission denied")
@@ -287,3 +295,21 @@ def test_audit_log_says_who_did_what(cluster, create_volume):
         assert f"): {action}" in line
         cluster.wait_until(lambda: f"audit: {line}" in cluster.read_log("controller0"),
                            "the controller logs the line")
+
+
+def test_interrupted_and_failed_commands_are_audited(cluster, create_volume, executable):
+    def read_audit_log():
+        return cluster.run("cluster", "audit").stdout
+
+    volume = create_volume(size=SIZE)
+    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway0")
+    assert_fails(cluster.run("volume", "delete", volume.name, "--yes", check=False), "handover")
+    assert re.search(r"delete volume volume0 .* \(failed: .*handover", read_audit_log())
+
+    cluster.pause("node0", "node1", "node2")
+    with start_child([executable, "volume", "delete", volume.name, "--yes", "--force",
+                      "--config", cluster.get_config_path()]) as command:
+        cluster.wait_until(lambda: "by force" in read_audit_log(), "the deletion has started")
+        command.kill()
+    assert re.search(r"delete volume volume0 .* by force \(not confirmed: started\)",
+                     read_audit_log())
