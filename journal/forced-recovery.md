@@ -2,7 +2,7 @@
 
 ## Problem
 
-A review found that `force-recover` could choose a replica that was both suspect and half resynced, because
+Reading the code showed that `force-recover` could choose a replica that was both suspect and half resynced, because
 one enum reported both facts. On a running cluster of release 0.1, the command chose that replica over a
 complete one. All three new members then resynced from nobody, and a second run found "no complete copy".
 No random run had ever called the command, and the simulator's restores of etcd were ordinary commits.
@@ -41,7 +41,7 @@ The first checker was too strict in three ways, each found within 2,600 seeds:
 | A resync from a damaged source waits for the third replica, and the command refused that volume as having a quorum. | Reading | Such a source does not count. |
 | After a restore of etcd, the command planned from the outdated members. | Reading | It uses the newest layout of any replica. |
 | A snapshot held a node's new lease with its earlier record, so a working store stayed failed. | 1 of 8,000 seeds | A process that replaced another record keeps checking its own. |
-| A repair kept a record that a restore had undone, unless its next step was a compare-and-swap. | The review | It takes the cached record after each reload. |
+| A repair kept a record that a restore had undone, unless its next step was a compare-and-swap. | Reading | It takes the cached record after each reload. |
 
 A restore that ends between two lease renewals, within 3.3 s, still goes unnoticed by an idle node, whose
 published progress then stays old until its next write. Noticing it would take a read at each renewal.

@@ -53,5 +53,5 @@ a conflict at all. They did find a leak: a learner whose layout was undone was n
 
 The final rules hold for six layouts with two restores and a lost disk (44 million states), and with four restores
 (76 million). The model has four replicas, so it covers one replacement and not a second. Its writes are atomic, and it omits sizes
-and the three commands above. A review found two faults there. `catalog rebuild` counted a conflicting replica toward
+and the three commands above. Reading the code showed two faults there. `catalog rebuild` counted a conflicting replica toward
 its quorum, which lost a write. And a replica that alone had grown for an undone resize never finished a resync.
