@@ -322,6 +322,21 @@ TEST_P(VhostUserNotificationTest, KickIsRequestedOnlyWhenIdle) {
   RunUntil([&] { return guest->GetCompletions().size() == 6; });
 }
 
+TEST_P(VhostUserNotificationTest, DriverThatKicksOnlyIfAllFlagsAreZeroLosesNoRequest) {
+  disk.has_quorum = false;
+  guest->Submit(guest->Build(VIRTIO_BLK_T_OUT, 0, std::string(kSectorSize, 'a')));
+  guest->Submit(guest->Build(VIRTIO_BLK_T_FLUSH, 0, ""));
+  RunUntil([&] { return guest->GetCompletions().size() == 3; });
+  SleepUntilIdle();
+  ASSERT_NE(queue.used.flags, 0);
+  guest->Submit(guest->Build(VIRTIO_BLK_T_FLUSH, 0, ""));
+  ASSERT_EQ(TakeEventCount(queue.kick), 1);  // The device never receives this kick.
+  disk.has_quorum = true;
+  RunUntil([&] { return guest->GetCompletions().size() == 5; });
+  SleepUntilIdle();
+  EXPECT_EQ(queue.used.flags, 0);
+}
+
 TEST_P(VhostUserNotificationTest, InterruptIsSentOnlyOnRequest) {
   TakeEventCount(queue.call);
   guest->Submit(guest->Build(VIRTIO_BLK_T_FLUSH, 0, ""));
