@@ -24,7 +24,8 @@ std::optional<RejectionReason> FindAccessRefusal(const PeerIdentity& peer,
 
 // The following apply to a named gateway. `status` is the replica's.
 
-// A session takes its own claim over, and rejections disclose its id.
+// Whether `request` has the session id of another gateway's claim. The replica would accept it as
+// that session's reconnect, and session ids are not secret: rejections disclose them.
 bool IsSessionOfAnotherGateway(const PeerIdentity& peer, const AttachRequest& request,
                                const ReplicaStatus& status);
 // Returns the mode in which the replica handles `request`. A gateway displaces another
@@ -32,8 +33,8 @@ bool IsSessionOfAnotherGateway(const PeerIdentity& peer, const AttachRequest& re
 AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& request,
                            const ReplicaStatus& status);
 
-// A confined gateway's `record` names only itself, gateways that have a grant or that the replica's
-// own record names, and the parties of a handover.
+// Returns false if `peer` is confined and `record` names a gateway that is not `peer`, has no
+// grant, is not in the replica's own record and is no party of a handover.
 bool MayWriteRecord(const PeerIdentity& peer, const OwnershipRecord& record,
                     const ReplicaMetadata& metadata);
 

@@ -23,6 +23,7 @@ class ConfinedLinks {
   // A gateway has one connection for each of at most 256 threads, and may just have restarted.
   static constexpr size_t kMaxConnectionCount = 512;
   static constexpr size_t kMaxFrameSize = 512 * kKiB;
+  static_assert(kMaxFrameSize >= 2 * kBlockSize * kMaxEntryBlocks);
   static constexpr size_t kMaxUnreadBytes = 512 * kMiB;
   // Limits both one replica's epoch requests per second and the size of its epoch history.
   static constexpr size_t kMaxEpochCount = 1024;
