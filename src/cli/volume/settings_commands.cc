@@ -49,7 +49,8 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
     }
     return arguments.settings.ApplyTo(settings);
   };
-  const Result<VolumeLayout> layout = client.Run(UpdateSettings, arguments.name, edit);
+  const Result<VolumeLayout> layout =
+      client.Run(UpdateSettings, arguments.name, edit, /*writes_if_unchanged=*/true);
   if (!layout) return std::unexpected(layout.error());
   return PrintLayout(layout, arguments,
                      fmt::format("Volume {}: {}", arguments.name,
