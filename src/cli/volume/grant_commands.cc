@@ -167,7 +167,7 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
     return {};
   };
   return RunAudited(client, fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
-                    UpdateSettings, volume_name, edit);
+                    UpdateSettings, volume_name, edit, /*writes_if_unchanged=*/true);
 }
 
 bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
