@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "protocol/validation.h"
-#include "store/foreign_signatures.h"
 #include "store/journal_scanner.h"
 #include "store/record_stream.h"
 
@@ -290,12 +289,7 @@ Task<Result<RecoveryResult>> Recovery::Run() {
 
 Task<Result<RecoveryResult>> RecoverStore(StoreCore& core) {
   Recovery recovery(core);
-  Result<RecoveryResult> result = co_await recovery.Run();
-  if (!result) co_return result;
-  Status erased = co_await EraseSignaturesInUnusedSpace(core.device.GetRawDevice(), core.superblock,
-                                                        core.allocator);
-  if (!erased) co_return std::unexpected(std::move(erased.error()));
-  co_return result;
+  co_return co_await recovery.Run();
 }
 
 }  // namespace walbd

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "store/flusher.h"
+#include "store/foreign_signatures.h"
 #include "store/recovery.h"
 #include "store/store_core.h"
 #include "store/store_header.h"
@@ -124,6 +125,9 @@ Task<Status> DiskStore::Boot(StoreOptions options) {
   if (Status loaded = co_await header_.Load(); !loaded) co_return loaded;
   const Result<RecoveryResult> recovered = co_await RecoverStore(core_);
   if (!recovered) co_return std::unexpected(recovered.error());
+  const Status erased = co_await EraseSignaturesInUnusedSpace(core_.device.GetRawDevice(),
+                                                              core_.superblock, core_.allocator);
+  if (!erased) co_return erased;
   co_await header_.Repair(options.min_format_version);
 
   const JournalState& state = recovered->state;
