@@ -44,14 +44,6 @@ Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string 
                                .revoked_gateway_name = std::move(gateway_name)});
 }
 
-// Returns false if the gateway had the grant.
-bool AddGrant(VolumeSettings& settings, const std::string& gateway_name) {
-  std::vector<std::string>& names = settings.granted_gateways;
-  if (std::ranges::binary_search(names, gateway_name)) return false;
-  names.insert(std::ranges::upper_bound(names, gateway_name), gateway_name);
-  return true;
-}
-
 void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name) {
   std::erase_if(settings.granted_gateways,
                 [&](const std::string& name) { return name != gateway_name; });
@@ -101,8 +93,8 @@ bool HasSourceAndDestination(const VolumeStatus& volume) {
          volume.ownership.destination;
 }
 
-// After the end, a recorded destination must wait for the source's release. That blocks a migrated
-// VM for as long as the source's gateway is down.
+// Fails if the ownership record has both a source and a destination, and the source's gateway is
+// not connected. Ending the handover would then block a migrated VM until that gateway returns.
 Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
   EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint deadline = loop.GetTime() + kReleaseTimeout;

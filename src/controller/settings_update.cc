@@ -74,4 +74,11 @@ Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string nam
                       name);
 }
 
+bool AddGrant(VolumeSettings& settings, const std::string& gateway_name) {
+  std::vector<std::string>& names = settings.granted_gateways;
+  if (std::ranges::binary_search(names, gateway_name)) return false;
+  names.insert(std::ranges::upper_bound(names, gateway_name), gateway_name);
+  return true;
+}
+
 }  // namespace walbd

@@ -22,4 +22,8 @@ using SettingsEditor = std::function<Status(const VolumeStatus& volume, VolumeSe
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
                                           SettingsEditor edit, bool writes_if_unchanged = true);
 
+// Inserts `gateway_name` into the sorted `settings.granted_gateways`. Returns false if it was
+// there.
+bool AddGrant(VolumeSettings& settings, const std::string& gateway_name);
+
 }  // namespace walbd

@@ -17,7 +17,7 @@
 namespace walbd {
 namespace {
 
-// A layout has at most 8 KiB, and a handover adds one more.
+// Keeps an encoded layout within 8 KiB, also after a handover has added one more grant.
 constexpr size_t kMaxGrantCount = 32;
 // A gateway releases a volume shortly after its last connection closes.
 constexpr Duration kReleaseTimeout = 1s;
@@ -154,17 +154,12 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
     if (settings.handover && settings.IsHandoverDestination(gateway_name)) {
       settings.handover->adds_grant = false;
     }
-    std::vector<std::string>& names = settings.granted_gateways;
-    const auto position = std::ranges::lower_bound(names, gateway_name);
-    if (position != names.end() && *position == gateway_name) return {};
-    if (names.size() >= kMaxGrantCount) {
-      return MakeError(ErrorCode::kNoSpace,
-                       "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
-                       "volume detach {0} --from GATEWAY`",
-                       volume_name, names.size());
-    }
-    names.insert(position, gateway_name);
-    return {};
+    const size_t grant_count = settings.granted_gateways.size();
+    if (!AddGrant(settings, gateway_name) || grant_count < kMaxGrantCount) return {};
+    return MakeError(ErrorCode::kNoSpace,
+                     "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
+                     "volume detach {0} --from GATEWAY`",
+                     volume_name, grant_count);
   };
   return RunAudited(client, fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
                     UpdateSettings, volume_name, edit, /*writes_if_unchanged=*/true);
