@@ -175,7 +175,7 @@ TEST_F(NodeTest, StoreDoesNotServeUntilEtcdReturns) {
   const StoreAddress store = StartNode({&disk})->GetStore();
   etcd.SetDown(true);
   const auto node = CreateNode({&disk});
-  simulation.RunFor(60s);
+  simulation.RunFor(300s);
   EXPECT_FALSE(GetStatus(store));
   etcd.SetDown(false);
   EXPECT_EQ(node->WaitUntilStarted(), "");
