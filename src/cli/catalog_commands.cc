@@ -74,7 +74,8 @@ Status RestoreClusterId(const Config& config) {
   return {};
 }
 
-// The records to restore may need the version, and no controller need be running to raise it.
+// Raises the cluster's format version if etcd has lost the switch. The volume records to restore
+// may need that version, and a controller, which would also raise it, may not be running.
 Task<Status> RestoreFormatVersion(ClusterAccess cluster) {
   const Result<FormatStatus> status = co_await ReadFormatStatus(cluster.metadata);
   if (!status) co_return std::unexpected(status.error());

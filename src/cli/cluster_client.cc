@@ -21,7 +21,7 @@ constexpr Backoff kJoinBackoff(20ms, 500ms);
 // How long a controller may take to create a new gateway's user, or to restore it after a loss.
 constexpr Duration kEnrollmentTimeout = 20s;
 
-// A failed TLS handshake has the same error code.
+// It tests the message, because a failed TLS handshake also has the code kPermissionDenied.
 bool IsRefusedAsUser(const PeerIdentity& identity, const Error& error) {
   return identity.role == Role::kGateway && error.message.contains("etcdserver: permission denied");
 }

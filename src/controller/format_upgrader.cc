@@ -54,7 +54,8 @@ Task<Status> FormatUpgrader::TryUpgrade() {
   co_return Status();
 }
 
-// The record makes a leader of release 0.1 count after it has stopped, like any other process.
+// Writes a ProcessRecord for a leader of release 0.1, which does not register, so that it still
+// blocks the switch after it has stopped.
 Task<Status> FormatUpgrader::RecordVersion1Leader(const FormatStatus& status) {
   for (const auto& [role, record, is_live] : status.processes) {
     if (role != Role::kController || !is_live || record.max_format_version > kFirstFormatVersion) {

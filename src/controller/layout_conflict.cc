@@ -54,7 +54,7 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   successor.AdvanceMembership();
   successor.members = safe_layout->members;
   successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
-  // Nothing tells which layout is the operator's last word, and an ended grant must stay ended.
+  // It is unknown which of `layouts` is the latest, so only the grants that all have are kept.
   for (const VolumeLayout& layout : layouts) {
     std::erase_if(successor.settings.granted_gateways, [&layout](const std::string& name) {
       return !std::ranges::binary_search(layout.settings.granted_gateways, name);

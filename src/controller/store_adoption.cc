@@ -17,7 +17,8 @@ constexpr size_t kMaxConcurrency = 16;
 constexpr Duration kFenceTimeout = 60s;
 constexpr Duration kPollInterval = 100ms;
 
-// A lease outlasts a crash, but a node that has restarted without the disk does not hold it.
+// Fails with kConflict if a node with a lease lists the store as working, or if the store answers
+// at `holder`'s address.
 Task<Status> CheckHolderIsDown(ClusterAccess cluster, uint64_t store_id, StoreHolder holder) {
   const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
   if (!topology) co_return std::unexpected(topology.error());
@@ -52,7 +53,8 @@ Task<Result<bool>> AdvanceFence(ClusterAccess cluster, std::string name, StoreAd
   co_return std::unexpected(updated.error());
 }
 
-// The volume's writer commits the entry, or the controller's maintenance writer does.
+// Waits until the volume's client, or the controller's maintenance writer, has committed an entry
+// under a layout with `store`'s new address.
 Task<Status> FenceVolume(ClusterAccess cluster, std::string name, StoreAddress store) {
   EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint deadline = loop.GetTime() + kFenceTimeout;

@@ -32,7 +32,7 @@ std::optional<GatewayReport> ParseReport(const std::string& text) {
   return GatewayReport{*certificate, list_digest};
 }
 
-// Such a gateway runs with a legacy certificate that no command has recorded yet.
+// Returns whether gateway `name` runs with a legacy certificate that no command has recorded yet.
 bool HasUnlistedCertificate(const GatewayCertificates& gateways, const std::string& name) {
   return !gateways.reports.contains(name) && gateways.list.ListIssued(name).empty() &&
          !gateways.list.IsRevoked(MakeLegacyIdentity(name));
@@ -68,7 +68,7 @@ Task<Status> WriteGatewayReport(KeyValueStore& store, GatewayReport report) {
 GatewayAccess GatewayCertificates::GetAccess(const std::string& name) const {
   if (HasUnlistedCertificate(*this, name)) return GatewayAccess::kUnconfined;
   std::vector<PeerIdentity> certificates = list.ListUnrevoked(name);
-  // etcd may have lost the list's entry. The report can only raise the result.
+  // The reported certificate counts too, because etcd may have lost its `issued/` entry.
   if (const auto report = reports.find(name);
       report != reports.end() && !list.IsRevoked(report->second.certificate)) {
     certificates.push_back(report->second.certificate);

@@ -188,7 +188,7 @@ void NodeAgent::OnPublisherRevision(uint64_t store_id, Revision revision) {
   const auto entry = held_stores_.find(store_id);
   if (entry == held_stores_.end()) return;
   HeldStore& held = entry->second;
-  // In the other cases a publication is due, and it compares the revision.
+  // If the claim is unrecorded or its revision unknown, a pending publication checks the key.
   if (held.is_claim_recorded && held.publisher_revision.value_or(revision) != revision) {
     SchedulePublication();
   }

@@ -67,7 +67,7 @@ std::string_view FindRefusalCause(const StoreClaimant& claimant, const StoreHold
     return "this disk is an old copy of its disk";
   }
   if (disk.inspection.was_closed_cleanly && progress.boot_count == last_boot_count) return "";
-  // Such an address changes with its directory, and only a cluster on one host can use it.
+  // A Unix socket's path changes when a single-host cluster's directory is moved.
   const bool had_unix_address = ParseAddress(holder.claim.address).value_or(Address()).IsUnix();
   if (!holder.has_recorded_claim && holder.node_name == claimant.node_name && had_unix_address) {
     return "";

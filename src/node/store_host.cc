@@ -19,8 +19,9 @@ constexpr Duration kProgressInterval = NodeAgent::kPublishInterval / 4;
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 10ms;
 
-// An etcd that has lost its cluster record raises nothing.
-Task<Result<uint32_t>> WaitForFormatVersion(EventLoop& loop, KeyValueStore& metadata) {
+// Returns the cluster's format version, or kFirstFormatVersion if etcd has no cluster record. It
+// waits for as long as etcd is unreachable.
+Task<Result<uint32_t>> ReadClusterFormatVersion(EventLoop& loop, KeyValueStore& metadata) {
   Catalog catalog(metadata);
   while (true) {
     const Result<uint32_t> version = co_await catalog.GetFormatVersion();
@@ -131,7 +132,7 @@ Task<Status> StoreHost::ClaimStoreId() {
 
 // Fails with kCorruption if the store is damaged. The device is closed after any failure.
 Task<Status> StoreHost::OpenStore() {
-  const Result<uint32_t> format_version = co_await WaitForFormatVersion(loop_, metadata_);
+  const Result<uint32_t> format_version = co_await ReadClusterFormatVersion(loop_, metadata_);
   Status status;
   if (format_version) {
     options_.store.min_format_version = *format_version;
@@ -140,8 +141,8 @@ Task<Status> StoreHost::OpenStore() {
     status = MakeError(ErrorCode::kUnsupported, "{}", format_version.error().message);
   }
   if (!status) {
-    co_await Sleep(loop_,
-                   Duration::zero());  // The device is not destroyed inside its own callback.
+    // The device must not be destroyed inside its own callback.
+    co_await Sleep(loop_, Duration::zero());
     device_.reset();
     co_return status;
   }
@@ -215,7 +216,7 @@ Task<> StoreHost::Serve() {
 
 Task<> StoreHost::FollowFormatVersion() {
   while (store_->GetFormatVersion() < kFormatVersion) {
-    const Result<uint32_t> version = co_await WaitForFormatVersion(loop_, metadata_);
+    const Result<uint32_t> version = co_await ReadClusterFormatVersion(loop_, metadata_);
     if (version) store_->RaiseFormatVersion(*version);
     co_await Sleep(loop_, kProgressInterval);
   }

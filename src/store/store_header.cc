@@ -38,7 +38,7 @@ Task<std::optional<Properties>> ReadCopy(Device& device, uint64_t offset, uint64
 // The first copy is written first, so it is never the older one.
 Task<Result<Properties>> ReadProperties(Device& device, Superblock superblock) {
   if (superblock.format_version < kExtensibleFormatVersion) co_return Properties();
-  // A failed read is retried once, like any other of the store.
+  // Each copy is read twice, because the store retries every failed read once.
   for (size_t attempt = 0; attempt < 2 * kPropertiesOffsets.size(); ++attempt) {
     const uint64_t offset = kPropertiesOffsets[attempt / 2];
     std::optional<Properties> properties = co_await ReadCopy(device, offset, superblock.salt);

@@ -154,7 +154,8 @@ Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatO
   superblock->cluster_id = options.cluster_id;
   superblock->store_id = loop.GenerateRandom() | 1;
   superblock->salt = loop.GenerateRandom();
-  // A store is invalid before any of it is erased, and foreign data before a superblock joins it.
+  // An existing store is invalidated before the erasure, so a crash leaves no half-erased store.
+  // Foreign signatures are erased before a superblock is written beside them.
   Status status;
   if (existing || existing.error().code == ErrorCode::kUnsupported) {
     status = co_await WriteSuperblock(device, *superblock);

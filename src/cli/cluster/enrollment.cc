@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A further administrator's directory has only that administrator's files.
+// Distinguishes the directory of `cluster init` from one that `cluster issue admin` wrote.
 bool IsClusterDirectory(const fs::path& directory) {
   std::error_code ignored;
   return fs::exists(directory / kEtcdPeerDirectoryName, ignored);

@@ -36,7 +36,8 @@ Result<Reissue> PlanReissue(const ClusterDirectoryOptions& options, const std::s
       options.GetValidity().value_or(tls::GetValidity(**previous))};
 }
 
-// Its VMs would otherwise lose their disks at the gateway's restart.
+// Grants each of `gateway_names` the volumes that it has attached. Otherwise its VMs would lose
+// their disks when it restarts with a confined certificate.
 Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string>& gateway_names) {
   const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());

@@ -67,7 +67,7 @@ Status RecordRevocations(ClusterClient& client, CertificateList list,
   return recorded ? PublishCertificates(client, list) : recorded;
 }
 
-// etcd lets any certificate renew a lease, so the gateway would count as running.
+// A revoked gateway can still renew its lease, so its liveness key would not expire.
 Task<Status> DeleteLiveKey(KeyValueStore& store, std::string gateway_name) {
   Transaction transaction;
   transaction.mutations.push_back({keys::kLiveGatewayPrefix + gateway_name, std::nullopt});
@@ -110,7 +110,7 @@ Task<Result<Lines>> ListUnconfirmedStores(ClusterAccess cluster, uint32_t list_d
   co_return lines;
 }
 
-// A gateway that is down reads the list before it listens.
+// Describes each gateway with a TCP address that has not reported the current list's digest.
 Task<Result<Lines>> ListUnconfirmedGateways(KeyValueStore& store,
                                             const GatewayCertificates& certificates) {
   Catalog catalog(store);
@@ -200,7 +200,7 @@ Status RevokeCertificate(ClusterClient& client, const std::string& name) {
 }
 
 Status RemoveAndRevokeGateway(ClusterClient& client, const std::string& name) {
-  // It finds a legacy certificate by the record that is removed next.
+  // CollectCertificates finds a legacy certificate by the record that RemoveGateway deletes.
   const Result<CertificateList> list = CollectCertificates(client);
   if (!list) return std::unexpected(list.error());
   Status status = RunAudited(client, "remove gateway " + name, RemoveGateway, name);

@@ -21,7 +21,8 @@ std::vector<std::string> ListPendingBlockers(const FormatStatus& status) {
   return status.ListBlockers();
 }
 
-// They started during the switch, after they had checked the format version.
+// Lists the running processes that do not support the cluster's format version. Such a process
+// checked the version before the switch and registered after it.
 std::vector<std::string> ListOutdatedProcesses(const FormatStatus& status) {
   std::vector<std::string> descriptions;
   for (const auto& [role, record, is_live] : status.processes) {

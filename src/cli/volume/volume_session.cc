@@ -22,7 +22,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
                              bool is_read_only) {
   UringLoop& loop = client_.GetLoop();
   const TimePoint retry_deadline = loop.GetTime() + Export::kAttachRetryTimeout;
-  // The stores accept no other name from such a certificate.
+  // The stores require a named gateway's owner name to be the name in its certificate.
   const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();
   while (true) {
     WriterOptions options{.layout = layout,
