@@ -356,6 +356,10 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     return MakeError(ErrorCode::kInvalidArgument, "replica {:016x} belongs to another volume",
                      request.replica_id);
   }
+  if (request.layout.ConflictsWith(core_.metadata.layout)) {
+    return MakeError(ErrorCode::kConflict, "replica {:016x} has another layout of generation {}",
+                     request.replica_id, request.layout.generation);
+  }
   if (request.layout.generation <= core_.metadata.layout.generation) return {};
   if (request.clear_suspect && core_.IsResyncing()) {
     return MakeError(ErrorCode::kConflict, "replica {:016x} is resyncing and has no complete copy",

@@ -1,5 +1,6 @@
 // VMs on confined gateways that follow the protocol, while replicas and commands are cut off.
 
+#include "controller/member_requests.h"
 #include "io/concurrency.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/volume_commands.h"
@@ -70,6 +71,22 @@ TEST_P(ConfinedVmTest, P8EndOfAGrantOutranksAnUnconfirmedGrantThatEtcdHasLost) {
   scenario.ClearFaults();
   scenario.RunFor(60s);
   EXPECT_THAT(GetGrants(), IsEmpty());
+}
+
+TEST_P(ConfinedVmTest, P8ReplicasWithAConflictingLayoutDoNotConfirmTheEndOfAGrant) {
+  scenario.GetControllers().front().Kill();
+  VolumeLayout fork = scenario.GetLayout(volume);  // Of a command whose record etcd has lost.
+  fork.AdvanceSettings();
+  fork.signature = ComputeSignature(fork, kLayoutKey);
+  scenario.GetAdmin().SetMetadataFaults({.max_delay = 1s});
+  TaskGroup command;
+  Status ended;
+  command.Spawn(AssignResult(EndGrants(scenario, volume, std::nullopt), ended));
+  scenario.WaitUntil("etcd has no grant", [&] { return GetGrants().empty(); });
+  ASSERT_TRUE(Run(SendLayout(GetAccess().stores, fork.members, fork)).front());
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  scenario.GetAdmin().SetMetadataFaults({});
+  EXPECT_FALSE(ended);
 }
 
 }  // namespace
