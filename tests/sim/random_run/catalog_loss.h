@@ -6,7 +6,7 @@ namespace walbd::sim {
 
 // Restores etcd from `snapshot` under load, however old that is. It then acts as the operator, who
 // runs `catalog rebuild` and repeats the deletions, and the ends of drains, that were undone.
-// The cluster has converged before, and must converge again with all its volumes and data.
+// The cluster has converged before, and must have a record of each of its volumes afterwards.
 void RestoreAndRebuildCatalog(Cluster& cluster, const MemoryKeyValueServer::Snapshot& snapshot);
 
 }  // namespace walbd::sim

@@ -8,6 +8,7 @@
 #include "metadata/registration.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/disk_copies.h"
+#include "tests/sim/random_run/catalog_loss.h"
 #include "tests/sim/random_run/random_options.h"
 
 namespace walbd::sim {
@@ -26,12 +27,20 @@ class CopyRun {
         &CopyRun::KillHolders,   &CopyRun::StopHolders,        &CopyRun::CutOffHolders,
         &CopyRun::AdoptAnyCopy,  &CopyRun::AdoptCopyOfHolder,  &CopyRun::DisturbMetadataClients,
         &CopyRun::HealPartitions};
+    constexpr std::array kOtherFaults = {&CopyRun::PauseMachine,       &CopyRun::PartitionMachine,
+                                         &CopyRun::FailDiskOperation,  &CopyRun::RestartOtherHost,
+                                         &CopyRun::StopMetadataServer, &CopyRun::RestoreMetadata};
+    const double other_fault_probability = random_.GenerateBool(0.3) ? 0 : 0.4;
     AddLoad();
     CopyHolders();
     for (uint64_t count = random_.GenerateBetween(3, 12); count > 0; --count) {
       if (cluster_.HasViolation()) return;
       if (random_.GenerateBool(0.7)) AddLoad();
       cluster_.RunFor(GenerateLogUniformDuration(random_, 1ms, 16s));
+      if (random_.GenerateBool(0.2)) old_snapshot_ = cluster_.GetMetadataServer().TakeSnapshot();
+      if (random_.GenerateBool(other_fault_probability))
+        (this->*random_.ChooseElement(kOtherFaults))();
+      if (cluster_.HasViolation()) return;
       (this->*random_.ChooseElement(kSteps))();
     }
     copies_.KeepOnlyHolders();
@@ -168,12 +177,69 @@ class CopyRun {
   void HealPartitions() {
     spdlog::info("healing every partition");
     cluster_.GetNetwork().HealAll();
-    for (NodeHost* machine : copies_.GetMachines()) machine->SetMetadataFaults({});
+    for (NodeHost* machine : copies_.GetMachines()) {
+      machine->SetMetadataFaults({});
+      machine->Resume();
+    }
+  }
+
+  void PauseMachine() { random_.ChooseElement(copies_.GetMachines())->Pause(); }
+
+  void PartitionMachine() {
+    const std::string& machine = random_.ChooseElement(copies_.GetMachines())->GetName();
+    const std::string& peer = random_.ChooseElement(cluster_.GetHosts())->GetName();
+    spdlog::info("partitioning {} from {}", machine, peer);
+    if (random_.GenerateBool(0.7)) cluster_.GetNetwork().PartitionOneWay(machine, peer);
+    if (random_.GenerateBool(0.7)) cluster_.GetNetwork().PartitionOneWay(peer, machine);
+  }
+
+  // The failure may hit a write under load, a clean stop or a start.
+  void FailDiskOperation() {
+    NodeHost& holder = *ChooseHolders().front();
+    spdlog::info("failing a disk operation of {}", holder.GetName());
+    random_.GenerateBool() ? holder.GetDisk().FailNextSync() : holder.GetDisk().FailNextWrite();
+    if (random_.GenerateBool()) CopyStoppedHolders();
+    AddLoad();
+    cluster_.RunFor(GenerateLogUniformDuration(random_, 1ms, 2s));
+    holder.ClearDiskFaults();
+  }
+
+  void RestartOtherHost() {
+    Host& host = random_.GenerateBool()
+                     ? static_cast<Host&>(random_.ChooseElement(cluster_.GetGateways()))
+                     : random_.ChooseElement(cluster_.GetControllers());
+    host.Kill();
+    host.Start();
+  }
+
+  // Holders stop and copies start while nothing can be recorded.
+  void StopMetadataServer() {
+    const Machines holders = ChooseHolders();
+    spdlog::info("stopping etcd");
+    cluster_.GetMetadataServer().SetDown(true);
+    if (random_.GenerateBool()) StopMachines(holders);
+    CopyMachines(holders);
+    StartMachines(copies_.GetMachines());
+    cluster_.RunFor(GenerateLogUniformDuration(random_, 10ms, 30s));
+    cluster_.GetMetadataServer().Compact();
+    cluster_.GetMetadataServer().SetDown(false);
+  }
+
+  // As docs/nodes.md requires, only the present holders run until they have registered again.
+  void RestoreMetadata() {
+    copies_.KeepOnlyHolders();
+    CheckHealthBecomesOk(cluster_);
+    const Machines holders = ListHolders();
+    RestoreAndRebuildCatalog(cluster_, old_snapshot_);
+    cluster_.RunFor(2 * kLeaseTimeToLive);
+    if (cluster_.HasViolation() || ListHolders() == holders) return;
+    cluster_.GetChecker().Fail("P6: a restore of etcd has changed the holder of a store");
   }
 
   Cluster& cluster_;
   Random& random_;
   DiskCopies copies_;
+  MemoryKeyValueServer::Snapshot old_snapshot_;  // Empty at first, like an etcd that lost its data.
 };
 
 }  // namespace

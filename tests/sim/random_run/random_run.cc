@@ -57,7 +57,9 @@ class RandomRun {
       CheckConvergence(cluster_);
       damager_.RecordConvergence();
     }
-    if (random_.GenerateBool(0.15)) RestoreAndRebuildCatalog(cluster_, old_snapshot_);
+    if (!random_.GenerateBool(0.15)) return;
+    RestoreAndRebuildCatalog(cluster_, old_snapshot_);
+    CheckConvergence(cluster_);
   }
 
  private:
