@@ -372,6 +372,8 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     return {};
   }
   if (request.clear_suspect) {
+    // The new replicas end their resync at the commit seq, and can then form a quorum of their own.
+    core_.log.Commit(core_.log.GetLastPosition().seq);
     OwnershipRecord& ownership = core_.metadata.ownership;
     ownership.may_have_lost_writes = ownership.attachment.has_value();
     core_.metadata.promised_epoch =

@@ -127,7 +127,9 @@ TEST_P(LayoutForkTest, HandoverThatARestoreUndidStaysEndedWhenItIsDeliveredLate)
   lost.settings.handover = Handover{"gateway1", lost.generation};
   lost.signature = ComputeSignature(lost, kLayoutKey);
   ASSERT_TRUE(scenario.GetSimulation().RunTask(EndHandover(scenario.GetAdminAccess(), lost.name)));
-  for (const Member& member : lost.members) DeliverLayout(scenario, member, lost);
+  for (const Member& member : lost.members) {
+    EXPECT_FALSE(scenario.CallStore(member.store, SetLayoutRequest{member.replica_id, lost}));
+  }
   scenario.RunFor(5s);
   CheckHealthBecomesOk(scenario);
   EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).settings.handover, std::nullopt);
