@@ -6,6 +6,7 @@
 #include <array>
 
 #include "metadata/catalog.h"
+#include "metadata/registration.h"
 
 namespace walbd::sim {
 namespace {
@@ -148,7 +149,21 @@ void DiskDamager::RecordConvergence() {
   damaged_hosts_.clear();
 }
 
+void DiskDamager::RestartNodesBehindBackup() {
+  if (ever_damaged_hosts_.empty()) return;
+  cluster_.RunFor(2 * kLeaseTimeToLive);
+  for (NodeHost& node : cluster_.GetNodes()) {
+    if (node.IsRunning() || !ever_damaged_hosts_.contains(node.GetName())) continue;
+    if (!IsBehindPublishedProgress(node.GetDisk().TakeSnapshot(), node.GetDisk().GetSize()))
+      continue;
+    cluster_.GetSimulation().CountEvent("client.node_behind_backup_restarted");
+    RecordDamage(node);
+    node.Start();
+  }
+}
+
 void DiskDamager::RecordDamage(NodeHost& node) {
+  ever_damaged_hosts_.insert(node.GetName());
   damaged_node_ = &node;
   damaged_hosts_.insert(node.GetName());
 }

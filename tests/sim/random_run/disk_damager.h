@@ -42,6 +42,9 @@ class DiskDamager {
 
   void TakeSnapshot(NodeHost& node);
   void RecordConvergence();
+  // A backup of etcd may have more progress than an old disk continued from, if etcd was restored
+  // from an earlier one in between. That node exits, and is started again here as an old copy.
+  void RestartNodesBehindBackup();
   // Reports a violation if `host` finds damage that was not injected. Otherwise its peers would
   // repair what a bug in the store has lost, and no client would notice.
   void CheckEvent(const std::string& host, std::string_view event_name);
@@ -62,6 +65,7 @@ class DiskDamager {
   bool is_waiting_for_publication_ = false;
   std::set<std::string> damaged_hosts_;    // While `damaged_node_` is set.
   std::set<std::string> resyncing_hosts_;  // Since the last convergence.
+  std::set<std::string> ever_damaged_hosts_;
   std::map<std::string, Snapshot> snapshots_;
 };
 

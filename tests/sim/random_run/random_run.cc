@@ -59,6 +59,7 @@ class RandomRun {
     }
     if (!random_.GenerateBool(0.15)) return;
     RestoreAndRebuildCatalog(cluster_, old_snapshot_);
+    damager_.RestartNodesBehindBackup();
     CheckConvergence(cluster_);
   }
 

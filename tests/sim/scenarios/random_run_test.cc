@@ -134,10 +134,13 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       14695, 15792, 18623, 19340, 28112,  // Recovery went back to a checkpoint before a damaged
                                           // one.
       76433,                              // Two probing sessions each kept one claim.
-      79239,   // The last good copy of a block was replaced while its node was down.
-      102194,  // A restore of etcd left a working store marked as failed.
-      107295,  // A forced recovery reused an epoch.
-      421400,  // A handover's destination read an older version from a resent write.
+      79239,        // The last good copy of a block was replaced while its node was down.
+      102194,       // A restore of etcd left a working store marked as failed.
+      107295,       // A forced recovery reused an epoch.
+      421400,       // A handover's destination read an older version from a resent write.
+      7103,         // The end of a handover removed the grant of a later VM.
+      7157,         // A handover that a restore of etcd had hidden returned after its end.
+      6744, 28255,  // Replicas with a conflicting layout confirmed the end of a grant.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }
