@@ -54,7 +54,14 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   successor.AdvanceMembership();
   successor.members = safe_layout->members;
   successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
-  // It is unknown which of `layouts` is the latest, so only the grants that all have are kept.
+  // Only a layout that a quorum has accepted can have been confirmed to an operator, or have let a
+  // VM take the volume.
+  if (IsLayoutAccepted(volume, *safe_layout)) {
+    successor.settings.handover = safe_layout->settings.handover;
+    successor.settings.granted_gateways = safe_layout->settings.granted_gateways;
+    return successor;
+  }
+  // Any of `layouts` may have been confirmed, so only the grants that all have are kept.
   for (const VolumeLayout& layout : layouts) {
     std::erase_if(successor.settings.granted_gateways, [&layout](const std::string& name) {
       return !std::ranges::binary_search(layout.settings.granted_gateways, name);

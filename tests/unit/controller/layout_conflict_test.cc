@@ -67,18 +67,36 @@ TEST_P(LayoutConflictTest, ChoosesTheExpectedMembers) {
 INSTANTIATE_TEST_SUITE_P(Cases, LayoutConflictTest, testing::ValuesIn(kCases),
                          [](const auto& parameter) { return parameter.param.name; });
 
-TEST(LayoutConflictGrantTest, RestoredRecordDoesNotBringBackAnEndedGrant) {
+// Returns the settings that resolve a conflict in which the first `lost_count` members have
+// `lost_settings`, the next one has the record's, and any other is down.
+VolumeSettings ResolveSettings(VolumeSettings recorded_settings, VolumeSettings lost_settings,
+                               size_t lost_count) {
   VolumeStatus volume{.record = {.layout = MakeLayout("VVV-")}};
   VolumeLayout lost = volume.record.layout;
-  volume.record.layout.settings.granted_gateways = {"ended", "kept"};
-  lost.settings.granted_gateways = {"kept"};
-  for (const Member& member : lost.members) {
-    volume.members.push_back({.member = member,
-                              .condition = MemberCondition::kCurrent,
-                              .replica = ReplicaStatus{.generation = lost.generation,
-                                                       .layout_hash = lost.ComputeHash()}});
+  volume.record.layout.settings = std::move(recorded_settings);
+  lost.settings = std::move(lost_settings);
+  for (size_t index = 0; index < lost.members.size(); ++index) {
+    MemberStatus& status = volume.members.emplace_back(MemberStatus{.member = lost.members[index]});
+    if (index > lost_count) continue;
+    const VolumeLayout& held = index < lost_count ? lost : volume.record.layout;
+    status.condition = MemberCondition::kCurrent;
+    status.replica =
+        ReplicaStatus{.generation = held.generation, .layout_hash = held.ComputeHash()};
   }
-  EXPECT_EQ(ResolveLayoutConflict(volume, {lost}).value().settings, lost.settings);
+  return ResolveLayoutConflict(volume, {lost}).value().settings;
+}
+
+TEST(LayoutConflictGrantTest, RestoredRecordDoesNotBringBackAnEndedGrant) {
+  const VolumeSettings lost{.granted_gateways = {"kept"}};
+  for (const size_t lost_count : {1, 3}) {
+    EXPECT_EQ(ResolveSettings({.granted_gateways = {"ended", "kept"}}, lost, lost_count), lost);
+  }
+}
+
+TEST(LayoutConflictGrantTest, AcceptedHandoverKeepsItsGrant) {
+  const VolumeSettings lost{.handover = Handover{"destination", 5},
+                            .granted_gateways = {"destination", "source"}};
+  EXPECT_EQ(ResolveSettings({.granted_gateways = {"source"}}, lost, /*lost_count=*/2), lost);
 }
 
 }  // namespace
