@@ -41,6 +41,21 @@ Its log is as old, so no later writer's data is in it. The recovery marks the re
 Nor can its successor, because a VM that has been served resumes only if the record names it. An exception for a handover's
 destination let such a VM take the volume from a newer one, and was removed.
 
+## A source that resumes after its switchover
+
+Under an open handover, a source that was resumed by hand could write, and the destination could then take the volume
+with older caches. On vhost-user, pre-copy is visible: the queues run and the dirty log is on. When that ends, the
+source attaches again and records the seq of its epoch start, as after `handover end`. A later write fences that
+destination. If pre-copy continues, as after a pause, another attach clears the seq before the next request.
+
+- Fencing when the queues restart without the log was the first idea. A gateway restart in between would lose the signal, and it
+  would fence the destination of a retry that registered meanwhile.
+- The first version recorded the seq only when the queues stopped. But after a gateway restart QEMU 10.0 starts the queues of a
+  migrated source, with the log on, and turns the log off when the guest resumes.
+- Nothing shows a switchover of a guest that was already paused, or one while the gateway is down. Treating every pause as
+  one would fence the destination of a guest that pauses or reboots before its migration starts.
+- NBD has no signal. It has no command for inactivating a disk, and the flush at a switchover is that of any pause.
+
 ## The format switch
 
 A writer learns from each promise whether the store can save a record. It starts one when a quorum can, and from then on a

@@ -29,6 +29,7 @@ class RestrictedVolume final : public Volume {
   void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override;
   void GetAllocation(uint64_t offset, uint64_t size,
                      Callback<std::vector<AllocationExtent>> done) override;
+  void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
 
  private:
   struct QueuedRequest {

@@ -40,8 +40,8 @@ struct Attachment {
 struct HandoverDestination {
   Attachment attachment;
   uint64_t handover_generation = 0;
-  // Once the handover has ended: the seq of the last epoch start. A later entry is a write of the
-  // source, which shows that the migration did not complete.
+  // After a switchover or the handover's end: the seq of the last epoch start. A later entry is a
+  // write of the source, which outdates the destination's state.
   uint64_t idle_seq = 0;
 
   bool operator==(const HandoverDestination&) const = default;

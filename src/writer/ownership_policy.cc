@@ -77,12 +77,13 @@ class Decider {
   }
 
   // The end of a handover does not show which of the two VMs runs. A later write of the source
-  // fences the destination, and the end of the source's attachment promotes the destination.
+  // fences the destination, and the end of the source's attachment promotes the destination. The
+  // same holds from a switchover until the source reports pre-copy again.
   void UpdateDestination(HandoverDestination& destination) {
-    if (settings_.handover && settings_.handover->generation == destination.handover_generation &&
-        destination.idle_seq == 0) {
-      return;
-    }
+    const bool is_handover_open =
+        settings_.handover && settings_.handover->generation == destination.handover_generation;
+    const MigrationStep step = IsOwner() ? options_.migration_step : MigrationStep::kNone;
+    if (is_handover_open && destination.idle_seq == 0 && step != MigrationStep::kSwitchover) return;
     const std::optional<uint64_t> last_seq = decision_.state.last_seq;
     if (!record_.attachment) {
       const bool is_plain_source = IsClient() && session_.has_attached;
@@ -90,7 +91,8 @@ class Decider {
     } else if (destination.idle_seq != 0 && last_seq > destination.idle_seq) {
       FenceDestination();
     } else if (last_seq) {
-      destination.idle_seq = *last_seq + 1;
+      destination.idle_seq =
+          is_handover_open && step == MigrationStep::kPreCopy ? 0 : *last_seq + 1;
     }
   }
 
@@ -232,7 +234,8 @@ class Decider {
         record_.destination->handover_generation != handover_generation) {
       return RefuseFor(*record_.attachment);
     }
-    record_.destination = {self, handover_generation};
+    if (!record_.destination) record_.destination = {self};
+    record_.destination->handover_generation = handover_generation;
     if (IsClient()) FenceAttachment();
     decision_.contention_rule = ContentionRule::kDisplace;
     return {};

@@ -94,6 +94,12 @@ void Replicator::AllowWrites() {
   if (std::exchange(options_.is_read_only, false)) attacher_.Restart();
 }
 
+void Replicator::ReportMigrationStep(MigrationStep step) {
+  if (!options_.vm || !options_.layout.settings.handover) return;
+  options_.migration_step = step;
+  attacher_.Restart();
+}
+
 // Different `layout.members` would destroy the calling MemberSession. Only a faulty store sends
 // them.
 void Replicator::OnSettingsChanged(const VolumeLayout& layout) {
@@ -192,6 +198,7 @@ void Replicator::AdvanceCommit() {
   marks_.commit_seq = quorum_seq;
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
+    options_.migration_step = MigrationStep::kNone;
     // The adopted entries may fill the members' spill reserves.
     for (const auto& member : members_) member->ExpediteMarks();
   }

@@ -31,6 +31,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   const VolumeLayout& GetLayout() const { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout);
   void AllowWrites();
+  void ReportMigrationStep(MigrationStep step);
   std::string DescribeState() const;
   uint64_t CountLaggingEntries() const;
   void ReportActivity(const VolumeActivity& activity);

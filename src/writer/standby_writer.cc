@@ -62,6 +62,10 @@ class StandbyWriter final : public Writer {
     if (writer_) writer_->AllowWrites();
   }
 
+  void ReportMigrationStep(MigrationStep step) override {
+    if (IsOwner()) writer_->ReportMigrationStep(step);
+  }
+
   std::string DescribeState() const override {
     if (IsOwner()) return writer_->DescribeState();
     return fmt::format("{}: {}", is_standby_ ? "standby for a handover" : "taking the volume over",

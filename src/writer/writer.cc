@@ -91,6 +91,7 @@ class ByteWriter final : public Writer {
     return replicator_.GetOwnership().last_writer_session_id;
   }
   void AllowWrites() override { replicator_.AllowWrites(); }
+  void ReportMigrationStep(MigrationStep step) override { replicator_.ReportMigrationStep(step); }
   std::string DescribeState() const override { return replicator_.DescribeState(); }
   uint64_t CountLaggingEntries() const override { return replicator_.CountLaggingEntries(); }
   void ReportActivity(const VolumeActivity& activity) override {

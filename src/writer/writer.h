@@ -37,6 +37,7 @@ struct WriterOptions {
   // `vm` is known to be no migration's destination, so no handover gives it another VM's volume.
   bool declines_handover = false;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
+  MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
   AttachPurpose purpose = AttachPurpose::kServe;
   std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.
 

@@ -40,6 +40,7 @@ void Connection::Start() {
   is_started_ = true;
   OnSizeChanged();
   StartPolling();
+  UpdateMigrationStep();
 }
 
 void Connection::CloseIfPeerClosed() {
@@ -115,7 +116,7 @@ void Connection::HandleMessages() {
   // The queues may have changed, and with them their request for kicks.
   SetNotificationsEnabled(false);
   StartPolling();
-  CloseIfSwitchedOver();
+  UpdateMigrationStep();
 }
 
 Status Connection::WatchDescriptors() {
@@ -142,7 +143,14 @@ Status Connection::WatchDescriptors() {
   return status;
 }
 
-void Connection::CloseIfSwitchedOver() {
+// QEMU keeps the dirty log on if the guest resumes during pre-copy, but not after a migration.
+void Connection::UpdateMigrationStep() {
+  const bool is_in_pre_copy =
+      is_started_ && GetDevice().GetMemory().IsLoggingEnabled() && GetDevice().NeedsVolume();
+  if (std::exchange(is_in_pre_copy_, is_in_pre_copy) != is_in_pre_copy) {
+    GetVolume().ReportMigrationStep(is_in_pre_copy ? MigrationStep::kPreCopy
+                                                   : MigrationStep::kSwitchover);
+  }
   if (GetDevice().MustReleaseVolume()) Close();
 }
 
@@ -282,7 +290,7 @@ void Connection::PublishCompletions() {
   if (GetDevice().HasWaitingMessage()) {
     message_timer_.Defer();
   } else {
-    CloseIfSwitchedOver();
+    UpdateMigrationStep();
   }
 }
 

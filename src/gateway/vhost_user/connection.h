@@ -61,7 +61,8 @@ class Connection final : public ExportConnection, private PolledSource {
   bool FailIfMemoryFaulted();
   void HandleMessages();
   Status WatchDescriptors();
-  void CloseIfSwitchedOver();
+  // It must run between a start of the queues and their first request.
+  void UpdateMigrationStep();
 
   void FetchRequest(size_t queue_index);
   void RefuseRequest(const FetchedRequest& fetched, const Error& error);
@@ -78,6 +79,7 @@ class Connection final : public ExportConnection, private PolledSource {
   std::vector<FetchedRequest> fetched_requests_;  // By the index from AddRequest.
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
+  bool is_in_pre_copy_ = false;
   bool is_started_ = false;
   bool has_failed_ = false;
   bool is_unplugged_ = false;

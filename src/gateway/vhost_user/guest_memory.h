@@ -37,6 +37,7 @@ class GuestMemory {
   Status SetLog(const FileDescriptor& file, LogDescription description);
   // Disabling discards the log.
   void SetLoggingEnabled(bool is_enabled);
+  bool IsLoggingEnabled() const { return is_logging_enabled_; }
   bool IsLogMissing() const { return is_logging_enabled_ && !log_; }
   // Records that the range has been written.
   void MarkDirty(uint64_t address, uint64_t size) {

@@ -217,6 +217,26 @@ TEST_F(OwnershipPolicyTest, SourceThatWritesAfterTheEndHasNoSuccessor) {
   EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
 }
 
+TEST_F(OwnershipPolicyTest, WriteFencesTheDestinationOnlyAfterASwitchover) {
+  const auto report_step = [this](MigrationStep step) {
+    WriterOptions options = MakeResumingOptions("source", 1);
+    options.migration_step = step;
+    ASSERT_TRUE(Attach(std::move(options)));
+  };
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  report_step(MigrationStep::kSwitchover);
+  report_step(MigrationStep::kPreCopy);
+  AppendEntry();
+  report_step(MigrationStep::kSwitchover);
+  ASSERT_TRUE(Register(2));
+  AppendEntry();
+  EXPECT_EQ(GetRefusal(MakeOptions("destination", 2, AttachPurpose::kServe, AttachMode::kForced)),
+            ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(Register(3));
+  EXPECT_EQ(GetOwnerId(), 1);
+}
+
 TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSessionContinues) {
   ASSERT_TRUE(Release("source", 1));
   OpenHandover();
