@@ -1,6 +1,7 @@
 #include "cli/cluster/revoking.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
+#include "controller/admin.h"
 
 namespace walbd {
 namespace {
@@ -10,6 +11,23 @@ struct GatewayArguments {
   bool prints_json = false;
 };
 
+// The removal is no proof that the gateway's VMs have exited, so their records remain.
+void NoteRecordedVms(ClusterClient& client, const std::string& gateway_name) {
+  const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
+  if (!cluster) {
+    fmt::print(stderr, "note: cannot list the volumes that record a VM on {}: {}\n", gateway_name,
+               cluster.error().message);
+    return;
+  }
+  for (const VolumeStatus& volume : cluster->volumes) {
+    if (!volume.ownership.NamesGateway(gateway_name)) continue;
+    fmt::print(stderr,
+               "note: volume {0} still records a VM on {1}; to free it, run `walbd volume detach "
+               "{0} --from {1} --force`\n",
+               volume.record.layout.name, gateway_name);
+  }
+}
+
 Status RunRemove(ClusterClient& client, const GatewayArguments& arguments) {
   if (Status removed = RemoveAndRevokeGateway(client, arguments.name); !removed) return removed;
   if (arguments.prints_json) {
@@ -17,6 +35,7 @@ Status RunRemove(ClusterClient& client, const GatewayArguments& arguments) {
   } else {
     fmt::print("Removed: {}\n", arguments.name);
   }
+  NoteRecordedVms(client, arguments.name);
   return {};
 }
 
