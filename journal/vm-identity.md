@@ -46,8 +46,9 @@ from a reconnect, and is not counted.
 
 The replicas know who has a volume, but a gateway cannot ask 120,000 of them which records name it, and
 they cannot know that the name `db0` once meant another volume to some process. A local file holds that.
-It is synced before a VM's first attach, so that a record never outlives a power cut unlisted. If it cannot
-be written the VM starts anyway, since the file only ends records sooner and refuses more.
+It is synced before a VM's first attach, so that a record never outlives a power cut unlisted. At first every
+VM started even if it could not be written. An unlisted VM without an id then reached a new volume of the same name
+after a gateway restart, so a new VM of that kind is now refused.
 
 A gateway that starts without the file, as after an upgrade, attaches every vhost-user client that is older than
 itself at once. Otherwise a paused VM would own nothing until it resumed.
@@ -66,6 +67,11 @@ source had exited. Under an open handover a device now attaches at its handshake
 
 Refusing every guest with a used ring and no record was simpler, but would have ended `virsh save` and
 `restore`. Such a guest attaches if it finds the volume free.
+
+So did a paused guest that was migrated without a handover, even after another VM had written: it was never refused,
+because its queues start only when it resumes. The gateway now reads the record once a second while a device has not
+attached, and another VM in it counts as a refusal. Attaching at the handshake would have needed no extra read, but a
+device that never starts gives no signal when it is unplugged.
 
 ## Read-only clients
 

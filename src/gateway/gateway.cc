@@ -21,6 +21,7 @@
 #include "metadata/catalog.h"
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
+#include "writer/quorum_reader.h"
 
 namespace walbd {
 namespace {
@@ -64,6 +65,12 @@ Task<Result<uint64_t>> WaitForClusterId(EventLoop& loop, KeyValueStore& store) {
     if (is_first_attempt) spdlog::warn("waiting for the cluster: {}", cluster_id.error().message);
     co_await Sleep(loop, kClusterIdRetryDelay);
   }
+}
+
+Task<std::optional<OwnershipRecord>> ReadOwnership(StoreClient& client, VolumeLayout layout) {
+  QuorumSample sample = co_await SampleQuorum(client, std::move(layout));
+  if (sample.newer_layout) co_return co_await ReadOwnership(client, *sample.newer_layout);
+  co_return std::move(sample.ownership);
 }
 
 class ThreadedGateway final : public Gateway {
@@ -123,6 +130,12 @@ class ThreadedGateway final : public Gateway {
       record_.waiting_vms = std::move(waiting_vms);
       if (registration_) registration_->UpdateRecord(record_);
     };
+    tracker_options.on_save_state_changed = [this](bool is_failing) {
+      record_.is_vm_list_unsaved = is_failing;
+      if (registration_) registration_->UpdateRecord(record_);
+    };
+    tracker_options.read_ownership =
+        std::bind_front(ReadOwnership, std::ref(store_client_.emplace(loop, cluster_id)));
     tracker_.emplace(loop, *router_, *processes_, std::move(tracker_options));
     return {};
   }
@@ -164,6 +177,7 @@ class ThreadedGateway final : public Gateway {
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopPool> pool_;
   std::optional<ExportRouter> router_;
+  std::optional<StoreClient> store_client_;
   std::optional<VmTracker> tracker_;
   std::optional<nbd::Server> nbd_server_;
   std::optional<vhost_user::Server> vhost_user_server_;

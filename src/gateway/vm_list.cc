@@ -27,6 +27,7 @@ void VisitJsonFields(auto& disk, auto visit) {
   visit("read_only", disk.is_read_only);
   visit("migrated", disk.was_migrated);
   visit("refused", disk.was_refused);
+  visit("saw_other_vm", disk.saw_other_vm);
   visit("attached", disk.has_attached);
   visit("recorded", disk.is_recorded);
   visit("duplicate_count", disk.duplicate_count);

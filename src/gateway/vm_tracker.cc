@@ -11,12 +11,13 @@ namespace walbd {
 namespace {
 
 constexpr Backoff kEndBackoff(100ms, 10s);
+constexpr Duration kSaveRetryInterval = 1s;
 
 VmConditions GetConditions(const VmDisk& disk) {
   if (disk.has_attached) return {.resumes_attachment = true};
   // After a refusal, the caches of a migrated guest may be older than the owner's writes. A refused
   // guest that was not migrated was started by mistake, so a handover must not admit it.
-  return {.requires_handover = disk.was_refused && disk.was_migrated,
+  return {.requires_handover = (disk.was_refused || disk.saw_other_vm) && disk.was_migrated,
           .declines_handover = disk.was_refused && !disk.was_migrated};
 }
 
@@ -73,6 +74,7 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
 VmTracker::~VmTracker() = default;
 
 Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
+  if (client.is_vhost_user && options_.read_ownership) tasks_.Spawn(CheckForOtherVm(client));
   if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
     entry->unplug_timer.reset();
     ExportName name = ExportName::Parse(client.export_name).value();
@@ -185,8 +187,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
 
-  Result<std::unique_ptr<ExportHandle>> handle =
-      co_await Attach(entry, std::move(*layout), client.is_vhost_user);
+  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(
+      entry, std::move(*layout), client.is_vhost_user, /*has_volume_id=*/name.volume_id != 0);
   if (handle) {
     SetRefusal(*entry, "");
   } else if (client.is_vhost_user || entry->disk.has_attached) {
@@ -199,9 +201,13 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<Entry> entry,
                                                               VolumeLayout layout,
-                                                              bool is_vhost_user) {
+                                                              bool is_vhost_user,
+                                                              bool has_volume_id) {
   VmDisk& disk = entry->disk;
   co_await WaitUntilSaved();
+  if (Status listed = CheckListed(disk); !listed && !has_volume_id) {
+    co_return std::unexpected(std::move(listed.error()));
+  }
   const bool is_reader = disk.is_read_only || disk.last_writer_session_id ||
                          (layout.settings.is_read_only && !disk.has_attached);
   ExportRouter::OpenRequest request{.layout = std::move(layout),
@@ -221,8 +227,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     save_timer_.Defer();
     if (disk.was_refused && disk.was_migrated && !disk.has_attached) {
       handle.error().message +=
-          "; if it is a migration's destination and the source has not run on, run `walbd volume "
-          "handover start` instead";
+          "; if it is a migration's destination and nothing has written the volume since the "
+          "switchover, run `walbd volume handover start` instead";
     }
     co_return handle;
   }
@@ -246,6 +252,39 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     OnDisconnected(*owner, disconnection);
   });
   co_return handle;
+}
+
+Task<> VmTracker::CheckForOtherVm(ExportClient client) {
+  const Result<ExportName> name = ExportName::Parse(client.export_name);
+  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  if (!name || !vm || name->IsReadOnly()) co_return;
+  std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
+  if (entry && (entry->disk.has_attached || entry->disk.saw_other_vm)) co_return;
+  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(*name);
+  if (!layout) co_return;
+  const std::optional<OwnershipRecord> record = co_await options_.read_ownership(*layout);
+  if (!record || !record->attachment) co_return;
+  const VmIdentity& owner = record->attachment->vm;
+  if (MayBeSameProcess(owner, *vm) || processes_.HasExited(owner)) co_return;
+  entry = FindEntry(*vm, *name);
+  if (!entry) entry = AddEntry({*vm, name->volume_name, layout->volume_id});
+  entry->disk.saw_other_vm = true;
+  save_timer_.Defer();
+}
+
+Status VmTracker::CheckListed(const VmDisk& disk) const {
+  const auto is_same_disk = [&](const VmDisk& saved) {
+    return saved.vm == disk.vm && saved.volume_id == disk.volume_id;
+  };
+  if (disk.has_attached || std::ranges::any_of(saved_disks_, is_same_disk) ||
+      (has_started_without_list_ && processes_.IsOlderThanGateway(disk.vm))) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kPermissionDenied,
+      "the gateway cannot save its list of VMs: {}; fix that, or start the VM with the "
+      "output of `walbd volume attach-args {}`",
+      save_error_, disk.volume_name);
 }
 
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
@@ -315,14 +354,19 @@ void VmTracker::Save() {
   saved_.NotifyAll();
   std::vector<VmDisk> disks(entries_.size());
   std::ranges::transform(entries_, disks.begin(), &Entry::disk);
-  if (disks == saved_disks_) return;
-  // A full disk must not stop the VMs.
-  if (const Status status = SaveVmList(options_.list_path, disks); !status) {
+  if (disks == saved_disks_ && save_error_.empty()) return;
+  // A full disk must not stop the running VMs.
+  const Status status = SaveVmList(options_.list_path, disks);
+  if (status) {
+    saved_disks_ = std::move(disks);
+  } else {
     loop_.CountEvent("gateway.vm_list_not_saved");
-    spdlog::warn("the list of VMs is not saved: {}", status.error().message);
-    return;
+    save_timer_.Start(kSaveRetryInterval);
   }
-  saved_disks_ = std::move(disks);
+  const std::string error = status ? "" : status.error().message;
+  if (std::exchange(save_error_, error) == error) return;
+  if (!status) spdlog::warn("the list of VMs is not saved: {}", error);
+  options_.on_save_state_changed(!status);
 }
 
 void VmTracker::PublishWaitingVms() {

@@ -33,6 +33,10 @@ class VmTracker final : public ExportProvider {
     std::filesystem::path list_path;
     // Called when the set of VMs that were refused at their last attempt changes.
     std::function<void(std::vector<WaitingVm>)> on_waiting_changed;
+    // Called when saving the list starts or stops failing.
+    std::function<void(bool is_failing)> on_save_state_changed = [](bool) {};
+    // Optional. Returns the replicas' record, if a quorum answers.
+    std::function<Task<std::optional<OwnershipRecord>>(VolumeLayout)> read_ownership;
   };
 
   // `router` and `processes` outlive the tracker, which starts with the disks in the list.
@@ -61,7 +65,12 @@ class VmTracker final : public ExportProvider {
 
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(std::shared_ptr<Entry> entry,
-                                                     VolumeLayout layout, bool is_vhost_user);
+                                                     VolumeLayout layout, bool is_vhost_user,
+                                                     bool has_volume_id);
+  // A paused migration's destination opens its disk only after the source has exited.
+  Task<> CheckForOtherVm(ExportClient client);
+  // Fails if only the unsaved list would keep the new VM from another volume of the same name.
+  Status CheckListed(const VmDisk& disk) const;
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.
@@ -80,6 +89,7 @@ class VmTracker final : public ExportProvider {
   std::vector<std::shared_ptr<Entry>> entries_;
   std::vector<VmDisk> saved_disks_;
   bool has_started_without_list_ = false;
+  std::string save_error_;  // Empty if the last write of the list succeeded.
   Condition entry_removed_{loop_};
   Condition saved_{loop_};
   Timer update_timer_{loop_, [this] { Update(); }};

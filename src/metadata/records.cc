@@ -122,6 +122,7 @@ Json FormatFields(const GatewayRecord& record) {
   Json json = {{"name", record.name},
                {"nbd_addresses", record.nbd_addresses},
                {"vhost_user_directory", record.vhost_user_directory}};
+  if (record.is_vm_list_unsaved) json["vm_list_unsaved"] = true;
   for (const WaitingVm& vm : record.waiting_vms) {
     json["waiting_vms"].push_back({{"volume", vm.volume_name},
                                    {"volume_id", FormatId(vm.volume_id)},
@@ -137,6 +138,9 @@ void ParseFields(JsonView json, GatewayRecord& record) {
     record.nbd_addresses.emplace_back(ParseString(address));
   }
   record.vhost_user_directory = ParseString(GetField(json, "vhost_user_directory"));
+  if (const auto unsaved = FindField(json, "vm_list_unsaved")) {
+    record.is_vm_list_unsaved = unsaved->get_bool();
+  }
   const auto waiting_vms = FindField(json, "waiting_vms");
   if (!waiting_vms) return;
   for (const JsonView vm : ParseArray(*waiting_vms)) {

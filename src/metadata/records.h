@@ -75,6 +75,7 @@ struct GatewayRecord {
   std::vector<std::string> nbd_addresses;  // Each is "HOST:PORT" or "unix:PATH".
   std::string vhost_user_directory;        // Empty if it has none.
   std::vector<WaitingVm> waiting_vms;
+  bool is_vm_list_unsaved = false;  // The last write of gateway/vm_list.h's file failed.
 
   bool operator==(const GatewayRecord&) const = default;
 };

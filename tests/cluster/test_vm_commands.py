@@ -1,5 +1,7 @@
 """P7: what an operator's commands do to a volume that a VM has."""
 
+import re
+
 import pytest
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -51,3 +53,40 @@ def test_handover_does_not_end_while_either_vm_may_be_running(cluster, hosts):
     destination.write(0, "b")
     hosts.wait_for_attachment("gateway1", destination)
     cluster.start("gateway0")
+
+
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+def test_gateway_remove_names_the_command_that_frees_each_volume(cluster, hosts):
+    cluster.run("volume", "create", "spare", "--size", "1M")
+    hosts.start_owner()
+    cluster.stop("gateway0")
+    notes = cluster.run("gateway", "remove", "gateway0").stderr
+    (command,) = re.findall(r"`walbd (volume detach .*)`", notes)
+    cluster.run(*command.split())
+    hosts.start_owner("gateway1")
+
+
+def test_gateway_that_cannot_save_its_list_refuses_only_new_vms_without_an_id(cluster, hosts):
+    def is_problem_shown():
+        return "cannot save their list of VMs" in cluster.run("status", check=False).stdout
+
+    hosts.has_id = False
+    running_vm = hosts.start_owner()
+    (list_path,) = (cluster.directory / "gateway0").glob("vms-*.json")
+    cluster.stop("gateway0")
+    temporary_path = list_path.with_suffix(".json.new")
+    temporary_path.mkdir()
+    cluster.start("gateway0")
+    running_vm.write(0, "b")
+    running_vm.kill()
+    hosts.wait_until_free()
+    hosts.assert_second_vm_is_refused("gateway0", "cannot save its list of VMs")
+    cluster.wait_until(is_problem_shown, "status shows the problem")
+    hosts.has_id = True
+    hosts.start_owner().kill()
+    hosts.wait_until_free()
+
+    temporary_path.rmdir()
+    cluster.wait_until(lambda: not is_problem_shown(), "the list is saved")
+    hosts.has_id = False
+    hosts.start_owner()

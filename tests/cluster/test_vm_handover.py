@@ -1,12 +1,30 @@
 """P7 during a live migration. test_migration.py migrates a Linux guest under load."""
 
+import time
+
 import pytest
 
 from harness.cluster import NODES
+from harness.scripted_vm import BLOCKED_SECONDS
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
 on_vhost_user = pytest.mark.parametrize("front_end", ["vhost-user"])
+
+
+def resume_vm(cluster, gateway, vm, restarts_gateway):
+    if restarts_gateway:
+        cluster.stop(gateway)
+        cluster.start(gateway)
+        time.sleep(BLOCKED_SECONDS)  # QEMU 7.2 must reconnect before the guest resumes.
+    vm.execute("cont")
+
+
+def start_recorded_destination(cluster, hosts):
+    destination, uri = hosts.start_destination("gateway1")
+    cluster.wait_until(lambda: hosts.volume.get_info()["destination"] == {
+        "gateway": "gateway1", "process_id": destination.pid}, "the destination is recorded")
+    return destination, uri
 
 
 @pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
@@ -43,6 +61,52 @@ def test_source_resumes_until_the_destination_has_written(hosts):
     hosts.wait_until_free()
     destination.assert_blocked(destination.submit_write(0, "x"))
     assert hosts.read_block(0) == "b"
+
+
+@on_vhost_user
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_write_of_a_resumed_source_fences_the_destination(cluster, hosts, qemu_version,
+                                                          restarts_gateway):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = start_recorded_destination(cluster, hosts)
+    source.migrate_to(destination, uri)
+    assert destination.read(0) == "a"
+    resume_vm(cluster, "gateway0", source, restarts_gateway)
+    source.write(0, "b")
+    request = destination.submit_write(0, "x")
+    assert "stop the VM" in hosts.wait_until_waiting(destination)
+    assert source.read(0) == "b"
+
+    next_destination, uri = start_recorded_destination(cluster, hosts)
+    source.migrate_to(next_destination, uri)
+    next_destination.write(1, "c")
+    assert next_destination.read(0) == "b"
+    assert request not in destination.list_completions()
+
+
+@on_vhost_user
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_write_after_a_pause_during_pre_copy_fences_nothing(cluster, hosts, qemu_version,
+                                                            restarts_gateway):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = start_recorded_destination(cluster, hosts)
+    source.execute("migrate-set-parameters", **{"downtime-limit": 0})  # It never converges.
+    source.start_migration(uri, bytes_per_second=1000)
+    source.wait_for_migration("active")
+    source.execute("stop")
+    assert hosts.read_block(0, "--live") == "a"
+    if restarts_gateway:
+        hosts.restart_gateway()
+        hosts.wait_for_attachment("gateway0", source)
+    source.execute("cont")
+    assert source.execute("query-migrate")["status"] == "active"
+    source.write(0, "b")
+    source.execute("migrate-set-parameters", **{"max-bandwidth": 1 << 40, "downtime-limit": 300})
+    destination.wait_for_migration("completed")
+    destination.write(1, "c")
+    assert destination.read(0) == "b"
 
 
 def test_paused_vm_keeps_its_volume_in_a_migration(hosts, qemu_version):
@@ -128,6 +192,28 @@ def test_destination_without_a_handover_waits_for_one(hosts):
     hosts.wait_until_free()
     destination.assert_blocked(request)
     assert "handover start" in hosts.wait_until_waiting(destination)
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination.wait_for(request)
+
+
+@on_vhost_user
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_paused_destination_without_a_handover_waits_for_one(cluster, hosts, restarts_gateway):
+    source = hosts.start_owner()
+    source.execute("stop")
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    source.kill()
+    hosts.wait_until_free()
+    other_vm = hosts.start_vm()
+    other_vm.write(0, "b")
+    other_vm.kill()
+    hosts.wait_until_free()
+    resume_vm(cluster, "gateway1", destination, restarts_gateway)
+    request = destination.submit_write(0, "c")
+    assert "handover start" in hosts.wait_until_waiting(destination)
+    assert "handover start" in cluster.run("status", check=False).stdout
+    assert hosts.read_block(0) == "b"
     hosts.run_volume("handover", "start", "--to", "gateway1")
     destination.wait_for(request)
 

@@ -55,8 +55,10 @@ std::string DescribeAttachmentProblem(const VolumeStatus& volume) {
 std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
   // A VM whose volume was deleted appears only in its gateway's record.
   std::vector<std::string> waiting_vms;
+  std::vector<std::string> unsaved_gateways;
   for (const auto& [gateway, is_live] : cluster.gateways) {
     if (!is_live) continue;
+    if (gateway.is_vm_list_unsaved) unsaved_gateways.push_back(gateway.name);
     for (const WaitingVm& vm : gateway.waiting_vms) {
       waiting_vms.push_back(fmt::format("{} on {}", vm.volume_name, FormatWaitingVm(vm)));
     }
@@ -70,11 +72,16 @@ std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
   std::vector<Problem> problems;
   AddProblem("VMs waiting for a volume", std::move(waiting_vms),
              "`walbd volume info NAME` and the gateway's log say why. Stop a VM that was started "
-             "by mistake or has lost its volume.",
+             "by mistake or has lost its volume. A migration's destination needs `walbd volume "
+             "handover start NAME --to GATEWAY`.",
              problems);
   AddProblem("VMs that have not reconnected", std::move(disconnected_vms),
              "They keep their volumes. Check the gateway; on NBD, QEMU reconnects at its next "
              "request. If the host is gone, run `walbd volume takeover NAME --to GATEWAY`.",
+             problems);
+  AddProblem("gateways that cannot save their list of VMs", std::move(unsaved_gateways),
+             "They refuse new VMs whose arguments have no volume id. Make the gateway's "
+             "state_directory writable; its log has the error.",
              problems);
   return problems;
 }

@@ -20,6 +20,13 @@ constexpr size_t kMaxSummaryRows = 10;
 constexpr size_t kMaxWarningCount = 3;
 constexpr std::string_view kAttachmentNote = " (storage); a VM is waiting or has not reconnected";
 
+std::string_view GetVmNote(const ClusterStatus& cluster) {
+  for (const auto& [gateway, is_live] : cluster.gateways) {
+    if (is_live && gateway.is_vm_list_unsaved) return " (storage); a gateway refuses some VMs";
+  }
+  return ListAttachmentProblems(cluster).empty() ? "" : kAttachmentNote;
+}
+
 std::string FormatResync(uint64_t total_blocks, uint64_t remaining_blocks) {
   if (total_blocks == 0) return "";
   const uint64_t copied_blocks = total_blocks - std::min(remaining_blocks, total_blocks);
@@ -81,11 +88,11 @@ std::string FormatCounts(const ClusterStatus& cluster, const HealthSummary& summ
   return fmt::format(
       "Health:      {}{}\nVolumes:     {} ok, {} degraded, {} unavailable\n"
       "Nodes:       {}\nGateways:    {} of {} up\nController:  {}\nSpace:       {}\n",
-      GetHealthName(cluster.health), ListAttachmentProblems(cluster).empty() ? "" : kAttachmentNote,
-      summary.CountVolumes(Health::kOk), summary.CountVolumes(Health::kDegraded),
-      summary.CountVolumes(Health::kUnavailable), FormatNodeCounts(cluster.nodes),
-      std::ranges::count_if(cluster.gateways, is_live), cluster.gateways.size(),
-      cluster.controller_name.value_or("none"), FormatSpace(cluster.nodes));
+      GetHealthName(cluster.health), GetVmNote(cluster), summary.CountVolumes(Health::kOk),
+      summary.CountVolumes(Health::kDegraded), summary.CountVolumes(Health::kUnavailable),
+      FormatNodeCounts(cluster.nodes), std::ranges::count_if(cluster.gateways, is_live),
+      cluster.gateways.size(), cluster.controller_name.value_or("none"),
+      FormatSpace(cluster.nodes));
 }
 
 std::string FormatRepair(const Diagnosis& diagnosis) {

@@ -19,7 +19,7 @@ class FakeProcessMonitor final : public ProcessMonitor {
     return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
   }
   bool IsEmulator(uint32_t /*process_id*/) const override { return true; }
-  bool IsOlderThanGateway(const VmIdentity& /*vm*/) const override { return false; }
+  bool IsOlderThanGateway(const VmIdentity& /*vm*/) const override { return is_older_than_gateway; }
   bool HasExited(const VmIdentity& vm) const override {
     return !tokens.contains(vm.process_id) || !MayBeSameProcess(vm, *Identify(vm.process_id));
   }
@@ -35,6 +35,7 @@ class FakeProcessMonitor final : public ProcessMonitor {
   }
 
   std::map<uint32_t, uint64_t> tokens = {{1, 101}, {2, 102}};
+  bool is_older_than_gateway = false;
 
  private:
   std::map<uint32_t, std::move_only_function<void()>> exit_handlers_;
@@ -151,9 +152,11 @@ TEST_F(VmTrackerTest, GuestThatReconnectsWhileItsAttachmentEndsIsRefusedLater) {
   EXPECT_FALSE(simulation.RunTask(tracker->Open(guest)));
 }
 
-TEST_F(VmTrackerTest, ListThatCannotBeSavedStopsNoVm) {
+TEST_F(VmTrackerTest, ListThatCannotBeSavedStopsOnlyANewVmWithoutAVolumeId) {
   list_path /= "missing";
   RestartTracker();
+  EXPECT_EQ(Open(2).error().code, ErrorCode::kPermissionDenied);
+  processes.is_older_than_gateway = true;
   EXPECT_TRUE(Open(1));
   processes.Exit(1);
   EXPECT_EQ(GetRecordedProcessId(), 0);
