@@ -192,19 +192,27 @@ Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
   const Status supported =
       co_await catalog.RequireFormatVersion(kExtensibleFormatVersion, "volume detach --force");
   if (!supported) co_return supported;
-  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
-  if (!inspection) co_return std::unexpected(inspection.error());
-  const VolumeStatus& volume = inspection->status;
-  if (!HasQuorum(volume, CanVote)) {
-    co_return MakeError(ErrorCode::kUnavailable, "cannot detach volume {}: {}", name,
-                        volume.problem);
+  for (bool has_new_epoch = false;; has_new_epoch = true) {
+    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    const VolumeStatus& volume = inspection->status;
+    if (!HasQuorum(volume, CanVote)) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot detach volume {}: {}", name,
+                          volume.problem);
+    }
+    if (!gateway_name || volume.ownership.FindHolder() != nullptr ||
+        volume.owner_name == gateway_name) {
+      // No gateway can have this name, so the session does not count as a handover's destination.
+      co_return co_await FenceOwner(cluster, volume.record.layout, "volume detach --force",
+                                    std::move(gateway_name));
+    }
+    if (has_new_epoch) co_return Status();
+    // A replica outside the quorum may have the record of an unfinished attach. A new epoch adopts
+    // or replaces it. If a client refuses this session, that client starts the epoch.
+    WriterOptions options{.layout = volume.record.layout, .mode = AttachMode::kMaintenance};
+    const Status committed = co_await CommitEpoch(cluster, std::move(options));
+    if (!committed && committed.error().code != ErrorCode::kConflict) co_return committed;
   }
-  const bool has_no_client_there =
-      gateway_name && volume.ownership.FindHolder() == nullptr && volume.owner_name != gateway_name;
-  if (has_no_client_there) co_return Status();
-  // No gateway can have this name, so the session does not count as a handover's destination.
-  co_return co_await FenceOwner(cluster, volume.record.layout, "volume detach --force",
-                                std::move(gateway_name));
 }
 
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume) {

@@ -51,6 +51,24 @@ TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverKeepsTheGrantOfALaterVm) {
   Write(later_vm);
 }
 
+TEST_P(ConfinedVmTest, ForcedDetachOutranksTheRecordOfAnUnfinishedAttach) {
+  scenario.GetControllers().front().Kill();
+  GatewayHost& gateway = scenario.GetGateway(kSecondGateway);
+  scenario.Partition(kSecondGateway, {kB});
+  scenario.GetNetwork().SetPathBandwidth(gateway.GetName(), scenario.GetNode(kA).GetName(),
+                                         4 * kKiB);
+  LaunchVm(kSecondGateway);
+  while (!scenario.FetchReplicaStatus(kC).value().ownership.attachment) scenario.RunFor(1ms);
+  scenario.Partition(kSecondGateway, {kA});
+  gateway.Kill();
+  scenario.GetNode(kC).Kill();
+  scenario.RunFor(10s);
+  ASSERT_FALSE(GetStatus().ownership.attachment);
+  RunRevocation(DetachVolumeByForce(scenario, volume, gateway.GetName()));
+  scenario.StartNodes({kC});
+  EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
+}
+
 // One replica has a grant whose command failed, and a restore of etcd hides it from the next one.
 TEST_P(ConfinedVmTest, P8EndOfAGrantOutranksAnUnconfirmedGrantThatEtcdHasLost) {
   ASSERT_TRUE(Run(EndGrants(scenario, volume, std::nullopt)));
