@@ -119,6 +119,7 @@ Task<Status> NodeAgent::PublishProgress() {
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (!revision && revision.error().code == ErrorCode::kConflict) {
     for (auto& [store_id, held] : held_stores_) held.publisher_revision.reset();
+    registration_.ScheduleRecordCheck();  // A restored backup may have the lease without its keys.
   }
   if (!revision) co_return std::unexpected(revision.error());
   for (auto& [store_id, held] : held_stores_) {

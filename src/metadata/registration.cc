@@ -71,7 +71,7 @@ Task<> Registration::Run() {
   TimePoint next_error_time;
   bool is_failing = false;
   while (true) {
-    const Status status = co_await Refresh(is_failing);
+    const Status status = co_await Refresh(std::exchange(is_check_scheduled_, false) || is_failing);
     if (!status && status.error().code == ErrorCode::kAlreadyExists) {
       if (loop.GetTime() >= next_error_time) {
         next_error_time = loop.GetTime() + kLeaseTimeToLive;

@@ -32,6 +32,8 @@ class Registration {
   // Replaces the record that the constructor was given. `record` has the same type and name.
   void UpdateRecord(const NodeRecord& record);
   void UpdateRecord(const GatewayRecord& record);
+  // Makes the next renewal read the record, and write it if etcd has lost it.
+  void ScheduleRecordCheck() { is_check_scheduled_ = true; }
   // Resumes when etcd has the current record.
   Task<> WaitUntilRegistered();
   // Counts the times that the record was written, or checked after a failure. etcd may have lost
@@ -59,7 +61,8 @@ class Registration {
   NameCheck check_stores_;
   std::string live_value_;
   std::string value_;
-  bool was_updated_ = false;      // etcd has had another record while this process ran.
+  bool was_updated_ = false;  // etcd has had another record while this process ran.
+  bool is_check_scheduled_ = false;
   std::string registered_value_;  // Empty unless it was written under `lease_id_`.
   Revision registered_revision_ = 0;
   uint64_t registration_count_ = 0;
