@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
+#include "protocol/recovery_epoch.h"
 #include "protocol/validation.h"
 #include "replica/log_matching.h"
 
@@ -17,14 +18,6 @@ namespace {
 // Several times what a writer has outstanding.
 constexpr uint64_t kMaxReadingBlocks = 16384;
 constexpr size_t kMaxEncodedOwnershipSize = 4 * kKiB;
-
-// The discarded replicas may have promised epochs that the survivor has never seen. If those were
-// used again, an earlier writer could not tell that another session has followed it. A forced
-// recovery raises the generation by kGenerationGap, and so this bound by a billion.
-uint64_t GetEpochAfterForcedRecovery(const VolumeLayout& layout) {
-  constexpr uint64_t kEpochsPerGeneration = 1'000'000;
-  return std::min<uint64_t>(layout.generation, UINT32_MAX) * kEpochsPerGeneration;
-}
 
 }  // namespace
 
@@ -376,8 +369,8 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     core_.log.Commit(core_.log.GetLastPosition().seq);
     OwnershipRecord& ownership = core_.metadata.ownership;
     ownership.may_have_lost_writes = ownership.attachment.has_value();
-    core_.metadata.promised_epoch =
-        std::max(core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout));
+    core_.metadata.promised_epoch = std::max(
+        core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
     core_.SaveMetadata();
     core_.log.SetSuspect(false);
   }

@@ -102,6 +102,30 @@ TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
   EXPECT_TRUE(client.session.HasEnded());
 }
 
+// Later epochs remove the one that shows the loss from the replicas' history.
+TEST_P(ForcedRecoveryTest, WriterThatLostAWriteStopsAfterSeveralMaintenanceEpochs) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t kept_write_id = scenario.WriteBlock(client, 0);
+  scenario.RunFor(1s);
+  scenario.Partition(kFirstGateway, {kA});
+  scenario.WriteBlock(client, 0);
+  scenario.GetGateway(kFirstGateway).Pause();
+  WipeDisks(scenario, {kB, kC});
+  Recover(scenario);
+  const Buffer content = GenerateContent(kept_write_id, CellRange::FromBlocks(0));
+  ASSERT_TRUE(scenario.GetVolume().history.RollBackTo(content.span()));
+  for (const size_t index : {kA, kB, kC}) {
+    CheckHealthBecomesOk(scenario);
+    WipeDisks(scenario, {index});
+    scenario.RunFor(kConnectionTimeout);
+  }
+  CheckHealthBecomesOk(scenario);
+  scenario.ClearFaults();
+  scenario.RunFor(30s);
+  EXPECT_TRUE(client.session.HasEnded());
+}
+
 TEST_P(ForcedRecoveryTest, WriterOfAnEpochThatTheSurvivorMissedIsFencedByTheNextSession) {
   Scenario scenario(GetParam());
   scenario.Partition(kFirstGateway, {kA});

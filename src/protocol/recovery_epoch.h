@@ -1,0 +1,23 @@
+#pragma once
+
+// A forced recovery makes a volume's epochs jump. The discarded replicas may have promised epochs
+// that the survivor has never seen, and if those were used again, an earlier writer could not tell
+// that another session has followed it.
+
+#include <algorithm>
+#include <cstdint>
+
+namespace walbd {
+
+inline constexpr uint64_t kEpochsPerGeneration = 1'000'000;
+
+// A forced recovery raises `generation` by kGenerationGap, and so this epoch by a billion.
+inline uint64_t GetEpochAfterForcedRecovery(uint64_t generation) {
+  return std::min<uint64_t>(generation, UINT32_MAX) * kEpochsPerGeneration;
+}
+
+inline bool HasForcedRecoveryBetween(uint64_t earlier_epoch, uint64_t later_epoch) {
+  return later_epoch >= earlier_epoch + kEpochsPerGeneration;
+}
+
+}  // namespace walbd
