@@ -57,13 +57,15 @@ void VirtualMachine::Connect() {
 
 std::unique_ptr<Attachment> VirtualMachine::Attach(Attachment::Callbacks callbacks) {
   WriterOptions options{.vm = VmIdentity{.process_id = static_cast<uint32_t>(index_)},
-                        .resumes_attachment = was_recorded_ && options_.reports_resumption};
-  options.on_attached = std::move(callbacks.on_attached);
+                        .resumes_attachment = has_attached_ && options_.reports_resumption};
+  options.on_attached = [this, on_attached = std::move(callbacks.on_attached)]() mutable {
+    has_attached_ = true;
+    on_attached();
+  };
   options.on_stopped = [this, on_stopped = std::move(callbacks.on_stopped)](Error error) mutable {
     last_error_ = error;
     on_stopped(std::move(error));
   };
-  options.on_attachment_recorded = [this] { was_recorded_ = true; };
   options.is_vm_gone = [this](const VmIdentity& vm) {
     return !volume_.attachments.IsRunning(vm.process_id);
   };

@@ -51,7 +51,7 @@ class VirtualMachine {
   const AttachmentHistory::VmIndex index_;
   Client* client_ = nullptr;
   std::optional<Error> last_error_;
-  bool was_recorded_ = false;
+  bool has_attached_ = false;
   bool is_releasing_ = false;  // Through `client_`.
   bool is_released_ = false;
   Timer update_timer_;
