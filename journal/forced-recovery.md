@@ -38,6 +38,8 @@ The first checker was too strict in three ways, each found within 2,600 seeds:
 |---|---|---|
 | The survivor had missed epochs, so a new session reused one. The old writer of that epoch waited forever, or resumed after the new session had written. | 1 of 8,000 seeds | The survivor raises its promise to a million times the generation. |
 | A maintenance writer's epoch start took the seq of the one lost write. The old session saw a log of the right length and continued. | Reading, then a scenario | The writer checks where later epochs start. A VM's session also ends if another writer came first, because that history is trimmed. |
+| That rule used the ownership record, so a plain session still missed the loss after several maintenance epochs. It then acknowledged a request of which one entry was gone. | 1 of 240,000 seeds | The jump of the epoch number shows the recovery to every session. |
+| The new replicas ended their resync at the survivor's commit seq, which was 0, and formed a quorum with an empty log. | 1 of 64,000 seeds | The survivor commits its whole log. |
 | A resync from a damaged source waits for the third replica, and the command refused that volume as having a quorum. | Reading | Such a source does not count. |
 | After a restore of etcd, the command planned from the outdated members. | Reading | It uses the newest layout of any replica. |
 | A snapshot held a node's new lease with its earlier record, so a working store stayed failed. | 1 of 8,000 seeds | A process that replaced another record keeps checking its own. |

@@ -37,6 +37,19 @@ that has raced with an attach, and `catalog rebuild` with an absent store.
 A change of settings alone is a successor too, under the same rules
 ([settings-and-membership.md](settings-and-membership.md)).
 
+## Confirmed changes of settings
+
+The rules above keep writes. They did not keep an operator's change, which mattered once settings held grants and handovers.
+Random runs with full restores found each of these, together in about 1 seed of 12,000:
+
+| Sequence | Fix |
+|---|---|
+| A restore undid the start of a handover. `handover end` found nothing to change and succeeded. A gateway then delivered the start. | A command writes a new generation even if it changes nothing. By rule 2, at most one generation can be undelivered. |
+| A restore undid the end of a handover or a grant while the command was sending it. The replicas had another layout of that generation, and confirmed. | A replica refuses a conflicting layout. It cannot judge an older one, so the command also reads the record again. |
+| The controller resolved a conflict with the grants that all layouts had, and so took the grant of a VM that had attached under the accepted one. | The grants and the handover come from the layout that a quorum has accepted. |
+
+The first fix alone looked complete, and cleared only three of the five seeds that it was written for.
+
 ## How it was checked
 
 Random runs are the wrong tool here. With a fault that restores a record just after a change, 5 of 10,000 seeds reach

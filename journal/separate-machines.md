@@ -42,3 +42,13 @@ not measured again.
 - With 600 peers, one small message at a time is the worst case for a tunnelled network: a client that
   sends 17,000 writes/s to 48 nodes at depth 256 could not sustain 3,000 requests/s to 600. In the worst
   machine the tunnel and the machine's own agent took 1.4 cores and the gateway 0.5.
+
+## An upgrade, and faults on confined gateways
+
+At 8cefeaa, on seven machines with a round trip of at least 2 ms: one for etcd and the controller, four nodes with
+`--volatile-cache`, and two gateways. `check_deployment.py` ran on both gateways' machines.
+
+| Phase | Requests | Result |
+|---|--:|---|
+| A cluster that 0.1 had issued and started was upgraded, one process every 8 s, and switched to version 2 | 0.71 million | No violation. No stall reached 0.3 s, and the longest request took 0.13 s. |
+| Both gateways were reissued as confined. Then 17 faults in 135 s: power cuts and pauses of nodes, partitions of any machine, and killed gateways | 1.6 million, on both front ends | No violation, and no replica was replaced. The only stalls over 5 s were of a host that was cut off, and of clients that attached while etcd was. |
