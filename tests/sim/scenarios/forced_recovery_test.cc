@@ -83,10 +83,8 @@ TEST_P(ForcedRecoveryTest, HalfCopiedReplicasGiveTheirSpaceToTheNewOnes) {
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
 }
 
-// The epoch start of a maintenance writer takes the seq of the lost write.
-TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
-  Scenario scenario(GetParam());
-  Client& client = scenario.Attach(kFirstGateway);
+// Forces a recovery that loses the client's last write, and leaves the client's gateway paused.
+void LoseLastWrite(Scenario& scenario, Client& client) {
   const uint64_t kept_write_id = scenario.WriteBlock(client, 0);
   scenario.RunFor(1s);
   scenario.Partition(kFirstGateway, {kA});
@@ -97,6 +95,13 @@ TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
   const Buffer content = GenerateContent(kept_write_id, CellRange::FromBlocks(0));
   ASSERT_TRUE(scenario.GetVolume().history.RollBackTo(content.span()));
   CheckHealthBecomesOk(scenario);
+}
+
+// The epoch start of a maintenance writer takes the seq of the lost write.
+TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  LoseLastWrite(scenario, client);
   scenario.ClearFaults();
   scenario.RunFor(30s);
   EXPECT_TRUE(client.session.HasEnded());
@@ -106,21 +111,12 @@ TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
 TEST_P(ForcedRecoveryTest, WriterThatLostAWriteStopsAfterSeveralMaintenanceEpochs) {
   Scenario scenario(GetParam());
   Client& client = scenario.Attach(kFirstGateway);
-  const uint64_t kept_write_id = scenario.WriteBlock(client, 0);
-  scenario.RunFor(1s);
-  scenario.Partition(kFirstGateway, {kA});
-  scenario.WriteBlock(client, 0);
-  scenario.GetGateway(kFirstGateway).Pause();
-  WipeDisks(scenario, {kB, kC});
-  Recover(scenario);
-  const Buffer content = GenerateContent(kept_write_id, CellRange::FromBlocks(0));
-  ASSERT_TRUE(scenario.GetVolume().history.RollBackTo(content.span()));
+  LoseLastWrite(scenario, client);
   for (const size_t index : {kA, kB, kC}) {
-    CheckHealthBecomesOk(scenario);
     WipeDisks(scenario, {index});
     scenario.RunFor(kConnectionTimeout);
+    CheckHealthBecomesOk(scenario);
   }
-  CheckHealthBecomesOk(scenario);
   scenario.ClearFaults();
   scenario.RunFor(30s);
   EXPECT_TRUE(client.session.HasEnded());
