@@ -119,7 +119,6 @@ Task<Status> NodeAgent::PublishProgress() {
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (!revision && revision.error().code == ErrorCode::kConflict) {
     for (auto& [store_id, held] : held_stores_) held.publisher_revision.reset();
-    registration_.ScheduleRecordCheck();  // A restored backup may have the lease without its keys.
   }
   if (!revision) co_return std::unexpected(revision.error());
   for (auto& [store_id, held] : held_stores_) {
@@ -182,6 +181,8 @@ Task<> NodeAgent::WatchPublisherKey(uint64_t store_id) {
       co_await store_.Watch(key, page->revision, std::move(on_event));
     }
     co_await Sleep(loop_, kLeaseTimeToLive / 3);
+    // A restore of etcd ends the watch, and the backup may have the lease without its keys.
+    registration_.ScheduleRecordCheck();
   }
 }
 

@@ -7,7 +7,7 @@
 namespace walbd::sim {
 namespace {
 
-TEST(RestoredLeaseTest, NodeRegistersAgainAlthoughItsLeaseIsValid) {
+TEST(RestoredLeaseTest, IdleNodeRegistersAgainAlthoughItsLeaseIsValid) {
   Scenario scenario(1);
   MemoryKeyValueServer& server = scenario.GetMetadataServer();
   scenario.RunFor(2s);
@@ -19,7 +19,6 @@ TEST(RestoredLeaseTest, NodeRegistersAgainAlthoughItsLeaseIsValid) {
     backup.key_leases.erase(key);
   }
   server.Restore(backup);
-  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
   scenario.WaitUntil("the node registers",
                      [&] { return server.GetEntries().contains(keys::kLiveNodePrefix + name); });
   CheckHealthBecomesOk(scenario);
