@@ -239,7 +239,7 @@ class RandomRun {
       if (vm_operator_) vm_operator_->FinishForcedRecovery();
     };
     for (CheckedVolume* volume : LoseQuorumAndRecover(cluster_, damager_, on_recovered)) {
-      admin_tasks_.Spawn(ReplaceVolume(volume));
+      admin_tasks_.Spawn(ReplaceVolume(volume, /*is_lost=*/true));
     }
     return true;
   }
@@ -248,13 +248,16 @@ class RandomRun {
     if (!vm_operator_) co_await ReplaceVolume(random_.ChooseElement(cluster_.GetVolumes()));
   }
 
-  Task<> ReplaceVolume(CheckedVolume* volume) {
+  Task<> ReplaceVolume(CheckedVolume* volume, bool is_lost = false) {
     std::erase(cluster_.GetVolumes(), volume);
     for (Client* client : cluster_.ListClients(volume)) client->session.Close();
     spdlog::info("deleting {}", volume->name);
+    // A lost volume may have the record of a VM. It may also have a handover that a restore of etcd
+    // has reopened, and no quorum to end it.
+    const DeleteOptions options{
+        .ignores_unreachable = is_lost && cluster_.GetLayout(*volume).settings.handover.has_value(),
+        .is_forced = vm_operator_.has_value()};
     while (true) {
-      // What is left of a lost volume may have the record of a VM.
-      const DeleteOptions options{.is_forced = vm_operator_.has_value()};
       const Status deleted =
           co_await DeleteVolume(cluster_.GetAdminAccess(), volume->name, options);
       if (deleted || deleted.error().code == ErrorCode::kNotFound) break;

@@ -141,6 +141,9 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       7103,         // The end of a handover removed the grant of a later VM.
       7157,         // A handover that a restore of etcd had hidden returned after its end.
       6744, 28255,  // Replicas with a conflicting layout confirmed the end of a grant.
+      1726043,      // A restored backup had the lease of a node without its record.
+      1768475,      // The same, for every node.
+      1855799,      // A restore of etcd reopened the handover of a volume that was then lost.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }
