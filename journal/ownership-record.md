@@ -31,6 +31,7 @@ record to new members. A change of the record is a new epoch.
 | When is a session refused? | At the probe, and again at the promise. | A second VM that retries must not take epochs from the first. |
 | Does the recorded VM displace a stale claim? | No, it waits up to 6 s. | On an outdated probe it would displace a takeover or a destination's first write. |
 | Does a release of a VM that the record does not name do nothing? | It commits an epoch if the volume is free. | The VM's attach may have reached one replica outside the quorum, and would be adopted later. |
+| May a release rest on an uncommitted record? | No. It skips its epoch only if a quorum reports the same record. | One replica may have the record of its own interrupted attempt. Without that replica, the exited VM would be recorded again. |
 | Is a handover's destination recorded before it writes? | Yes, at the price of two attaches for the source. | Otherwise a cancelled destination could take the volume later, and a third VM could race it. |
 | What does `handover end` do if the source is recorded but not connected? | It refuses. | The migration may have completed while the source's gateway was down. The running VM would wait for that gateway. |
 | And if both VMs are recorded and the source is connected? | The source's next write fences the destination, and its exit promotes it. | The first version fenced the destination at once. An idle guest that had migrated then lost its disk if `end` ran before the source had quit. The record holds the seq of its epoch start, so the next attach sees any write. |

@@ -136,6 +136,9 @@ class Decider {
       // The VM's registration may have reached only a replica outside the quorum.
       if (IsRegistered()) record_.destination.reset();
       decision_.contention_rule = ContentionRule::kDisplace;
+    } else if (decision_.state.may_be_uncommitted) {
+      // The record may be that of an interrupted release, and the committed one may name the VM.
+      decision_.contention_rule = ContentionRule::kWait;
     } else {
       // A replica outside the quorum may have the record of an attach that never finished. Any
       // later epoch that commits replaces it.

@@ -34,6 +34,8 @@ struct OwnershipState {
   std::optional<OwnershipRecord> record;
   uint64_t last_session_id = 0;      // Of the last client session, as the log names it.
   std::optional<uint64_t> last_seq;  // Of the adopted log. Absent in the probe phase.
+  // No quorum has reported `record`, so another quorum may still adopt an older one.
+  bool may_be_uncommitted = false;
 };
 
 struct OwnershipDecision {

@@ -37,6 +37,9 @@ Result<OwnershipDecision> OwnershipProposer::DecideFromProbes() {
     if (rejection.last_epoch.epoch > last_epoch.epoch) last_epoch = rejection.last_epoch;
   }
   OwnershipState state{.last_session_id = last_epoch.session_id};
+  state.may_be_uncommitted = !HasQuorum([&](const MemberSession& member) {
+    return HasReportedRecord(member) && member.GetRejection()->ownership.epoch == record.epoch;
+  });
   if (record.epoch != 0) state.record = std::move(record);
   return DecideOwnership(options_, session_, state);
 }
@@ -54,6 +57,9 @@ Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachRepl
   OwnershipState state{
       .last_session_id = adopted.epochs.empty() ? 0 : adopted.epochs.back().session_id,
       .last_seq = adopted.last_position.seq};
+  state.may_be_uncommitted = !HasQuorum([&](const MemberSession& member) {
+    return member.HasPromised() && member.GetPromise().ownership.epoch == record.epoch;
+  });
   if (record.epoch != 0 || HasQuorum(CanSaveRecord)) state.record = std::move(record);
   return DecideOwnership(options_, session_, state);
 }
@@ -68,7 +74,8 @@ void OwnershipProposer::OnCommitted() {
   if (options_.on_attachment_recorded && IsRecordedVm(options_, record_)) recorded_timer_.Defer();
 }
 
-bool OwnershipProposer::HasQuorum(bool (*includes_member)(const MemberSession&)) const {
+bool OwnershipProposer::HasQuorum(
+    absl::FunctionRef<bool(const MemberSession&)> includes_member) const {
   return options_.layout.HasQuorum([&](size_t index) { return includes_member(*members_[index]); });
 }
 

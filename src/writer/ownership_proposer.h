@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 
 #include "io/event_loop.h"
@@ -38,7 +40,7 @@ class OwnershipProposer {
   void OnCommitted();
 
  private:
-  bool HasQuorum(bool (*includes_member)(const MemberSession&)) const;
+  bool HasQuorum(absl::FunctionRef<bool(const MemberSession&)> includes_member) const;
 
   WriterOptions& options_;
   const MemberSessions& members_;

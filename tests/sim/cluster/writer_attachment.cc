@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "gateway/export.h"
 #include "metadata/catalog.h"
 #include "tests/sim/cluster/attachment.h"
 
@@ -13,6 +14,8 @@ class WriterAttachment final : public Attachment {
   WriterAttachment(Host& gateway, std::string volume_name, WriterOptions options)
       : gateway_(gateway), volume_name_(std::move(volume_name)), catalog_(gateway.GetMetadata()) {
     options.owner_name = gateway.GetName();
+    on_stopped_ = std::move(options.on_stopped);
+    options.on_stopped = [this](Error error) { ReportStopped(std::move(error)); };
     options.on_layout_doubtful = [this] {
       if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RefreshLayout());
     };
@@ -24,6 +27,7 @@ class WriterAttachment final : public Attachment {
     return writer_ ? writer_->DescribeState() : "looking the volume up";
   }
   void EndAttachment(Callback<> done) override {
+    is_releasing_ = true;
     if (writer_) return writer_->EndAttachment(std::move(done));
     on_released_ = std::move(done);
   }
@@ -42,14 +46,29 @@ class WriterAttachment final : public Attachment {
 
   Task<> RefreshLayout() {
     const Result<VolumeLayout> layout = co_await catalog_.LookUpVolume(volume_name_);
-    if (layout) writer_->UpdateLayout(*layout);
+    if (!layout) co_return;
+    writer_->UpdateLayout(*layout);
+    // A writer never takes a smaller layout, which follows when a restore of etcd undoes a resize.
+    // A gateway repeats every release that times out. The simulator repeats only this one, so that
+    // any other release that does not end fails the seed.
+    if (is_releasing_ && layout->size_bytes < writer_->GetSize()) {
+      release_timer_.StartOrKeepEarlier(Export::kDrainTimeout);
+    }
   }
+
+  // May destroy this object.
+  void ReportStopped(Error error) { std::exchange(on_stopped_, nullptr)(std::move(error)); }
 
   Host& gateway_;
   std::string volume_name_;
   Catalog catalog_;
   std::unique_ptr<Writer> writer_;
   Callback<> on_released_;  // Set only before the writer exists.
+  Callback<Error> on_stopped_;
+  bool is_releasing_ = false;
+  Timer release_timer_{gateway_.GetProcess(), [this] {
+                         ReportStopped({ErrorCode::kTimeout, "the release has timed out"});
+                       }};
   TaskGroup tasks_;
 };
 

@@ -30,6 +30,30 @@ class AttachmentTest : public VmScenarioTest {
     RunRevocation(ForceRecovery(GetAccess(), plan));
   }
 
+  // Only the first member saves the record of the release. The second is down afterwards, and the
+  // owner's gateway has restarted. Requires that the gateway cannot reach the third member.
+  void ExitOwnerAndInterruptRelease() {
+    GetMemberNode(1).GetDisk().GetOptions().get_extra_delay = [](DiskOperation, uint64_t,
+                                                                 uint64_t) { return 100ms; };
+    owner.Exit();
+    const Member member = scenario.GetLayout(volume).members.front();
+    while (
+        scenario.FetchMemberStatus(member).value().ownership.NamesGateway(owner_gateway.GetName()))
+      scenario.RunFor(1ms);
+    GetMemberNode(1).Kill(KillMode::kPowerCut);
+    GetMemberNode(1).GetDisk().GetOptions().get_extra_delay = nullptr;
+    owner_gateway.Kill(KillMode::kPowerCut);
+    owner_gateway.Start();
+  }
+
+  void ExpectReleaseSurvivesLossOfFirstMember() {
+    WaitUntilReleased(owner);
+    GetMemberNode(0).Kill(KillMode::kCrash);
+    GetMemberNode(1).Start();
+    scenario.RunFor(1s);
+    EXPECT_FALSE(GetStatus().ownership.NamesGateway(owner_gateway.GetName()));
+  }
+
   VirtualMachine& owner = StartVm(kFirstGateway);
   GatewayHost& owner_gateway = owner.GetGateway();
   const uint64_t first_write_id = Write(owner);
@@ -110,6 +134,50 @@ TEST_P(AttachmentTest, P7ReleaseRemovesARecordThatReachedOnlyOneReplica) {
   minority_node.Start();
   GetMemberNode(1).Kill(KillMode::kCrash);
   EXPECT_EQ(Read(StartVm(kFirstGateway)), first_write_id);
+}
+
+TEST_P(AttachmentTest, P7ReleaseThatReachedOnlyOneReplicaIsRepeatedDespiteAStaleClaim) {
+  scenario.GetControllers().front().Kill();
+  scenario.GetNetwork().Partition(owner_gateway.GetName(), GetMemberNode(2).GetName());
+  ExitOwnerAndInterruptRelease();
+  scenario.GetNetwork().HealAll();
+  ExpectReleaseSurvivesLossOfFirstMember();
+}
+
+TEST_P(AttachmentTest, P7ReleaseThatPromotedTheDestinationOnOnlyOneReplicaIsRepeated) {
+  OpenHandover(kSecondGateway);
+  StartVm(kSecondGateway).GetGateway().Kill(KillMode::kCrash);
+  scenario.GetControllers().front().Kill();
+  GetMemberNode(2).Kill(KillMode::kCrash);
+  ExitOwnerAndInterruptRelease();
+  GetMemberNode(2).Start();
+  ExpectReleaseSurvivesLossOfFirstMember();
+  CloseHandover();
+}
+
+TEST_P(AttachmentTest, ReleaseIsRetriedAfterARestoreOfEtcdHasUndoneAResize) {
+  Catalog catalog(scenario.GetAdmin().GetMetadata());
+  StopVm(owner);
+  scenario.GetControllers().front().Kill();
+  VolumeRecord record = Run(catalog.GetVolume(volume.name)).value();
+  scenario.ChangeLayout();
+  scenario.ChangeLayout();
+  const VolumeLayout live_layout = scenario.GetLayout(volume);
+  Client& client = scenario.Attach(kFirstGateway);  // It delivers `live_layout` to the replicas.
+  client.session.Close();
+  const auto record_layout = [&](const VolumeLayout& layout) {
+    VolumeRecord proposal = Run(catalog.GetVolume(volume.name)).value();
+    proposal.layout = layout;
+    ASSERT_TRUE(Run(CommitVolumeRecord(GetAccess(), proposal)));
+  };
+  record.layout.AdvanceMembership();
+  record.layout.size_bytes *= 2;
+  record_layout(record.layout);
+  VirtualMachine& vm = LaunchVm(kSecondGateway);
+  scenario.RunFor(1s);
+  record_layout(live_layout);
+  StopVm(vm);
+  EXPECT_EQ(Read(StartVm(kSecondGateway)), first_write_id);
 }
 
 TEST_P(AttachmentTest, P7OwnerThatWasCutOffNeverReturnsAfterATakeover) {
