@@ -61,9 +61,22 @@ Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
     if (!updated) co_return std::unexpected(updated.error());
     layout = updated->layout;
   }
-  // The record is the commit point. The controller sends the layout to members that miss it here.
+  // The controller sends the layout to members that miss it here.
   const VolumeLayout resolved = inspection->topology.ResolveAddresses(layout);
   co_await SendLayout(cluster.stores, resolved.members, layout);
+  // If etcd was restored meanwhile, the replicas may have a later layout with the old size.
+  const Result<VolumeInspection> outcome = co_await WaitForCurrentRecord(cluster, name);
+  if (!outcome) {
+    co_return MakeError(outcome.error().code,
+                        "the new size of volume {} is recorded, but its replicas have not "
+                        "confirmed it; repeat the command: {}",
+                        name, outcome.error().message);
+  }
+  if (outcome->status.record.layout.size_bytes < size_bytes) {
+    co_return MakeError(ErrorCode::kConflict,
+                        "a restore of etcd has undone the resize of volume {}; repeat the command",
+                        name);
+  }
   co_return layout;
 }
 

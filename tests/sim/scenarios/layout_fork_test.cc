@@ -4,8 +4,10 @@
 
 #include "controller/attachment_admin.h"
 #include "controller/catalog_rebuild.h"
+#include "controller/member_requests.h"
 #include "controller/node_admin.h"
 #include "controller/settings_update.h"
+#include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"
 #include "writer/quorum_reader.h"
@@ -119,6 +121,34 @@ TEST_P(LayoutForkTest, ReplicaWithAConflictingLayoutRejoinsAndTheLargerSizePreva
   EXPECT_EQ(layout.settings.byte_limit, RateLimit());
   scenario.GetMemberNode(lost.members[1]).Kill();
   scenario.WriteBlock(client, layout.GetBlockCount() - 1);
+}
+
+TEST_P(LayoutForkTest, ResizeFailsIfALaterLayoutOfTheReplicasUndoesIt) {
+  Scenario scenario(GetParam());
+  Host& controller = scenario.GetControllers().front();
+  controller.Kill();
+  const VolumeLayout backup = scenario.GetLayout(scenario.GetVolume());
+  VolumeLayout live = backup;  // Two changes that a restore has removed from etcd.
+  live.AdvanceMembership();
+  live.AdvanceMembership();
+  live.signature = ComputeSignature(live, kLayoutKey);
+  scenario.GetAdmin().SetMetadataFaults({.max_delay = 1s});
+  TaskGroup command;
+  Result<VolumeLayout> resized;
+  command.Spawn(AssignResult(
+      ResizeVolume(scenario.GetAdminAccess(), backup.name, 2 * backup.size_bytes), resized));
+  scenario.WaitUntil("etcd has the new size", [&] {
+    return scenario.GetLayout(scenario.GetVolume()).size_bytes > backup.size_bytes;
+  });
+  ASSERT_TRUE(scenario.GetSimulation()
+                  .RunTask(SendLayout(scenario.GetAdmin().GetStoreClient(), live.members, live))
+                  .front());
+  controller.Start();
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  scenario.GetAdmin().SetMetadataFaults({});
+  CheckHealthBecomesOk(scenario);
+  ASSERT_EQ(scenario.GetLayout(scenario.GetVolume()).size_bytes, backup.size_bytes);
+  EXPECT_FALSE(resized);
 }
 
 TEST_P(LayoutForkTest, HandoverThatARestoreUndidStaysEndedWhenItIsDeliveredLate) {
