@@ -186,6 +186,13 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
   co_return layout;
 }
 
+Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
+  WriterOptions options{.layout = std::move(layout), .mode = AttachMode::kMaintenance};
+  const Status committed = co_await CommitEpoch(cluster, std::move(options));
+  // If a client refuses this session, that client starts the epoch.
+  co_return committed || committed.error().code == ErrorCode::kConflict ? Status() : committed;
+}
+
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
                               std::optional<std::string> gateway_name) {
   Catalog catalog(cluster.metadata);
@@ -207,11 +214,8 @@ Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
                                     std::move(gateway_name));
     }
     if (has_new_epoch) co_return Status();
-    // A replica outside the quorum may have the record of an unfinished attach. A new epoch adopts
-    // or replaces it. If a client refuses this session, that client starts the epoch.
-    WriterOptions options{.layout = volume.record.layout, .mode = AttachMode::kMaintenance};
-    const Status committed = co_await CommitEpoch(cluster, std::move(options));
-    if (!committed && committed.error().code != ErrorCode::kConflict) co_return committed;
+    const Status committed = co_await CommitOwnershipRecord(cluster, volume.record.layout);
+    if (!committed) co_return committed;
   }
 }
 

@@ -28,6 +28,10 @@ Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
 Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string name,
                                           std::string destination_name);
 
+// A replica outside the quorum may have the ownership record of an unfinished attach. Commits an
+// epoch, which adopts or replaces that record.
+Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);
+
 // Ends the ownership record, and fences its VMs or a connected plain client. With `gateway_name`,
 // it affects only clients of that gateway. Succeeds if there is none.
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,

@@ -107,8 +107,14 @@ Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, GrantArguments ar
     return CheckDetachable(volume, arguments);
   };
   Result<VolumeLayout> layout = co_await UpdateSettings(cluster, arguments.name, edit);
-  if (!layout || !arguments.is_forced) co_return layout;
-  const Status ended = co_await RevokeAttachment(cluster, arguments.name, arguments.gateway_name);
+  if (!layout) co_return layout;
+  Status ended;
+  if (arguments.is_forced) {
+    ended = co_await RevokeAttachment(cluster, arguments.name, arguments.gateway_name);
+  } else {
+    ended = co_await CommitOwnershipRecord(cluster, *layout);
+    if (ended) ended = co_await WaitUntilDetachable(cluster, arguments);
+  }
   if (!ended) co_return std::unexpected(ended.error());
   co_return layout;
 }

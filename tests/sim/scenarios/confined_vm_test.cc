@@ -15,6 +15,22 @@ class ConfinedVmTest : public VmScenarioTest {
  protected:
   ConfinedVmTest()
       : VmScenarioTest({.gateway_access = GatewayAccess::kConfined, .volume_block_counts = {8}}) {}
+
+  // Only C, which is down afterwards, records a VM of the second gateway.
+  void LeaveUnfinishedAttachOnNodeC() {
+    scenario.GetControllers().front().Kill();
+    GatewayHost& gateway = scenario.GetGateway(kSecondGateway);
+    scenario.Partition(kSecondGateway, {kB});
+    scenario.GetNetwork().SetPathBandwidth(gateway.GetName(), scenario.GetNode(kA).GetName(),
+                                           4 * kKiB);
+    LaunchVm(kSecondGateway);
+    while (!scenario.FetchReplicaStatus(kC).value().ownership.attachment) scenario.RunFor(1ms);
+    scenario.Partition(kSecondGateway, {kA});
+    gateway.Kill();
+    scenario.GetNode(kC).Kill();
+    scenario.RunFor(10s);
+    ASSERT_FALSE(GetStatus().ownership.attachment);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ConfinedVmTest, ScenarioTest::GetSeeds());
 
@@ -52,19 +68,17 @@ TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverKeepsTheGrantOfALaterVm) {
 }
 
 TEST_P(ConfinedVmTest, ForcedDetachOutranksTheRecordOfAnUnfinishedAttach) {
-  scenario.GetControllers().front().Kill();
-  GatewayHost& gateway = scenario.GetGateway(kSecondGateway);
-  scenario.Partition(kSecondGateway, {kB});
-  scenario.GetNetwork().SetPathBandwidth(gateway.GetName(), scenario.GetNode(kA).GetName(),
-                                         4 * kKiB);
-  LaunchVm(kSecondGateway);
-  while (!scenario.FetchReplicaStatus(kC).value().ownership.attachment) scenario.RunFor(1ms);
-  scenario.Partition(kSecondGateway, {kA});
-  gateway.Kill();
-  scenario.GetNode(kC).Kill();
-  scenario.RunFor(10s);
-  ASSERT_FALSE(GetStatus().ownership.attachment);
-  RunRevocation(DetachVolumeByForce(scenario, volume, gateway.GetName()));
+  LeaveUnfinishedAttachOnNodeC();
+  RunRevocation(
+      DetachVolumeByForce(scenario, volume, scenario.GetGateway(kSecondGateway).GetName()));
+  scenario.StartNodes({kC});
+  EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
+}
+
+TEST_P(ConfinedVmTest, CommittedRecordOutranksTheRecordOfAnUnfinishedAttach) {
+  LeaveUnfinishedAttachOnNodeC();
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, std::nullopt)));
+  ASSERT_TRUE(Run(CommitOwnershipRecord(GetAccess(), scenario.GetLayout(volume))));
   scenario.StartNodes({kC});
   EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
 }
