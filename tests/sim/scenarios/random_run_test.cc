@@ -138,6 +138,8 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       102194,       // A restore of etcd left a working store marked as failed.
       107295,       // A forced recovery reused an epoch.
       421400,       // A handover's destination read an older version from a resent write.
+      1705721,      // A resize that a restore of etcd had undone reported success.
+      1885971,      // A release ended on its own uncommitted record.
       7103,         // The end of a handover removed the grant of a later VM.
       7157,         // A handover that a restore of etcd had hidden returned after its end.
       6744, 28255,  // Replicas with a conflicting layout confirmed the end of a grant.
