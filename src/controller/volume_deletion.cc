@@ -49,8 +49,10 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
 
 Status CheckDeletable(const VolumeStatus& volume, const DeleteOptions& options) {
   Status status = options.is_forced ? Status() : CheckDetached(volume, options.ignores_unreachable);
-  // Without a quorum, only a member that is unreachable may know of the client.
-  const bool is_known = HasQuorum(volume, CanVote) || FindMember(volume, IsUnreachable) == nullptr;
+  // Without a quorum, a member that is unreachable or on a failed store may know of the client.
+  const bool is_known =
+      HasQuorum(volume, CanVote) ||
+      (FindMember(volume, IsUnreachable) == nullptr && !HasMemberOnFailedStore(volume));
   if (!status || options.ignores_unreachable || is_known) return status;
   return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}",
                    volume.record.layout.name, volume.problem);

@@ -57,6 +57,15 @@ TEST_F(VolumeDeletionTest, UnreachableQuorumIsRefusedUnlessIgnored) {
   EXPECT_TRUE(Await(catalog_.ListVolumes())->empty());
 }
 
+TEST_F(VolumeDeletionTest, QuorumOnFailedStoresIsRefusedUnlessIgnored) {
+  stores_[0].ReportFailure();
+  stores_[1].ReportFailure();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(CountReplicas(), kReplicaCount);
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", {.ignores_unreachable = true})));
+}
+
 TEST_F(VolumeDeletionTest, ControllerDeletesTheReplicaOfAStoreThatWasDown) {
   stores_[0].SetRequestHook([](const Message&) { return MakeError(ErrorCode::kUnavailable, "-"); });
   EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm")));
