@@ -95,6 +95,18 @@ void VmOperator::FinishForcedRecovery() {
     };
     cluster_.PollUntil(detach, kConvergenceTimeout);
     cluster_.GetChecker().Expect(status, "detach --force after a forced recovery");
+    // The survivor may predate the end of a handover, which refuses other gateways once completed.
+    const auto end_completed_handover = [&] {
+      Simulation& simulation = cluster_.GetSimulation();
+      const Result<VolumeStatus> found =
+          simulation.RunTask(GetVolumeStatus(cluster_.GetAdminAccess(), volume->name));
+      return found && (!found->ownership.HasCompletedHandover(found->record.layout.settings) ||
+                       simulation.RunTask(EndHandover(cluster_.GetAdminAccess(), volume->name)));
+    };
+    if (cluster_.GetLayout(*volume).settings.handover &&
+        !cluster_.PollUntil(end_completed_handover, kConvergenceTimeout)) {
+      cluster_.GetChecker().Fail("a handover does not end after a forced recovery");
+    }
   }
 }
 
