@@ -71,5 +71,7 @@ attach copies what the tag says into the record.
 ## What the tests found
 
 - `Handover::adds_grant` was missing from the etcd record at first. The controller saw a conflicting layout, in 5 of 40 seeds.
+- `volume detach` took a client's refusal as proof that the client had started an epoch. In 1 of 512,000 seeds that client
+  stopped first, and the record of an unfinished attach was adopted later. The command now waits for the epoch.
 - By reading: with one disk lost and one store unreachable, `volume delete` trusted the third replica, whose record may be
   old. It now needs a quorum or `--ignore-unreachable`.

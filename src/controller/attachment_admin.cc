@@ -44,6 +44,20 @@ Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string 
                                .revoked_gateway_name = std::move(gateway_name)});
 }
 
+// Whether a quorum has the start of one epoch and has promised no later one. The ownership record
+// of that epoch then outranks that of every other replica.
+bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
+  uint64_t promised_epoch = 0;
+  for (const MemberStatus& member : volume.members) {
+    if (member.replica) promised_epoch = std::max(promised_epoch, member.replica->promised_epoch);
+  }
+  return volume.record.layout.HasQuorum([&](size_t index) {
+    const MemberStatus& member = volume.members[index];
+    return CanVote(member) && member.replica &&
+           member.replica->last_position.epoch == promised_epoch;
+  });
+}
+
 void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name) {
   std::erase_if(settings.granted_gateways,
                 [&](const std::string& name) { return name != gateway_name; });
@@ -187,10 +201,21 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
 }
 
 Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
-  WriterOptions options{.layout = std::move(layout), .mode = AttachMode::kMaintenance};
-  const Status committed = co_await CommitEpoch(cluster, std::move(options));
-  // If a client refuses this session, that client starts the epoch.
-  co_return committed || committed.error().code == ErrorCode::kConflict ? Status() : committed;
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kAttachTimeout;
+  for (; loop.GetTime() < deadline; co_await Sleep(loop, kReleasePollInterval)) {
+    WriterOptions options{.layout = layout, .mode = AttachMode::kMaintenance};
+    const Status committed = co_await CommitEpoch(cluster, std::move(options));
+    if (committed || committed.error().code != ErrorCode::kConflict) co_return committed;
+    // Another session holds the replicas, but may stop before it has started its epoch.
+    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, layout.name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    if (HasStartedPromisedEpoch(inspection->status)) co_return Status();
+  }
+  co_return MakeError(ErrorCode::kTimeout,
+                      "a client of volume {} did not finish attaching within {} s; run the command "
+                      "again",
+                      layout.name, kAttachTimeout / 1s);
 }
 
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,

@@ -29,7 +29,7 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
                                           std::string destination_name);
 
 // A replica outside the quorum may have the ownership record of an unfinished attach. Commits an
-// epoch, which adopts or replaces that record.
+// epoch, which adopts or replaces that record, or waits until a connected client has done so.
 Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);
 
 // Ends the ownership record, and fences its VMs or a connected plain client. With `gateway_name`,

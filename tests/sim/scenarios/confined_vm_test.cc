@@ -83,6 +83,22 @@ TEST_P(ConfinedVmTest, CommittedRecordOutranksTheRecordOfAnUnfinishedAttach) {
   EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
 }
 
+TEST_P(ConfinedVmTest, ForcedDetachWaitsForTheEpochOfAnAttachInProgress) {
+  LeaveUnfinishedAttachOnNodeC();
+  const std::string& detached_name = scenario.GetGateway(kSecondGateway).GetName();
+  // After this unclean restart, a new session waits for C before it starts its epoch.
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kA});
+  LaunchVm(kFirstGateway);
+  scenario.RunFor(200ms);
+  ASSERT_EQ(GetStatus().owner_name, scenario.GetGateway(kFirstGateway).GetName());
+  ASSERT_FALSE(GetStatus().ownership.attachment);
+  RunRevocation(DetachVolumeByForce(scenario, volume, detached_name));
+  scenario.GetGateway(kFirstGateway).Kill();
+  scenario.StartNodes({kC});
+  EXPECT_FALSE(GetStatus().ownership.NamesGateway(detached_name));
+}
+
 // One replica has a grant whose command failed, and a restore of etcd hides it from the next one.
 TEST_P(ConfinedVmTest, P8EndOfAGrantOutranksAnUnconfirmedGrantThatEtcdHasLost) {
   ASSERT_TRUE(Run(EndGrants(scenario, volume, std::nullopt)));

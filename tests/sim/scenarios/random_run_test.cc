@@ -146,6 +146,8 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       1726043,      // A restored backup had the lease of a node without its record.
       1768475,      // The same, for every node.
       1855799,      // A restore of etcd reopened the handover of a volume that was then lost.
+      2174271,      // The survivor of a forced recovery had a completed handover that was open.
+      2428058,      // A forced detach relied on the epoch of a client that never started it.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }
