@@ -127,7 +127,10 @@ class Cluster:
             del self._processes[name]
 
     def pause(self, *names: str) -> None:
+        """Waits, because other threads run on until one of them has handled the signal."""
         self._send_signal(signal.SIGSTOP, names)
+        for name in names:
+            wait_until(self._processes[name].is_stopped, f"{name} is paused", 0.001)
 
     def resume(self, *names: str) -> None:
         self._send_signal(signal.SIGCONT, names)

@@ -5,6 +5,7 @@ import select
 import signal
 import subprocess
 import time
+from pathlib import Path
 from typing import IO, Callable, Iterable, TypeVar
 
 # Bounds a wait for something that must happen. It is not a measure of speed.
@@ -62,6 +63,15 @@ class DetachedProcess:
             signal.pidfd_send_signal(self._pidfd.fileno(), number)
         except ProcessLookupError:
             pass
+
+    def is_stopped(self) -> bool:
+        """Whether no thread is running or in an interruptible sleep."""
+        try:
+            states = {path.read_text().rpartition(") ")[2][0]
+                      for path in Path(f"/proc/{self.pid}/task").glob("*/stat")}
+        except OSError:  # A thread has exited.
+            return self.has_exited()
+        return states.isdisjoint("RS") or self.has_exited()
 
     def has_exited(self, timeout_seconds: float = 0) -> bool:
         poller = select.poll()
