@@ -88,6 +88,22 @@ After a lost header, the flusher now also waits until the suspect mark is durabl
 At commit d2a56ff, seeds 1,300,001 to 1,400,000 all passed. That is 4.3 million simulated seconds, and
 took 4 minutes on 80 cores.
 
+VMs, confined gateways, copied disks, forced recoveries and full restores of etcd were added later. The first 10,000 or so
+seeds of each passed, and larger runs kept finding bugs where two of them met:
+
+| Commit | Seeds | Failed |
+|---|---|--:|
+| cf09709 | 1,400,001 to 1,464,000 | 7 |
+| c568871 | 1,500,001 to 1,612,000 | 7 |
+| 79ce01b | 1,700,001 to 1,940,000 | 8 |
+| 21ccd5c | 2,000,001 to 2,512,000 | 4 |
+
+The last run had 127,000 seeds with VMs and 51,000 with copied disks, and took 4 minutes on 512 cores. One of its failures was
+the deletion of a running VM's volume whose other two stores had failed, one an attachment that returned after a forced detach,
+and one the simulated operator's mistake. Those are fixed. Seed 2,196,789 is not: a confined gateway carries a record forward that
+names a gateway without a grant, two replicas ignore it (`MayWriteRecord`), and its claims keep the maintenance writer out.
+No data is lost, and a forced detach ends it. A fix would have to relax that check or the rule that a release commits an epoch.
+
 Of seeds 1 to 1,000, these caught each deliberate bug:
 
 | Patch | Seeds that catch it, at d2a56ff |
