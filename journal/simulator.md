@@ -97,12 +97,16 @@ seeds of each passed, and larger runs kept finding bugs where two of them met:
 | c568871 | 1,500,001 to 1,612,000 | 7 |
 | 79ce01b | 1,700,001 to 1,940,000 | 8 |
 | 21ccd5c | 2,000,001 to 2,512,000 | 4 |
+| b3cf430 | 2,600,001 to 2,700,000 | 1 |
 
-The last run had 127,000 seeds with VMs and 51,000 with copied disks, and took 4 minutes on 512 cores. One of its failures was
+The run at 21ccd5c had 127,000 seeds with VMs and 51,000 with copied disks, and took 4 minutes on 512 cores. One of its failures was
 the deletion of a running VM's volume whose other two stores had failed, one an attachment that returned after a forced detach,
 and one the simulated operator's mistake. Those are fixed. Seed 2,196,789 is not: a confined gateway carries a record forward that
 names a gateway without a grant, two replicas ignore it (`MayWriteRecord`), and its claims keep the maintenance writer out.
 No data is lost, and a forced detach ends it. A fix would have to relax that check or the rule that a release commits an epoch.
+
+Seed 2,628,037 is not fixed either. etcd is restored during `handover end`, the destination's VM attaches 35 ms later, and its
+gateway then loses the grant. The log suggests that the command had decided that the handover was cancelled; this was not traced further.
 
 Of seeds 1 to 1,000, these caught each deliberate bug:
 

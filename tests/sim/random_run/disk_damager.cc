@@ -154,8 +154,9 @@ void DiskDamager::RestartNodesBehindBackup() {
   cluster_.RunFor(2 * kLeaseTimeToLive);
   for (NodeHost& node : cluster_.GetNodes()) {
     if (node.IsRunning() || !ever_damaged_hosts_.contains(node.GetName())) continue;
-    if (!IsBehindPublishedProgress(node.GetDisk().TakeSnapshot(), node.GetDisk().GetSize()))
-      continue;
+    const DiskImage image = node.GetDisk().TakeSnapshot();
+    const uint64_t disk_size = node.GetDisk().GetSize();
+    if (!RecoverStore(image, disk_size) || !IsBehindPublishedProgress(image, disk_size)) continue;
     cluster_.GetSimulation().CountEvent("client.node_behind_backup_restarted");
     RecordDamage(node);
     node.Start();

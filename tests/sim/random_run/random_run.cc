@@ -255,7 +255,8 @@ class RandomRun {
     // A lost volume may have the record of a VM. It may also have a handover that a restore of etcd
     // has reopened, and no quorum to end it.
     const DeleteOptions options{
-        .ignores_unreachable = is_lost && cluster_.GetLayout(*volume).settings.handover.has_value(),
+        .ignores_unreachable =
+            is_lost && !vm_operator_ && cluster_.GetLayout(*volume).settings.handover.has_value(),
         .is_forced = vm_operator_.has_value()};
     while (true) {
       const Status deleted =
