@@ -83,14 +83,14 @@ a writer, when its first writable connection arrives.
 A VM is refused while an ordinary reader is connected. Closing the reader instead would also have
 failed its copy, but a client that reconnects by itself could have continued after the VM's exit.
 
-## Faults that remain
+## A second independent check
 
-A second independent check of 96cb21b, with 282 cases on QEMU 7.2 and 10, got a second writer in two ways:
+The check of 96cb21b, with 282 cases on QEMU 7.2 and 10, got a second writer in two ways:
 
-| Front end | Steps | Probable cause |
+| Front end | Steps | Cause |
 |---|---|---|
-| NBD | VM A writes and idles, and its gateway restarts. A adds a second block device for the same export and deletes it. B writes and exits. A's first disk then reads B's data, and writes. | The second disk's connection looks like the first one's reconnect, so its disconnect request ends the record and A's entry in the list. |
-| vhost-user | A writes and is paused, and the volume loses its quorum. A migrates without a handover and exits, and the nodes return. B writes and exits. The destination resumes, reads B's data, and writes. | `CheckForOtherVm` never saw A's record. It should treat a migrated guest as having seen another VM until a quorum has shown otherwise. |
+| NBD | VM A writes and idles, and its gateway restarts. A adds a second block device for the same export and deletes it. B writes and exits. A's first disk then reads B's data, and writes. | The second disk's connection looks like the first one's reconnect, so its disconnect request ends the record and A's entry in the list. Not fixed. Keeping the entry would refuse an ordinary replug, unless it also named the last writer. |
+| vhost-user | A writes and is paused, and the volume loses its quorum. A migrates without a handover and exits, and the nodes return. B writes and exits. The destination resumes, reads B's data, and writes. | `CheckForOtherVm` never saw A's record. Fixed: a record that cannot be read counts as naming another VM. A VM that is restored from a file at such a time then needs `handover start` too. |
 
 Once, B's write succeeded after a gateway restart while a paused vhost-user VM was under SIGSTOP. That VM may have died, no
 log was kept, and 116 repeats refused B.

@@ -22,7 +22,7 @@ struct VmDisk {
   bool is_read_only = false;
   bool was_migrated = false;  // The guest had completed requests before its first open here.
   bool was_refused = false;   // An attach was refused, or the record ended on a presumed unplug.
-  bool saw_other_vm = false;  // Another VM had the volume while its device was stopped.
+  bool saw_other_vm = false;  // Another VM may have had the volume while its device was stopped.
   bool has_attached = false;  // This gateway has opened the volume for the VM.
   bool is_recorded = false;   // The replicas' record has named the VM.
   // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.

@@ -261,13 +261,18 @@ Task<> VmTracker::CheckForOtherVm(ExportClient client) {
   std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
   if (entry && (entry->disk.has_attached || entry->disk.saw_other_vm)) co_return;
   const Result<VolumeLayout> layout = co_await router_.LookUpLayout(*name);
-  if (!layout) co_return;
-  const std::optional<OwnershipRecord> record = co_await options_.read_ownership(*layout);
-  if (!record || !record->attachment) co_return;
-  const VmIdentity& owner = record->attachment->vm;
-  if (MayBeSameProcess(owner, *vm) || processes_.HasExited(owner)) co_return;
+  const uint64_t volume_id = layout ? layout->volume_id : name->volume_id;
+  if (volume_id == 0) co_return;
+  std::optional<OwnershipRecord> record;
+  if (layout) record = co_await options_.read_ownership(*layout);
+  // A record that cannot be read may name the source of a migration.
+  if (record) {
+    if (!record->attachment) co_return;
+    const VmIdentity& owner = record->attachment->vm;
+    if (MayBeSameProcess(owner, *vm) || processes_.HasExited(owner)) co_return;
+  }
   entry = FindEntry(*vm, *name);
-  if (!entry) entry = AddEntry({*vm, name->volume_name, layout->volume_id});
+  if (!entry) entry = AddEntry({*vm, name->volume_name, volume_id});
   entry->disk.saw_other_vm = true;
   save_timer_.Defer();
 }

@@ -219,6 +219,26 @@ def test_paused_destination_without_a_handover_waits_for_one(cluster, hosts, res
 
 
 @on_vhost_user
+def test_paused_destination_that_could_not_read_the_record_waits_for_a_handover(cluster, hosts):
+    source = hosts.start_owner()
+    source.execute("stop")
+    cluster.kill("node0", "node1")
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    source.kill()
+    cluster.start("node0", "node1")
+    hosts.wait_until_free()
+    other_vm = hosts.start_vm()
+    other_vm.write(0, "b")
+    other_vm.kill()
+    hosts.wait_until_free()
+    destination.execute("cont")
+    destination.submit_write(0, "c")
+    assert "handover start" in hosts.wait_until_waiting(destination)
+    assert hosts.read_block(0) == "b"
+
+
+@on_vhost_user
 def test_vm_that_was_started_by_mistake_gets_the_volume_by_a_takeover_but_no_handover(hosts):
     source = hosts.start_owner()
     waiting_vm = hosts.start_vm("gateway1")
