@@ -35,7 +35,7 @@ such message. `device_del` stops the queues, as a pause does, and leaves the soc
 back-end channel, which a pause does not, and a disconnect closes only after the socket. That order is the
 signal. If the gateway sees both closed with stopped queues, it cannot tell `chardev-remove` from a paused
 VM that dropped its connection, and gives QEMU three of its reconnect intervals. That is a timeout, so it can be
-wrong: the disk stays listed, and a guest that returns with a used ring is refused.
+wrong: the disk stays listed, and a guest that returns with a used ring is refused if another writer has had the volume.
 
 One QEMU may have two NBD nodes of one volume, and reconnects each only for a request. At first, deleting the
 connected one ended the record under the other. The list now counts the connections that the VM has had open at once,
@@ -69,8 +69,8 @@ Refusing every guest with a used ring and no record was simpler, but would have 
 `restore`. Such a guest attaches if it finds the volume free.
 
 So did a paused guest that was migrated without a handover, even after another VM had written: it was never refused,
-because its queues start only when it resumes. The gateway now reads the record once a second while a device has not
-attached, and another VM in it counts as a refusal. Attaching at the handshake would have needed no extra read, but a
+because its queues start only when it resumes. The first fix read the record once a second while a device had not
+attached, and another VM in it counted as a refusal ([replaced below](#polling-misses-a-source)). Attaching at the handshake would have needed no extra read, but a
 device that never starts gives no signal when it is unplugged.
 
 ## Read-only clients
@@ -89,8 +89,68 @@ The check of 96cb21b, with 282 cases on QEMU 7.2 and 10, got a second writer in 
 
 | Front end | Steps | Cause |
 |---|---|---|
-| NBD | VM A writes and idles, and its gateway restarts. A adds a second block device for the same export and deletes it. B writes and exits. A's first disk then reads B's data, and writes. | The second disk's connection looks like the first one's reconnect, so its disconnect request ends the record and A's entry in the list. Not fixed. Keeping the entry would refuse an ordinary replug, unless it also named the last writer. |
+| NBD | VM A writes and idles, and its gateway restarts. A adds a second block device for the same export and deletes it. B writes and exits. A's first disk then reads B's data, and writes. | The second disk's connection looks like the first one's reconnect, so its disconnect request ends the record and A's entry in the list. [Fixed below](#an-unplug-is-not-always-proof). |
 | vhost-user | A writes and is paused, and the volume loses its quorum. A migrates without a handover and exits, and the nodes return. B writes and exits. The destination resumes, reads B's data, and writes. | `CheckForOtherVm` never saw A's record. Fixed: a record that cannot be read counts as naming another VM. A VM that is restored from a file at such a time then needs `handover start` too. |
 
 Once, B's write succeeded after a gateway restart while a paused vhost-user VM was under SIGSTOP. That VM may have died, no
-log was kept, and 116 repeats refused B.
+log was kept, and 116 repeats refused B. It recurred in a test, with a log: the stopped QEMU had exited, in the second in which the
+shell that had started the test in the background did. A stopped process of such a job gets SIGHUP and SIGCONT, which a script confirmed,
+and under qtest QEMU prints nothing for that. The gateway was right then, and probably the first time too.
+
+## An unplug is not always proof
+
+Once a connection of a VM has closed without an unplug, the next one may be its reconnect or another disk, and nothing in NBD
+says which. Read-only VMs had the same fault: the unplug deleted the entry that held their last writer.
+
+| Option | Verdict |
+|---|---|
+| Keep the record until the process exits | After any gateway restart, no hot-unplug would free a volume. |
+| Ignore the unplug of a connection that sent no request | QEMU reconnects only for a request, so this catches the reproduction. One read through the second disk defeats it. |
+| Keep every unplugged VM listed | Moving a disk from A to B and back would always need an extra step. |
+| **End the record, and keep the entry if a connection was ever interrupted** | Chosen. The entry has the id of the VM's last session, and the attach compares it with the record's last writer in the same consensus round. |
+
+The VM can still lose its volume this way, but it never returns after another writer. A real replug looks the same as the old
+disk, so it needs a way in. `handover start` or `takeover` was the first idea. But both name only a gateway, and the old disk
+retries forever, so it would have used a command that was meant for another VM on its host. That was already true of a
+paused vhost-user VM that had been taken for unplugged, which now follows the same rule. Only the new disk can present a new
+export name (`+N`), so that admits it, and the names that the VM used before stay refused. On vhost-user, the unused ring
+of a new device does the same. It is unknown until a queue starts, so such a device does not attach at its handshake.
+
+## Polling misses a source
+
+A paused VM that migrated without a handover while etcd was down wrote after another VM, if its destination had started before
+the source attached and the destination's gateway reached etcd again only after the other VM had exited. So did one whose
+destination's gateway was down. With the source attached first it was refused, because the first poll had seen the source.
+
+No polling interval closes that. But QEMU cannot receive a migration until the gateway has answered its handshake, and the source
+cannot have exited by then. So the gateway reads the record once, and saves the result before it answers. If the record
+names a running VM or cannot be read, a guest with a used ring needs a handover. Otherwise it attaches only while the last
+writer is unchanged, which also notices a plain client. That costs a quorum read and a sync for each new device, and removes an
+etcd lookup and a quorum read from every second of a paused one.
+
+## Who is a handover's destination
+
+| Option | Verdict |
+|---|---|
+| `handover start` names the process | An NBD destination opens its disk as it starts, so the handover must exist before the process does. |
+| A token in the destination's arguments | libvirt starts the destination from the source's definition. |
+| An unused ring means a new guest | Only on vhost-user, and only after the VM has registered and blocked the real destination. |
+| **`-incoming` in `/proc/PID/cmdline`** | Chosen. QEMU receives no migration without it, so refusing its absence breaks none. It works on both front ends, before the registration. |
+
+A vhost-user device also remembers which VM had the volume at its handshake, and no handover gives it the volume of another.
+Before, a leftover destination took the volume at the next handover to its host. What remains is a wrong QEMU with
+`-incoming`, which includes a running VM that once migrated there and hot-plugs the disk, and a process that is hidden or is not QEMU.
+
+## Why a resumed NBD source cannot be detected
+
+The two gateways see the same requests in these cases:
+
+| Source | | | | Destination |
+|---|---|---|---|---|
+| write | flush (pause) | write (resumed) | flush (switchover) | first write, which must succeed |
+| write | flush (switchover) | write (resumed by hand) | flush (pause) | first write, which must fail |
+
+A rule that refuses the second refuses the first. A part could be caught: a source that has written since its last flush is
+still running. We did not build that. Each flush and the write after it would have to reach the replicas under a handover, and
+with `cache.no-flush=on` QEMU sends no flush, so a correct migration would lose its disk. Closing it needs the source's
+run state, which only QMP has. `handover end` before the source resumes supplies the same fact, and the source's next write then fences the destination.

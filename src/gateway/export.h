@@ -33,6 +33,8 @@ struct VmConditions {
   bool resumes_attachment = false;
   bool requires_handover = false;
   bool declines_handover = false;
+  std::optional<uint64_t> known_writer_session_id;
+  std::optional<VmIdentity> migration_source;
 };
 
 struct ExportSample {

@@ -23,7 +23,13 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   if (Status valid = ValidateName("volume", name.volume_name); !valid) {
     return std::unexpected(std::move(valid.error()));
   }
-  if (parts.size() > 1 && !absl::SimpleHexAtoi(parts.back(), &name.volume_id)) name.volume_id = 0;
+  const std::pair<std::string, std::string> id_and_number = absl::StrSplit(parts.back(), '+');
+  if (parts.size() == 1 || !absl::SimpleHexAtoi(id_and_number.first, &name.volume_id)) {
+    name.volume_id = 0;
+  }
+  if (uint32_t number = 0; absl::SimpleAtoi(id_and_number.second, &number)) {
+    name.disk_number = static_cast<uint8_t>(number);  // A truncated number fails the comparison.
+  }
   for (const ExportAccess access :
        {ExportAccess::kReadWrite, ExportAccess::kReadOnly, ExportAccess::kLive}) {
     name.access = access;
@@ -31,13 +37,16 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    "the export name of volume '{}' has an unknown suffix; expected "
-                   "NAME[@ro|@live][@ID], with an ID of 16 hexadecimal digits",
+                   "NAME[@ro|@live][@ID[+N]], with an ID of 16 hexadecimal digits and an N from 1 "
+                   "to 255",
                    name.volume_name);
 }
 
 std::string ExportName::Format() const {
-  return volume_name + kAccessSuffixes.at(std::to_underlying(access)) +
-         (volume_id == 0 ? "" : fmt::format("@{:016x}", volume_id));
+  std::string text = volume_name + kAccessSuffixes.at(std::to_underlying(access));
+  if (volume_id == 0) return text;
+  text += fmt::format("@{:016x}", volume_id);
+  return disk_number == 0 ? text : fmt::format("{}+{}", text, disk_number);
 }
 
 }  // namespace walbd

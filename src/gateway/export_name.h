@@ -14,12 +14,14 @@ enum class ExportAccess : uint8_t {
   kLive,      // "@live". Read-only, and admitted beside a VM that writes through this gateway.
 };
 
-// An NBD export's name, or a vhost-user socket's without ".sock": NAME[@ro|@live][@ID].
+// An NBD export's name, or a vhost-user socket's without ".sock": NAME[@ro|@live][@ID[+N]].
 struct ExportName {
   std::string volume_name;
   ExportAccess access = ExportAccess::kReadWrite;
   // A nonzero id marks the client as a VM, and must equal the id of the volume `volume_name`.
   uint64_t volume_id = 0;
+  // N, or 0 without it. It distinguishes a new NBD disk from an earlier one of the same VM.
+  uint8_t disk_number = 0;
 
   // `text` is untrusted. Fails with kInvalidArgument.
   static Result<ExportName> Parse(std::string_view text);

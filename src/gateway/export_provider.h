@@ -30,6 +30,7 @@ struct ExportClient {
   uint32_t process_id = 0;  // See Stream::GetPeerProcessId.
   bool is_vhost_user = false;
   bool has_completed_requests = false;  // Some back end has served its guest before.
+  bool has_started_queues = false;      // If false, `has_completed_requests` is unknown.
 };
 
 inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {

@@ -38,6 +38,15 @@ bool IsCatalogUnreachable(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
 }
 
+// etcd denies a gateway's reads only after the revocation of its certificate. The code
+// kPermissionDenied does not show that, because a failed TLS handshake has it too.
+Error ExplainCatalogError(Error error) {
+  if (!error.message.contains("etcdserver: permission denied")) return error;
+  return {error.code, fmt::format("the gateway's certificate is revoked; `walbd cluster reissue "
+                                  "GATEWAY` makes a new one ({})",
+                                  error.message)};
+}
+
 }  // namespace
 
 Status CheckVolumeId(const VolumeLayout& layout, uint64_t expected_id) {
@@ -113,7 +122,7 @@ ExportRouter::ExportRouter(EventLoop& loop, KeyValueStore& store,
 
 Task<Result<std::vector<std::string>>> ExportRouter::ListNames() {
   Result<std::vector<VolumeRecord>> records = co_await catalog_.ListVolumes();
-  if (!records) co_return std::unexpected(std::move(records.error()));
+  if (!records) co_return std::unexpected(ExplainCatalogError(std::move(records.error())));
   std::vector<std::string> names;
   for (VolumeRecord& record : *records) {
     if (record.state != VolumeState::kActive || record.layout.settings.is_importing) continue;
@@ -152,7 +161,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
 
 Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name) {
   Result<VolumeLayout> layout = co_await LookUpName(name.volume_name);
-  if (!layout) co_return layout;
+  if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
   if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
     co_return std::unexpected(std::move(same.error()));
   }

@@ -6,11 +6,13 @@
 #include <sys/syscall.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "io/host_identity.h"
 #include "io/system_error.h"
@@ -39,6 +41,18 @@ uint64_t ReadToken(const FileDescriptor& process, uint32_t process_id) {
     return ::fstat(process.Get(), &file) == 0 ? file.st_ino : 0;
   }
   return ReadStartTicks(process_id);
+}
+
+// Returns the command line of a QEMU system emulator, and nothing for another or a hidden process.
+std::vector<std::string> ReadEmulatorArguments(uint32_t process_id) {
+  std::ifstream file(fmt::format("/proc/{}/cmdline", process_id));
+  std::vector<std::string> arguments;
+  for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
+  if (arguments.empty()) return {};
+  const std::string program = std::filesystem::path(arguments.front()).filename();
+  const bool is_emulator =
+      program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
+  return is_emulator ? arguments : std::vector<std::string>();
 }
 
 struct ExitWatch final : Watch {
@@ -72,11 +86,14 @@ class LinuxProcessMonitor final : public ProcessMonitor {
   }
 
   bool IsEmulator(uint32_t process_id) const override {
-    std::ifstream arguments(fmt::format("/proc/{}/cmdline", process_id));
-    std::string path;
-    std::getline(arguments, path, '\0');
-    const std::string program = std::filesystem::path(path).filename();
-    return program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
+    return !ReadEmulatorArguments(process_id).empty();
+  }
+
+  bool MayBeMigrationDestination(uint32_t process_id) const override {
+    const std::vector<std::string> arguments = ReadEmulatorArguments(process_id);
+    return arguments.empty() || std::ranges::any_of(arguments, [](const std::string& argument) {
+             return argument == "-incoming" || argument == "--incoming";
+           });
   }
 
   // Tokens have no order: the kernel allocates inode numbers from one range per CPU.

@@ -22,6 +22,8 @@ class ProcessMonitor {
   virtual Result<VmIdentity> Identify(uint32_t process_id) const = 0;
   // Whether the process is known to be a QEMU system emulator.
   virtual bool IsEmulator(uint32_t process_id) const = 0;
+  // False only if the process is known to be a QEMU that was started without `-incoming`.
+  virtual bool MayBeMigrationDestination(uint32_t process_id) const = 0;
   // Whether `vm`, which Identify returned, is known to have started before this process.
   virtual bool IsOlderThanGateway(const VmIdentity& vm) const = 0;
   // Thread-safe. True only with proof: the process is gone, or its host has rebooted. There is none

@@ -15,13 +15,15 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* kLastWriterKey = "last_writer_session_id";
+void VisitIdentityFields(auto& vm, auto visit) {
+  visit("host_id", vm.host_id);
+  visit("boot_id", vm.boot_id);
+  visit("process_id", vm.process_id);
+  visit("process_token", vm.process_token);
+}
 
-void VisitJsonFields(auto& disk, auto visit) {
-  visit("host_id", disk.vm.host_id);
-  visit("boot_id", disk.vm.boot_id);
-  visit("process_id", disk.vm.process_id);
-  visit("process_token", disk.vm.process_token);
+void VisitRequiredFields(auto& disk, auto visit) {
+  VisitIdentityFields(disk.vm, visit);
   visit("volume_name", disk.volume_name);
   visit("volume_id", disk.volume_id);
   visit("read_only", disk.is_read_only);
@@ -31,6 +33,38 @@ void VisitJsonFields(auto& disk, auto visit) {
   visit("attached", disk.has_attached);
   visit("recorded", disk.is_recorded);
   visit("duplicate_count", disk.duplicate_count);
+}
+
+// These are omitted while they have their default values.
+void VisitOptionalFields(auto& disk, auto visit) {
+  visit("last_writer_session_id", disk.last_writer_session_id);
+  visit("released", disk.is_released);
+  visit("known_writer_session_id", disk.known_writer_session_id);
+  visit("migration_source", disk.migration_source);
+  visit("export_names", disk.export_names);
+  visit("outdated_export_names", disk.outdated_export_names);
+}
+
+void ReadField(const Json& json, auto& field) { json.get_to(field); }
+
+void ReadField(const Json& json, VmIdentity& vm) {
+  VisitIdentityFields(vm, [&](const char* key, auto& field) { json.at(key).get_to(field); });
+}
+
+template <typename T>
+void ReadField(const Json& json, std::optional<T>& field) {
+  ReadField(json, field.emplace());
+}
+
+void WriteField(Json& json, const auto& field) { json = field; }
+
+void WriteField(Json& json, const VmIdentity& vm) {
+  VisitIdentityFields(vm, [&](const char* key, const auto& field) { json[key] = field; });
+}
+
+template <typename T>
+void WriteField(Json& json, const std::optional<T>& field) {
+  if (field) WriteField(json, *field);
 }
 
 }  // namespace
@@ -44,10 +78,10 @@ Result<std::vector<VmDisk>> LoadVmList(const std::filesystem::path& path) {
     const Json list = Json::parse(file);
     for (const Json& json : list.at("disks")) {
       VmDisk& disk = disks.emplace_back();
-      VisitJsonFields(disk, [&](const char* key, auto& field) { json.at(key).get_to(field); });
-      if (json.contains(kLastWriterKey)) {
-        disk.last_writer_session_id = json.at(kLastWriterKey).get<uint64_t>();
-      }
+      VisitRequiredFields(disk, [&](const char* key, auto& field) { json.at(key).get_to(field); });
+      VisitOptionalFields(disk, [&](const char* key, auto& field) {
+        if (json.contains(key)) ReadField(json.at(key), field);
+      });
     }
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kCorruption, "cannot read '{}': {}", path.native(), error.what());
@@ -59,8 +93,10 @@ Status SaveVmList(const std::filesystem::path& path, const std::vector<VmDisk>& 
   Json list = Json::array();
   for (const VmDisk& disk : disks) {
     Json& json = list.emplace_back();
-    VisitJsonFields(disk, [&](const char* key, const auto& field) { json[key] = field; });
-    if (disk.last_writer_session_id) json[kLastWriterKey] = *disk.last_writer_session_id;
+    VisitRequiredFields(disk, [&](const char* key, const auto& field) { json[key] = field; });
+    VisitOptionalFields(disk, [&]<typename T>(const char* key, const T& field) {
+      if (field != T()) WriteField(json[key], field);
+    });
   }
   const std::string text = Json{{"disks", std::move(list)}}.dump() + "\n";
   const std::string new_path = path.native() + ".new";

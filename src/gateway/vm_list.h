@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,14 +22,23 @@ struct VmDisk {
   uint64_t volume_id = 0;
   bool is_read_only = false;
   bool was_migrated = false;  // The guest had completed requests before its first open here.
-  bool was_refused = false;   // An attach was refused, or the record ended on a presumed unplug.
-  bool saw_other_vm = false;  // Another VM may have had the volume while its device was stopped.
+  bool was_refused = false;   // An attach was refused.
+  bool saw_other_vm = false;  // Another VM may have had the volume at the vhost-user handshake.
   bool has_attached = false;  // This gateway has opened the volume for the VM.
   bool is_recorded = false;   // The replicas' record has named the VM.
   // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.
   size_t duplicate_count = 0;
   // See Writer::GetLastWriterSessionId. Set when a read-only VM first attaches.
   std::optional<uint64_t> last_writer_session_id;
+  // An unplug has ended the attachment, but the VM may still have a disconnected disk.
+  bool is_released = false;
+  // See WriterOptions. It is the VM's own session once the record has named the VM. Before
+  // `has_attached`, it is the last writer at the vhost-user handshake, if the volume had no VM.
+  std::optional<uint64_t> known_writer_session_id;
+  std::optional<VmIdentity> migration_source;  // Had the volume at the vhost-user handshake.
+  std::set<std::string> export_names;          // That the VM's NBD disks have attached by.
+  // Of NBD disks that a new disk has replaced. They never attach again.
+  std::set<std::string> outdated_export_names;
 
   bool operator==(const VmDisk&) const = default;
 };

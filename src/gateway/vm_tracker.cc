@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "gateway/vm_admission.h"
 
 namespace walbd {
 namespace {
@@ -13,18 +14,11 @@ namespace {
 constexpr Backoff kEndBackoff(100ms, 10s);
 constexpr Duration kSaveRetryInterval = 1s;
 
-VmConditions GetConditions(const VmDisk& disk) {
-  if (disk.has_attached) return {.resumes_attachment = true};
-  // After a refusal, the caches of a migrated guest may be older than the owner's writes. A refused
-  // guest that was not migrated was started by mistake, so a handover must not admit it.
-  return {.requires_handover = (disk.was_refused || disk.saw_other_vm) && disk.was_migrated,
-          .declines_handover = disk.was_refused && !disk.was_migrated};
-}
-
 }  // namespace
 
 struct VmTracker::Entry {
   enum class Unplug : uint8_t { kNone, kPresumed, kCertain };
+  enum class Interruption : uint8_t { kNone, kVhostUserOnly, kAnyFrontEnd };
 
   bool IsOver() const { return use_count == 0 && (has_exited || unplug != Unplug::kNone); }
 
@@ -33,6 +27,9 @@ struct VmTracker::Entry {
   bool has_exited = false;
   Unplug unplug = Unplug::kNone;  // kPresumed once `unplug_timer` has expired.
   bool is_ending = false;
+  // A connection has closed without an unplug. A later connection may be a reconnect or another
+  // disk, so its unplug does not prove that the first disk is gone.
+  Interruption interruption = Interruption::kNone;
   std::string refusal;  // Why the last open failed. Empty if it succeeded.
   std::unique_ptr<Watch> exit_watch;
   std::optional<Timer> unplug_timer;
@@ -65,23 +62,35 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
     saved_disks_ = std::move(*disks);
   } else {
     spdlog::warn("starting with an empty list of VMs: {}", disks.error().message);
+    has_unreadable_list_ = true;
   }
   std::error_code ignored_error;
   has_started_without_list_ = !std::filesystem::exists(options_.list_path, ignored_error);
-  for (const VmDisk& disk : saved_disks_) AddEntry(disk);
+  for (const VmDisk& disk : saved_disks_) {
+    Entry& entry = *AddEntry(disk);
+    if (disk.has_attached) entry.interruption = Entry::Interruption::kAnyFrontEnd;
+  }
 }
 
 VmTracker::~VmTracker() = default;
 
 Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
-  if (client.is_vhost_user && options_.read_ownership) tasks_.Spawn(CheckForOtherVm(client));
-  if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
+  Result<ExportName> name = ExportName::Parse(client.export_name);
+  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  if (!name || !vm) co_return co_await router_.GetInfo(std::move(client));
+  const std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
+  if (entry) {
     entry->unplug_timer.reset();
-    ExportName name = ExportName::Parse(client.export_name).value();
-    name.volume_id = entry->disk.volume_id;
-    client.export_name = name.Format();
+    const VmDisk& disk = entry->disk;
+    const bool may_be_replaced = name->volume_id != 0 && (disk.is_released || !disk.has_attached);
+    if (!may_be_replaced) name->volume_id = disk.volume_id;
   }
-  co_return co_await router_.GetInfo(std::move(client));
+  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(*name);
+  if (!layout) co_return std::unexpected(layout.error());
+  if (!entry && client.is_vhost_user && !name->IsReadOnly() && options_.read_ownership) {
+    co_await ListAtHandshake(*vm, *layout);
+  }
+  co_return DescribeExport(*layout, name->IsReadOnly());
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client) {
@@ -100,7 +109,9 @@ bool VmTracker::HasAttachment(const ExportClient& client) const {
 }
 
 void VmTracker::OnDisconnected(const ExportClient& client, Disconnection disconnection) {
-  if (const std::shared_ptr<Entry> entry = FindEntry(client)) OnDisconnected(*entry, disconnection);
+  if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
+    OnDisconnected(*entry, client.is_vhost_user, disconnection);
+  }
 }
 
 Task<> VmTracker::WaitForEndingAttachments(Duration timeout) {
@@ -171,6 +182,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   if (entry) use.emplace(*this, *entry);
   Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
   if (layout && entry) {
+    if (IsNewDisk(entry->disk, client, name)) {
+      entry->disk = ReplaceDisk(entry->disk, layout->volume_id);
+      entry->interruption = Entry::Interruption::kNone;
+    }
     if (Status same = CheckVolumeId(*layout, entry->disk.volume_id); !same) {
       layout = std::unexpected(std::move(same.error()));
     }
@@ -183,17 +198,25 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
     // Another connection of the VM may have listed the disk meanwhile.
     if (FindEntry(*vm, name)) co_return co_await OpenForVm(std::move(client), std::move(name));
     entry = AddEntry({*vm, name.volume_name, layout->volume_id, name.IsReadOnly()});
+    if ((has_started_without_list_ || has_unreadable_list_) && processes_.IsOlderThanGateway(*vm)) {
+      entry->interruption = Entry::Interruption::kAnyFrontEnd;
+    }
     use.emplace(*this, *entry);
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
 
-  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(
-      entry, std::move(*layout), client.is_vhost_user, /*has_volume_id=*/name.volume_id != 0);
+  Result<std::unique_ptr<ExportHandle>> handle =
+      co_await Attach(entry, std::move(*layout), client, /*has_volume_id=*/name.volume_id != 0);
+  const VmDisk& disk = entry->disk;
+  if (!handle && IsRefusal(handle.error())) {
+    handle.error().message += DescribeRemedy(disk, client, name);
+  }
   if (handle) {
     SetRefusal(*entry, "");
-  } else if (client.is_vhost_user || entry->disk.has_attached) {
+  } else if (client.is_vhost_user || disk.has_attached) {
     SetRefusal(*entry, handle.error().message);
-  } else if (IsRefusal(handle.error()) && entry->use_count == 1) {
+  } else if (IsRefusal(handle.error()) && entry->use_count == 1 &&
+             disk.outdated_export_names.empty()) {
     RemoveEntry(*entry);  // QEMU does not retry the first open of an NBD disk.
   }
   co_return handle;
@@ -201,10 +224,13 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<Entry> entry,
                                                               VolumeLayout layout,
-                                                              bool is_vhost_user,
+                                                              ExportClient client,
                                                               bool has_volume_id) {
   VmDisk& disk = entry->disk;
   co_await WaitUntilSaved();
+  if (Status current = CheckDiskIsCurrent(disk, client); !current) {
+    co_return std::unexpected(std::move(current.error()));
+  }
   if (Status listed = CheckListed(disk); !listed && !has_volume_id) {
     co_return std::unexpected(std::move(listed.error()));
   }
@@ -215,7 +241,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
                                     .is_read_only = is_reader};
   if (!is_reader) {
     request.session.vm = disk.vm;
-    request.vm_conditions = GetConditions(disk);
+    request.vm_conditions =
+        GetVmConditions(disk, processes_.MayBeMigrationDestination(client.process_id));
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) owner->disk.is_recorded = true;
       save_timer_.Defer();
@@ -225,12 +252,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (!handle) {
     disk.was_refused |= IsRefusal(handle.error());
     save_timer_.Defer();
-    if (disk.was_refused && disk.was_migrated && !disk.has_attached) {
-      handle.error().message +=
-          "; if it is a migration's destination and nothing has written the volume since the "
-          "switchover, run `walbd volume handover start` instead";
-    }
     co_return handle;
+  }
+  // A new disk may have replaced this one meanwhile, and attached the session that they share.
+  if (Status current = CheckDiskIsCurrent(disk, client); !current) {
+    co_return std::unexpected(std::move(current.error()));
   }
   const ExportInfo info = (*handle)->GetInfo();
   if (const uint64_t writer_id = info.last_writer_session_id; is_reader) {
@@ -240,41 +266,39 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
                           disk.volume_name, disk.vm.process_id);
     }
     disk.last_writer_session_id = writer_id;
-  } else if (!is_vhost_user) {
+  } else if (!client.is_vhost_user) {
     disk.duplicate_count = std::max(disk.duplicate_count, info.writable_connection_count);
   }
+  if (!client.is_vhost_user) disk.export_names.insert(client.export_name);
+  disk.known_writer_session_id.reset();
+  if (info.is_attachment_recorded) disk.known_writer_session_id = info.last_writer_session_id;
   disk.has_attached = true;
+  disk.is_released = false;
   co_await WaitUntilSaved();
   ++entry->use_count;
-  (*handle)->SetCloseHandler([this, observer = std::weak_ptr(entry)](Disconnection disconnection) {
+  (*handle)->SetCloseHandler([this, is_vhost_user = client.is_vhost_user,
+                              observer = std::weak_ptr(entry)](Disconnection disconnection) {
     const std::shared_ptr<Entry> owner = observer.lock();  // A used entry stays listed.
     --owner->use_count;
-    OnDisconnected(*owner, disconnection);
+    OnDisconnected(*owner, is_vhost_user, disconnection);
   });
   co_return handle;
 }
 
-Task<> VmTracker::CheckForOtherVm(ExportClient client) {
-  const Result<ExportName> name = ExportName::Parse(client.export_name);
-  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
-  if (!name || !vm || name->IsReadOnly()) co_return;
-  std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
-  if (entry && (entry->disk.has_attached || entry->disk.saw_other_vm)) co_return;
-  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(*name);
-  const uint64_t volume_id = layout ? layout->volume_id : name->volume_id;
-  if (volume_id == 0) co_return;
-  std::optional<OwnershipRecord> record;
-  if (layout) record = co_await options_.read_ownership(*layout);
-  // A record that cannot be read may name the source of a migration.
-  if (record) {
-    if (!record->attachment) co_return;
-    const VmIdentity& owner = record->attachment->vm;
-    if (MayBeSameProcess(owner, *vm) || processes_.HasExited(owner)) co_return;
+Task<> VmTracker::ListAtHandshake(VmIdentity vm, VolumeLayout layout) {
+  const std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
+  if (FindEntry(vm, {layout.name})) co_return;
+  VmDisk disk{vm, layout.name, layout.volume_id};
+  if (!record) {
+    disk.saw_other_vm = true;  // The record may name the source of a migration.
+  } else if (!record->attachment || processes_.HasExited(record->attachment->vm)) {
+    disk.known_writer_session_id = record->last_writer_session_id;
+  } else if (!MayBeSameProcess(record->attachment->vm, vm)) {
+    disk.saw_other_vm = true;
+    disk.migration_source = record->attachment->vm;
   }
-  entry = FindEntry(*vm, *name);
-  if (!entry) entry = AddEntry({*vm, name->volume_name, volume_id});
-  entry->disk.saw_other_vm = true;
-  save_timer_.Defer();
+  AddEntry(std::move(disk));
+  co_await WaitUntilSaved();
 }
 
 Status VmTracker::CheckListed(const VmDisk& disk) const {
@@ -296,8 +320,13 @@ void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
   if (std::exchange(entry.refusal, reason) != reason) PublishWaitingVms();
 }
 
-void VmTracker::OnDisconnected(Entry& entry, Disconnection disconnection) {
+void VmTracker::OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection) {
+  using enum Entry::Interruption;
   update_timer_.Defer();
+  if (disconnection != Disconnection::kUnplugged) {
+    entry.interruption =
+        std::max(entry.interruption, is_vhost_user ? kVhostUserOnly : kAnyFrontEnd);
+  }
   if (disconnection == Disconnection::kUnplugged && entry.disk.duplicate_count > 0) {
     --entry.disk.duplicate_count;
     save_timer_.Defer();
@@ -338,16 +367,16 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
     }
     co_await Sleep(loop_, backoff.TakeDelay());
   }
-  const bool was_presumed =
-      entry->unplug == Entry::Unplug::kPresumed && !entry->has_exited && !disk.is_read_only;
   RemoveEntry(*entry);
-  // After a presumed unplug, a guest that returns with a used ring is refused. A new device is not.
-  if (was_presumed) {
-    AddEntry({.vm = disk.vm,
-              .volume_name = disk.volume_name,
-              .volume_id = disk.volume_id,
-              .was_refused = true});
-  }
+  if (entry->has_exited) co_return;
+  if (entry->interruption == Entry::Interruption::kNone && disk.outdated_export_names.empty())
+    co_return;
+  VmDisk released_disk = disk;
+  released_disk.is_released = disk.has_attached;
+  released_disk.is_recorded = false;
+  released_disk.saw_other_vm = true;  // If it has not attached, it may still have had the record.
+  if (entry->interruption != Entry::Interruption::kAnyFrontEnd) released_disk.export_names.clear();
+  AddEntry(std::move(released_disk))->interruption = entry->interruption;
 }
 
 Task<> VmTracker::WaitUntilSaved() {

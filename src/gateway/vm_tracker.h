@@ -23,6 +23,8 @@ namespace walbd {
 //   - While a disk is listed, its VM reaches no other volume by that name.
 //   - An attachment ends only when its VM has no connection to the volume, and has provably exited
 //     or has unplugged the disk.
+//   - If the VM may still have a disconnected disk after an unplug, it stays listed. That disk
+//     attaches again only if the volume has had no other writer.
 class VmTracker final : public ExportProvider {
  public:
   // How long a VM has to reconnect after Disconnection::kUnpluggedUnlessReconnected. QEMU, with
@@ -65,14 +67,15 @@ class VmTracker final : public ExportProvider {
 
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(std::shared_ptr<Entry> entry,
-                                                     VolumeLayout layout, bool is_vhost_user,
+                                                     VolumeLayout layout, ExportClient client,
                                                      bool has_volume_id);
-  // A paused migration's destination opens its disk only after the source has exited.
-  Task<> CheckForOtherVm(ExportClient client);
+  // Lists a vhost-user device with the volume's present owner or last writer. A migration's
+  // destination completes its handshake before the source exits, but may open its disk much later.
+  Task<> ListAtHandshake(VmIdentity vm, VolumeLayout layout);
   // Fails if only the unsaved list would keep the new VM from another volume of the same name.
   Status CheckListed(const VmDisk& disk) const;
   void SetRefusal(Entry& entry, const std::string& reason);
-  void OnDisconnected(Entry& entry, Disconnection disconnection);
+  void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.
   void Update();
   Task<> EndAttachment(std::shared_ptr<Entry> entry);
@@ -89,7 +92,8 @@ class VmTracker final : public ExportProvider {
   std::vector<std::shared_ptr<Entry>> entries_;
   std::vector<VmDisk> saved_disks_;
   bool has_started_without_list_ = false;
-  std::string save_error_;  // Empty if the last write of the list succeeded.
+  bool has_unreadable_list_ = false;  // At the start.
+  std::string save_error_;            // Empty if the last write of the list succeeded.
   Condition entry_removed_{loop_};
   Condition saved_{loop_};
   Timer update_timer_{loop_, [this] { Update(); }};

@@ -60,6 +60,9 @@ class Decider {
     return attachment.gateway_name == options_.owner_name && attachment.vm != options_.vm &&
            options_.is_vm_gone && options_.is_vm_gone(attachment.vm);
   }
+  bool MayBeDestinationOf(const VmIdentity& source) const {
+    return !options_.declines_handover && options_.migration_source.value_or(source) == source;
+  }
   // Whether the session acts for the destination of the open handover.
   bool IsDestinationSession() const {
     return HasOpenHandoverTag(settings_, session_.id) ||
@@ -199,14 +202,18 @@ class Decider {
     const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
     const bool needs_record =
         options_.resumes_attachment || (options_.requires_handover && !IsAtDestination());
-    if (needs_record && !IsRegistered() && !may_be_unrecorded_owner) {
+    const bool has_missed_no_write =
+        !record_.attachment && options_.known_writer_session_id == record_.last_writer_session_id;
+    if (needs_record && !IsRegistered() && !may_be_unrecorded_owner && !has_missed_no_write) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "volume {} is no longer attached to this VM, and may have been written "
                        "since; stop the VM",
                        name_);
     }
     const bool is_completed = record_.HasCompletedHandover(settings_);
-    if (record_.attachment && options_.declines_handover) return RefuseFor(*record_.attachment);
+    if (record_.attachment && !MayBeDestinationOf(record_.attachment->vm)) {
+      return RefuseFor(*record_.attachment);
+    }
     if (!is_completed && IsDestinationSession()) return AdmitDestination(self);
     if (record_.attachment) return RefuseFor(*record_.attachment);
     if (settings_.handover && !(is_completed ? IsAtDestination() : may_be_unrecorded_owner)) {

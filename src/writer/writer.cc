@@ -212,6 +212,8 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .resumes_attachment = outer.resumes_attachment,
                         .requires_handover = outer.requires_handover,
                         .declines_handover = outer.declines_handover,
+                        .known_writer_session_id = outer.known_writer_session_id,
+                        .migration_source = outer.migration_source,
                         .is_read_only = outer.is_read_only,
                         .purpose = purpose};
   options.is_vm_gone = [&outer](const VmIdentity& vm) {

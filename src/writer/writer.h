@@ -36,6 +36,11 @@ struct WriterOptions {
   bool requires_handover = false;
   // `vm` is known to be no migration's destination, so no handover gives it another VM's volume.
   bool declines_handover = false;
+  // `vm` has missed no write while this is the record's `last_writer_session_id`. Until that
+  // changes, `resumes_attachment` and `requires_handover` do not keep it from a free volume.
+  std::optional<uint64_t> known_writer_session_id;
+  // The only VM that can have migrated to `vm`. No handover gives `vm` the volume of another.
+  std::optional<VmIdentity> migration_source;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
   AttachPurpose purpose = AttachPurpose::kServe;

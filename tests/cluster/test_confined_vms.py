@@ -16,16 +16,16 @@ def source(hosts):
     return hosts.start_owner()
 
 
-def start_standby_vm(hosts):
+def start_standby_vm(hosts, source):
     hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination = hosts.start_vm("gateway1")
+    destination = hosts.start_running_destination(source, "gateway1")
     assert destination.read(0) == "a"
     return destination
 
 
 @pytest.mark.parametrize("writes_first", [True, False], ids=["first_write", "source_exit"])
 def test_grant_moves_with_the_attachment(cluster, hosts, source, writes_first):
-    destination = start_standby_vm(hosts)
+    destination = start_standby_vm(hosts, source)
     if writes_first:
         destination.write(0, "b")
     source.kill()
@@ -38,14 +38,14 @@ def test_grant_moves_with_the_attachment(cluster, hosts, source, writes_first):
 
 
 def test_failed_migration_ends_the_grant_that_it_added(cluster, hosts, source):
-    start_standby_vm(hosts).kill()
+    start_standby_vm(hosts, source).kill()
     hosts.run_volume("handover", "end")
     assert get_grants(cluster, hosts.volume.name) == ["gateway0"]
     source.write(0, "b")
 
 
 def test_destination_succeeds_a_source_that_exits_after_the_end(cluster, hosts, source):
-    destination = start_standby_vm(hosts)
+    destination = start_standby_vm(hosts, source)
     result = cluster.run("volume", "handover", "end", hosts.volume.name)
     assert "neither VM has exited" in result.stderr
     source.kill()
@@ -54,7 +54,7 @@ def test_destination_succeeds_a_source_that_exits_after_the_end(cluster, hosts, 
 
 
 def test_write_of_the_source_after_the_end_fences_the_destination(cluster, hosts, source):
-    destination = start_standby_vm(hosts)
+    destination = start_standby_vm(hosts, source)
     hosts.run_volume("handover", "end")
     source.write(0, "b")
     source.kill()

@@ -67,6 +67,14 @@ def test_revocation_ends_open_connections(cluster, create_volume):
     assert_fails(cluster.run("cluster", "revoke", "gatewya0", check=False), "no gateway is named")
 
 
+def test_revoked_gateway_tells_nbd_clients_why_it_refuses_them(cluster, create_volume):
+    volume = create_volume(size=SIZE)
+    cluster.run("volume", "attach", volume.name, "--to", "gateway0")
+    uri = volume.get_uri("gateway0")
+    cluster.run("cluster", "revoke", "gateway0")
+    assert_fails(run_command("qemu-img", "info", uri, check=False), "certificate is revoked")
+
+
 def test_removed_gateway_returns_only_with_a_new_certificate(cluster):
     old = copy_credentials(cluster, "gateway1", "old")
     cluster.stop("gateway1")

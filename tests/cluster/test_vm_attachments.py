@@ -214,26 +214,16 @@ def test_unplugging_the_disk_ends_the_attachment(hosts, qemu_version):
 @only_on("nbd")
 def test_attachment_ends_only_with_the_last_of_two_disks_of_one_volume(hosts):
     vm = hosts.start_owner()
-    path, export = re.search(r"server.path=(.+),export=([^,]+)",
-                             " ".join(hosts.get_arguments())).groups()
-
-    def add_node(name):
-        vm.execute("blockdev-add", driver="nbd", server={"type": "unix", "path": path},
-                   export=export, **{"node-name": name, "reconnect-delay": 600})
-
-    def delete_node(name):
-        vm.execute("blockdev-del", **{"node-name": name})
-
-    add_node("second")
+    assert vm.add_nbd_node("second", *hosts.get_nbd_export()) is None
     hosts.restart_gateway()  # QEMU reconnects a node only for a request.
     vm.execute("human-monitor-command", **{"command-line": 'qemu-io second "read 0 512"'})
     hosts.wait_for_attachment("gateway0", vm)
-    delete_node("second")
+    vm.delete_node("second")
     hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
     vm.write(0, "b")
 
-    add_node("third")
-    delete_node("third")
+    assert vm.add_nbd_node("third", *hosts.get_nbd_export()) is None
+    vm.delete_node("third")
     vm.unplug()
     hosts.wait_until_free()
 

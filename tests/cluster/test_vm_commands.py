@@ -42,7 +42,7 @@ def test_vm_stays_fenced_after_a_takeover_although_its_gateway_forgets_it(cluste
 def test_handover_does_not_end_while_either_vm_may_be_running(cluster, hosts):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination = hosts.start_vm("gateway1")
+    destination = hosts.start_running_destination(source, "gateway1")
     assert destination.read(0) == "a"
     cluster.kill("gateway0")
     source.kill()

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
-from harness.cluster import NODES
+from harness.cluster import BLOCK_SIZE, NODES
 from harness.scripted_vm import BLOCKED_SECONDS
+from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -18,6 +19,14 @@ def resume_vm(cluster, gateway, vm, restarts_gateway):
         cluster.start(gateway)
         time.sleep(BLOCKED_SECONDS)  # QEMU 7.2 must reconnect before the guest resumes.
     vm.execute("cont")
+
+
+def assert_resumed_destination_waits(hosts, destination):
+    """Another client has written "b" since the migration."""
+    destination.execute("cont")
+    destination.assert_blocked(destination.submit_write(0, "x"))
+    assert "handover start" in hosts.wait_until_waiting(destination)
+    assert hosts.read_block(0) == "b"
 
 
 def start_recorded_destination(cluster, hosts):
@@ -236,6 +245,83 @@ def test_paused_destination_that_could_not_read_the_record_waits_for_a_handover(
     destination.submit_write(0, "c")
     assert "handover start" in hosts.wait_until_waiting(destination)
     assert hosts.read_block(0) == "b"
+
+
+@on_vhost_user
+@pytest.mark.parametrize("has_id", [True, False], ids=["id", "name_only"])
+@pytest.mark.parametrize("is_destination_first", [False, True])
+def test_paused_vm_that_migrates_while_etcd_is_down_waits_for_a_handover(cluster, hosts, has_id,
+                                                                         is_destination_first):
+    hosts.has_id = has_id
+    source = None if is_destination_first else hosts.start_owner()
+    destination, uri = hosts.start_destination("gateway1")
+    source = source or hosts.start_owner()
+    cluster.kill("etcd0")
+    source.execute("stop")
+    source.migrate_to(destination, uri)
+    source.kill()
+    cluster.pause("gateway1")  # It reaches etcd again only after the next VM has exited.
+    cluster.start("etcd0")
+    hosts.write_from_other_vm("b")
+    cluster.resume("gateway1")
+    assert_resumed_destination_waits(hosts, destination)
+
+
+@on_vhost_user
+def test_paused_vm_that_migrates_while_its_new_gateway_is_down_waits_for_a_handover(cluster, hosts):
+    destination, uri = hosts.start_destination("gateway1")
+    cluster.kill("gateway1")
+    source = hosts.start_owner()
+    source.execute("stop")
+    source.migrate_to(destination, uri)
+    source.kill()
+    hosts.write_from_other_vm("b")
+    cluster.start("gateway1")
+    time.sleep(BLOCKED_SECONDS)  # QEMU 7.2 must reconnect before the guest resumes.
+    assert_resumed_destination_waits(hosts, destination)
+
+
+@on_vhost_user
+def test_paused_restored_vm_does_not_resume_after_another_writer(hosts, directory):
+    vm = hosts.start_owner()
+    vm.execute("stop")
+    vm.start_migration(f"exec:cat >{directory}/state")
+    vm.wait_for_migration("completed")
+    vm.kill()
+    restored = hosts.start_vm(arguments=["-incoming", f"exec:cat {directory}/state"])
+    restored.wait_for_migration("completed")
+    hosts.wait_until_free()
+    with connect(hosts.get_uri()) as handle:
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    assert_resumed_destination_waits(hosts, restored)
+
+
+@on_vhost_user
+def test_destination_of_one_vm_does_not_use_the_handover_of_another(hosts):
+    source = hosts.start_owner()
+    old_destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(old_destination, uri)
+    request = old_destination.submit_write(0, "x")
+    source.kill()
+    hosts.wait_until_free()
+    owner = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    old_destination.assert_blocked(request)
+    destination, uri = hosts.start_destination("gateway1")
+    owner.migrate_to(destination, uri)
+    destination.write(0, "b")
+
+
+@pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
+def test_vm_that_boots_under_an_open_handover_is_no_destination(hosts, qemu_version, gateway):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", gateway)
+    hosts.assert_second_vm_is_refused(gateway, f"VM process {source.pid}")
+    source.write(0, "b")
+    destination, uri = hosts.start_destination(gateway)
+    source.migrate_to(destination, uri)
+    destination.write(1, "c")
+    assert destination.read(0) == "b"
 
 
 @on_vhost_user

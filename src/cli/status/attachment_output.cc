@@ -23,13 +23,13 @@ std::string FormatWaitingVm(const WaitingVm& vm) {
 }
 
 void AddProblem(std::string_view subject, std::vector<std::string> items, std::string action,
-                std::vector<Problem>& problems) {
+                VmImpact vm_impact, std::vector<Problem>& problems) {
   const size_t count = items.size();
   if (count == 0) return;
   items.resize(std::min(count, kMaxListedCount));
   if (count > items.size()) items.push_back(fmt::format("and {} more", count - items.size()));
-  problems.push_back(
-      {fmt::format("{}: {}: {}", subject, count, absl::StrJoin(items, ", ")), std::move(action)});
+  problems.push_back({fmt::format("{}: {}: {}", subject, count, absl::StrJoin(items, ", ")),
+                      std::move(action), vm_impact});
 }
 
 Json DescribeVm(const std::string& gateway_name, uint32_t process_id) {
@@ -74,15 +74,15 @@ std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
              "`walbd volume info NAME` and the gateway's log say why. Stop a VM that was started "
              "by mistake or has lost its volume. A migration's destination needs `walbd volume "
              "handover start NAME --to GATEWAY`.",
-             problems);
+             VmImpact::kWaitingOrDisconnected, problems);
   AddProblem("VMs that have not reconnected", std::move(disconnected_vms),
              "They keep their volumes. Check the gateway; on NBD, QEMU reconnects at its next "
              "request. If the host is gone, run `walbd volume takeover NAME --to GATEWAY`.",
-             problems);
+             VmImpact::kWaitingOrDisconnected, problems);
   AddProblem("gateways that cannot save their list of VMs", std::move(unsaved_gateways),
              "They refuse new VMs whose arguments have no volume id. Make the gateway's "
              "state_directory writable; its log has the error.",
-             problems);
+             VmImpact::kRefused, problems);
   return problems;
 }
 

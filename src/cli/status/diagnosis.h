@@ -12,9 +12,13 @@
 
 namespace walbd {
 
+// How a problem affects VMs although the storage may be healthy. The most severe is last.
+enum class VmImpact : uint8_t { kNone, kWaitingOrDisconnected, kRefused };
+
 struct Problem {
   std::string description;
   std::string action;  // What the cluster does by itself, or what the operator must do.
+  VmImpact vm_impact = VmImpact::kNone;
 };
 
 // Resyncs of returning replicas, replacements and moves.

@@ -20,11 +20,11 @@ constexpr size_t kMaxSummaryRows = 10;
 constexpr size_t kMaxWarningCount = 3;
 constexpr std::string_view kAttachmentNote = " (storage); a VM is waiting or has not reconnected";
 
-std::string_view GetVmNote(const ClusterStatus& cluster) {
-  for (const auto& [gateway, is_live] : cluster.gateways) {
-    if (is_live && gateway.is_vm_list_unsaved) return " (storage); a gateway refuses some VMs";
-  }
-  return ListAttachmentProblems(cluster).empty() ? "" : kAttachmentNote;
+std::string_view GetVmNote(const Diagnosis& diagnosis) {
+  VmImpact impact = VmImpact::kNone;
+  for (const Problem& problem : diagnosis.problems) impact = std::max(impact, problem.vm_impact);
+  if (impact == VmImpact::kRefused) return " (storage); a gateway refuses some VMs";
+  return impact == VmImpact::kNone ? "" : kAttachmentNote;
 }
 
 std::string FormatResync(uint64_t total_blocks, uint64_t remaining_blocks) {
@@ -83,12 +83,13 @@ std::string FormatSpace(const std::vector<NodeStatus>& nodes) {
                      FormatSize(total.reserved_bytes), FormatSize(total.capacity_bytes));
 }
 
-std::string FormatCounts(const ClusterStatus& cluster, const HealthSummary& summary) {
+std::string FormatCounts(const ClusterStatus& cluster, const Diagnosis& diagnosis) {
+  const HealthSummary& summary = diagnosis.summary;
   const auto is_live = [](const auto& gateway) { return gateway.is_live; };
   return fmt::format(
       "Health:      {}{}\nVolumes:     {} ok, {} degraded, {} unavailable\n"
       "Nodes:       {}\nGateways:    {} of {} up\nController:  {}\nSpace:       {}\n",
-      GetHealthName(cluster.health), GetVmNote(cluster), summary.CountVolumes(Health::kOk),
+      GetHealthName(cluster.health), GetVmNote(diagnosis), summary.CountVolumes(Health::kOk),
       summary.CountVolumes(Health::kDegraded), summary.CountVolumes(Health::kUnavailable),
       FormatNodeCounts(cluster.nodes), std::ranges::count_if(cluster.gateways, is_live),
       cluster.gateways.size(), cluster.controller_name.value_or("none"),
@@ -140,7 +141,7 @@ std::string DescribeVolume(const VolumeStatus& volume) {
 
 std::string FormatClusterStatus(const ClusterStatus& cluster) {
   const Diagnosis diagnosis = DiagnoseCluster(cluster);
-  std::string text = FormatCounts(cluster, diagnosis.summary) + FormatRepair(diagnosis) +
+  std::string text = FormatCounts(cluster, diagnosis) + FormatRepair(diagnosis) +
                      FormatProblems(cluster, diagnosis);
 
   const std::vector<NodeStatus> nodes = SelectForSummary(cluster.nodes, [](const NodeStatus& node) {

@@ -63,6 +63,7 @@ class Server::Session {
       Result<std::unique_ptr<ExportHandle>> handle;
       if (!device_) co_return;
       client_.has_completed_requests = device_->HasCompletedRequests();
+      client_.has_started_queues = device_->NeedsVolume();
       if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(client_);
       if (!device_) co_return;
       if (handle && *handle) device_->SetInfo((*handle)->GetInfo());

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 from pathlib import Path
 from typing import Iterable
 
@@ -27,6 +28,12 @@ class VmHosts:
         return get_vm_arguments(self.cluster, self.volume.name, self.front_end, gateway, options,
                                 has_id=self.has_id)
 
+    def get_nbd_export(self, options: Iterable[str] = ()) -> tuple[str, str]:
+        """Returns the socket path and the export name of an NBD disk on gateway0."""
+        arguments = " ".join(self.get_arguments(options=options))
+        path, export_name = re.findall(r"server.path=(.+),export=([^,]+)", arguments)[0]
+        return path, export_name
+
     def start_vm(self, gateway: str = "gateway0", options: Iterable[str] = (),
                  arguments: Iterable[str] = ()) -> ScriptedVm:
         vm = ScriptedVm(self._directory, [*self.get_arguments(gateway, options), *arguments])
@@ -40,10 +47,27 @@ class VmHosts:
         self.wait_for_attachment(gateway, vm)
         return vm
 
+    def write_from_other_vm(self, character: str, gateway: str = "gateway0") -> None:
+        """Waits until the volume is free, and runs a VM that writes block 0 and exits."""
+        self.wait_until_free()
+        vm = self.start_vm(gateway)
+        vm.write(0, character)
+        vm.kill()
+        self.wait_until_free()
+
     def start_destination(self, gateway: str) -> tuple[ScriptedVm, str]:
         """Returns a VM, and the URI to migrate to."""
         uri = f"unix:{self._directory}/migration{next(self._socket_indexes)}"
         return self.start_vm(gateway, arguments=["-incoming", uri]), uri
+
+    def start_running_destination(self, source: ScriptedVm, gateway: str) -> ScriptedVm:
+        """Returns a copy of `source`. Both run, and no gateway has seen a switchover."""
+        destination, uri = self.start_destination(gateway)
+        source.execute("stop")
+        source.migrate_to(destination, uri)
+        for vm in (source, destination):
+            vm.execute("cont")
+        return destination
 
     def assert_second_vm_is_refused(self, gateway: str, expected_reason: str) -> None:
         if self.front_end == "nbd":

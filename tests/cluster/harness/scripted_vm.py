@@ -120,6 +120,16 @@ class ScriptedVm:
             if node["drv"] == "nbd":
                 wait_until(lambda: self._try_delete_node(node["node-name"]), "the node is free")
 
+    def add_nbd_node(self, node_name: str, path: str, export_name: str) -> str | None:
+        """Adds a block node without a device. Returns QEMU's error message, if any."""
+        reply = self._qemu.try_execute(
+            "blockdev-add", driver="nbd", server={"type": "unix", "path": path}, export=export_name,
+            **{"node-name": node_name, "read-only": "@ro" in export_name, "reconnect-delay": 600})
+        return str(reply["error"]["desc"]) if "error" in reply else None
+
+    def delete_node(self, node_name: str) -> None:
+        self.execute("blockdev-del", **{"node-name": node_name})
+
     def submit_write(self, block: int, character: str) -> int:
         return self._submit(_TYPE_WRITE, block, character.encode() * BLOCK_SIZE)
 

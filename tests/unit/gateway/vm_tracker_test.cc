@@ -19,6 +19,7 @@ class FakeProcessMonitor final : public ProcessMonitor {
     return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
   }
   bool IsEmulator(uint32_t /*process_id*/) const override { return true; }
+  bool MayBeMigrationDestination(uint32_t /*process_id*/) const override { return true; }
   bool IsOlderThanGateway(const VmIdentity& /*vm*/) const override { return is_older_than_gateway; }
   bool HasExited(const VmIdentity& vm) const override {
     return !tokens.contains(vm.process_id) || !MayBeSameProcess(vm, *Identify(vm.process_id));
@@ -136,7 +137,8 @@ TEST_F(VmTrackerTest, ReconnectCancelsAPossibleUnplug) {
 }
 
 TEST_F(VmTrackerTest, GuestThatReconnectsWhileItsAttachmentEndsIsRefusedLater) {
-  const ExportClient guest{"disk", 1, /*is_vhost_user=*/true, /*has_completed_requests=*/true};
+  const ExportClient guest{"disk", 1, /*is_vhost_user=*/true, /*has_completed_requests=*/true,
+                           /*has_started_queues=*/true};
   ASSERT_TRUE(Open(1));
   simulation.RunFor(1s);
   disk.has_quorum = false;
@@ -150,6 +152,18 @@ TEST_F(VmTrackerTest, GuestThatReconnectsWhileItsAttachmentEndsIsRefusedLater) {
   processes.Exit(2);
   ASSERT_EQ(GetRecordedProcessId(), 0);
   EXPECT_FALSE(simulation.RunTask(tracker->Open(guest)));
+}
+
+TEST_F(VmTrackerTest, ListKeepsItsOptionalFields) {
+  const std::vector<VmDisk> disks = {{.volume_name = "without"},
+                                     {.last_writer_session_id = 0,
+                                      .is_released = true,
+                                      .known_writer_session_id = 0,
+                                      .migration_source = VmIdentity{1, 2, 3, 4},
+                                      .export_names = {"a", "b"},
+                                      .outdated_export_names = {"c"}}};
+  ASSERT_TRUE(SaveVmList(list_path, disks));
+  EXPECT_EQ(LoadVmList(list_path).value(), disks);
 }
 
 TEST_F(VmTrackerTest, ListThatCannotBeSavedStopsOnlyANewVmWithoutAVolumeId) {

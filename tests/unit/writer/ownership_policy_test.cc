@@ -110,6 +110,27 @@ TEST_F(OwnershipPolicyTest, ReleasedVmMayAttachAgainButNotResume) {
   EXPECT_TRUE(Attach(MakeOptions("source", 1)));
 }
 
+TEST_F(OwnershipPolicyTest, ReleasedVmResumesOnlyUntilAnotherWriterAttaches) {
+  for (const bool has_other_writer : {false, true}) {
+    WriterOptions options = MakeResumingOptions("source", 1);
+    options.known_writer_session_id = GetRecord().last_writer_session_id;
+    ASSERT_TRUE(Release("source", 1));
+    WriterOptions plain_options = MakeOptions("other", 0);
+    plain_options.is_read_only = !has_other_writer;
+    ASSERT_TRUE(Attach(std::move(plain_options)));
+    EXPECT_EQ(Attach(std::move(options)).has_value(), !has_other_writer);
+  }
+}
+
+TEST_F(OwnershipPolicyTest, HandoverAdmitsOnlyADestinationOfTheRecordedVm) {
+  OpenHandover();
+  for (const uint32_t source_id : {3, 1}) {
+    WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
+    options.migration_source = MakeVm(source_id);
+    EXPECT_EQ(Attach(std::move(options)).has_value(), source_id == GetOwnerId());
+  }
+}
+
 TEST_F(OwnershipPolicyTest, OldestFencedVmIsForgottenAndStillCannotResume) {
   for (uint32_t process_id = 2; process_id <= kMaxFencedVmCount + 1; ++process_id) {
     Revoke();

@@ -1,0 +1,30 @@
+#pragma once
+
+// What a VM's entry in the gateway's list requires of the VM's next attach (P7). The functions have
+// no effects.
+
+#include <cstdint>
+#include <string>
+
+#include "gateway/export.h"
+#include "gateway/export_provider.h"
+#include "gateway/vm_list.h"
+
+namespace walbd {
+
+// `may_be_destination` is false if the VM is known to be no migration's destination.
+VmConditions GetVmConditions(const VmDisk& disk, bool may_be_destination);
+
+// Whether `client`, which has `name`, is certainly none of the disks that `disk` describes, and may
+// replace them.
+bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName& name);
+// Returns the entry of a new disk that replaces `disk`. It outdates the export names of `disk`.
+VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id);
+
+// Fails if `client` is a disk that a new one has replaced, or if that cannot be decided yet.
+Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client);
+// Returns what the operator can do about a refusal of `client`, to append to its message. It may be
+// empty.
+std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name);
+
+}  // namespace walbd
