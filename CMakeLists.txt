@@ -67,7 +67,7 @@ walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus
 walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")
-set_source_files_properties(src/metadata/records.cc PROPERTIES
+set_source_files_properties(src/metadata/record_codec.cc PROPERTIES
                             COMPILE_DEFINITIONS WALBD_VERSION="${WALBD_VERSION}")
 
 add_executable(walbd src/cli/main.cc)

@@ -1,0 +1,134 @@
+// The fields of the records that describe the cluster, its processes and their stores.
+
+#include "metadata/record_json.h"
+
+namespace walbd::record_json {
+namespace {
+
+Json FormatClaim(const StoreClaim& claim) {
+  return {{"address", claim.address},
+          {"device", claim.device_id},
+          {"boot_count", claim.boot_count},
+          {"adoption_count", claim.adoption_count}};
+}
+
+StoreClaim ParseClaim(JsonView json) {
+  return {.address = std::string(ParseString(GetField(json, "address"))),
+          .device_id = std::string(ParseString(GetField(json, "device"))),
+          .boot_count = ParseUnsigned(GetField(json, "boot_count")),
+          .adoption_count = ParseUnsigned(GetField(json, "adoption_count"))};
+}
+
+}  // namespace
+
+Json FormatFields(const ClusterRecord& record) { return {{"id", FormatId(record.cluster_id)}}; }
+
+void ParseFields(JsonView json, ClusterRecord& record) {
+  record.cluster_id = ParseId(GetField(json, "id"));
+  record.format_version = ParseUnsigned(GetField(json, "version"));
+}
+
+Json FormatFields(const ProcessRecord& record) { return {{"name", record.name}}; }
+
+void ParseFields(JsonView json, ProcessRecord& record) {
+  record.name = ParseString(GetField(json, "name"));
+  record.record_version = ParseUnsigned(GetField(json, "version"));
+  if (const auto release = FindField(json, "release")) {
+    record.release = ParseString(*release);
+    RequireValid(ValidateName("release", record.release));
+    record.max_format_version = ParseUnsigned(GetField(json, "max_format_version"));
+  }
+}
+
+Json FormatFields(const NodeRecord& record) {
+  Json stores = Json::array();
+  for (const StoreRecord& store : record.stores) {
+    stores.push_back({{"id", FormatId(store.store.store_id)},
+                      {"address", store.store.address},
+                      {"reservable_bytes", store.reservable_bytes},
+                      {"failure", store.failure}});
+    if (store.format_version != kFirstFormatVersion)
+      stores.back()["format_version"] = store.format_version;
+    if (store.boot_count != 0) stores.back()["boot_count"] = store.boot_count;
+    if (store.is_refused) stores.back()["refused"] = true;
+  }
+  return {{"name", record.name}, {"rack", record.rack}, {"stores", std::move(stores)}};
+}
+
+void ParseFields(JsonView json, NodeRecord& record) {
+  record.name = ParseString(GetField(json, "name"));
+  record.rack = ParseString(GetField(json, "rack"));
+  for (const JsonView store : ParseArray(GetField(json, "stores"))) {
+    StoreRecord& parsed = record.stores.emplace_back();
+    parsed.store.store_id = ParseId(GetField(store, "id"));
+    parsed.store.address = ParseString(GetField(store, "address"));
+    parsed.reservable_bytes = ParseUnsigned(GetField(store, "reservable_bytes"));
+    parsed.failure = ParseString(GetField(store, "failure"));
+    if (const auto version = FindField(store, "format_version"))
+      parsed.format_version = ParseUnsigned(*version);
+    if (const auto count = FindField(store, "boot_count"))
+      parsed.boot_count = ParseUnsigned(*count);
+    if (const auto refused = FindField(store, "refused")) parsed.is_refused = refused->get_bool();
+  }
+}
+
+Json FormatFields(const GatewayRecord& record) {
+  Json json = {{"name", record.name},
+               {"nbd_addresses", record.nbd_addresses},
+               {"vhost_user_directory", record.vhost_user_directory}};
+  if (record.is_vm_list_unsaved) json["vm_list_unsaved"] = true;
+  for (const WaitingVm& vm : record.waiting_vms) {
+    json["waiting_vms"].push_back({{"volume", vm.volume_name},
+                                   {"volume_id", FormatId(vm.volume_id)},
+                                   {"process_id", vm.process_id},
+                                   {"reason", vm.reason}});
+  }
+  return json;
+}
+
+void ParseFields(JsonView json, GatewayRecord& record) {
+  record.name = ParseString(GetField(json, "name"));
+  for (const JsonView address : ParseArray(GetField(json, "nbd_addresses"))) {
+    record.nbd_addresses.emplace_back(ParseString(address));
+  }
+  record.vhost_user_directory = ParseString(GetField(json, "vhost_user_directory"));
+  if (const auto unsaved = FindField(json, "vm_list_unsaved")) {
+    record.is_vm_list_unsaved = unsaved->get_bool();
+  }
+  const auto waiting_vms = FindField(json, "waiting_vms");
+  if (!waiting_vms) return;
+  for (const JsonView vm : ParseArray(*waiting_vms)) {
+    WaitingVm& parsed = record.waiting_vms.emplace_back();
+    parsed.volume_name = ParseString(GetField(vm, "volume"));
+    RequireValid(ValidateName("volume", parsed.volume_name));
+    parsed.volume_id = ParseId(GetField(vm, "volume_id"));
+    parsed.process_id = ParseUnsigned(GetField(vm, "process_id"));
+    parsed.reason = ParseString(GetField(vm, "reason"));
+    parsed.gateway_name = record.name;
+  }
+}
+
+Json FormatFields(const ProgressRecord& record) {
+  Json stores = Json::array();
+  for (const auto& [store_id, progress] : record.stores) {
+    stores.push_back({{"id", FormatId(store_id)},
+                      {"boot_count", progress.boot_count},
+                      {"durable_position", progress.durable_position}});
+    if (const auto claim = record.claims.find(store_id); claim != record.claims.end()) {
+      stores.back()["claim"] = FormatClaim(claim->second);
+    }
+  }
+  return {{"stores", std::move(stores)}};
+}
+
+void ParseFields(JsonView json, ProgressRecord& record) {
+  for (const JsonView store : ParseArray(GetField(json, "stores"))) {
+    const uint64_t store_id = ParseId(GetField(store, "id"));
+    if (const auto claim = FindField(store, "claim")) record.claims[store_id] = ParseClaim(*claim);
+    StoreProgress& progress = record.stores[store_id];
+    progress.boot_count = ParseUnsigned(GetField(store, "boot_count"));
+    progress.durable_position = ParseUnsigned(GetField(store, "durable_position"));
+  }
+}
+
+}  // namespace walbd::record_json

@@ -1,0 +1,141 @@
+// The fields of a volume's record, and the names under which its enumerations are stored.
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "metadata/record_json.h"
+
+namespace walbd {
+namespace record_json {
+namespace {
+
+constexpr std::array<std::string_view, 4> kStateNames{"creating", "active", "recovering",
+                                                      "deleting"};
+constexpr std::array<std::string_view, 4> kRoleNames{"voter", "learner", "leaving", "joining"};
+constexpr std::array<std::string_view, 3> kMoveReasonNames{"drain", "separate", "balance"};
+
+template <typename Enum>
+Enum ParseEnum(JsonView json, const auto& names) {
+  const auto name = std::ranges::find(names, ParseString(json));
+  if (name == names.end()) throw std::invalid_argument("unknown value " + simdjson::minify(json));
+  return static_cast<Enum>(name - names.begin());
+}
+
+Json FormatLimit(const RateLimit& limit) {
+  return {{"per_second", limit.per_second}, {"burst", limit.burst}};
+}
+
+RateLimit ParseLimit(JsonView json) {
+  return {ParseUnsigned(GetField(json, "per_second")), ParseUnsigned(GetField(json, "burst"))};
+}
+
+Json FormatSettings(const VolumeSettings& settings) {
+  Json json = {{"request_limit", FormatLimit(settings.request_limit)},
+               {"byte_limit", FormatLimit(settings.byte_limit)},
+               {"read_only", settings.is_read_only},
+               {"importing", settings.is_importing}};
+  if (settings.handover) {
+    json["handover"] = {{"destination", settings.handover->destination_name},
+                        {"generation", settings.handover->generation}};
+    if (settings.handover->adds_grant) json["handover"]["adds_grant"] = true;
+  }
+  if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
+  return json;
+}
+
+VolumeSettings ParseSettings(JsonView json) {
+  VolumeSettings settings;
+  settings.request_limit = ParseLimit(GetField(json, "request_limit"));
+  settings.byte_limit = ParseLimit(GetField(json, "byte_limit"));
+  settings.is_read_only = GetField(json, "read_only").get_bool();
+  settings.is_importing = GetField(json, "importing").get_bool();
+  if (const auto handover = FindField(json, "handover")) {
+    Handover& parsed = settings.handover.emplace();
+    parsed.destination_name = ParseString(GetField(*handover, "destination"));
+    parsed.generation = ParseUnsigned(GetField(*handover, "generation"));
+    if (const auto adds = FindField(*handover, "adds_grant")) parsed.adds_grant = adds->get_bool();
+  }
+  if (const auto names = FindField(json, "granted_gateways")) {
+    for (const JsonView name : ParseArray(*names)) {
+      settings.granted_gateways.emplace_back(ParseString(name));
+    }
+  }
+  return settings;
+}
+
+}  // namespace
+
+// A member is the array [replica id, store id, address, role]. Field names would make up a third
+// of what a listing transfers and parses.
+Json FormatFields(const VolumeRecord& record) {
+  const VolumeLayout& layout = record.layout;
+  Json members = Json::array();
+  for (const Member& member : layout.members) {
+    members.push_back(Json::array({FormatId(member.replica_id), FormatId(member.store.store_id),
+                                   member.store.address, GetMemberRoleName(member.role)}));
+  }
+  Json json = {{"name", layout.name},
+               {"id", FormatId(layout.volume_id)},
+               {"state", GetVolumeStateName(record.state)},
+               {"generation", layout.generation},
+               {"size_bytes", layout.size_bytes},
+               {"members", std::move(members)}};
+  if (layout.settings != VolumeSettings()) json["settings"] = FormatSettings(layout.settings);
+  if (layout.signature != LayoutSignature()) {
+    json["signature"] = Json::array(
+        {FormatId(layout.signature.first_half), FormatId(layout.signature.second_half)});
+  }
+  if (layout.inherited_generation != 0) json["inherited_generation"] = layout.inherited_generation;
+  if (record.move) {
+    json["move"] =
+        Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
+  }
+  return json;
+}
+
+void ParseFields(JsonView json, VolumeRecord& record) {
+  VolumeLayout& layout = record.layout;
+  layout.name = ParseString(GetField(json, "name"));
+  layout.volume_id = ParseId(GetField(json, "id"));
+  record.state = ParseEnum<VolumeState>(GetField(json, "state"), kStateNames);
+  layout.generation = ParseUnsigned(GetField(json, "generation"));
+  layout.size_bytes = ParseUnsigned(GetField(json, "size_bytes"));
+  for (const JsonView member : ParseArray(GetField(json, "members"))) {
+    Member& parsed = layout.members.emplace_back();
+    parsed.replica_id = ParseId(member.at(0));
+    parsed.store.store_id = ParseId(member.at(1));
+    parsed.store.address = ParseString(member.at(2));
+    parsed.role = ParseEnum<MemberRole>(member.at(3), kRoleNames);
+  }
+  if (const auto inherited = FindField(json, "inherited_generation")) {
+    layout.inherited_generation = ParseUnsigned(*inherited);
+  }
+  if (const auto move = FindField(json, "move")) {
+    record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};
+  }
+  if (const auto settings = FindField(json, "settings")) {
+    layout.settings = ParseSettings(*settings);
+  }
+  if (const auto signature = FindField(json, "signature")) {
+    layout.signature = {ParseId(signature->at(0)), ParseId(signature->at(1))};
+  }
+  RequireValid(ValidateName("volume", layout.name));
+  RequireValid(layout.Validate());
+}
+
+}  // namespace record_json
+
+std::string_view GetMoveReasonName(MoveReason reason) {
+  return record_json::kMoveReasonNames.at(std::to_underlying(reason));
+}
+
+std::string_view GetVolumeStateName(VolumeState state) {
+  return record_json::kStateNames.at(std::to_underlying(state));
+}
+
+std::string_view GetMemberRoleName(MemberRole role) {
+  return record_json::kRoleNames.at(std::to_underlying(role));
+}
+
+}  // namespace walbd
