@@ -39,16 +39,6 @@ void WipeDisks(Scenario& scenario, std::initializer_list<size_t> node_indexes) {
   scenario.StartNodes(node_indexes);
 }
 
-// Returns the id of the write, which every replica then has.
-uint64_t WriteAndDetach(Scenario& scenario) {
-  Client& client = scenario.Attach(kFirstGateway);
-  const uint64_t write_id = scenario.WriteBlock(client, 0);
-  scenario.RunFor(5s);
-  client.session.Close();
-  scenario.RunFor(1s);
-  return write_id;
-}
-
 TEST_P(ForcedRecoveryTest, ResyncingReplicaRefusesToBeTheSurvivor) {
   Scenario scenario(GetParam(), MakeSlowResyncOptions());
   scenario.ForceResync(scenario.Attach(kFirstGateway), kC);
@@ -69,7 +59,7 @@ TEST_P(ForcedRecoveryTest, HalfCopiedReplicasGiveTheirSpaceToTheNewOnes) {
   Scenario scenario(GetParam(), options);
   const StoreStatistics statistics = scenario.FetchStatistics(kA);
   ASSERT_LT(statistics.capacity_bytes, 2 * statistics.reserved_bytes);
-  const uint64_t write_id = WriteAndDetach(scenario);
+  const uint64_t write_id = scenario.WriteAndDetach();
   scenario.GetControllers().front().Kill();  // Without a writer, the new replicas stay empty.
   WipeDisks(scenario, {kB, kC});
   Recover(scenario);
@@ -142,7 +132,7 @@ TEST_P(ForcedRecoveryTest, WriterOfAnEpochThatTheSurvivorMissedIsFencedByTheNext
 
 TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
   Scenario scenario(GetParam());
-  WriteAndDetach(scenario);
+  scenario.WriteAndDetach();
   WipeDisks(scenario, {kB, kC});
   const RecoveryPlan plan = PlanRecovery(scenario).value();
   TaskGroup command;
@@ -152,7 +142,7 @@ TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
                      [&] { return scenario.GetEventCount("controller.forced_recovery") > 0; });
   const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
   scenario.RunFor(5s);
-  const uint64_t write_id = WriteAndDetach(scenario);
+  const uint64_t write_id = scenario.WriteAndDetach();
   scenario.GetMetadataServer().Restore(backup);
   EXPECT_EQ(Recover(scenario).members, layout.value().members);
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
@@ -160,11 +150,11 @@ TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
 
 TEST_P(ForcedRecoveryTest, RecordFromBeforeARecoveryIsNotRecoveredAgain) {
   Scenario scenario(GetParam());
-  WriteAndDetach(scenario);
+  scenario.WriteAndDetach();
   WipeDisks(scenario, {kB, kC});
   const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
   Recover(scenario);
-  WriteAndDetach(scenario);
+  scenario.WriteAndDetach();
   scenario.GetControllers().front().Kill();
   scenario.GetMetadataServer().Restore(backup);
   const Result<RecoveryPlan> plan = PlanRecovery(scenario);

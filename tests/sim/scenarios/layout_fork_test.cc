@@ -265,15 +265,7 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
   const auto get_node = [&](size_t index) -> NodeHost& {
     return scenario.GetMemberNode(base.members[index]);
   };
-  const auto write_and_detach = [&] {
-    Client& client = scenario.Attach(kFirstGateway);
-    const uint64_t write_id = scenario.WriteBlock(client, 0);
-    scenario.RunFor(3s);
-    client.session.Close();
-    scenario.RunFor(1s);
-    return write_id;
-  };
-  write_and_detach();
+  scenario.WriteAndDetach(3s);
   VolumeLayout lost = base;  // Drops the learner, reaches only C, and is undone by a restore.
   lost.AdvanceMembership();
   lost.members.pop_back();
@@ -284,13 +276,13 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
   live.members[kC].role = MemberRole::kLeaving;
   live.members[kD].role = MemberRole::kJoining;
   RecordLayout(scenario, live);
-  write_and_detach();
+  scenario.WriteAndDetach(3s);
   get_node(kB).Kill();
   live.AdvanceMembership();
   live.members[kD].role = MemberRole::kVoter;
   live.members.erase(live.members.begin() + kC);
   RecordLayout(scenario, live);
-  const uint64_t write_id = write_and_detach();
+  const uint64_t write_id = scenario.WriteAndDetach(3s);
   for (const size_t index : {kA, kD}) get_node(index).Kill();
   const Transaction erase_record{.mutations = {{keys::GetVolumeKey(base.name), std::nullopt}}};
   ASSERT_TRUE(simulation.RunTask(scenario.GetAdmin().GetMetadata().Commit(erase_record)));

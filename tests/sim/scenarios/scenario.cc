@@ -81,6 +81,15 @@ void Scenario::WriteBlocks(Client& client, uint64_t first_block, uint64_t end_bl
   }
 }
 
+uint64_t Scenario::WriteAndDetach(Duration replication_delay) {
+  Client& client = Attach(kFirstGateway);
+  const uint64_t write_id = WriteBlock(client, 0);
+  RunFor(replication_delay);
+  client.session.Close();
+  RunFor(1s);
+  return write_id;
+}
+
 void Scenario::RunWorkload(Client& client, uint64_t request_count) {
   client.workload.AddRequests(request_count);
   WaitUntilIdle(client);

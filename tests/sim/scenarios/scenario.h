@@ -59,6 +59,9 @@ class Scenario : public Cluster {
   uint64_t ReadBlock(Client& client, uint64_t block);
   // Writes [first_block, end_block) in ascending order, `pass_count` times.
   void WriteBlocks(Client& client, uint64_t first_block, uint64_t end_block, int pass_count = 1);
+  // Writes block 0 in a new session of the first gateway, which stays for `replication_delay` so
+  // that every running replica gets the write. Returns the id of the write.
+  uint64_t WriteAndDetach(Duration replication_delay = 5s);
   void RunWorkload(Client& client, uint64_t request_count);
   void WaitUntilIdle(Client& client);
 
