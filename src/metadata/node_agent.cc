@@ -181,8 +181,6 @@ Task<> NodeAgent::WatchPublisherKey(uint64_t store_id) {
       co_await store_.Watch(key, page->revision, std::move(on_event));
     }
     co_await Sleep(loop_, kLeaseTimeToLive / 3);
-    // A restore of etcd ends the watch, and the backup may have the lease without its keys.
-    registration_.ScheduleRecordCheck();
   }
 }
 

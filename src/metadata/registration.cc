@@ -42,6 +42,7 @@ Registration::Registration(EventLoop& loop, KeyValueStore& store, std::string re
       value_changed_(loop),
       registered_(loop) {
   tasks_.Spawn(Run());
+  tasks_.Spawn(WatchForRestore());
 }
 
 void Registration::UpdateRecord(const NodeRecord& record) { SetValue(EncodeOwnRecord(record)); }
@@ -90,6 +91,20 @@ Task<> Registration::Run() {
     } else if (registered_value_ == value_) {
       co_await value_changed_.Wait(kRenewalInterval);
     }
+  }
+}
+
+// A backup may have the lease without its keys, and its restore need not fail a renewal. But it
+// ends every watch, and an idle watch costs no requests.
+Task<> Registration::WatchForRestore() {
+  while (true) {
+    const Result<RangePage> page = co_await store_.ReadPrefix(live_key_);
+    if (page) {
+      WatchHandler ignore_event = [](const WatchEvent& /*event*/) {};
+      co_await store_.Watch(live_key_, page->revision, std::move(ignore_event));
+    }
+    co_await Sleep(store_.GetLoop(), kRenewalInterval);
+    is_check_scheduled_ = true;
   }
 }
 

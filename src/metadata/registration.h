@@ -15,9 +15,9 @@ namespace walbd {
 inline constexpr Duration kLeaseTimeToLive = 10s;
 
 // Keeps a process's record and release in etcd, and its liveness key under a lease. It retries for
-// as long as etcd is unreachable, and registers again when the lease has ended. It never replaces
-// the record of another running node or gateway (metadata/node_name.h, metadata/gateway_name.h).
-// `store` outlives it.
+// as long as etcd is unreachable, and registers again when the lease has ended or a restore of
+// etcd has lost the keys. It never replaces the record of another running node or gateway
+// (metadata/node_name.h, metadata/gateway_name.h). `store` outlives it.
 class Registration {
  public:
   // The record's name is valid. `check_stores` must succeed before each write of the record.
@@ -32,8 +32,6 @@ class Registration {
   // Replaces the record that the constructor was given. `record` has the same type and name.
   void UpdateRecord(const NodeRecord& record);
   void UpdateRecord(const GatewayRecord& record);
-  // Makes the next renewal read the record, and write it if etcd has lost it.
-  void ScheduleRecordCheck() { is_check_scheduled_ = true; }
   // Resumes when etcd has the current record.
   Task<> WaitUntilRegistered();
   // Counts the times that the record was written, or checked after a failure. etcd may have lost
@@ -48,6 +46,7 @@ class Registration {
 
   void SetValue(std::string value);
   Task<> Run();
+  Task<> WatchForRestore();
   Task<Status> Refresh(bool follows_failure);
   Task<Status> WriteRecord();
   Task<> PublishNameConflict(Status refresh_status);
@@ -61,9 +60,9 @@ class Registration {
   NameCheck check_stores_;
   std::string live_value_;
   std::string value_;
-  bool was_updated_ = false;  // etcd has had another record while this process ran.
-  bool is_check_scheduled_ = false;
-  std::string registered_value_;  // Empty unless it was written under `lease_id_`.
+  bool was_updated_ = false;         // etcd has had another record while this process ran.
+  bool is_check_scheduled_ = false;  // The next renewal also reads the record.
+  std::string registered_value_;     // Empty unless it was written under `lease_id_`.
   Revision registered_revision_ = 0;
   uint64_t registration_count_ = 0;
   LeaseId lease_id_ = 0;
