@@ -285,8 +285,7 @@ void Attacher::AdoptHighestLog() {
   const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
   // The epoch that would show a loss may have left the history by now.
   const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 &&
-                             (decision->follows_forced_recovery ||
-                              HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch));
+                             HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch);
   if (LacksCommittedEntries(promise) || may_hide_loss) {
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});

@@ -30,7 +30,7 @@ class Decider {
         session_(session),
         has_record_(state.record.has_value()),
         record_(state.record.value_or(OwnershipRecord())),
-        decision_{.state = state, .follows_forced_recovery = record_.may_have_lost_writes} {
+        decision_{.state = state} {
     if (options.vm && has_record_) self_ = Attachment{options.owner_name, *options.vm};
   }
 

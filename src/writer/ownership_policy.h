@@ -41,8 +41,7 @@ struct OwnershipState {
 struct OwnershipDecision {
   OwnershipState state;  // For the session's epoch.
   ContentionRule contention_rule = ContentionRule::kRefuse;
-  bool needs_attach = true;              // False if the session has nothing to change.
-  bool follows_forced_recovery = false;  // The previous record has `may_have_lost_writes`.
+  bool needs_attach = true;  // False if the session has nothing to change.
 };
 
 struct SessionState {
