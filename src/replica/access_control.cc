@@ -1,7 +1,5 @@
 #include "replica/access_control.h"
 
-#include <algorithm>
-
 #include "protocol/layout_signature.h"
 
 namespace walbd {
@@ -65,19 +63,8 @@ AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& reques
 
 bool MayWriteRecord(const PeerIdentity& peer, const OwnershipRecord& record,
                     const ReplicaMetadata& metadata) {
-  if (!peer.is_confined) return true;
-  const VolumeSettings& settings = metadata.layout.settings;
-  // After a handover has ended, only the grants tell a replica that missed it of the other party.
-  const auto is_known = [&](const Attachment& attachment) {
-    const std::string& name = attachment.gateway_name;
-    return name == peer.name || settings.IsHandoverDestination(name) ||
-           std::ranges::binary_search(settings.granted_gateways, name) ||
-           metadata.ownership.NamesGateway(name);
-  };
-  // A destination carries the source's entry forward, which this replica may have missed.
-  return settings.IsHandoverDestination(peer.name) ||
-         ((!record.attachment || is_known(*record.attachment)) &&
-          (!record.destination || is_known(record.destination->attachment)));
+  return !peer.is_confined ||
+         MayGatewayWriteRecord(metadata.layout.settings, metadata.ownership, peer.name, record);
 }
 
 }  // namespace walbd

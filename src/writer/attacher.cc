@@ -22,6 +22,8 @@ constexpr Duration kMinContentionTimeout = 20ms;
 constexpr Duration kMaxContentionTimeout = 2s;
 constexpr Duration kMinStartTimeout = 300ms;
 constexpr Duration kMaxStartTimeout = 20s;
+// Longer than the default interval between two surveys of the controller.
+constexpr Duration kMinMaintenanceDelay = 1500ms;
 constexpr Duration kMinLayoutCheckDelay = 1s;
 constexpr Duration kMaxLayoutCheckDelay = 8s;
 
@@ -332,8 +334,29 @@ void Attacher::OnPhaseTimer() {
     loop_.CountEvent("writer.start_timeout");
     avoided_replica_id_ = source_replica_id_;
     start_timeout_.Increase();
-    Restart();
+    MayMembersIgnoreRecord() ? YieldToMaintenanceWriter() : Restart();
   }
+}
+
+// A session does not know whether its certificate is confined, so this only explains a timeout.
+bool Attacher::MayMembersIgnoreRecord() const {
+  if (options_.mode == AttachMode::kMaintenance || options_.purpose == AttachPurpose::kRevoke) {
+    return false;
+  }
+  return std::ranges::any_of(members_, [this](const auto& member) {
+    return member->HasPromised() &&
+           !MayGatewayWriteRecord(options_.layout.settings, member->GetPromise().ownership,
+                                  options_.owner_name, ownership_.GetRecord());
+  });
+}
+
+// Every retry would adopt the same record, and its claims would keep out the controller's writer,
+// from which the members accept it.
+void Attacher::YieldToMaintenanceWriter() {
+  loop_.CountEvent("writer.yielded_to_maintenance");
+  handler_.OnAttachStarted();
+  BackOff();
+  phase_timer_.Start(kMinMaintenanceDelay + start_timeout_.GetDelay());
 }
 
 void Attacher::CheckLayout() {

@@ -71,6 +71,9 @@ class Attacher {
   void AdoptHighestLog();
   void FollowPromisedMembers();
   void OnPhaseTimer();
+  // Whether a member refuses the proposed ownership record if it comes from a confined gateway.
+  bool MayMembersIgnoreRecord() const;
+  void YieldToMaintenanceWriter();
   void CheckLayout();
   void SendRequests(Phase phase, uint64_t epoch);
   void BackOff();

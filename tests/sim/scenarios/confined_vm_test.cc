@@ -16,6 +16,8 @@ class ConfinedVmTest : public VmScenarioTest {
   ConfinedVmTest()
       : VmScenarioTest({.gateway_access = GatewayAccess::kConfined, .volume_block_counts = {8}}) {}
 
+  const std::string& GetGatewayName(size_t index) { return scenario.GetGateway(index).GetName(); }
+
   // Only C, which is down afterwards, records a VM of the second gateway.
   void LeaveUnfinishedAttachOnNodeC() {
     scenario.GetControllers().front().Kill();
@@ -65,6 +67,22 @@ TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverKeepsTheGrantOfALaterVm) {
   scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
   EXPECT_TRUE(ended);
   Write(later_vm);
+}
+
+// A's record does not name the second gateway, so A accepts C's record only from the controller.
+TEST_P(ConfinedVmTest, SessionYieldsToTheControllerIfReplicasIgnoreItsRecord) {
+  LeaveUnfinishedAttachOnNodeC();
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(kSecondGateway))));
+  scenario.GetNode(kB).Kill();
+  scenario.StartNodes({kC});
+  VirtualMachine& vm = LaunchVm(kFirstGateway);
+  vm.Exit();
+  scenario.RunFor(30s);
+  ASSERT_GT(scenario.GetEventCount("replica.foreign_record_ignored"), 0);
+  ASSERT_FALSE(vm.IsReleased());
+  scenario.GetControllers().front().Start();
+  WaitUntilReleased(vm);
+  RunRevocation(DetachVolumeByForce(scenario, volume, std::nullopt));
 }
 
 TEST_P(ConfinedVmTest, ForcedDetachOutranksTheRecordOfAnUnfinishedAttach) {
