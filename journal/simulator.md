@@ -83,6 +83,39 @@ only by position.
 
 After a lost header, the flusher now also waits until the suspect mark is durable.
 
+## A session that starved the maintenance writer
+
+In seed 2,196,789 the survivor of a forced recovery alone had a record that named a gateway without a grant. A confined
+gateway adopted that record for a release, the two new replicas ignored it (`MayWriteRecord`), and every retry adopted it
+again. They would have accepted it from the controller, whose writer yields to any claim. No data was lost.
+
+| Option | Verdict |
+|---|---|
+| Relax the replicas' check | A confined gateway could record a VM of any gateway. |
+| A release commits no epoch if the record names another VM | Unsafe: that record may be an uncommitted takeover's. It would also leave a source that carries such a destination forward. |
+| The writer drops or fences entries of gateways without a grant | A trusted gateway has no grant. |
+| The session releases its claims for longer than a survey, if its start times out and a member would ignore its record | Chosen. It needs a running controller. |
+
+## A grant that ended under a running VM
+
+In seed 2,628,037, `handover end` saw a connected source and no destination, and recorded the end of the destination's
+grant. The nodes lost power before a quorum had that layout, and etcd was restored. The source's claims were gone, a VM at the
+destination attached under the older layout, and the removal arrived a second later.
+
+The first guess was that the command should call `CommitOwnershipRecord`. It does now, but that is not the cause: the
+record was final when it was read. The cause is that nothing kept it so until the removal took effect, and the restore only
+widened that window. The completed case had the same race, which the checker had been told to allow.
+
+| Option | Verdict |
+|---|---|
+| Check again after the removal, and grant again | The VM has been refused by then. |
+| Replicas admit any gateway that their record names | `detach --force` and a takeover could no longer lock a modified gateway out before they fence it. |
+| The layout that ends the handover keeps it as `unsettled_handover`, and no VM can come to depend on the grants in question | Chosen (`controller/handover_settlement.h`). |
+
+That state also outlasts the command. So a handover that completes after its end now ends the source's grant, and an
+interrupted `end` is finished by the controller. The checker's allowance is gone. `volume detach` without `--force` still
+has the window: a VM that attaches between its check and the removal loses the grant, and the command then fails and names it.
+
 ## Recorded runs
 
 At commit d2a56ff, seeds 1,300,001 to 1,400,000 all passed. That is 4.3 million simulated seconds, and
@@ -101,12 +134,7 @@ seeds of each passed, and larger runs kept finding bugs where two of them met:
 
 The run at 21ccd5c had 127,000 seeds with VMs and 51,000 with copied disks, and took 4 minutes on 512 cores. One of its failures was
 the deletion of a running VM's volume whose other two stores had failed, one an attachment that returned after a forced detach,
-and one the simulated operator's mistake. Those are fixed. Seed 2,196,789 is not: a confined gateway carries a record forward that
-names a gateway without a grant, two replicas ignore it (`MayWriteRecord`), and its claims keep the maintenance writer out.
-No data is lost, and a forced detach ends it. A fix would have to relax that check or the rule that a release commits an epoch.
-
-Seed 2,628,037 is not fixed either. etcd is restored during `handover end`, the destination's VM attaches 35 ms later, and its
-gateway then loses the grant. The log suggests that the command had decided that the handover was cancelled; this was not traced further.
+and one the simulated operator's mistake. The fourth is seed 2,196,789, below.
 
 Of seeds 1 to 1,000, these caught each deliberate bug:
 

@@ -1,9 +1,11 @@
 #include "controller/attachment_admin.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "controller/assessment.h"
+#include "controller/handover_settlement.h"
 #include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
@@ -17,6 +19,7 @@ constexpr Duration kAttachTimeout = 30s;
 // How long a gateway may take to end the record of a VM that has just exited.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 50ms;
+constexpr int kMaxSettlementAttempts = 5;
 
 // Runs a session until its first epoch has committed.
 Task<Status> CommitEpoch(ClusterAccess cluster, WriterOptions options) {
@@ -42,25 +45,6 @@ Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string 
                                .owner_name = std::move(owner_name),
                                .purpose = AttachPurpose::kRevoke,
                                .revoked_gateway_name = std::move(gateway_name)});
-}
-
-// Whether a quorum has the start of one epoch and has promised no later one. The ownership record
-// of that epoch then outranks that of every other replica.
-bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
-  uint64_t promised_epoch = 0;
-  for (const MemberStatus& member : volume.members) {
-    if (member.replica) promised_epoch = std::max(promised_epoch, member.replica->promised_epoch);
-  }
-  return volume.record.layout.HasQuorum([&](size_t index) {
-    const MemberStatus& member = volume.members[index];
-    return CanVote(member) && member.replica &&
-           member.replica->last_position.epoch == promised_epoch;
-  });
-}
-
-void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name) {
-  std::erase_if(settings.granted_gateways,
-                [&](const std::string& name) { return name != gateway_name; });
 }
 
 Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& destination_name) {
@@ -96,61 +80,87 @@ Task<Result<VolumeLayout>> OpenHandover(ClusterAccess cluster, std::string name,
         *version >= kExtensibleFormatVersion && AddGrant(settings, destination_name);
     if (is_takeover) RemoveOtherGrants(settings, destination_name);
     if (settings.IsHandoverDestination(destination_name)) return {};
+    settings.unsettled_handover.reset();
     settings.handover = Handover{destination_name, volume.record.layout.generation + 1, adds_grant};
     return {};
   };
   co_return co_await UpdateSettings(cluster, name, edit);
 }
 
-bool HasSourceAndDestination(const VolumeStatus& volume) {
-  return volume.record.layout.settings.handover && volume.ownership.attachment &&
-         volume.ownership.destination;
+// Without a quorum the record is unknown, and the change of the settings reports that.
+bool HasNoPendingMigration(const VolumeStatus& volume) {
+  return !volume.record.layout.settings.handover || !volume.ownership.attachment ||
+         !volume.ownership.destination || !HasQuorum(volume, CanVote);
+}
+
+// Inspects the volume until `predicate` holds or kReleaseTimeout expires. Returns the last status.
+Task<Result<VolumeStatus>> WaitForRelease(ClusterAccess cluster, std::string name,
+                                          std::function<bool(const VolumeStatus&)> predicate) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kReleaseTimeout;
+  for (;; co_await Sleep(loop, kReleasePollInterval)) {
+    Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    if (predicate(inspection->status) || loop.GetTime() >= deadline) {
+      co_return std::move(inspection->status);
+    }
+  }
 }
 
 // Fails if the ownership record has both a source and a destination, and the source's gateway is
 // not connected. Ending the handover would then block a migrated VM until that gateway returns.
 Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
-  EventLoop& loop = cluster.stores.GetLoop();
-  const TimePoint deadline = loop.GetTime() + kReleaseTimeout;
-  for (;; co_await Sleep(loop, kReleasePollInterval)) {
-    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
-    if (!inspection) co_return std::unexpected(inspection.error());
-    const VolumeStatus& volume = inspection->status;
-    if (!HasSourceAndDestination(volume) || !HasQuorum(volume, CanVote)) co_return Status();
-    if (loop.GetTime() < deadline) continue;
-    const Attachment source = volume.ownership.attachment.value_or(Attachment());
-    if (volume.owner_name == source.gateway_name) co_return Status();
-    co_return MakeError(
-        ErrorCode::kConflict,
-        "cannot tell whether the migration of volume {0} has completed: its source {1} is not "
-        "connected. If it has, run `walbd volume takeover {0} --to {2}`; otherwise stop the "
-        "destination's VM. Then end the handover",
-        name, FormatAttachment(source),
-        volume.record.layout.settings.handover.value_or(Handover()).destination_name);
-  }
+  const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, HasNoPendingMigration);
+  if (!volume) co_return std::unexpected(volume.error());
+  const Attachment source = volume->ownership.attachment.value_or(Attachment());
+  if (HasNoPendingMigration(*volume) || volume->owner_name == source.gateway_name)
+    co_return Status();
+  co_return MakeError(
+      ErrorCode::kConflict,
+      "cannot tell whether the migration of volume {0} has completed: its source {1} is not "
+      "connected. If it has, run `walbd volume takeover {0} --to {2}`; otherwise stop the "
+      "destination's VM. Then end the handover",
+      name, FormatAttachment(source),
+      volume->record.layout.settings.handover.value_or(Handover()).destination_name);
 }
 
-// Returns false if the destination of `handover` has not taken the volume.
-bool ApplyCompletion(const VolumeStatus& volume, const Handover& handover,
-                     VolumeSettings& settings) {
-  if (volume.ownership.completed_handover_generation != handover.generation) return false;
-  // Once the handover is closed, a VM of another gateway can succeed the destination's.
-  std::erase_if(settings.granted_gateways, [&](const std::string& name) {
-    return name != handover.destination_name && !volume.ownership.NamesGateway(name);
-  });
-  return true;
+// Succeeds without a settlement while the record has a destination.
+Task<Result<VolumeLayout>> SettleEndedHandover(ClusterAccess cluster, VolumeLayout layout) {
+  bool has_destination = false;
+  const SettingsEditor observe = [&](const VolumeStatus& volume, VolumeSettings& /*settings*/) {
+    has_destination = volume.ownership.destination.has_value();
+    return Status();
+  };
+  // An attach that starts between the two steps postpones the settlement.
+  for (int attempt = 0; attempt < kMaxSettlementAttempts; ++attempt) {
+    const Status committed = co_await CommitOwnershipRecord(cluster, layout);
+    if (!committed) co_return std::unexpected(committed.error());
+    Result<VolumeLayout> settled = co_await UpdateSettingsIfChanged(cluster, layout.name, observe);
+    if (!settled || !settled->settings.unsettled_handover || has_destination) co_return settled;
+    layout = std::move(*settled);
+  }
+  co_return MakeError(ErrorCode::kConflict, "clients of volume {} keep attaching", layout.name);
 }
 
-void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
-                       VolumeSettings& settings) {
-  const std::optional<Attachment>& attachment = volume.ownership.attachment;
-  const std::optional<std::string> owner_name =
-      attachment ? attachment->gateway_name : volume.owner_name;
-  // If nobody has the volume, a plain client of the destination may be about to attach.
-  if (handover.adds_grant && !volume.ownership.destination && owner_name &&
-      owner_name != handover.destination_name) {
-    std::erase(settings.granted_gateways, handover.destination_name);
+Status CheckDetachable(const VolumeStatus& volume, const DetachOptions& options) {
+  if (options.is_forced) return {};
+  const std::optional<std::string> owner = DescribeOwner(volume);
+  if (options.gateway_name ? IsUsedByGateway(volume, *options.gateway_name) : owner.has_value()) {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} is attached by {}; stop that client, or pass --force to take the "
+                     "volume from it",
+                     volume.record.layout.name, owner.value_or(""));
   }
+  return {};
+}
+
+Task<Status> WaitUntilDetachable(ClusterAccess cluster, std::string name, DetachOptions options) {
+  const auto is_detachable = [&options](const VolumeStatus& volume) {
+    return CheckDetachable(volume, options).has_value();
+  };
+  const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, is_detachable);
+  if (!volume) co_return std::unexpected(volume.error());
+  co_return CheckDetachable(*volume, options);
 }
 
 }  // namespace
@@ -163,30 +173,17 @@ Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) {
   const Status decided = co_await WaitForMigrationOutcome(cluster, name);
   if (!decided) co_return std::unexpected(decided.error());
-  std::optional<Handover> unsettled;
-  const SettingsEditor close = [&](const VolumeStatus& volume, VolumeSettings& settings) {
-    if (settings.handover) unsettled = std::exchange(settings.handover, std::nullopt);
-    if (unsettled && ApplyCompletion(volume, *unsettled, settings)) unsettled.reset();
+  const SettingsEditor close = [](const VolumeStatus& volume, VolumeSettings& settings) {
+    CloseHandover(volume, settings);
     return Status();
   };
   Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, close);
-  if (!layout || !unsettled || layout->settings.granted_gateways.empty()) co_return layout;
-
-  // The destination could take the volume until now, so only the next epoch shows the outcome. If a
-  // client refuses this session, that client starts the epoch.
-  WriterOptions options{.layout = *layout, .mode = AttachMode::kMaintenance};
-  co_await CommitEpoch(cluster, std::move(options));
-  const SettingsEditor settle = [&](const VolumeStatus& volume, VolumeSettings& settings) {
-    if (!settings.handover && !ApplyCompletion(volume, *unsettled, settings)) {
-      ApplyCancellation(volume, *unsettled, settings);
-    }
-    return Status();
-  };
-  layout = co_await UpdateSettings(cluster, name, settle, /*writes_if_unchanged=*/false);
+  if (!layout || !layout->settings.unsettled_handover) co_return layout;
+  layout = co_await SettleEndedHandover(cluster, *layout);
   if (layout) co_return layout;
   co_return MakeError(layout.error().code,
-                      "the handover has ended, but both gateways may still have a grant; end one "
-                      "with `walbd volume detach`: {}",
+                      "the handover has ended, but both gateways may still have a grant; run the "
+                      "command again: {}",
                       layout.error().message);
 }
 
@@ -242,6 +239,34 @@ Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
     const Status committed = co_await CommitOwnershipRecord(cluster, volume.record.layout);
     if (!committed) co_return committed;
   }
+}
+
+// The grant ends first, so that a confined gateway cannot attach again in between.
+Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
+                                        DetachOptions options) {
+  const Status is_detachable = co_await WaitUntilDetachable(cluster, name, options);
+  if (!is_detachable) co_return std::unexpected(is_detachable.error());
+  const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) {
+    std::erase_if(settings.granted_gateways, [&](const std::string& gateway_name) {
+      return options.gateway_name.value_or(gateway_name) == gateway_name;
+    });
+    return CheckDetachable(volume, options);
+  };
+  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, edit);
+  if (!layout) co_return layout;
+  Status ended;
+  if (options.is_forced) {
+    ended = co_await RevokeAttachment(cluster, name, options.gateway_name);
+  } else {
+    ended = co_await CommitOwnershipRecord(cluster, *layout);
+    if (ended) ended = co_await WaitUntilDetachable(cluster, name, options);
+  }
+  if (!ended) co_return std::unexpected(ended.error());
+  co_return layout;
+}
+
+bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
+  return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
 }
 
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume) {

@@ -17,9 +17,10 @@ Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name
                                          std::string destination_name);
 
 // If the destination has the volume, only its grant remains. If the destination has exited, it
-// loses a grant that the handover added. If both VMs are still recorded, both grants remain: the
-// destination gets the volume if the source exits without another write. Fails with kConflict if
-// that source is not connected. Succeeds if no handover is open.
+// loses a grant that the handover added. If both VMs are still recorded, the destination gets the
+// volume if the source exits without another write, and the grants change when the record has no
+// destination (controller/handover_settlement.h). Fails with kConflict if that source is not
+// connected. Succeeds if no handover is open.
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
 
 // Opens a handover, in place of any to another gateway, and completes it at once: it fences the
@@ -36,6 +37,19 @@ Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);
 // it affects only clients of that gateway. Succeeds if there is none.
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
                               std::optional<std::string> gateway_name);
+
+struct DetachOptions {
+  std::optional<std::string> gateway_name;  // Absent for all gateways.
+  bool is_forced = false;                   // RevokeAttachment follows the end of the grants.
+};
+
+// Ends grants. Unless `options.is_forced`, it fails with kConflict if an affected gateway uses the
+// volume. Requires kExtensibleFormatVersion.
+Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
+                                        DetachOptions options);
+
+// Whether a client of the gateway is connected to the volume, or one of its VMs is recorded.
+bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name);
 
 // Returns who has the volume, connected or not, such as "host1 (VM process 4242)".
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume);

@@ -49,4 +49,22 @@ Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::
   }
 }
 
+Task<Result<bool>> ConfirmLayout(ClusterAccess cluster, std::vector<Member> members,
+                                 VolumeLayout layout, ChangePredicate has_change) {
+  const MemberResults results = co_await SendLayout(cluster.stores, std::move(members), layout);
+  if (!layout.HasQuorum([&](size_t index) { return results[index].has_value(); })) {
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "the change to volume {} is recorded, but takes effect only when two of its "
+        "replicas answer: {}",
+        layout.name, GetFirstError(results).error().message);
+  }
+  // A replica also confirms a layout that another one has superseded. If etcd was restored
+  // meanwhile, that one may lack the change, which only the record shows.
+  Catalog catalog(cluster.metadata);
+  const Result<VolumeRecord> record = co_await catalog.GetVolume(layout.name);
+  if (!record) co_return std::unexpected(record.error());
+  co_return record->layout.generation >= layout.generation&& has_change(record->layout, layout);
+}
+
 }  // namespace walbd

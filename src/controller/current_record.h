@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "controller/assessment.h"
 
@@ -11,5 +12,14 @@ namespace walbd {
 // kUnavailable without that quorum, and with kConflict if the volume is not active or no controller
 // has updated the record in time.
 Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::string name);
+
+// Whether `current`, which may be a later layout, still has the change that made `changed`.
+using ChangePredicate = bool (*)(const VolumeLayout& current, const VolumeLayout& changed);
+
+// Sends the recorded `layout` to `members`, which are its own with their current addresses. Returns
+// false if a restore of etcd or a concurrent operation has undone the change. Fails with
+// kUnavailable unless a quorum confirms the layout; the controller then sends it later.
+Task<Result<bool>> ConfirmLayout(ClusterAccess cluster, std::vector<Member> members,
+                                 VolumeLayout layout, ChangePredicate has_change);
 
 }  // namespace walbd

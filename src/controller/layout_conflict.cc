@@ -58,6 +58,7 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   // VM take the volume.
   if (IsLayoutAccepted(volume, *safe_layout)) {
     successor.settings.handover = safe_layout->settings.handover;
+    successor.settings.unsettled_handover = safe_layout->settings.unsettled_handover;
     successor.settings.granted_gateways = safe_layout->settings.granted_gateways;
     return successor;
   }

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "controller/current_record.h"
-#include "controller/member_requests.h"
+#include "controller/handover_settlement.h"
 #include "protocol/format_version.h"
 
 namespace walbd {
@@ -12,17 +12,18 @@ namespace {
 
 constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
 
-// Returns the recorded layout, with the stores' current addresses in `resolved`.
+// Returns the recorded layout, and its members with their current addresses in `resolved_members`.
 Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
                                           const SettingsEditor& edit, bool writes_if_unchanged,
-                                          VolumeLayout& resolved) {
+                                          std::vector<Member>& resolved_members) {
   for (int attempt = 1;; ++attempt) {
     const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
     if (!inspection) co_return std::unexpected(inspection.error());
     VolumeRecord record = inspection->status.record;
+    SettleHandover(inspection->status, record.layout.settings);
     const Status edited = edit(inspection->status, record.layout.settings);
     if (!edited) co_return std::unexpected(edited.error());
-    resolved = inspection->topology.ResolveAddresses(record.layout);
+    resolved_members = inspection->topology.ResolveAddresses(record.layout).members;
     if (record == inspection->status.record && !writes_if_unchanged) co_return record.layout;
     Catalog catalog(cluster.metadata);
     const Result<uint32_t> version = co_await catalog.GetFormatVersion();
@@ -37,41 +38,38 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
   }
 }
 
-Task<Result<VolumeLayout>> RecordAndSendSettings(ClusterAccess cluster, const std::string& name,
-                                                 const SettingsEditor& edit,
-                                                 bool writes_if_unchanged) {
-  VolumeLayout resolved;
-  Result<VolumeLayout> layout =
-      co_await RecordSettings(cluster, name, edit, writes_if_unchanged, resolved);
-  if (!layout) co_return layout;
-  const MemberResults results = co_await SendLayout(cluster.stores, resolved.members, *layout);
-  if (layout->HasQuorum([&](size_t index) { return results[index].has_value(); })) co_return layout;
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "the change to volume {} is recorded, but takes effect only when two of its "
-                      "replicas answer: {}",
-                      name, GetFirstError(results).error().message);
+bool HasSettingsOf(const VolumeLayout& current, const VolumeLayout& changed) {
+  return current.settings == changed.settings;
+}
+
+Task<Result<VolumeLayout>> RecordAndSendSettings(ClusterAccess cluster, std::string name,
+                                                 SettingsEditor edit, bool writes_if_unchanged) {
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    std::vector<Member> members;
+    Result<VolumeLayout> layout =
+        co_await RecordSettings(cluster, name, edit, writes_if_unchanged && attempt == 0, members);
+    if (!layout) co_return layout;
+    const Result<bool> is_in_effect =
+        co_await ConfirmLayout(cluster, members, *layout, HasSettingsOf);
+    if (!is_in_effect) co_return std::unexpected(is_in_effect.error());
+    if (*is_in_effect) co_return layout;
+  }
+  co_return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation",
+                      name);
 }
 
 }  // namespace
 
-// A replica also confirms a layout that another one has superseded. If etcd was restored meanwhile,
-// that one may lack the change, which only the record shows.
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
-                                          SettingsEditor edit, bool writes_if_unchanged) {
-  Catalog catalog(cluster.metadata);
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    Result<VolumeLayout> layout =
-        co_await RecordAndSendSettings(cluster, name, edit, writes_if_unchanged && attempt == 0);
-    if (!layout) co_return layout;
-    const Result<VolumeRecord> record = co_await catalog.GetVolume(name);
-    if (!record) co_return std::unexpected(record.error());
-    if (record->layout.generation >= layout->generation &&
-        record->layout.settings == layout->settings) {
-      co_return layout;
-    }
-  }
-  co_return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation",
-                      name);
+                                          SettingsEditor edit) {
+  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+                               /*writes_if_unchanged=*/true);
+}
+
+Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::string name,
+                                                   SettingsEditor edit) {
+  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+                               /*writes_if_unchanged=*/false);
 }
 
 bool AddGrant(VolumeSettings& settings, const std::string& gateway_name) {

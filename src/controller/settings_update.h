@@ -16,11 +16,15 @@ using SettingsEditor = std::function<Status(const VolumeStatus& volume, VolumeSe
 // Fails with kUnavailable if they are recorded but no quorum has confirmed them: they then take
 // effect when the controller can send them.
 //
-// With `writes_if_unchanged`, unchanged settings get a new generation too. A restore of etcd may
-// have undone a change that a gateway can still deliver, and only another layout of its generation
-// keeps it from taking effect.
+// Unchanged settings get a new generation too. A restore of etcd may have undone a change that a
+// gateway can still deliver, and only another layout of its generation keeps it from taking effect.
+//
+// `edit` sees the settings after SettleHandover (controller/handover_settlement.h).
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
-                                          SettingsEditor edit, bool writes_if_unchanged = true);
+                                          SettingsEditor edit);
+// The same without a new generation for unchanged settings, for a later step of an operation.
+Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::string name,
+                                                   SettingsEditor edit);
 
 // Inserts `gateway_name` into the sorted `settings.granted_gateways`. Returns false if it was
 // there.

@@ -3,7 +3,6 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/current_record.h"
-#include "controller/member_requests.h"
 
 namespace walbd {
 namespace {
@@ -38,6 +37,10 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
   return {};
 }
 
+bool HasSizeOf(const VolumeLayout& current, const VolumeLayout& changed) {
+  return current.size_bytes >= changed.size_bytes;
+}
+
 }  // namespace
 
 Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
@@ -61,18 +64,11 @@ Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
     if (!updated) co_return std::unexpected(updated.error());
     layout = updated->layout;
   }
-  // The controller sends the layout to members that miss it here.
   const VolumeLayout resolved = inspection->topology.ResolveAddresses(layout);
-  co_await SendLayout(cluster.stores, resolved.members, layout);
-  // If etcd was restored meanwhile, the replicas may have a later layout with the old size.
-  const Result<VolumeInspection> outcome = co_await WaitForCurrentRecord(cluster, name);
-  if (!outcome) {
-    co_return MakeError(outcome.error().code,
-                        "the new size of volume {} is recorded, but its replicas have not "
-                        "confirmed it; repeat the command: {}",
-                        name, outcome.error().message);
-  }
-  if (outcome->status.record.layout.size_bytes < size_bytes) {
+  const Result<bool> is_in_effect =
+      co_await ConfirmLayout(cluster, resolved.members, layout, HasSizeOf);
+  if (!is_in_effect) co_return std::unexpected(is_in_effect.error());
+  if (!*is_in_effect) {
     co_return MakeError(ErrorCode::kConflict,
                         "a restore of etcd has undone the resize of volume {}; repeat the command",
                         name);

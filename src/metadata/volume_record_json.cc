@@ -30,15 +30,27 @@ RateLimit ParseLimit(JsonView json) {
   return {ParseUnsigned(GetField(json, "per_second")), ParseUnsigned(GetField(json, "burst"))};
 }
 
+Json FormatHandover(const Handover& handover) {
+  Json json = {{"destination", handover.destination_name}, {"generation", handover.generation}};
+  if (handover.adds_grant) json["adds_grant"] = true;
+  return json;
+}
+
+Handover ParseHandover(JsonView json) {
+  Handover handover{std::string(ParseString(GetField(json, "destination"))),
+                    ParseUnsigned(GetField(json, "generation"))};
+  if (const auto adds = FindField(json, "adds_grant")) handover.adds_grant = adds->get_bool();
+  return handover;
+}
+
 Json FormatSettings(const VolumeSettings& settings) {
   Json json = {{"request_limit", FormatLimit(settings.request_limit)},
                {"byte_limit", FormatLimit(settings.byte_limit)},
                {"read_only", settings.is_read_only},
                {"importing", settings.is_importing}};
-  if (settings.handover) {
-    json["handover"] = {{"destination", settings.handover->destination_name},
-                        {"generation", settings.handover->generation}};
-    if (settings.handover->adds_grant) json["handover"]["adds_grant"] = true;
+  if (settings.handover) json["handover"] = FormatHandover(*settings.handover);
+  if (settings.unsettled_handover) {
+    json["unsettled_handover"] = FormatHandover(*settings.unsettled_handover);
   }
   if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
   return json;
@@ -50,11 +62,10 @@ VolumeSettings ParseSettings(JsonView json) {
   settings.byte_limit = ParseLimit(GetField(json, "byte_limit"));
   settings.is_read_only = GetField(json, "read_only").get_bool();
   settings.is_importing = GetField(json, "importing").get_bool();
-  if (const auto handover = FindField(json, "handover")) {
-    Handover& parsed = settings.handover.emplace();
-    parsed.destination_name = ParseString(GetField(*handover, "destination"));
-    parsed.generation = ParseUnsigned(GetField(*handover, "generation"));
-    if (const auto adds = FindField(*handover, "adds_grant")) parsed.adds_grant = adds->get_bool();
+  if (const auto handover = FindField(json, "handover"))
+    settings.handover = ParseHandover(*handover);
+  if (const auto handover = FindField(json, "unsettled_handover")) {
+    settings.unsettled_handover = ParseHandover(*handover);
   }
   if (const auto names = FindField(json, "granted_gateways")) {
     for (const JsonView name : ParseArray(*names)) {

@@ -80,9 +80,13 @@ struct OwnershipRecord {
     return (attachment && attachment->gateway_name == gateway_name) ||
            (destination && destination->attachment.gateway_name == gateway_name);
   }
+  // Whether the destination of `handover` has taken the volume.
+  bool HasCompleted(const Handover& handover) const {
+    return handover.generation == completed_handover_generation;
+  }
   // Whether `settings` has an open handover whose destination has taken the volume.
   bool HasCompletedHandover(const VolumeSettings& settings) const {
-    return settings.handover && settings.handover->generation == completed_handover_generation;
+    return settings.handover && HasCompleted(*settings.handover);
   }
 
   bool operator==(const OwnershipRecord&) const = default;
@@ -94,12 +98,14 @@ struct OwnershipRecord {
 };
 
 // Whether the confined gateway `gateway_name` may use a volume. A completed handover ends every
-// grant but its destination's.
+// grant but its destination's, also if it completes after its end.
 inline bool IsGatewayGranted(const VolumeSettings& settings, const OwnershipRecord& ownership,
                              std::string_view gateway_name) {
+  const std::optional<Handover>& handover =
+      settings.handover ? settings.handover : settings.unsettled_handover;
   return std::ranges::binary_search(settings.granted_gateways, gateway_name) &&
-         (!ownership.HasCompletedHandover(settings) ||
-          settings.IsHandoverDestination(gateway_name));
+         (!handover || !ownership.HasCompleted(*handover) ||
+          handover->destination_name == gateway_name);
 }
 
 // Whether a replica that has `saved_record` accepts `record` from the confined gateway

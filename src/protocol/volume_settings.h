@@ -41,6 +41,9 @@ struct VolumeSettings {
   bool is_importing = false;  // Its content is incomplete, and gateways do not export it.
   std::optional<Handover> handover;
   std::vector<std::string> granted_gateways;  // The confined ones that may use the volume. Sorted.
+  // A handover that has ended, until its outcome is known and `granted_gateways` reflects it (see
+  // controller/handover_settlement.h). Absent while `handover` is present.
+  std::optional<Handover> unsettled_handover;
 
   bool IsHandoverDestination(std::string_view gateway_name) const {
     return handover && handover->destination_name == gateway_name;
@@ -49,6 +52,7 @@ struct VolumeSettings {
   // the writer must attach again, because the replicas decide on access when it attaches.
   bool KeepsAccessOf(const VolumeSettings& previous) const {
     return handover == previous.handover &&
+           (!unsettled_handover || unsettled_handover == previous.unsettled_handover) &&
            std::ranges::includes(granted_gateways, previous.granted_gateways);
   }
 
@@ -56,7 +60,10 @@ struct VolumeSettings {
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_limit, self.byte_limit, self.is_read_only, self.is_importing, self.handover);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.granted_gateways); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.granted_gateways);
+    visit(2, self.unsettled_handover);
+  }
 };
 
 }  // namespace walbd

@@ -63,6 +63,12 @@ class Decider {
   bool MayBeDestinationOf(const VmIdentity& source) const {
     return !options_.declines_handover && options_.migration_source.value_or(source) == source;
   }
+  // Whether the settlement of a cancelled handover may end the grant of the session's gateway.
+  bool HasUnsettledGrant() const {
+    const std::optional<Handover>& handover = settings_.unsettled_handover;
+    return handover && handover->adds_grant && handover->destination_name == options_.owner_name &&
+           !record_.HasCompleted(*handover);
+  }
   // Whether the session acts for the destination of the open handover.
   bool IsDestinationSession() const {
     return HasOpenHandoverTag(settings_, session_.id) ||
@@ -218,6 +224,12 @@ class Decider {
     if (record_.attachment) return RefuseFor(*record_.attachment);
     if (settings_.handover && !(is_completed ? IsAtDestination() : may_be_unrecorded_owner)) {
       return RefuseForHandover();
+    }
+    if (HasUnsettledGrant() && !may_be_unrecorded_owner) {
+      return MakeError(ErrorCode::kConflict,
+                       "the handover of volume {0} to {1} has ended, and its grant may end too; "
+                       "`walbd volume handover end {0}` decides that if no controller runs",
+                       name_, options_.owner_name);
     }
     record_.attachment = self;
     return {};

@@ -51,6 +51,8 @@ def test_destination_succeeds_a_source_that_exits_after_the_end(cluster, hosts, 
     source.kill()
     destination.write(0, "b")
     hosts.wait_for_attachment("gateway1", destination)
+    cluster.wait_until(lambda: get_grants(cluster, hosts.volume.name) == ["gateway1"],
+                       "the source's grant ends")
 
 
 def test_write_of_the_source_after_the_end_fences_the_destination(cluster, hosts, source):

@@ -19,9 +19,6 @@ namespace {
 
 // Keeps an encoded layout within 8 KiB, also after a handover has added one more grant.
 constexpr size_t kMaxGrantCount = 32;
-// A gateway releases a volume shortly after its last connection closes.
-constexpr Duration kReleaseTimeout = 1s;
-constexpr Duration kReleasePollInterval = 50ms;
 
 struct GrantArguments {
   std::string name;
@@ -72,53 +69,6 @@ Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
   return {};
 }
 
-Status CheckDetachable(const VolumeStatus& volume, const GrantArguments& arguments) {
-  if (arguments.is_forced) return {};
-  const std::optional<std::string> owner = DescribeOwner(volume);
-  if (arguments.gateway_name ? IsUsedByGateway(volume, *arguments.gateway_name)
-                             : owner.has_value()) {
-    return MakeError(ErrorCode::kConflict,
-                     "volume {} is attached by {}; stop that client, or pass --force to take the "
-                     "volume from it",
-                     arguments.name, owner.value_or(""));
-  }
-  return {};
-}
-
-Task<Status> WaitUntilDetachable(ClusterAccess cluster, GrantArguments arguments) {
-  EventLoop& loop = cluster.stores.GetLoop();
-  const TimePoint deadline = loop.GetTime() + kReleaseTimeout;
-  for (;; co_await Sleep(loop, kReleasePollInterval)) {
-    const Result<VolumeStatus> volume = co_await GetVolumeStatus(cluster, arguments.name);
-    if (!volume) co_return std::unexpected(volume.error());
-    const Status is_detachable = CheckDetachable(*volume, arguments);
-    if (is_detachable || loop.GetTime() >= deadline) co_return is_detachable;
-  }
-}
-
-// The grant ends first, so that a confined gateway cannot attach again in between.
-Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, GrantArguments arguments) {
-  const Status is_detachable = co_await WaitUntilDetachable(cluster, arguments);
-  if (!is_detachable) co_return std::unexpected(is_detachable.error());
-  const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) {
-    std::erase_if(settings.granted_gateways, [&](const std::string& gateway_name) {
-      return arguments.gateway_name.value_or(gateway_name) == gateway_name;
-    });
-    return CheckDetachable(volume, arguments);
-  };
-  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, arguments.name, edit);
-  if (!layout) co_return layout;
-  Status ended;
-  if (arguments.is_forced) {
-    ended = co_await RevokeAttachment(cluster, arguments.name, arguments.gateway_name);
-  } else {
-    ended = co_await CommitOwnershipRecord(cluster, *layout);
-    if (ended) ended = co_await WaitUntilDetachable(cluster, arguments);
-  }
-  if (!ended) co_return std::unexpected(ended.error());
-  co_return layout;
-}
-
 Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
   if (Status ready = client.RequireExtensibleFormat("`walbd volume detach`"); !ready) return ready;
   const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
@@ -137,7 +87,7 @@ Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
                   arguments.gateway_name ? "gateway " + *arguments.gateway_name : "all gateways");
   const Result<VolumeLayout> layout = RunAudited(
       client, fmt::format("detach {}{}", subject, arguments.is_forced ? " by force" : ""),
-      DetachVolume, arguments);
+      DetachVolume, arguments.name, DetachOptions{arguments.gateway_name, arguments.is_forced});
   if (!layout) return std::unexpected(layout.error());
   PrintValue(*layout, arguments.prints_json,
              [&](const VolumeLayout&) { return fmt::format("Detached {}\n", subject); });
@@ -157,9 +107,9 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
           volume_name, settings.handover.value_or(Handover()).destination_name);
     }
     // The grant now outlasts a cancellation of the handover.
-    if (settings.handover && settings.IsHandoverDestination(gateway_name)) {
-      settings.handover->adds_grant = false;
-    }
+    std::optional<Handover>& handover =
+        settings.handover ? settings.handover : settings.unsettled_handover;
+    if (handover && handover->destination_name == gateway_name) handover->adds_grant = false;
     const size_t grant_count = settings.granted_gateways.size();
     if (!AddGrant(settings, gateway_name) || grant_count < kMaxGrantCount) return {};
     return MakeError(ErrorCode::kNoSpace,
@@ -168,11 +118,7 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
                      volume_name, grant_count);
   };
   return RunAudited(client, fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
-                    UpdateSettings, volume_name, edit, /*writes_if_unchanged=*/true);
-}
-
-bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
-  return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
+                    UpdateSettings, volume_name, edit);
 }
 
 void AddGrantCommands(CommandLine& command_line, CLI::App& volume) {

@@ -17,7 +17,4 @@ void AddGrantCommands(CommandLine& command_line, CLI::App& volume);
 Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volume_name,
                                  const std::string& gateway_name);
 
-// Whether a client of the gateway is connected to the volume, or one of its VMs is recorded.
-bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name);
-
 }  // namespace walbd

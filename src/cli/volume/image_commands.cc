@@ -59,8 +59,7 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image, VolumeLay
     if (volume.record.layout.volume_id == layout.volume_id) return {};
     return MakeError(ErrorCode::kConflict, "volume {} was replaced during its import", layout.name);
   };
-  const Result<VolumeLayout> completed =
-      client.Run(UpdateSettings, layout.name, mark_complete, /*writes_if_unchanged=*/true);
+  const Result<VolumeLayout> completed = client.Run(UpdateSettings, layout.name, mark_complete);
   if (!completed) return std::unexpected(completed.error());
   layout = *completed;
   return data_bytes;

@@ -49,8 +49,7 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
     }
     return arguments.settings.ApplyTo(settings);
   };
-  const Result<VolumeLayout> layout =
-      client.Run(UpdateSettings, arguments.name, edit, /*writes_if_unchanged=*/true);
+  const Result<VolumeLayout> layout = client.Run(UpdateSettings, arguments.name, edit);
   if (!layout) return std::unexpected(layout.error());
   return PrintLayout(layout, arguments,
                      fmt::format("Volume {}: {}", arguments.name,
@@ -79,10 +78,9 @@ Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments)
     fmt::print(
         stderr,
         "note: neither VM has exited. {} keeps the volume, and {} gets it only if that VM exits "
-        "without another write. Stop one of them, and end its gateway's grant with `walbd "
-        "volume detach {} --from GATEWAY`\n",
+        "without another write. Both gateways have a grant until one of the VMs is stopped\n",
         FormatAttachment(*volume->ownership.attachment),
-        FormatAttachment(volume->ownership.destination->attachment), arguments.name);
+        FormatAttachment(volume->ownership.destination->attachment));
   }
   return PrintLayout(layout, arguments,
                      fmt::format("Volume {} has no open handover", arguments.name));

@@ -13,6 +13,9 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
   std::vector<std::string> parts;
   if (settings.is_importing) parts.emplace_back("import incomplete");
   if (settings.handover) parts.push_back("handover to " + settings.handover->destination_name);
+  if (settings.unsettled_handover) {
+    parts.push_back("unsettled handover to " + settings.unsettled_handover->destination_name);
+  }
   if (!settings.granted_gateways.empty()) {
     parts.push_back("granted to " + absl::StrJoin(settings.granted_gateways, " and "));
   }

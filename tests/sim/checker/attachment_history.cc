@@ -78,13 +78,11 @@ void AttachmentHistory::EndHandover(LogicalTime begin_time) {
     if (vm.standby_time < begin_time) vm.first_use_time = std::min(vm.first_use_time, now_);
   }
   destination_name_.reset();
-  is_settling_grants_ = false;
 }
 
 void AttachmentHistory::ConfirmUse(Vm& vm, LogicalTime begin_time) {
   if (begin_time < records_start_time_) return;
   vm.first_use_time = std::min(vm.first_use_time, now_);
-  if (is_settling_grants_ && vm.confirmed_time == 0 && vm.gateway_name != destination_name_) return;
   vm.confirmed_time = std::max(vm.confirmed_time, begin_time);
 }
 

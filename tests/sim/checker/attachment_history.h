@@ -53,9 +53,6 @@ class AttachmentHistory {
   void RollBackTo(uint64_t write_id);
   // Precedes the command that may open a handover.
   void BeginHandover(std::string gateway_name) { destination_name_ = std::move(gateway_name); }
-  // Precedes the command that ends it, if that command ends grants. A VM that first gets the volume
-  // while it runs may lose the grant that it has used, as a handover's source does.
-  void BeginGrantSettlement() { is_settling_grants_ = true; }
   // Follows the success of the command that ends it.
   void EndHandover(LogicalTime begin_time);
 
@@ -79,7 +76,6 @@ class AttachmentHistory {
   LogicalTime first_attach_time_ = kNever;
   LogicalTime revocation_end_time_ = 0;
   std::optional<std::string> destination_name_;
-  bool is_settling_grants_ = false;
   std::map<uint64_t, LogicalTime> write_begin_times_;  // By write id.
   std::vector<Vm> vms_;
 };

@@ -244,30 +244,12 @@ Task<> VmOperator::CloseHandover(CheckedVolume& volume) {
   co_await SleepUpTo(4s);
   spdlog::info("ending the handover of {}", volume.name);
   const LogicalTime begin_time = volume.attachments.AdvanceTime();
-  const bool is_confined = cluster_.GetGateways().front().IsConfined();
-  if (is_confined) volume.attachments.BeginGrantSettlement();
   while (true) {
     const Result<VolumeLayout> ended = co_await EndHandover(cluster_.GetAdminAccess(), volume.name);
     if (ended) break;
     co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
   }
-  if (is_confined) co_await DetachUngrantedVm(volume);
   volume.attachments.EndHandover(begin_time);
-}
-
-// See AttachmentHistory::BeginGrantSettlement. The gateway of such a VM cannot end its record.
-Task<> VmOperator::DetachUngrantedVm(CheckedVolume& volume) {
-  const Result<VolumeStatus> status =
-      co_await GetVolumeStatus(cluster_.GetAdminAccess(), volume.name);
-  const walbd::Attachment* holder = status ? status->ownership.FindHolder() : nullptr;
-  if (holder == nullptr ||
-      IsGatewayGranted(status->record.layout.settings, status->ownership, holder->gateway_name)) {
-    co_return;
-  }
-  if (std::ranges::any_of(ListRunningVms(volume), &VirtualMachine::IsEntitled)) co_return;
-  cluster_.GetSimulation().CountEvent("client.ungranted_vm_detached");
-  co_await RunRevocation(
-      volume, [&] { return DetachVolumeByForce(cluster_, volume, holder->gateway_name); });
 }
 
 Task<> VmOperator::SleepUpTo(Duration maximum) {

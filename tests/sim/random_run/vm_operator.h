@@ -43,7 +43,6 @@ class VmOperator {
   GatewayHost& ChooseDestination(CheckedVolume& volume);
   Task<> RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command);
   Task<> CloseHandover(CheckedVolume& volume);
-  Task<> DetachUngrantedVm(CheckedVolume& volume);
   Task<> SleepUpTo(Duration maximum);
   std::vector<VirtualMachine*> ListRunningVms(const CheckedVolume& volume);
   void CheckEntitledVmWrites(VirtualMachine& vm);

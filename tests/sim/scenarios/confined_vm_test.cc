@@ -9,6 +9,7 @@
 namespace walbd::sim {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
 
 class ConfinedVmTest : public VmScenarioTest {
@@ -17,6 +18,12 @@ class ConfinedVmTest : public VmScenarioTest {
       : VmScenarioTest({.gateway_access = GatewayAccess::kConfined, .volume_block_counts = {8}}) {}
 
   const std::string& GetGatewayName(size_t index) { return scenario.GetGateway(index).GetName(); }
+
+  void OpenHandoverThatAddsGrant(size_t gateway_index) {
+    ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(gateway_index))));
+    ASSERT_TRUE(Run(sim::OpenHandover(scenario, volume, NameDestination(gateway_index),
+                                      /*is_takeover=*/false)));
+  }
 
   // Only C, which is down afterwards, records a VM of the second gateway.
   void LeaveUnfinishedAttachOnNodeC() {
@@ -48,7 +55,7 @@ TEST_P(ConfinedVmTest, ReplicaThatMissedAHandoverFollowsARecordWithItsDestinatio
   EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().ownership.destination);
 }
 
-TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverKeepsTheGrantOfALaterVm) {
+TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverNeverEndsTheGrantOfALaterVm) {
   VirtualMachine& source = StartVm(kFirstGateway);
   OpenHandover(kSecondGateway);
   VirtualMachine& destination = StartVm(kSecondGateway);
@@ -62,11 +69,74 @@ TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverKeepsTheGrantOfALaterVm) {
   scenario.RunFor(200ms);
   StopVm(source);
   StopVm(destination);
-  VirtualMachine& later_vm = StartVm(kFirstGateway);
+  // The handover has completed, so this VM needs a new grant, which the command must keep.
+  VirtualMachine& later_vm = LaunchVm(kFirstGateway);
+  scenario.RunFor(100ms);
+  EXPECT_FALSE(later_vm.IsAttached());
   ASSERT_EQ(command.GetTaskCount(), 1);
+  ASSERT_TRUE(Run(GrantVolume(scenario, volume, scenario.GetGateway(kFirstGateway))));
+  WaitUntilAttached(later_vm);
   scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
   EXPECT_TRUE(ended);
   Write(later_vm);
+}
+
+// The source exits after the command has decided on a cancellation, and before the replicas know.
+TEST_P(ConfinedVmTest, P7CancellationNeverEndsTheGrantOfAVmThatHasTheVolume) {
+  scenario.GetControllers().front().Kill();
+  VirtualMachine& source = StartVm(kFirstGateway);
+  OpenHandoverThatAddsGrant(kSecondGateway);
+  TaskGroup command;
+  Result<VolumeLayout> ended;
+  command.Spawn(AssignResult(EndHandover(GetAccess(), volume.name), ended));
+  scenario.WaitUntil("etcd has no handover",
+                     [&] { return !scenario.GetLayout(volume).settings.handover; });
+  scenario.GetAdmin().Pause();
+  scenario.Partition(kSecondGateway, {kA, kB, kC});
+  VirtualMachine& late_vm = LaunchVm(kSecondGateway);  // Its layout has the grant.
+  scenario.RunFor(20ms);
+  scenario.GetAdmin().Resume();
+  scenario.WaitUntil("etcd has one grant", [&] { return GetGrants().size() == 1; });
+  scenario.GetAdmin().Pause();
+  StopVm(source);
+  scenario.GetNetwork().HealAll();
+  scenario.RunFor(2s);
+  EXPECT_FALSE(late_vm.IsAttached());
+  scenario.GetAdmin().Resume();
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  ExpectRefusal(late_vm, ErrorCode::kPermissionDenied, "is not granted");
+  EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
+}
+
+TEST_P(ConfinedVmTest, P8HandoverThatCompletesAfterItsEndEndsTheGrantOfTheSource) {
+  scenario.GetControllers().front().Kill();
+  VirtualMachine& source = StartVm(kFirstGateway);
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  CloseHandover();
+  ASSERT_EQ(GetGrants().size(), 2);
+  StopVm(source);
+  Write(destination);
+  StopVm(destination);
+  ExpectRefusal(LaunchVm(kFirstGateway), ErrorCode::kPermissionDenied, "is not granted");
+  scenario.GetControllers().front().Start();
+  scenario.WaitUntil("the controller settles the handover",
+                     [&] { return !scenario.GetLayout(volume).settings.unsettled_handover; });
+  EXPECT_THAT(GetGrants(), ElementsAre(GetGatewayName(kSecondGateway)));
+  Write(StartVm(kSecondGateway));
+}
+
+TEST_P(ConfinedVmTest, P8HandoverThatFailsAfterItsEndEndsTheGrantThatItAdded) {
+  scenario.GetControllers().front().Kill();
+  VirtualMachine& source = StartVm(kFirstGateway);
+  OpenHandoverThatAddsGrant(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  CloseHandover();
+  StopVm(destination);
+  Write(source);
+  CloseHandover();  // Without a controller, the command settles the handover when it is repeated.
+  EXPECT_THAT(GetGrants(), ElementsAre(GetGatewayName(kFirstGateway)));
+  Write(source);
 }
 
 // A's record does not name the second gateway, so A accepts C's record only from the controller.
@@ -83,6 +153,17 @@ TEST_P(ConfinedVmTest, SessionYieldsToTheControllerIfReplicasIgnoreItsRecord) {
   scenario.GetControllers().front().Start();
   WaitUntilReleased(vm);
   RunRevocation(DetachVolumeByForce(scenario, volume, std::nullopt));
+}
+
+TEST_P(ConfinedVmTest, DetachIsRefusedUntilTheVmHasExited) {
+  VirtualMachine& vm = StartVm(kFirstGateway);
+  const Result<VolumeLayout> refused = Run(DetachVolume(GetAccess(), volume.name, {}));
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::kConflict);
+  Write(vm);
+  vm.Exit(/*release_delay=*/500ms);
+  ASSERT_TRUE(Run(DetachVolume(GetAccess(), volume.name, {})));
+  EXPECT_THAT(GetGrants(), IsEmpty());
 }
 
 TEST_P(ConfinedVmTest, ForcedDetachOutranksTheRecordOfAnUnfinishedAttach) {

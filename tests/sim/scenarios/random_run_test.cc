@@ -148,6 +148,8 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       1855799,      // A restore of etcd reopened the handover of a volume that was then lost.
       2174271,      // The survivor of a forced recovery had a completed handover that was open.
       2428058,      // A forced detach relied on the epoch of a client that never started it.
+      2196789,      // A session kept its claims while the replicas ignored its record.
+      2628037,      // A cancelled handover ended the grant of a VM that had just attached.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }

@@ -63,6 +63,14 @@ TEST(Records, NewerVersionIsUnsupportedAndUnknownFieldIsIgnored) {
   EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 1, "id": "ff", "x": 0})")->cluster_id, 255);
 }
 
+TEST(Records, UnsettledHandoverNeedsVersion2) {
+  VolumeRecord record = MakeVolumeRecord("vm1");
+  record.layout.settings.unsettled_handover = Handover{"gateway1", 8};
+  const std::string value = EncodeRecord(record);
+  EXPECT_THAT(value, testing::HasSubstr("\"version\":2"));
+  EXPECT_EQ(DecodeValue<VolumeRecord>(value).value().layout, record.layout);
+}
+
 TEST(Records, MalformedVolumeNamesItsKey) {
   const std::string valid = EncodeRecord(MakeVolumeRecord("vm1"));
   const std::vector<std::pair<std::string, std::string>> edits{

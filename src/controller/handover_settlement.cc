@@ -1,0 +1,77 @@
+#include "controller/handover_settlement.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/assessment.h"
+
+namespace walbd {
+namespace {
+
+// Always false below kExtensibleFormatVersion, which has no grants and no `unsettled_handover`.
+bool MayEndGrant(const VolumeStatus& volume, const Handover& handover,
+                 const VolumeSettings& settings) {
+  const bool is_in_use = volume.ownership.FindHolder() != nullptr || volume.owner_name;
+  return std::ranges::any_of(settings.granted_gateways, [&](const std::string& name) {
+    return name != handover.destination_name || (handover.adds_grant && is_in_use);
+  });
+}
+
+void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
+                       VolumeSettings& settings) {
+  const std::optional<Attachment>& attachment = volume.ownership.attachment;
+  const std::optional<std::string> owner_name =
+      attachment ? attachment->gateway_name : volume.owner_name;
+  // If nobody has the volume, a client of the destination may be about to attach.
+  if (handover.adds_grant && owner_name && owner_name != handover.destination_name) {
+    std::erase(settings.granted_gateways, handover.destination_name);
+  }
+}
+
+}  // namespace
+
+bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
+  uint64_t promised_epoch = 0;
+  for (const MemberStatus& member : volume.members) {
+    if (member.replica) promised_epoch = std::max(promised_epoch, member.replica->promised_epoch);
+  }
+  return volume.record.layout.HasQuorum([&](size_t index) {
+    const MemberStatus& member = volume.members[index];
+    return CanVote(member) && member.replica &&
+           member.replica->last_position.epoch == promised_epoch;
+  });
+}
+
+void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name) {
+  std::erase_if(settings.granted_gateways,
+                [&](const std::string& name) { return name != gateway_name; });
+}
+
+void CloseHandover(const VolumeStatus& volume, VolumeSettings& settings) {
+  std::optional<Handover> handover = std::exchange(settings.handover, std::nullopt);
+  if (!handover || !MayEndGrant(volume, *handover, settings)) return;
+  if (volume.ownership.HasCompleted(*handover) && HasStartedPromisedEpoch(volume)) {
+    RemoveOtherGrants(settings, handover->destination_name);
+  } else {
+    // The destination can take the volume until a quorum has these settings.
+    settings.unsettled_handover = std::move(handover);
+  }
+}
+
+bool CanSettleHandover(const VolumeStatus& volume) {
+  return volume.record.layout.settings.unsettled_handover && !volume.ownership.destination &&
+         HasStartedPromisedEpoch(volume);
+}
+
+void SettleHandover(const VolumeStatus& volume, VolumeSettings& settings) {
+  if (!settings.unsettled_handover || !CanSettleHandover(volume)) return;
+  const Handover handover = std::move(*settings.unsettled_handover);
+  settings.unsettled_handover.reset();
+  if (volume.ownership.HasCompleted(handover)) {
+    RemoveOtherGrants(settings, handover.destination_name);
+  } else {
+    ApplyCancellation(volume, handover, settings);
+  }
+}
+
+}  // namespace walbd
