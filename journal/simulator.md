@@ -96,6 +96,8 @@ again. They would have accepted it from the controller, whose writer yields to a
 | The writer drops or fences entries of gateways without a grant | A trusted gateway has no grant. |
 | The session releases its claims for longer than a survey, if its start times out and a member would ignore its record | Chosen. It needs a running controller. |
 
+With that change alone on 21ccd5c, the seed yields once and passes.
+
 ## A grant that ended under a running VM
 
 In seed 2,628,037, `handover end` saw a connected source and no destination, and recorded the end of the destination's
@@ -131,10 +133,15 @@ seeds of each passed, and larger runs kept finding bugs where two of them met:
 | 79ce01b | 1,700,001 to 1,940,000 | 8 |
 | 21ccd5c | 2,000,001 to 2,512,000 | 4 |
 | b3cf430 | 2,600,001 to 2,700,000 | 1 |
+| 1279bca | 2,710,001 to 2,720,000 | 1 |
 
 The run at 21ccd5c had 127,000 seeds with VMs and 51,000 with copied disks, and took 4 minutes on 512 cores. One of its failures was
 the deletion of a running VM's volume whose other two stores had failed, one an attachment that returned after a forced detach,
-and one the simulated operator's mistake. The fourth is seed 2,196,789, below.
+and one the simulated operator's mistake. Those three were fixed at once, and seed 2,196,789 as described above.
+
+The failure at 1279bca, seed 2,719,621, was the simulated operator's. A restore of etcd and three lost or old disks removed every copy
+of a handover's end. The operator ended such a handover only if it had completed by the end of the forced recovery, and a VM of the
+next round completed it. The operator now checks that same handover after each round.
 
 Of seeds 1 to 1,000, these caught each deliberate bug:
 

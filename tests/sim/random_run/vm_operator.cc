@@ -66,6 +66,7 @@ void VmOperator::CheckAndStopVms() {
   for (VirtualMachine& vm : vms_) vm.Exit();
   wait_until("the attachment of a VM that has exited does not end",
              [this] { return std::ranges::all_of(vms_, &VirtualMachine::IsReleased); });
+  for (CheckedVolume* volume : cluster_.GetVolumes()) EndReopenedHandover(*volume);
 }
 
 bool VmOperator::TryBeginForcedRecovery() {
@@ -95,18 +96,30 @@ void VmOperator::FinishForcedRecovery() {
     };
     cluster_.PollUntil(detach, kConvergenceTimeout);
     cluster_.GetChecker().Expect(status, "detach --force after a forced recovery");
-    // The survivor may predate the end of a handover, which refuses other gateways once completed.
-    const auto end_completed_handover = [&] {
-      Simulation& simulation = cluster_.GetSimulation();
-      const Result<VolumeStatus> found =
-          simulation.RunTask(GetVolumeStatus(cluster_.GetAdminAccess(), volume->name));
-      return found && (!found->ownership.HasCompletedHandover(found->record.layout.settings) ||
-                       simulation.RunTask(EndHandover(cluster_.GetAdminAccess(), volume->name)));
-    };
-    if (cluster_.GetLayout(*volume).settings.handover &&
-        !cluster_.PollUntil(end_completed_handover, kConvergenceTimeout)) {
-      cluster_.GetChecker().Fail("a handover does not end after a forced recovery");
+    if (const std::optional<Handover> handover = cluster_.GetLayout(*volume).settings.handover) {
+      reopened_handovers_[volume->name] = *handover;
     }
+    EndReopenedHandover(*volume);
+  }
+}
+
+// The survivor of a forced recovery may predate the end of a handover, which refuses other gateways
+// once it has completed. A VM of a later round can complete it too.
+void VmOperator::EndReopenedHandover(CheckedVolume& volume) {
+  const auto reopened = reopened_handovers_.find(volume.name);
+  if (reopened == reopened_handovers_.end() ||
+      cluster_.GetLayout(volume).settings.handover != reopened->second) {
+    return;
+  }
+  const auto end_if_completed = [&] {
+    Simulation& simulation = cluster_.GetSimulation();
+    const Result<VolumeStatus> found =
+        simulation.RunTask(GetVolumeStatus(cluster_.GetAdminAccess(), volume.name));
+    return found && (!found->ownership.HasCompletedHandover(found->record.layout.settings) ||
+                     simulation.RunTask(EndHandover(cluster_.GetAdminAccess(), volume.name)));
+  };
+  if (!cluster_.PollUntil(end_if_completed, kConvergenceTimeout)) {
+    cluster_.GetChecker().Fail("a handover does not end after a forced recovery");
   }
 }
 

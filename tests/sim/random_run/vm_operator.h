@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -46,10 +47,13 @@ class VmOperator {
   Task<> SleepUpTo(Duration maximum);
   std::vector<VirtualMachine*> ListRunningVms(const CheckedVolume& volume);
   void CheckEntitledVmWrites(VirtualMachine& vm);
+  void EndReopenedHandover(CheckedVolume& volume);
 
   Cluster& cluster_;
   Random& random_;
   std::list<VirtualMachine> vms_;
+  // Those that were open after a forced recovery, by volume name.
+  std::map<std::string, Handover> reopened_handovers_;
   bool is_deleting_ = false;  // No VM exits meanwhile, so the deletion must fail.
   TaskGroup commands_;
   TaskGroup actions_;

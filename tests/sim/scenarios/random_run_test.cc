@@ -150,6 +150,7 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       2428058,      // A forced detach relied on the epoch of a client that never started it.
       2196789,      // A session kept its claims while the replicas ignored its record.
       2628037,      // A cancelled handover ended the grant of a VM that had just attached.
+      2719621,      // A later VM completed the handover that a forced recovery had reopened.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
 }
