@@ -112,11 +112,22 @@ widened that window. The completed case had the same race, which the checker had
 |---|---|
 | Check again after the removal, and grant again | The VM has been refused by then. |
 | Replicas admit any gateway that their record names | `detach --force` and a takeover could no longer lock a modified gateway out before they fence it. |
-| The layout that ends the handover keeps it as `unsettled_handover`, and no VM can come to depend on the grants in question | Chosen (`controller/handover_settlement.h`). |
+| The layout that ends the handover keeps it as `unsettled_handover`, and no VM can come to depend on the grants in question | Chosen (`controller/grant_settlement.h`). |
 
 That state also outlasts the command. So a handover that completes after its end now ends the source's grant, and an
-interrupted `end` is finished by the controller. The checker's allowance is gone. `volume detach` without `--force` still
-has the window: a VM that attaches between its check and the removal loses the grant, and the command then fails and names it.
+interrupted `end` is finished by the controller. The checker's allowance is gone.
+
+`volume detach` without `--force` had the same window, and no random run used it. It now records `unsettled_detach`, under
+which the covered grants admit no new client, and the same settlement ends those that are not in use. The simulated operator
+runs it while a VM starts, and the checker does not count it as a revocation. Seeds 2,750,001 to 2,762,000 pass. With the
+immediate removal put back, three scenarios fail and the first 2,000 of those seeds do not, so the scenarios guard this race.
+
+| Option | Verdict |
+|---|---|
+| Express the detach as an `unsettled_handover` | That names one gateway, waits for a destination, and keeps the grant of an unused volume. |
+| Hold the volume with a session of the command during the removal | A crash releases it while the removal is in etcd, and another gateway's VM may have the volume. |
+| A list of the grants that are ending | 33 names of 128 bytes, twice, exceed a layout's 8 KiB. |
+| One gateway's name, or all | Chosen. A second detach can replace an unsettled one, whose command then fails with its grant intact. |
 
 ## Recorded runs
 

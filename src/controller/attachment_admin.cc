@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "controller/assessment.h"
-#include "controller/handover_settlement.h"
+#include "controller/grant_settlement.h"
 #include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
@@ -124,8 +124,8 @@ Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
       volume->record.layout.settings.handover.value_or(Handover()).destination_name);
 }
 
-// Succeeds without a settlement while the record has a destination.
-Task<Result<VolumeLayout>> SettleEndedHandover(ClusterAccess cluster, VolumeLayout layout) {
+// Succeeds without the settlement of a handover while the record has a destination.
+Task<Result<VolumeLayout>> CommitSettlement(ClusterAccess cluster, VolumeLayout layout) {
   bool has_destination = false;
   const SettingsEditor observe = [&](const VolumeStatus& volume, VolumeSettings& /*settings*/) {
     has_destination = volume.ownership.destination.has_value();
@@ -136,31 +136,80 @@ Task<Result<VolumeLayout>> SettleEndedHandover(ClusterAccess cluster, VolumeLayo
     const Status committed = co_await CommitOwnershipRecord(cluster, layout);
     if (!committed) co_return std::unexpected(committed.error());
     Result<VolumeLayout> settled = co_await UpdateSettingsIfChanged(cluster, layout.name, observe);
-    if (!settled || !settled->settings.unsettled_handover || has_destination) co_return settled;
+    if (!settled || !settled->settings.HasUnsettledGrants()) co_return settled;
+    if (has_destination && !settled->settings.unsettled_detach) co_return settled;
     layout = std::move(*settled);
   }
   co_return MakeError(ErrorCode::kConflict, "clients of volume {} keep attaching", layout.name);
 }
 
-Status CheckDetachable(const VolumeStatus& volume, const DetachOptions& options) {
-  if (options.is_forced) return {};
+Status CheckDetachable(const VolumeStatus& volume, const GrantRemoval& removal) {
   const std::optional<std::string> owner = DescribeOwner(volume);
-  if (options.gateway_name ? IsUsedByGateway(volume, *options.gateway_name) : owner.has_value()) {
-    return MakeError(ErrorCode::kConflict,
-                     "volume {} is attached by {}; stop that client, or pass --force to take the "
-                     "volume from it",
-                     volume.record.layout.name, owner.value_or(""));
+  if (removal.gateway_name.empty() ? !owner : !IsUsedByGateway(volume, removal.gateway_name)) {
+    return {};
   }
-  return {};
+  return MakeError(ErrorCode::kConflict,
+                   "volume {} is attached by {}; stop that client, or pass --force to take the "
+                   "volume from it",
+                   volume.record.layout.name, owner.value_or(""));
 }
 
-Task<Status> WaitUntilDetachable(ClusterAccess cluster, std::string name, DetachOptions options) {
-  const auto is_detachable = [&options](const VolumeStatus& volume) {
-    return CheckDetachable(volume, options).has_value();
-  };
-  const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, is_detachable);
+Task<Result<VolumeStatus>> WaitUntilDetachable(ClusterAccess cluster, std::string name,
+                                               GrantRemoval removal) {
+  return WaitForRelease(cluster, std::move(name),
+                        [removal = std::move(removal)](const VolumeStatus& volume) {
+                          return CheckDetachable(volume, removal).has_value();
+                        });
+}
+
+bool HasCoveredGrant(const VolumeSettings& settings, const GrantRemoval& removal) {
+  return std::ranges::any_of(settings.granted_gateways,
+                             [&](const std::string& name) { return removal.Covers(name); });
+}
+
+Task<Result<VolumeLayout>> DetachWithoutForce(ClusterAccess cluster, std::string name,
+                                              GrantRemoval removal) {
+  Result<VolumeStatus> volume = co_await WaitUntilDetachable(cluster, name, removal);
   if (!volume) co_return std::unexpected(volume.error());
-  co_return CheckDetachable(*volume, options);
+  // An interrupted detach is settled even if this one is refused.
+  if (!volume->record.layout.settings.unsettled_detach) {
+    const Status is_detachable = CheckDetachable(*volume, removal);
+    if (!is_detachable) co_return std::unexpected(is_detachable.error());
+  }
+  const SettingsEditor edit = [&](const VolumeStatus& current, VolumeSettings& settings) {
+    if (HasCoveredGrant(settings, removal) && CheckDetachable(current, removal)) {
+      settings.unsettled_detach = removal;
+    }
+    return Status();
+  };
+  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, edit);
+  if (layout) layout = co_await CommitSettlement(cluster, *layout);
+  if (!layout) co_return layout;
+  volume = co_await WaitUntilDetachable(cluster, name, removal);
+  if (!volume) co_return std::unexpected(volume.error());
+  const Status is_detached = CheckDetachable(*volume, removal);
+  if (!is_detached) co_return std::unexpected(is_detached.error());
+  if (!HasCoveredGrant(layout->settings, removal)) co_return layout;
+  co_return MakeError(ErrorCode::kConflict,
+                      "volume {} keeps a grant, because a client or another command used it "
+                      "during the detach; run the command again",
+                      name);
+}
+
+// The grant ends first, so that a confined gateway cannot attach again in between.
+Task<Result<VolumeLayout>> DetachByForce(ClusterAccess cluster, std::string name,
+                                         std::optional<std::string> gateway_name) {
+  const SettingsEditor edit = [&](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
+    std::erase_if(settings.granted_gateways, [&](const std::string& granted_name) {
+      return gateway_name.value_or(granted_name) == granted_name;
+    });
+    return Status();
+  };
+  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, edit);
+  if (!layout) co_return layout;
+  const Status revoked = co_await RevokeAttachment(cluster, name, gateway_name);
+  if (!revoked) co_return std::unexpected(revoked.error());
+  co_return layout;
 }
 
 }  // namespace
@@ -179,7 +228,7 @@ Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) 
   };
   Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, close);
   if (!layout || !layout->settings.unsettled_handover) co_return layout;
-  layout = co_await SettleEndedHandover(cluster, *layout);
+  layout = co_await CommitSettlement(cluster, *layout);
   if (layout) co_return layout;
   co_return MakeError(layout.error().code,
                       "the handover has ended, but both gateways may still have a grant; run the "
@@ -241,32 +290,11 @@ Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
   }
 }
 
-// The grant ends first, so that a confined gateway cannot attach again in between.
 Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
                                         DetachOptions options) {
-  const Status is_detachable = co_await WaitUntilDetachable(cluster, name, options);
-  if (!is_detachable) co_return std::unexpected(is_detachable.error());
-  const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) {
-    std::erase_if(settings.granted_gateways, [&](const std::string& gateway_name) {
-      return options.gateway_name.value_or(gateway_name) == gateway_name;
-    });
-    return CheckDetachable(volume, options);
-  };
-  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, edit);
-  if (!layout) co_return layout;
-  Status ended;
-  if (options.is_forced) {
-    ended = co_await RevokeAttachment(cluster, name, options.gateway_name);
-  } else {
-    ended = co_await CommitOwnershipRecord(cluster, *layout);
-    if (ended) ended = co_await WaitUntilDetachable(cluster, name, options);
-  }
-  if (!ended) co_return std::unexpected(ended.error());
-  co_return layout;
-}
-
-bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
-  return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
+  if (options.is_forced)
+    return DetachByForce(cluster, std::move(name), std::move(options.gateway_name));
+  return DetachWithoutForce(cluster, std::move(name), {options.gateway_name.value_or("")});
 }
 
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume) {

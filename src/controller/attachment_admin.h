@@ -19,7 +19,7 @@ Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name
 // If the destination has the volume, only its grant remains. If the destination has exited, it
 // loses a grant that the handover added. If both VMs are still recorded, the destination gets the
 // volume if the source exits without another write, and the grants change when the record has no
-// destination (controller/handover_settlement.h). Fails with kConflict if that source is not
+// destination (controller/grant_settlement.h). Fails with kConflict if that source is not
 // connected. Succeeds if no handover is open.
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
 
@@ -44,12 +44,10 @@ struct DetachOptions {
 };
 
 // Ends grants. Unless `options.is_forced`, it fails with kConflict if an affected gateway uses the
-// volume. Requires kExtensibleFormatVersion.
+// volume, and that gateway keeps its grant (controller/grant_settlement.h). Requires
+// kExtensibleFormatVersion.
 Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
                                         DetachOptions options);
-
-// Whether a client of the gateway is connected to the volume, or one of its VMs is recorded.
-bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name);
 
 // Returns who has the volume, connected or not, such as "host1 (VM process 4242)".
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume);

@@ -59,6 +59,7 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   if (IsLayoutAccepted(volume, *safe_layout)) {
     successor.settings.handover = safe_layout->settings.handover;
     successor.settings.unsettled_handover = safe_layout->settings.unsettled_handover;
+    successor.settings.unsettled_detach = safe_layout->settings.unsettled_detach;
     successor.settings.granted_gateways = safe_layout->settings.granted_gateways;
     return successor;
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "controller/assessment.h"
-#include "controller/handover_settlement.h"
+#include "controller/grant_settlement.h"
 
 namespace walbd {
 namespace {
@@ -184,7 +184,7 @@ RepairPlan PlanLayoutChange(const VolumeStatus& volume, const ClusterState& clus
   if (!IsRecordAccepted(volume)) {
     return {.is_replacing = volume.members.size() > kReplicaCount && HasQuorum(volume, CanVote)};
   }
-  if (CanSettleHandover(volume)) return {.action = RepairAction::kSettleHandover};
+  if (CanSettleGrants(volume)) return {.action = RepairAction::kSettleGrants};
   RepairPlan plan = PlanAddressUpdate(volume, cluster.topology);
   if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, cluster);
   return plan;
@@ -206,7 +206,7 @@ RepairPlan PlanAction(const VolumeStatus& volume, const ClusterState& cluster) {
 
 bool NeedsWriter(const VolumeStatus& volume) {
   if (volume.owner_name || !HasQuorum(volume, CanVote)) return false;
-  if (volume.record.layout.settings.unsettled_handover && !HasStartedPromisedEpoch(volume)) {
+  if (volume.record.layout.settings.HasUnsettledGrants() && !HasStartedPromisedEpoch(volume)) {
     return true;
   }
   const LogPosition position = FindMember(volume, CanVote)->replica->last_position;

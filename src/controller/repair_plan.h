@@ -35,7 +35,7 @@ enum class RepairAction : uint8_t {
   kResolveConflict,  // `member` has another layout of the record's generation.
   kSendLayout,       // `members` have an older layout than the record.
   kAddLearner,       // To replace `member`.
-  kSettleHandover,   // See controller/handover_settlement.h.
+  kSettleGrants,     // See controller/grant_settlement.h.
   // These replace the layout's members with `members`.
   kUpdateAddresses,
   kDropLearner,

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "controller/current_record.h"
-#include "controller/handover_settlement.h"
+#include "controller/grant_settlement.h"
 #include "protocol/format_version.h"
 
 namespace walbd {
@@ -20,7 +20,7 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
     if (!inspection) co_return std::unexpected(inspection.error());
     VolumeRecord record = inspection->status.record;
-    SettleHandover(inspection->status, record.layout.settings);
+    SettleGrants(inspection->status, record.layout.settings);
     const Status edited = edit(inspection->status, record.layout.settings);
     if (!edited) co_return std::unexpected(edited.error());
     resolved_members = inspection->topology.ResolveAddresses(record.layout).members;
@@ -73,6 +73,9 @@ Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::s
 }
 
 bool AddGrant(VolumeSettings& settings, const std::string& gateway_name) {
+  if (settings.unsettled_detach && settings.unsettled_detach->Covers(gateway_name)) {
+    settings.unsettled_detach.reset();
+  }
   std::vector<std::string>& names = settings.granted_gateways;
   if (std::ranges::binary_search(names, gateway_name)) return false;
   names.insert(std::ranges::upper_bound(names, gateway_name), gateway_name);

@@ -19,15 +19,15 @@ using SettingsEditor = std::function<Status(const VolumeStatus& volume, VolumeSe
 // Unchanged settings get a new generation too. A restore of etcd may have undone a change that a
 // gateway can still deliver, and only another layout of its generation keeps it from taking effect.
 //
-// `edit` sees the settings after SettleHandover (controller/handover_settlement.h).
+// `edit` sees the settings after SettleGrants (controller/grant_settlement.h).
 Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
                                           SettingsEditor edit);
 // The same without a new generation for unchanged settings, for a later step of an operation.
 Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::string name,
                                                    SettingsEditor edit);
 
-// Inserts `gateway_name` into the sorted `settings.granted_gateways`. Returns false if it was
-// there.
+// Inserts `gateway_name` into the sorted `settings.granted_gateways`, and cancels an unsettled
+// detach that covers it. Returns false if it was there.
 bool AddGrant(VolumeSettings& settings, const std::string& gateway_name);
 
 }  // namespace walbd

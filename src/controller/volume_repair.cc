@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "controller/assessment.h"
-#include "controller/handover_settlement.h"
+#include "controller/grant_settlement.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/move_planner.h"
@@ -162,7 +162,7 @@ Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume)
   if (plan.action == RepairAction::kResolveConflict) co_return co_await ResolveConflict(volume);
   if (plan.action == RepairAction::kAddLearner)
     co_return co_await AddLearner(plan.member, plan.purpose, volume);
-  if (plan.action == RepairAction::kSettleHandover) co_return co_await SettleGrants(volume);
+  if (plan.action == RepairAction::kSettleGrants) co_return co_await CommitSettledGrants(volume);
   if (plan.action == RepairAction::kSendLayout) co_return co_await ResendLayout(plan.members);
   const Status changed = co_await ChangeMembers(std::move(plan.members), record_.move);
   if (!changed) co_return changed;
@@ -297,15 +297,15 @@ Task<Status> VolumeRepair::ResolveConflict(const VolumeStatus& volume) {
   co_return Status{};
 }
 
-Task<Status> VolumeRepair::SettleGrants(const VolumeStatus& volume) {
+Task<Status> VolumeRepair::CommitSettledGrants(const VolumeStatus& volume) {
   VolumeLayout layout = record_.layout;
-  SettleHandover(volume, layout.settings);
+  SettleGrants(volume, layout.settings);
   layout.AdvanceSettings();
   const Status settled = co_await CommitLayout(std::move(layout), record_.move);
   if (!settled) co_return settled;
-  loop_.CountEvent("controller.handover_settled");
-  spdlog::info("volume {}: after its handover, it is granted to [{}]", record_.layout.name,
-               fmt::join(record_.layout.settings.granted_gateways, ", "));
+  loop_.CountEvent("controller.grants_settled");
+  spdlog::info("volume {}: after its handover or detach, it is granted to [{}]",
+               record_.layout.name, fmt::join(record_.layout.settings.granted_gateways, ", "));
   co_await DistributeLayout(volume);
   co_return Status{};
 }

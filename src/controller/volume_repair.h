@@ -57,7 +57,7 @@ class VolumeRepair {
                               bool may_reuse_blocks);
   Task<Status> AddLearner(Member replaced, PlacementPurpose purpose, const VolumeStatus& volume);
   Task<Status> ResolveConflict(const VolumeStatus& volume);
-  Task<Status> SettleGrants(const VolumeStatus& volume);
+  Task<Status> CommitSettledGrants(const VolumeStatus& volume);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
   // `move` is recorded if there is a fourth member.
   Task<Status> ChangeMembers(std::vector<Member> members, std::optional<ReplicaMove> move);

@@ -52,6 +52,7 @@ Json FormatSettings(const VolumeSettings& settings) {
   if (settings.unsettled_handover) {
     json["unsettled_handover"] = FormatHandover(*settings.unsettled_handover);
   }
+  if (settings.unsettled_detach) json["unsettled_detach"] = settings.unsettled_detach->gateway_name;
   if (!settings.granted_gateways.empty()) json["granted_gateways"] = settings.granted_gateways;
   return json;
 }
@@ -66,6 +67,9 @@ VolumeSettings ParseSettings(JsonView json) {
     settings.handover = ParseHandover(*handover);
   if (const auto handover = FindField(json, "unsettled_handover")) {
     settings.unsettled_handover = ParseHandover(*handover);
+  }
+  if (const auto name = FindField(json, "unsettled_detach")) {
+    settings.unsettled_detach = GrantRemoval{std::string(ParseString(*name))};
   }
   if (const auto names = FindField(json, "granted_gateways")) {
     for (const JsonView name : ParseArray(*names)) {

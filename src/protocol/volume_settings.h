@@ -34,6 +34,16 @@ struct Handover {
   static void VisitExtensions(auto& self, auto& visit) { visit(1, self.adds_grant); }
 };
 
+// A request to end the grant of one gateway, or all grants.
+struct GrantRemoval {
+  std::string gateway_name;  // Empty for all gateways.
+
+  bool Covers(std::string_view name) const { return gateway_name.empty() || gateway_name == name; }
+
+  bool operator==(const GrantRemoval&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.gateway_name); }
+};
+
 struct VolumeSettings {
   RateLimit request_limit;
   RateLimit byte_limit;
@@ -42,9 +52,17 @@ struct VolumeSettings {
   std::optional<Handover> handover;
   std::vector<std::string> granted_gateways;  // The confined ones that may use the volume. Sorted.
   // A handover that has ended, until its outcome is known and `granted_gateways` reflects it (see
-  // controller/handover_settlement.h). Absent while `handover` is present.
+  // controller/grant_settlement.h). Absent while `handover` is present.
   std::optional<Handover> unsettled_handover;
+  // A detach without force, until it is known which of its grants are in use (the same file).
+  std::optional<GrantRemoval> unsettled_detach;
 
+  bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }
+  // Whether the settlement of `unsettled_detach` may end a grant of `gateway_name`.
+  bool IsBeingDetached(std::string_view gateway_name) const {
+    return unsettled_detach && unsettled_detach->Covers(gateway_name) &&
+           std::ranges::binary_search(granted_gateways, gateway_name);
+  }
   bool IsHandoverDestination(std::string_view gateway_name) const {
     return handover && handover->destination_name == gateway_name;
   }
@@ -53,6 +71,7 @@ struct VolumeSettings {
   bool KeepsAccessOf(const VolumeSettings& previous) const {
     return handover == previous.handover &&
            (!unsettled_handover || unsettled_handover == previous.unsettled_handover) &&
+           (!unsettled_detach || unsettled_detach == previous.unsettled_detach) &&
            std::ranges::includes(granted_gateways, previous.granted_gateways);
   }
 
@@ -63,6 +82,7 @@ struct VolumeSettings {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.granted_gateways);
     visit(2, self.unsettled_handover);
+    visit(3, self.unsettled_detach);
   }
 };
 

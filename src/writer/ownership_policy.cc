@@ -185,8 +185,11 @@ class Decider {
                        name_);
     }
     if (options_.mode == AttachMode::kMaintenance) return {};
+    const bool is_new_client = !session_.has_attached && !IsOwner() && !IsRegistered();
     Status admitted = self_ ? AdmitVm(*self_) : AdmitPlainClient();
-    if (!admitted || !IsClient()) return admitted;
+    if (!admitted) return admitted;
+    if (is_new_client && settings_.IsBeingDetached(options_.owner_name)) return RefuseForDetach();
+    if (!IsClient()) return {};
     decision_.state.last_session_id = session_.id;
     if (!options_.is_read_only) record_.last_writer_session_id = session_.id;
     record_.has_unrecorded_client = false;
@@ -274,6 +277,13 @@ class Decider {
         ErrorCode::kConflict, "volume {} {} to {}; `walbd volume handover end` ends the handover",
         name_, record_.HasCompletedHandover(settings_) ? "was handed over" : "is being handed over",
         settings_.handover.value_or(Handover()).destination_name);
+  }
+
+  Status RefuseForDetach() const {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {0} is being detached from gateway {1}; `walbd volume attach {0} --to "
+                     "{1}` cancels that",
+                     name_, options_.owner_name);
   }
 
   WriterOptions& options_;

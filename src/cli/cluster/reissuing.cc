@@ -3,7 +3,7 @@
 #include "cli/cluster/certificate_files.h"
 #include "cli/cluster/enrollment.h"
 #include "cli/volume/grant_commands.h"
-#include "controller/attachment_admin.h"
+#include "controller/grant_settlement.h"
 
 namespace walbd {
 namespace {

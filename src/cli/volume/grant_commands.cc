@@ -11,6 +11,7 @@
 #include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "controller/attachment_admin.h"
+#include "controller/grant_settlement.h"
 #include "controller/settings_update.h"
 #include "metadata/gateway_certificates.h"
 

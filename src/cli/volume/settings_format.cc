@@ -16,6 +16,10 @@ std::string FormatSettings(const VolumeSettings& settings, std::string default_t
   if (settings.unsettled_handover) {
     parts.push_back("unsettled handover to " + settings.unsettled_handover->destination_name);
   }
+  if (settings.unsettled_detach) {
+    const std::string& name = settings.unsettled_detach->gateway_name;
+    parts.push_back("unsettled detach from " + (name.empty() ? "all gateways" : name));
+  }
   if (!settings.granted_gateways.empty()) {
     parts.push_back("granted to " + absl::StrJoin(settings.granted_gateways, " and "));
   }

@@ -29,10 +29,7 @@ Task<Status> GrantVolume(Cluster& cluster, CheckedVolume& volume, GatewayHost& g
   const std::string& name = gateway.GetName();
   spdlog::info("granting {} to {}", volume.name, name);
   const SettingsEditor edit = [&name](const VolumeStatus& /*volume*/, VolumeSettings& settings) {
-    std::vector<std::string>& names = settings.granted_gateways;
-    if (!std::ranges::binary_search(names, name)) {
-      names.insert(std::ranges::lower_bound(names, name), name);
-    }
+    AddGrant(settings, name);
     return Status();
   };
   volume.grants.BeginGrant(name);
@@ -58,6 +55,19 @@ Task<Status> EndGrants(Cluster& cluster, CheckedVolume& volume,
       co_await UpdateSettings(cluster.GetAdminAccess(), volume.name, edit);
   if (!layout) co_return std::unexpected(layout.error());
   ConfirmEnds(cluster, volume, begin_time, is_ended);
+  co_return Status();
+}
+
+Task<Status> DetachIdleVolume(Cluster& cluster, CheckedVolume& volume,
+                              std::optional<std::string> gateway_name) {
+  spdlog::info("detaching {} from {}", volume.name, gateway_name.value_or("any gateway"));
+  const LogicalTime begin_time = volume.grants.AdvanceTime();
+  const DetachOptions options{.gateway_name = gateway_name};
+  const Result<VolumeLayout> layout =
+      co_await DetachVolume(cluster.GetAdminAccess(), volume.name, options);
+  if (!layout) co_return std::unexpected(layout.error());
+  ConfirmEnds(cluster, volume, begin_time,
+              [&](const std::string& name) { return gateway_name.value_or(name) == name; });
   co_return Status();
 }
 

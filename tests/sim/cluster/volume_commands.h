@@ -16,6 +16,10 @@ Task<Status> GrantVolume(Cluster& cluster, CheckedVolume& volume, GatewayHost& g
 Task<Status> EndGrants(Cluster& cluster, CheckedVolume& volume,
                        std::optional<std::string> gateway_name);
 
+// Like `volume detach`.
+Task<Status> DetachIdleVolume(Cluster& cluster, CheckedVolume& volume,
+                              std::optional<std::string> gateway_name);
+
 // Like `volume detach --force`.
 Task<Status> DetachVolumeByForce(Cluster& cluster, CheckedVolume& volume,
                                  std::optional<std::string> gateway_name);

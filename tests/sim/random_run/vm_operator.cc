@@ -45,8 +45,11 @@ void VmOperator::RunStep() {
     actions_.Spawn((this->*random_.ChooseElement(kActions))(volume));
   }
   if (commands_.GetTaskCount() == 0 && random_.GenerateBool(0.4)) {
-    constexpr std::array kCommands = {&VmOperator::Migrate, &VmOperator::Migrate,
-                                      &VmOperator::TakeOver, &VmOperator::DetachByForce,
+    constexpr std::array kCommands = {&VmOperator::Migrate,
+                                      &VmOperator::Migrate,
+                                      &VmOperator::TakeOver,
+                                      &VmOperator::DetachByForce,
+                                      &VmOperator::DetachWhileVmStarts,
                                       &VmOperator::DeleteAttachedVolume};
     commands_.Spawn((this->*random_.ChooseElement(kCommands))(volume));
   }
@@ -199,6 +202,20 @@ Task<> VmOperator::TakeOver(CheckedVolume& volume) {
   co_await CloseHandover(volume);
 }
 
+// It is no revocation, so a VM that attaches must keep the volume, whatever the command returns.
+Task<> VmOperator::DetachWhileVmStarts(CheckedVolume& volume) {
+  if (!HaveStoresSwitched()) co_return;
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  std::optional<std::string> gateway_name;
+  if (random_.GenerateBool()) gateway_name = gateway.GetName();
+  co_await GrantVolume(cluster_, volume, gateway);
+  for (VirtualMachine* vm : ListRunningVms(volume)) ExitVm(*vm);
+  actions_.Spawn(StartVmAfterDelay(volume, gateway));
+  const Status detached = co_await DetachIdleVolume(cluster_, volume, gateway_name);
+  cluster_.GetSimulation().CountEvent(detached ? "client.vm_detach_succeeded"
+                                               : "client.vm_detach_failed");
+}
+
 Task<> VmOperator::DetachByForce(CheckedVolume& volume) {
   std::optional<std::string> gateway_name;
   if (random_.GenerateBool())
@@ -228,6 +245,11 @@ Task<> VmOperator::DeleteAttachedVolume(CheckedVolume& volume) {
   cluster_.GetSimulation().CountEvent("client.vm_volume_deletion_tried");
   if (deleted)
     cluster_.GetChecker().Fail(volume.name + ": P7: the volume of a running VM was deleted");
+}
+
+Task<> VmOperator::StartVmAfterDelay(CheckedVolume& volume, GatewayHost& gateway) {
+  co_await SleepUpTo(500ms);
+  StartVm(volume, gateway);
 }
 
 VirtualMachine& VmOperator::StartVm(CheckedVolume& volume, GatewayHost& gateway,

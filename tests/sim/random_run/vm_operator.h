@@ -36,9 +36,11 @@ class VmOperator {
   // One of these runs at a time.
   Task<> Migrate(CheckedVolume& volume);
   Task<> TakeOver(CheckedVolume& volume);
+  Task<> DetachWhileVmStarts(CheckedVolume& volume);
   Task<> DetachByForce(CheckedVolume& volume);
   Task<> DeleteAttachedVolume(CheckedVolume& volume);
 
+  Task<> StartVmAfterDelay(CheckedVolume& volume, GatewayHost& gateway);
   VirtualMachine& StartVm(CheckedVolume& volume, GatewayHost& gateway, bool is_destination = false);
   void ExitVm(VirtualMachine& vm);
   GatewayHost& ChooseDestination(CheckedVolume& volume);

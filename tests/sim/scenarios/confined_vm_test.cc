@@ -1,6 +1,7 @@
 // VMs on confined gateways that follow the protocol, while replicas and commands are cut off.
 
 #include "controller/member_requests.h"
+#include "controller/settings_update.h"
 #include "io/concurrency.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/volume_commands.h"
@@ -23,6 +24,29 @@ class ConfinedVmTest : public VmScenarioTest {
     ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(gateway_index))));
     ASSERT_TRUE(Run(sim::OpenHandover(scenario, volume, NameDestination(gateway_index),
                                       /*is_takeover=*/false)));
+  }
+
+  // Runs a detach of all gateways until etcd has its first change, which no replica has yet.
+  void StartDetach(TaskGroup& command, Status& detached) {
+    const uint64_t generation = scenario.GetLayout(volume).generation;
+    command.Spawn(AssignResult(DetachIdleVolume(scenario, volume, std::nullopt), detached));
+    scenario.WaitUntil("etcd has the change",
+                       [&] { return scenario.GetLayout(volume).generation > generation; });
+  }
+
+  // Returns a VM of the first gateway that attaches after the detach has found the volume unused.
+  // The command has then run up to its first change of etcd.
+  VirtualMachine& AttachVmDuringDetach(TaskGroup& command, Status& detached) {
+    scenario.GetControllers().front().Kill();
+    scenario.Partition(kFirstGateway, {kA, kB, kC});
+    VirtualMachine& vm = LaunchVm(kFirstGateway);  // Its layout precedes the detach.
+    scenario.RunFor(20ms);
+    StartDetach(command, detached);
+    scenario.GetAdmin().Pause();
+    scenario.GetNetwork().HealAll();
+    WaitUntilAttached(vm);
+    scenario.GetAdmin().Resume();
+    return vm;
   }
 
   // Only C, which is down afterwards, records a VM of the second gateway.
@@ -164,6 +188,65 @@ TEST_P(ConfinedVmTest, DetachIsRefusedUntilTheVmHasExited) {
   vm.Exit(/*release_delay=*/500ms);
   ASSERT_TRUE(Run(DetachVolume(GetAccess(), volume.name, {})));
   EXPECT_THAT(GetGrants(), IsEmpty());
+}
+
+TEST_P(ConfinedVmTest, P7DetachNeverEndsTheGrantOfAVmThatAttachesMeanwhile) {
+  TaskGroup command;
+  Status detached;
+  VirtualMachine& vm = AttachVmDuringDetach(command, detached);
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  ASSERT_FALSE(detached);
+  EXPECT_THAT(detached.error().message, testing::HasSubstr("VM process"));
+  EXPECT_THAT(GetGrants(), ElementsAre(GetGatewayName(kFirstGateway)));
+  Write(vm);
+  StopVm(vm);
+  Write(StartVm(kFirstGateway));
+}
+
+TEST_P(ConfinedVmTest, P7RepeatedDetachSettlesAnInterruptedOneAndKeepsTheGrantInUse) {
+  Status detached;
+  TaskGroup command;
+  VirtualMachine& vm = AttachVmDuringDetach(command, detached);
+  command.CancelAll();
+  EXPECT_FALSE(Run(DetachIdleVolume(scenario, volume, std::nullopt)));
+  EXPECT_THAT(GetGrants(), ElementsAre(GetGatewayName(kFirstGateway)));
+  Write(vm);
+  StopVm(vm);
+  Write(StartVm(kFirstGateway));
+}
+
+TEST_P(ConfinedVmTest, InterruptedDetachAdmitsNoVmUntilTheControllerSettlesIt) {
+  scenario.GetControllers().front().Kill();
+  Status detached;
+  TaskGroup command;
+  StartDetach(command, detached);
+  command.CancelAll();
+  VirtualMachine& vm = LaunchVm(kFirstGateway);
+  ExpectRefusal(vm, ErrorCode::kConflict, "is being detached");
+  scenario.GetControllers().front().Start();
+  ExpectRefusal(vm, ErrorCode::kPermissionDenied, "is not granted");
+  EXPECT_THAT(GetGrants(), IsEmpty());
+}
+
+TEST_P(ConfinedVmTest, P8DetachFailsIfAGrantCancelsIt) {
+  scenario.GetControllers().front().Kill();
+  StopVm(StartVm(kFirstGateway));
+  // The command then waits for C, before it can commit an epoch.
+  scenario.GetNode(kC).Kill();
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kA});
+  TaskGroup command;
+  Status detached;
+  StartDetach(command, detached);
+  const SettingsEditor grant = [&](const VolumeStatus& status, VolumeSettings& settings) {
+    settings = status.record.layout.settings;  // As if the outcome were not final yet.
+    AddGrant(settings, GetGatewayName(kFirstGateway));
+    return Status();
+  };
+  ASSERT_TRUE(Run(UpdateSettings(GetAccess(), volume.name, grant)));
+  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+  EXPECT_FALSE(detached);
+  Write(StartVm(kFirstGateway));
 }
 
 TEST_P(ConfinedVmTest, ForcedDetachOutranksTheRecordOfAnUnfinishedAttach) {

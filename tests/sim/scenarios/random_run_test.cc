@@ -42,6 +42,8 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "client.former_member_recovered",
       "client.grant_ended",
       "client.session_lost",
+      "client.vm_detach_failed",
+      "client.vm_detach_succeeded",
       "client.vm_forced_recovery",
       "client.vm_kept_volume",
       "client.vm_refused_for_good",

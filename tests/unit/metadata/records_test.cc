@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "tests/unit/metadata/sample_records.h"
 
 namespace walbd {
@@ -69,6 +70,17 @@ TEST(Records, UnsettledHandoverNeedsVersion2) {
   const std::string value = EncodeRecord(record);
   EXPECT_THAT(value, testing::HasSubstr("\"version\":2"));
   EXPECT_EQ(DecodeValue<VolumeRecord>(value).value().layout, record.layout);
+}
+
+TEST(Records, UnsettledDetachOfAllGatewaysSurvivesBothEncodings) {
+  VolumeRecord record = MakeVolumeRecord("vm1");
+  record.layout.settings.unsettled_detach = GrantRemoval();
+  const std::string value = EncodeRecord(record);
+  EXPECT_THAT(value, testing::HasSubstr("\"version\":2"));
+  EXPECT_EQ(DecodeValue<VolumeRecord>(value).value().layout, record.layout);
+  VolumeLayout decoded;
+  ASSERT_TRUE(Decode(Encode(record.layout), decoded));
+  EXPECT_EQ(decoded, record.layout);
 }
 
 TEST(Records, MalformedVolumeNamesItsKey) {

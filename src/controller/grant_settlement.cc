@@ -1,4 +1,4 @@
-#include "controller/handover_settlement.h"
+#include "controller/grant_settlement.h"
 
 #include <algorithm>
 #include <utility>
@@ -28,6 +28,25 @@ void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
   }
 }
 
+void SettleHandover(const VolumeStatus& volume, VolumeSettings& settings) {
+  if (!settings.unsettled_handover || volume.ownership.destination) return;
+  const Handover handover = std::move(*settings.unsettled_handover);
+  settings.unsettled_handover.reset();
+  if (volume.ownership.HasCompleted(handover)) {
+    RemoveOtherGrants(settings, handover.destination_name);
+  } else {
+    ApplyCancellation(volume, handover, settings);
+  }
+}
+
+void SettleDetach(const VolumeStatus& volume, VolumeSettings& settings) {
+  const std::optional<GrantRemoval> detach = std::exchange(settings.unsettled_detach, std::nullopt);
+  if (!detach) return;
+  std::erase_if(settings.granted_gateways, [&](const std::string& name) {
+    return detach->Covers(name) && !IsUsedByGateway(volume, name);
+  });
+}
+
 }  // namespace
 
 bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
@@ -40,6 +59,10 @@ bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
     return CanVote(member) && member.replica &&
            member.replica->last_position.epoch == promised_epoch;
   });
+}
+
+bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
+  return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
 }
 
 void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name) {
@@ -58,20 +81,17 @@ void CloseHandover(const VolumeStatus& volume, VolumeSettings& settings) {
   }
 }
 
-bool CanSettleHandover(const VolumeStatus& volume) {
-  return volume.record.layout.settings.unsettled_handover && !volume.ownership.destination &&
+bool CanSettleGrants(const VolumeStatus& volume) {
+  const VolumeSettings& settings = volume.record.layout.settings;
+  return (settings.unsettled_detach ||
+          (settings.unsettled_handover && !volume.ownership.destination)) &&
          HasStartedPromisedEpoch(volume);
 }
 
-void SettleHandover(const VolumeStatus& volume, VolumeSettings& settings) {
-  if (!settings.unsettled_handover || !CanSettleHandover(volume)) return;
-  const Handover handover = std::move(*settings.unsettled_handover);
-  settings.unsettled_handover.reset();
-  if (volume.ownership.HasCompleted(handover)) {
-    RemoveOtherGrants(settings, handover.destination_name);
-  } else {
-    ApplyCancellation(volume, handover, settings);
-  }
+void SettleGrants(const VolumeStatus& volume, VolumeSettings& settings) {
+  if (!CanSettleGrants(volume)) return;
+  SettleHandover(volume, settings);
+  SettleDetach(volume, settings);
 }
 
 }  // namespace walbd
