@@ -22,7 +22,8 @@ MAX_UNSENT_FRACTION = 0.01
 HEALTH_TIMEOUT_SECONDS = 180
 
 SEARCH_RANGE = 16  # The closed loop's rate over the lowest rate that the bisection considers.
-BISECTION_COUNT = 6  # For a resolution of 4.4%.
+BISECTION_COUNT = 6
+RATE_STEP = SEARCH_RANGE ** (1 / 2 ** BISECTION_COUNT)  # The resolution, 4.4%.
 PROBE_DURATION_FRACTION = 0.2
 CONFIRMATION_FRACTIONS = (1, 0.95, 0.85, 0.7, 0.5, 0.25)  # Of the bisection's result.
 
@@ -105,15 +106,20 @@ def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
     """Returns a result of `measure` at the highest rate within the limit, or else its last one.
 
     Noise only raises latency. A probe that misses the limit without a backlog is therefore
-    repeated, and the result must hold in a separate, longer measurement.
+    repeated, the rate then rises in steps past any bound that noise has set, and the result must
+    hold in a separate, longer measurement.
     """
+    def is_within_limit(rate: float) -> bool:
+        step = probe(rate)
+        return meets_latency_limit(step) or (not is_overloaded(step)
+                                             and meets_latency_limit(probe(rate)))
+
     low_rate, high_rate = peak_rate / SEARCH_RANGE, peak_rate
     for _ in range(BISECTION_COUNT):
         rate = math.sqrt(low_rate * high_rate)
-        step = probe(rate)
-        if not meets_latency_limit(step) and not is_overloaded(step):
-            step = probe(rate)
-        low_rate, high_rate = (rate, high_rate) if meets_latency_limit(step) else (low_rate, rate)
+        low_rate, high_rate = (rate, high_rate) if is_within_limit(rate) else (low_rate, rate)
+    while is_within_limit(low_rate * RATE_STEP):
+        low_rate *= RATE_STEP
     for fraction in CONFIRMATION_FRACTIONS:
         step = measure(low_rate * fraction)
         if meets_latency_limit(step):

@@ -120,10 +120,10 @@ def convert_ticks(fields: Sequence[str]) -> float:
 
 
 def sample_machine_cpu() -> CpuSample:
-    """Returns the machine's `busy` time, and the time of each process that is no kernel thread.
+    """Returns the machine's `busy` and `steal` time, and that of each user process.
 
-    The difference is the work of kernel threads, and of interrupts on idle cores. `busy` is derived
-    from the idle time, which the kernel measures, whereas it samples the rest of /proc/stat.
+    `busy` minus the processes is the work of kernel threads, and of interrupts on idle cores. It
+    is derived from the idle time, which the kernel measures, whereas it samples the rest.
     """
     times = os.times()
     cpu_seconds = {"reaped children": times.children_user + times.children_system}
@@ -134,7 +134,7 @@ def sample_machine_cpu() -> CpuSample:
     now = time.monotonic()
     _, _, _, _, idle, iowait, _, _, steal, *_ = Path("/proc/stat").read_text().split()
     busy_seconds = now * os.sysconf("SC_NPROCESSORS_ONLN") - convert_ticks([idle, iowait, steal])
-    return CpuSample(now, {**cpu_seconds, "busy": busy_seconds})
+    return CpuSample(now, {**cpu_seconds, "busy": busy_seconds, "steal": convert_ticks([steal])})
 
 
 def sample_cpu(process_ids: Mapping[str, int]) -> CpuSample:

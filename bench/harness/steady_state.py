@@ -55,7 +55,8 @@ def were_all_reads_verified(report: Json) -> bool:
 
 
 def was_machine_idle(measurement: Measurement) -> bool:
-    return measurement.metrics["other_cores"] <= MAX_OTHER_CORES
+    metrics = measurement.metrics
+    return metrics["other_cores"] + metrics["steal_cores"] <= MAX_OTHER_CORES
 
 
 def add_cpu_metrics(measurement: Measurement, cores: Mapping[str, float],
@@ -182,6 +183,7 @@ def observe_measurement(context: Context, cluster: Cluster, load: Load, generato
     cores = last_cpu.compute_cores_since(first_cpu)
     machine_cores = last_machine_cpu.compute_cores_since(first_machine_cpu)
     busy_cores = machine_cores.pop("busy")
+    measurement.metrics["steal_cores"] = machine_cores.pop("steal")
     process_cores = sum(machine_cores.values())
     measurement.metrics["other_cores"] = max(0, process_cores - sum(cores.values()))
     if "client" in cores:

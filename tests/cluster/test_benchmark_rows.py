@@ -67,8 +67,10 @@ def test_closed_loop_reports_cpu_per_write(run_row, name):
     assert ("device_writes_per_second" in metrics) == name.startswith("loop")
 
 
-@pytest.mark.parametrize("capacity, expected_minimum", [(30_000, 28_500), (4000, 3100)])
-def test_search_tolerates_a_disturbed_probe(capacity, expected_minimum):
+@pytest.mark.parametrize("capacity, noisy_probe_count, expected_minimum", [
+    (30_000, 1, 28_500), (4000, 1, 3100), (30_000, 2, 28_500), (130_000, 0, 124_000)])
+def test_search_tolerates_noise_and_a_low_upper_bound(capacity, noisy_probe_count,
+                                                      expected_minimum):
     """Its own process imports the benchmark's `harness`, which has the name of this suite's."""
     program = f"""
 from harness.many_hosts import search_rate
@@ -76,7 +78,7 @@ from harness.model import Measurement
 rates = []
 def measure(rate):
     rates.append(rate)
-    p99_ms = 5 if len(rates) == 1 else rate / {capacity}
+    p99_ms = 5 if len(rates) <= {noisy_probe_count} else rate / {capacity}
     return Measurement(dict(rate=rate, write_p99_ms=p99_ms, unsent_fraction=0),
                        dict(replicas_current=True))
 print(search_rate(100_000, measure, measure).metrics["rate"])
