@@ -26,6 +26,8 @@ class LogWindow {
   size_t CountUnnumbered() const { return slots_.size() - (last_seq_ + 1 - first_seq_); }
 
   AppendRequest& GetRequest(uint64_t seq) { return GetSlot(seq).request; }
+  // The first requires an entry that is not completed, and the second one that is.
+  TimePoint GetNumberingTime(uint64_t seq) { return GetSlot(seq).time; }
   TimePoint GetCompletionTime(uint64_t seq) { return GetSlot(seq).time; }
   // The recent mean time from the numbering of an entry to its completion.
   Duration GetCommitLatency() const { return commit_latency_; }

@@ -48,6 +48,9 @@ class MemberSession : private Exchange::Handler {
   size_t GetIndex() const { return index_; }
   State GetState() const { return state_; }
   bool IsFollowing() const { return state_ >= State::kCatchingUp; }
+  bool IsStreaming() const { return state_ == State::kStreaming; }
+  // The last entry that was sent. Valid while streaming.
+  uint64_t GetSentSeq() const { return sent_seq_; }
   // Null unless the state is kRejected.
   const Rejection* GetRejection() const {
     return state_ == State::kRejected ? &rejection_ : nullptr;

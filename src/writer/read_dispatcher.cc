@@ -44,11 +44,12 @@ BufferList ExpandHoles(BlockData& data) {
 }  // namespace
 
 ReadDispatcher::ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
-                               const LogMarks& marks)
+                               const LogMarks& marks, CopyDeferral& deferral)
     : loop_(loop),
       layout_(layout),
       members_(members),
       marks_(marks),
+      deferral_(deferral),
       dispatch_timer_(loop, [this] { Dispatch(); }),
       hedge_timer_(loop, [this] { Hedge(); }) {}
 
@@ -91,9 +92,9 @@ MemberSession* ReadDispatcher::SelectMember(uint64_t min_seq, MemberMask exclude
   const auto get_rank = [&](const MemberSession& member) {
     const MemberLoad& load = loads_[member.GetIndex()];
     const bool owes_confirmation = member.GetProgress().confirmation_round < load.requested_round;
-    // The last element spreads idle volumes over their members.
+    // A deferred member is due a packet anyway. The replica id spreads idle volumes over members.
     return std::tuple(now < load.avoided_until, load.unanswered_count + (owes_confirmation ? 1 : 0),
-                      member.GetMember().replica_id);
+!deferral_.IsDeferred(member), member.GetMember().replica_id);
   };
   MemberSession* selected = nullptr;
   for (const auto& member : members_) {
@@ -143,6 +144,7 @@ void ReadDispatcher::RequestConfirmation(MemberSession& member) {
   uint64_t& requested_round = loads_[member.GetIndex()].requested_round;
   if (std::exchange(requested_round, confirmation_round_) != confirmation_round_) {
     member.SendMarks(marks_, confirmation_round_);
+    if (deferral_.IsDeferred(member)) deferral_.Expedite();
   }
 }
 

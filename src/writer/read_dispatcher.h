@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/event_loop.h"
+#include "writer/copy_deferral.h"
 #include "writer/member_session.h"
 
 namespace walbd {
@@ -19,7 +20,7 @@ namespace walbd {
 class ReadDispatcher {
  public:
   ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
-                 const LogMarks& marks);
+                 const LogMarks& marks, CopyDeferral& deferral);
 
   // `blocks` has at most kMaxReadBlocks blocks.
   void ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done);
@@ -87,6 +88,7 @@ class ReadDispatcher {
   const VolumeLayout& layout_;
   MemberSessions& members_;
   const LogMarks& marks_;
+  CopyDeferral& deferral_;
   bool is_enabled_ = false;
   std::deque<Read> reads_;  // By id. The first `sent_count_` have been sent.
   uint64_t first_read_id_ = 1;

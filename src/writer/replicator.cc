@@ -30,7 +30,8 @@ Replicator::Replicator(StoreClient& client, WriterOptions options)
     : client_(client),
       loop_(client.GetLoop()),
       options_(std::move(options)),
-      reads_(loop_, options_.layout, members_, marks_),
+      deferral_(loop_, options_.layout, members_, window_, [this] { SendEntries(); }),
+      reads_(loop_, options_.layout, members_, marks_, deferral_),
       attacher_(loop_, options_, members_, *this),
       send_timer_(loop_, [this] { SendEntries(); }),
       marks_timer_(loop_, [this] { SendStaleMarks(); }) {
@@ -40,6 +41,9 @@ Replicator::Replicator(StoreClient& client, WriterOptions options)
 }
 
 void Replicator::Close() {
+  for (const auto& member : members_) {
+    if (deferral_.IsDeferred(*member)) member->SendEntries(window_, marks_);
+  }
   // A member that gets the final commit mark with its DetachRequest needs nothing more, so the
   // others need not retain the last entries for it.
   LogMarks final_marks{.commit_seq = marks_.commit_seq, .released_seq = marks_.commit_seq};
@@ -210,7 +214,9 @@ void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
   if (attacher_.GetPhase() == Phase::kActive) NumberEntries();
+  deferral_.Update();
   for (const auto& member : members_) {
+    if (deferral_.IsDeferred(*member)) continue;
     if (member->SendEntries(window_, marks_)) SendCatchUp(*member);
   }
   SendStaleMarks();
@@ -330,7 +336,7 @@ void Replicator::SendStaleMarks() {
       window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
   const TimePoint limit = loop_.GetTime() - (is_idle ? kIdleMarksDelay : kBusyMarksDelay);
   for (const auto& member : members_) {
-    if (!member->HasStaleMarks(marks_)) continue;
+    if (!member->HasStaleMarks(marks_) || deferral_.IsDeferred(*member)) continue;
     if (member->GetMarksTime() <= limit) {
       member->SendMarks(marks_);
     } else {

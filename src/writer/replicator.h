@@ -6,6 +6,7 @@
 
 #include "io/event_loop.h"
 #include "writer/attacher.h"
+#include "writer/copy_deferral.h"
 #include "writer/log_window.h"
 #include "writer/member_session.h"
 #include "writer/read_dispatcher.h"
@@ -81,6 +82,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;
   MemberSessions members_;
+  CopyDeferral deferral_;
   ReadDispatcher reads_;
   Attacher attacher_;
   Timer send_timer_;
