@@ -11,6 +11,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 # NDEBUG matches the ABI of Debian's Abseil build. WALBD_CHECK does not depend on it.
 set(CMAKE_CXX_FLAGS_SANITIZE
     "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all")
+# ThreadSanitizer ignores fences, and g++ warns of each (see src/io/loop_queue.h).
+set(CMAKE_CXX_FLAGS_THREADS "-O1 -g1 -DNDEBUG -fsanitize=thread -Wno-tsan")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 # g++ 12 reports false positives for these inside the standard library and Abseil.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-restrict;-Wno-free-nonheap-object>")

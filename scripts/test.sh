@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds, and runs the tests and linters. See docs/testing.md.
-#   test.sh [STAGE...]   stages: unit, sanitize, cluster, fuzz, lint (default: all)
+#   test.sh [STAGE...]   stages: unit, sanitize, threads, cluster, fuzz, lint (default: all)
 # Every stage runs even if an earlier one fails. $WALBD_CORES limits the number of cores used.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
@@ -24,10 +24,20 @@ run_cluster_tests() {
   fi
 }
 
+# The cluster harness finds a report in the server's log. The server continues after it, because a
+# client would wait for a stopped one without a timeout.
+run_thread_tests() {
+  build_preset threads --target io_test walbd nbd_history &&
+    ctest --preset threads --parallel "$(get_job_count 2 1024)" --no-tests=error --timeout 1200 &&
+    /usr/bin/python3 -B -m pytest tests/cluster --walbd=build-threads/walbd -m threads \
+      --numprocesses "$(get_job_count 4 8192)"
+}
+
 run_stage() {
   case $1 in
     unit) run_ctest release ;;
     sanitize) run_ctest sanitize ;;
+    threads) run_thread_tests ;;
     cluster)
       build_preset release && build_preset sanitize && scripts/build-release-0.1.sh &&
         run_cluster_tests
@@ -35,13 +45,13 @@ run_stage() {
     fuzz) scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)
-      echo "error: unknown stage '$1'; expected unit, sanitize, cluster, fuzz or lint" >&2
+      echo "error: unknown stage '$1'; expected unit, sanitize, threads, cluster, fuzz or lint" >&2
       exit 2
       ;;
   esac
 }
 
-if (($# == 0)); then set -- unit sanitize cluster fuzz lint; fi
+if (($# == 0)); then set -- unit sanitize threads cluster fuzz lint; fi
 scripts/install-dependencies.sh test
 
 summary=()

@@ -2,12 +2,14 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <utility>
 
 #include "base/check.h"
+#include "base/units.h"
 
 namespace walbd {
 
@@ -15,14 +17,14 @@ using ByteSpan = std::span<const uint8_t>;
 
 inline constexpr size_t kDirectIoAlignment = 4096;
 
-// A reference-counted slice of a heap allocation. Copying shares the bytes. The count is not
-// atomic: all slices of one allocation belong to one thread. Bytes are not modified after a slice
+// A reference-counted slice of a heap allocation. Copying shares the bytes. Slices of one
+// allocation may belong to different threads. Bytes are not modified after a slice
 // of them has been handed to another component.
 class Buffer {
  public:
   Buffer() = default;
   Buffer(const Buffer& other) : storage_(other.storage_), data_(other.data_), size_(other.size_) {
-    if (storage_ != nullptr) ++storage_->reference_count;
+    if (storage_ != nullptr) storage_->reference_count.fetch_add(1, std::memory_order_relaxed);
   }
   Buffer(Buffer&& other) noexcept { Swap(other); }
   Buffer& operator=(Buffer other) noexcept {
@@ -49,6 +51,15 @@ class Buffer {
   // True if no other slice refers to the allocation, so that it may be overwritten.
   bool IsUnique() const { return storage_ != nullptr && storage_->reference_count == 1; }
 
+  // Returns a slice that does not keep the bytes allocated. Another thread can copy and destroy it
+  // without taking the reference count's cache line.
+  Buffer Borrow() const {
+    Buffer borrowed;
+    borrowed.data_ = data_;
+    borrowed.size_ = size_;
+    return borrowed;
+  }
+
   Buffer Slice(size_t offset, size_t size) const {
     WALBD_CHECK(offset <= size_ && size <= size_ - offset);
     Buffer slice(*this);
@@ -65,8 +76,9 @@ class Buffer {
   }
 
  private:
-  struct Storage {
-    size_t reference_count;
+  // Two threads may use neighboring counts.
+  struct alignas(kCacheLineSize) Storage {
+    std::atomic<size_t> reference_count;
     size_t capacity;
     uint8_t* bytes;
   };

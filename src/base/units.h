@@ -11,6 +11,7 @@ inline constexpr uint64_t kGiB = 1024 * kMiB;
 inline constexpr uint64_t kTiB = 1024 * kGiB;
 
 // The unit of atomicity, checksums and device I/O.
+inline constexpr size_t kCacheLineSize = 64;
 inline constexpr uint64_t kBlockSize = 4 * kKiB;
 
 using Duration = std::chrono::nanoseconds;
@@ -23,6 +24,10 @@ constexpr uint64_t DivideRoundingUp(uint64_t value, uint64_t divisor) {
 
 constexpr uint64_t RoundUp(uint64_t value, uint64_t multiple) {
   return DivideRoundingUp(value, multiple) * multiple;
+}
+
+constexpr double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
 }
 
 }  // namespace walbd

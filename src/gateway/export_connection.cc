@@ -44,7 +44,6 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   free_indexes_.push_back(index);
   outstanding_memory_bytes_ -= request.memory_bytes;
   const Duration latency = context_.loop.GetTime() - request.start_time;
-  context_.loop.RecordRequestLatency(latency);
   ClientTotals& totals = context_.meter.GetIntervalTotals();
   if (request.kind == RequestKind::kWrite) totals.writes.Record(request.size, latency);
   if (request.kind == RequestKind::kRead) totals.reads.Record(request.size, latency);

@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <filesystem>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include "gateway/export_router.h"
@@ -18,6 +17,7 @@
 #include "gateway/vm_tracker.h"
 #include "io/loop_pool.h"
 #include "io/system_error.h"
+#include "io/thread.h"
 #include "metadata/catalog.h"
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
@@ -33,7 +33,7 @@ constexpr Duration kClusterIdRetryDelay = 200ms;
 size_t GetDefaultThreadCount() {
   constexpr size_t kCoresPerThread = 2;
   constexpr size_t kMaxDefaultThreadCount = 8;
-  return std::clamp<size_t>(std::thread::hardware_concurrency() / kCoresPerThread, 1,
+  return std::clamp<size_t>(CountUsableCores() / kCoresPerThread, 1,
                             kMaxDefaultThreadCount);
 }
 
@@ -166,7 +166,7 @@ class ThreadedGateway final : public Gateway {
       loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));
     }
-    Result<std::unique_ptr<LoopPool>> pool = LoopPool::Start("gateway-io", std::move(loops));
+    Result<std::unique_ptr<LoopPool>> pool = LoopPool::Start("gateway-io", loops);
     if (!pool) return std::unexpected(std::move(pool.error()));
     pool_ = std::move(*pool);
     return {};

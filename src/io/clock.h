@@ -16,4 +16,10 @@ inline timespec ToTimespec(Duration timeout) {
   return {.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
 }
 
+inline Duration ReadThreadCpuTime() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 }  // namespace walbd

@@ -8,11 +8,6 @@ std::optional<TimePoint> EventLoop::GetNextDeadline() const {
   return timers_.begin()->first.first;
 }
 
-std::optional<Duration> EventLoop::TakeMeanRequestLatency() {
-  if (request_count_ == 0) return std::nullopt;
-  return std::exchange(request_latency_sum_, {}) / std::exchange(request_count_, 0);
-}
-
 bool EventLoop::RunTimers() {
   bool has_run = false;
   // A timer that a callback starts sorts after this key, so it waits for the next call.

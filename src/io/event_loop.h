@@ -36,18 +36,10 @@ class EventLoop {
   virtual TimePoint GetTime() const = 0;
   // Unpredictable outside the simulator: used for ids and salts.
   virtual uint64_t GenerateRandom() = 0;
-  // Total time spent on work, excluding sleeping and polling that found nothing.
+  // Total time that the loop's thread spent on work, without sleeping and unsuccessful polling.
   virtual Duration GetBusyTime() const = 0;
   // Counts an infrequent event, such as "store.spill". `name` is a string literal.
   virtual void CountEvent(std::string_view name) = 0;
-
-  // Tells a LoopPool how long the loop's clients wait.
-  void RecordRequestLatency(Duration latency) {
-    request_latency_sum_ += latency;
-    ++request_count_;
-  }
-  // Returns the mean since the last call, if there was a request.
-  std::optional<Duration> TakeMeanRequestLatency();
 
   // An address is "HOST:PORT" or "unix:PATH".
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address,
@@ -69,8 +61,6 @@ class EventLoop {
 
   absl::btree_map<TimerKey, Timer*> timers_;
   uint64_t next_timer_id_ = 0;
-  Duration request_latency_sum_{};
-  int64_t request_count_ = 0;
   std::vector<Timer*> deferred_timers_;  // Null where a timer has run or was stopped.
 };
 

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,28 +16,20 @@ class UringLoop;
 // sleeps when its SpinPolicy says so.
 class EventWaiter {
  public:
-  // Returns the loops whose HandleEvents must be called before the next Wait. It may return none.
-  std::span<UringLoop* const> Wait(std::span<UringLoop* const> loops);
-  // With a nonzero `delay`, the thread sleeps for that long instead of polling, whatever arrives.
-  // Nobody pays for waking it, and it then finds a larger batch.
-  void SetCoalescingDelay(Duration delay) { coalescing_delay_ = delay; }
-  void RecordRequestLatency(Duration latency, TimePoint now) {
-    spin_policy_.RecordRequestLatency(latency, now);
-  }
+  // Returns the indexes of the loops whose HandleEvents must be called before the next Wait. It may
+  // return none.
+  std::span<const size_t> Wait(std::span<UringLoop* const> loops);
+  SpinPolicy& GetSpinPolicy() { return spin_policy_; }
 
  private:
-  // Fills ready_loops_ without waiting.
-  void PollEvents(std::span<UringLoop* const> loops, TimePoint now);
-  // Waits for at most `timeout`, or without limit, and fills ready_loops_.
-  void CollectEvents(std::span<UringLoop* const> loops, std::optional<Duration> timeout);
+  // These fill ready_indexes_. PollLoops does not wait, and returns whether a loop is ready.
+  void Spin(std::span<UringLoop* const> loops, TimePoint start);
+  bool PollLoops(std::span<UringLoop* const> loops, TimePoint now);
+  void SleepUntilReady(std::span<UringLoop* const> loops);
 
   SpinPolicy spin_policy_;
-  Duration coalescing_delay_{};
   std::vector<pollfd> descriptors_;
-  std::vector<UringLoop*> ready_loops_;
-  const UringLoop* last_ready_loop_ = nullptr;
-  uint64_t repeat_count_ = 0;  // How often it has been ready again, with no other loop in between.
-  TimePoint next_full_poll_time_;
+  std::vector<size_t> ready_indexes_;
 };
 
 }  // namespace walbd

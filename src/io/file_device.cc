@@ -101,8 +101,7 @@ Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
 
 }  // namespace
 
-Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::string& path,
-                                               std::optional<uint64_t> create_size) {
+Result<DeviceFile> OpenDeviceFile(const std::string& path, std::optional<uint64_t> create_size) {
   Result<FileDescriptor> opened = OpenAndLock(path, create_size.has_value());
   if (!opened) return std::unexpected(std::move(opened.error()));
   const int descriptor = opened->Get();
@@ -120,15 +119,25 @@ Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::strin
   if (::fdatasync(descriptor) != 0) return MakeSystemError(errno, "cannot sync " + path);
 
   // The nodes of block devices are on a tmpfs too. Before Linux 6.6, tmpfs refuses O_DIRECT.
-  if (S_ISREG(status.st_mode) && file_system.f_type == TMPFS_MAGIC) {
-    return std::make_unique<TmpfsDevice>(loop, std::move(file));
-  }
-  if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
+  file.is_on_tmpfs = S_ISREG(status.st_mode) && file_system.f_type == TMPFS_MAGIC;
+  if (!file.is_on_tmpfs && ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
     return MakeSystemError(errno, "cannot enable direct I/O (O_DIRECT) on " + path);
   }
+  return file;
+}
+
+Result<std::unique_ptr<FileDeviceBase>> CreateFileDevice(UringLoop& loop, DeviceFile file) {
+  if (file.is_on_tmpfs) return std::make_unique<TmpfsDevice>(loop, std::move(file));
   const Result<Ring*> ring = loop.GetRing();
   if (!ring) return std::unexpected(ring.error());
   return std::make_unique<RingDevice>(loop, **ring, std::move(file));
+}
+
+Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::string& path,
+                                               std::optional<uint64_t> create_size) {
+  Result<DeviceFile> file = OpenDeviceFile(path, create_size);
+  if (!file) return std::unexpected(std::move(file.error()));
+  return CreateFileDevice(loop, std::move(*file));
 }
 
 }  // namespace walbd

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "io/device.h"
+#include "io/file_device_base.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
@@ -16,8 +16,12 @@ namespace walbd {
 // durable sparse file of that size with mode 0600. An existing file is never resized. Without
 // `create_size`, a missing file is kNotFound, as is any path in /dev, outside /dev/shm, that is not
 // a block device. The device's size is rounded down to 4 KiB.
-//
-// Destroying the device blocks until the kernel has finished its operations, then unlocks it.
+Result<DeviceFile> OpenDeviceFile(const std::string& path, std::optional<uint64_t> create_size);
+
+// Destroying the device blocks until the kernel has finished its operations, then closes `file`.
+Result<std::unique_ptr<FileDeviceBase>> CreateFileDevice(UringLoop& loop, DeviceFile file);
+
+// Combines the two.
 Result<std::unique_ptr<Device>> OpenFileDevice(UringLoop& loop, const std::string& path,
                                                std::optional<uint64_t> create_size = std::nullopt);
 

@@ -20,6 +20,7 @@ struct DeviceFile {
   FileDescriptor descriptor;
   std::string path;
   uint64_t size = 0;
+  bool is_on_tmpfs = false;
 };
 
 struct FileOperation {
@@ -47,11 +48,13 @@ class FileDeviceBase : public Device {
   void Write(uint64_t offset, BufferList data, Durability durability, Callback<Status> done) final;
   void Sync(Callback<Status> done) final;
   void Discard(uint64_t offset, uint64_t size, Callback<Status> done) final;
+  void Preallocate(uint64_t offset, uint64_t size) final;
   Status ErasePartialBlock() final;
 
- protected:
+  // `operation` has been validated.
   virtual void Execute(FileOperation operation) = 0;
 
+ protected:
   int GetDescriptor() const { return file_.descriptor.Get(); }
   // Applies a system call's `result`, which is a negated errno on failure. Returns false if the
   // operation must be continued. Otherwise it releases the buffers and schedules the callback.

@@ -3,85 +3,71 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "io/clock.h"
 #include "io/event_waiter.h"
+#include "io/knob.h"
 #include "io/thread.h"
 
 namespace walbd {
 namespace {
 
-constexpr Duration kSamplingPeriod = 5ms;
-// One overloaded period may be a preemption or a page fault.
-constexpr int kSplitPeriodCount = 3;
-constexpr Duration kMinMergeDelay = 20ms;
-constexpr Duration kMaxMergeDelay = 1s;
-// A split this soon after a merge shows that the merge was wrong.
-constexpr Duration kMergeTrialTime = 100ms;
+#define kSamplingPeriod Duration(std::chrono::milliseconds(int(KNOB("PERIOD", 20))))
+// A round is one iteration of each loop that has work. An event waits for half of one on average.
+#define kLongRoundTime Duration(std::chrono::microseconds(int(KNOB("ROUND", 100))))
+// A thread takes a loop if their utilizations, averaged over this time, add up to less.
+constexpr Duration kAveragingTime = 200ms;
+#define kMaxUtilization KNOB("MERGE", 0.85)
 
-// Measures one thread's load over one period.
-class LoadSampler {
- public:
-  explicit LoadSampler(std::span<UringLoop* const> loops) : loops_(loops) {
-    for (UringLoop* loop : loops) {
-      busy_times_.push_back(loop->GetBusyTime());
-      loop->TakeMeanRequestLatency();
-    }
-  }
-
-  TimePoint GetEndTime() const { return start_time_ + kSamplingPeriod; }
-
-  // A round is one iteration of each loop that has work.
-  void AddRound(Duration duration) {
-    const auto nanoseconds = static_cast<double>(duration.count());
-    round_time_sum_ += nanoseconds;
-    round_time_square_sum_ += nanoseconds * nanoseconds;
-  }
-
-  ThreadLoad Finish(TimePoint now) {
-    const auto elapsed = static_cast<double>((now - start_time_).count());
-    // An event meets a round with a probability proportional to its length, and waits for half.
-    ThreadLoad load{
-        .utilization = round_time_sum_ / elapsed,
-        .mean_wait = Duration(static_cast<Duration::rep>(round_time_square_sum_ / elapsed / 2))};
-    for (size_t index = 0; index < loops_.size(); ++index) {
-      busy_times_[index] = loops_[index]->GetBusyTime() - busy_times_[index];
-      load.request_latency = std::min(
-          load.request_latency, loops_[index]->TakeMeanRequestLatency().value_or(Duration::max()));
-    }
-    return load;
-  }
-
-  // Valid after Finish.
-  std::span<const Duration> GetBusyTimes() const { return busy_times_; }
-
- private:
-  std::span<UringLoop* const> loops_;
-  TimePoint start_time_ = ReadClock();
-  std::vector<Duration> busy_times_;
-  double round_time_sum_ = 0;
-  double round_time_square_sum_ = 0;
-};
+// Returns the weight that an average keeps after `elapsed`.
+double ComputeDecay(Duration elapsed) {
+  return std::exp(-ToSeconds(elapsed) / ToSeconds(kAveragingTime));
+}
 
 }  // namespace
 
+double LoopPool::PooledLoop::GetUtilization(TimePoint now) const {
+  return utilization * ComputeDecay(now - sample_time);
+}
+
+std::vector<size_t> SelectLoopsToMove(std::span<const Duration> busy_times) {
+  std::vector<size_t> indexes(busy_times.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::sort(indexes.begin() + 1, indexes.end(),
+            [&](size_t left, size_t right) { return busy_times[left] > busy_times[right]; });
+  std::vector<size_t> moved_indexes;
+  Duration kept_time{};
+  Duration moved_time{};
+  for (const size_t index : indexes) {
+    if (moved_time < kept_time && busy_times[index] > Duration::zero()) {
+      moved_time += busy_times[index];
+      moved_indexes.push_back(index);
+    } else {
+      kept_time += busy_times[index];
+    }
+  }
+  return moved_indexes;
+}
+
 Result<std::unique_ptr<LoopPool>> LoopPool::Start(const std::string& name,
-                                                  std::vector<UringLoop*> loops) {
-  std::unique_ptr<LoopPool> pool(new LoopPool(std::move(loops)));
-  size_t index = 0;
-  for (Runner& runner : pool->runners_) {
-    Result<std::thread> thread = StartThread(fmt::format("{}{}", name, index++),
-                                             [&self = *pool, &runner] { self.RunThread(runner); });
+                                                  std::span<UringLoop* const> loops) {
+  std::unique_ptr<LoopPool> pool(new LoopPool(loops));
+  for (size_t index = 0; index < pool->runners_.size(); ++index) {
+    Result<std::thread> thread = StartThread(fmt::format("{}{}", name, index),
+                                             [&self = *pool, index] { self.RunThread(index); });
     if (!thread) return std::unexpected(std::move(thread.error()));
-    runner.thread = std::move(*thread);
+    pool->runners_[index].thread = std::move(*thread);
   }
   return pool;
 }
 
-LoopPool::LoopPool(std::vector<UringLoop*> loops)
-    : runners_(loops.size()), merge_delay_(kMinMergeDelay, kMaxMergeDelay) {
-  runners_.at(0).loops = std::move(loops);
+LoopPool::LoopPool(std::span<UringLoop* const> loops)
+    : runners_(std::min(CountUsableCores(), loops.size())), loop_count_(loops.size()) {
+  for (UringLoop* loop : loops) runners_.front().loops.push_back({loop});
 }
 
 LoopPool::~LoopPool() {
@@ -95,93 +81,106 @@ LoopPool::~LoopPool() {
   }
 }
 
-void LoopPool::RunThread(Runner& runner) {
+struct LoopPool::Sample {
+  std::vector<Duration> busy_times;  // By loop.
+  Duration elapsed{};
+  bool is_overloaded = false;
+};
+
+LoopPool::Sample LoopPool::RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
+                 const std::atomic<bool>& is_interrupted) {
+  Sample sample{.busy_times = std::vector<Duration>(loops.size())};
+  Duration long_rounds_time{};
+  const Duration start_cpu_time = ReadThreadCpuTime();
+  const TimePoint start_time = ReadClock();
+  while (sample.elapsed < kSamplingPeriod && !is_interrupted) {
+    Duration round_time{};
+    for (const size_t index : waiter.Wait(loops)) {
+      const Duration duration = loops[index]->HandleEvents();
+      if (index != 0) loops.front()->AddThreadBusyTime(duration);
+      sample.busy_times[index] += duration;
+      round_time += duration;
+    }
+    if (round_time > kLongRoundTime) long_rounds_time += round_time;
+    sample.elapsed = ReadClock() - start_time;
+  }
+  // Rounds are also long while the thread has no core, and another thread would make that worse.
+  const Duration off_core_time = sample.elapsed - (ReadThreadCpuTime() - start_cpu_time);
+  sample.is_overloaded = long_rounds_time - off_core_time > sample.elapsed * KNOB("OVER", 0.8);
+  return sample;
+}
+
+void LoopPool::RunThread(size_t runner_index) {
+  Runner& runner = runners_[runner_index];
   EventWaiter waiter;
-  int overloaded_period_count = 0;
   ::prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would be added to the coalescing delay.
   std::unique_lock lock(mutex_);
   while (true) {
     runner.loops_added.wait(lock, [&] { return is_stopping_ || !runner.loops.empty(); });
     if (is_stopping_) return;
-    const std::vector<UringLoop*> loops = runner.loops;
+    std::vector<UringLoop*> loops;
+    for (const PooledLoop& pooled : runner.loops) loops.push_back(pooled.loop);
     runner.is_interrupted = false;
+    waiter.GetSpinPolicy().SetHasSiblingThreads(loops.size() < loop_count_);
     lock.unlock();
-
-    LoadSampler sampler(loops);
-    TimePoint now = ReadClock();
-    while (now < sampler.GetEndTime() && !runner.is_interrupted) {
-      const std::span<UringLoop* const> ready_loops = waiter.Wait(loops);
-      const TimePoint round_start = ReadClock();
-      for (UringLoop* loop : ready_loops) loop->HandleEvents();
-      now = ReadClock();
-      sampler.AddRound(now - round_start);
-    }
-    const ThreadLoad load = sampler.Finish(now);
-
+    const Sample sample = RunPeriod(loops, waiter, runner.is_interrupted);
     lock.lock();
-    if (runner.is_interrupted) continue;
-    runner.load = load;
-    runner.load_time = now;
-    waiter.SetCoalescingDelay(GetCoalescingDelay(load));
-    waiter.RecordRequestLatency(load.request_latency, now);
-    overloaded_period_count = ShouldSplit(load) ? overloaded_period_count + 1 : 0;
-    if (overloaded_period_count >= kSplitPeriodCount) {
-      overloaded_period_count = 0;
-      Split(runner, sampler.GetBusyTimes(), now);
-    } else if (overloaded_period_count == 0 &&
-               now - std::max(split_time_, merge_time_) >= merge_delay_.GetDelay()) {
-      TryMerge(runner, now);
+
+    const TimePoint now = ReadClock();
+    for (size_t index = 0; index < loops.size() && sample.elapsed > Duration::zero(); ++index) {
+      PooledLoop& pooled = runner.loops[index];
+      pooled.utilization = std::lerp(ToSeconds(sample.busy_times[index]) / ToSeconds(sample.elapsed),
+                                     pooled.utilization, ComputeDecay(sample.elapsed));
+      pooled.sample_time = now;
     }
+    if (runner.is_interrupted) continue;
+    if (sample.is_overloaded) {
+      Split(runner, sample, now);
+      continue;
+    }
+    for (size_t index = loops.size(); index-- > 0;) TryMoveLoop(runner, index, runner_index, now);
   }
 }
 
-void LoopPool::Split(Runner& runner, std::span<const Duration> busy_times, TimePoint now) {
-  std::vector<UringLoop*> moved_loops;
-  for (const size_t index : SelectLoopsToMove(busy_times)) {
-    moved_loops.push_back(runner.loops[index]);
+void LoopPool::Split(Runner& runner, const Sample& sample, TimePoint now) {
+  const auto unused =
+      std::ranges::find_if(runners_, [](const Runner& other) { return other.loops.empty(); });
+  std::vector<size_t> indexes = SelectLoopsToMove(sample.busy_times);
+  // The averages are too low for a load that has just risen, and would undo the split.
+  for (size_t index = 0; index < runner.loops.size(); ++index) {
+    runner.loops[index].utilization = ToSeconds(sample.busy_times[index]) / ToSeconds(sample.elapsed);
   }
-  if (moved_loops.empty()) return;
-  if (split_time_ < merge_time_) {
-    now - merge_time_ < kMergeTrialTime ? merge_delay_.Increase() : merge_delay_.Reset();
-  }
-  split_time_ = now;
-  moved_loops.front()->CountEvent("io.thread_split");
-  // There are as many runners as loops, and `runner` has two.
-  MoveLoops(
-      moved_loops, runner,
-      *std::ranges::find_if(runners_, [](const Runner& other) { return other.loops.empty(); }),
-      now);
+  std::ranges::sort(indexes, std::greater());
+  bool has_moved = false;
+  for (const size_t index : indexes) has_moved |= TryMoveLoop(runner, index, runners_.size(), now);
+  if (has_moved || indexes.empty() || unused == runners_.end()) return;
+  runner.loops.front().loop->CountEvent("io.thread_split");
+  for (const size_t index : indexes) MoveLoop(runner, index, *unused);
 }
 
-void LoopPool::TryMerge(Runner& runner, TimePoint now) {
-  for (Runner& other : runners_) {
-    if (&other == &runner || other.loops.empty()) continue;
-    // A thread that has not finished a period for this long is asleep.
-    const bool is_idle = now - other.load_time > 5 * kSamplingPeriod;
-    if (!ShouldMerge(runner.load, is_idle ? ThreadLoad() : other.load)) continue;
-    if (split_time_ < merge_time_ && now - merge_time_ >= kMergeTrialTime) merge_delay_.Reset();
-    merge_time_ = now;
-    runner.loops.front()->CountEvent("io.thread_merged");
-    MoveLoops(std::vector(runner.loops), runner, other, now);
-    return;
+bool LoopPool::TryMoveLoop(Runner& source, size_t index, size_t target_count, TimePoint now) {
+  for (Runner& target : runners_ | std::views::take(target_count)) {
+    if (&target == &source || target.loops.empty()) continue;
+    double utilization = source.loops[index].utilization;
+    for (const PooledLoop& pooled : target.loops) utilization += pooled.GetUtilization(now);
+    if (utilization > kMaxUtilization) continue;
+    if (source.loops.size() == 1) source.loops.front().loop->CountEvent("io.thread_merged");
+    MoveLoop(source, index, target);
+    return true;
   }
+  return false;
 }
 
-void LoopPool::MoveLoops(std::span<UringLoop* const> loops, Runner& source, Runner& target,
-                         TimePoint now) {
+void LoopPool::MoveLoop(Runner& source, size_t index, Runner& target) {
   Interrupt(target);
-  target.load = source.load;
-  target.load_time = now;
-  for (UringLoop* loop : loops) {
-    std::erase(source.loops, loop);
-    target.loops.push_back(loop);
-  }
+  target.loops.push_back(source.loops[index]);
+  source.loops.erase(source.loops.begin() + static_cast<ptrdiff_t>(index));
 }
 
 void LoopPool::Interrupt(Runner& runner) {
   runner.is_interrupted = true;
   // The first loop is one that the thread is waiting on, unless it has yet to read `loops`.
-  runner.loops.empty() ? runner.loops_added.notify_one() : runner.loops.front()->Post([] {});
+  runner.loops.empty() ? runner.loops_added.notify_one() : runner.loops.front().loop->Post([] {});
 }
 
 }  // namespace walbd

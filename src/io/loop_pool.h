@@ -10,54 +10,69 @@
 #include <thread>
 #include <vector>
 
-#include "base/backoff.h"
 #include "base/result.h"
-#include "io/load_balancing.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
 
-// Runs event loops on as few threads as keeps their requests' latency low. All loops start on one
-// thread. A thread that delays its requests gives half of its load to an unused thread, and one
-// with little load gives its loops to another. A loop moves only between iterations, so its objects
-// need no locks, but they must not use thread-local state or a Ring.
+// Divides loops into two groups of similar total busy time, and returns the indexes of the group
+// that does not have the first loop. It is empty unless two loops were busy.
+std::vector<size_t> SelectLoopsToMove(std::span<const Duration> busy_times);
+
+// Runs event loops on as few threads as can serve them (journal/thread-pool.md). All loops start on
+// the first thread, and the first loop stays there. There are two rules:
+// - A thread whose events mostly queue for longer than a wake-up takes gives half of its load to
+//   an unused thread.
+// - A loop moves to an earlier thread that has spare capacity for it.
+// A loop moves only between iterations, so its objects need no locks, but they must not keep
+// thread-local state.
 class LoopPool {
  public:
-  // Starts one thread per loop. The loops outlive the pool, and other threads only Post to them.
+  // Starts a thread for each loop, but no more than there are cores. The loops outlive the pool.
   static Result<std::unique_ptr<LoopPool>> Start(const std::string& name,
-                                                 std::vector<UringLoop*> loops);
+                                                 std::span<UringLoop* const> loops);
   LoopPool(const LoopPool&) = delete;
   LoopPool& operator=(const LoopPool&) = delete;
   // Joins the threads. The caller's thread may use the loops afterwards.
   ~LoopPool();
 
  private:
+  struct PooledLoop {
+    // The recent share of time that the loop was busy. A sleeping thread takes no samples.
+    double GetUtilization(TimePoint now) const;
+
+    UringLoop* loop = nullptr;
+    double utilization = 0;  // As of `sample_time`.
+    TimePoint sample_time;
+  };
+
   struct Runner {
-    std::vector<UringLoop*> loops;  // Other runners only append to it.
+    std::vector<PooledLoop> loops;  // Other runners only append to it.
     std::atomic<bool> is_interrupted = false;
-    ThreadLoad load;
-    TimePoint load_time;
     std::condition_variable loops_added;
     std::thread thread;
   };
 
-  explicit LoopPool(std::vector<UringLoop*> loops);
+  struct Sample;
 
-  void RunThread(Runner& runner);
-  // These are called with mutex_ locked. `busy_times` is parallel to `runner.loops`.
-  void Split(Runner& runner, std::span<const Duration> busy_times, TimePoint now);
-  void TryMerge(Runner& runner, TimePoint now);
-  static void MoveLoops(std::span<UringLoop* const> loops, Runner& source, Runner& target,
-                        TimePoint now);
+  explicit LoopPool(std::span<UringLoop* const> loops);
+
+  void RunThread(size_t runner_index);
+  // Runs `loops` for one sampling period, or until `is_interrupted` is set.
+  static Sample RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
+                          const std::atomic<bool>& is_interrupted);
+  // These are called with mutex_ locked.
+  void Split(Runner& runner, const Sample& sample, TimePoint now);
+  // Moves a loop to the first of `target_count` runners that is in use and has capacity for it.
+  bool TryMoveLoop(Runner& source, size_t index, size_t target_count, TimePoint now);
+  static void MoveLoop(Runner& source, size_t index, Runner& target);
   // Makes the thread read `loops` and is_stopping_ again.
   static void Interrupt(Runner& runner);
 
   std::mutex mutex_;  // Guards the members below, except for the threads.
   std::deque<Runner> runners_;
+  const size_t loop_count_;
   bool is_stopping_ = false;
-  TimePoint merge_time_;
-  TimePoint split_time_;
-  Backoff merge_delay_;  // Grows while merges are undone.
 };
 
 }  // namespace walbd

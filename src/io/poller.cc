@@ -21,6 +21,7 @@ Status Poller::Registration::SetEvents(int descriptor, uint32_t events) {
   if (::epoll_ctl(poller_.epoll_.Get(), operation, descriptor, &event) != 0) {
     return MakeSystemError(errno, "cannot watch the file descriptor with epoll");
   }
+  if (events_ == 0) ++poller_.descriptor_count_;
   descriptor_ = descriptor;
   events_ = events;
   return {};
@@ -30,6 +31,7 @@ void Poller::Registration::Remove() {
   if (events_ == 0) return;
   ::epoll_ctl(poller_.epoll_.Get(), EPOLL_CTL_DEL, descriptor_, nullptr);
   events_ = 0;
+  --poller_.descriptor_count_;
   for (epoll_event& event : std::span(poller_.events_).first(poller_.event_count_)) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
@@ -42,6 +44,13 @@ bool Poller::Wait(std::optional<Duration> timeout) {
   WALBD_CHECK(count >= 0 || errno == EINTR);
   event_count_ = std::max(count, 0);
   return event_count_ > 0;
+}
+
+void Poller::RecordEventIntervals(TimePoint now, SpinPolicy& policy) {
+  for (const epoll_event& event : std::span(events_).first(event_count_)) {
+    auto* registration = static_cast<Registration*>(event.data.ptr);
+    policy.RecordEvent(now - std::exchange(registration->event_time_, now));
+  }
 }
 
 void Poller::DispatchEvents() {

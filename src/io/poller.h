@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "io/file_descriptor.h"
+#include "io/spin_policy.h"
 
 namespace walbd {
 
@@ -40,6 +41,7 @@ class Poller {
     std::move_only_function<void(uint32_t)> callback_;
     int descriptor_ = -1;
     uint32_t events_ = 0;
+    TimePoint event_time_;
   };
 
   explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
@@ -47,9 +49,13 @@ class Poller {
   // Readable while a registered descriptor is ready.
   int GetDescriptor() const { return epoll_.Get(); }
 
+  size_t GetDescriptorCount() const { return descriptor_count_; }
+
   // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
   // A signal or an io_uring completion may end the wait early.
   bool Wait(std::optional<Duration> timeout);
+  // Tells `policy`, for each descriptor of the last Wait, how long ago it was ready before.
+  void RecordEventIntervals(TimePoint now, SpinPolicy& policy);
   // Runs the callbacks for the last Wait.
   void DispatchEvents();
 
@@ -57,6 +63,7 @@ class Poller {
   FileDescriptor epoll_;
   std::array<epoll_event, 256> events_{};
   size_t event_count_ = 0;
+  size_t descriptor_count_ = 0;
 };
 
 }  // namespace walbd

@@ -27,14 +27,6 @@ RingDevice::~RingDevice() {
   }
 }
 
-// It fails on a block device or a full file system, and the writes then find that out themselves.
-void RingDevice::Preallocate(uint64_t offset, uint64_t size) {
-  Execute({.type = FileOperation::Type::kPreallocate,
-           .offset = offset,
-           .size = size,
-           .done = [](const Status&) {}});
-}
-
 void RingDevice::Execute(FileOperation operation) {
   if (free_requests_.empty()) {
     if (requests_.size() == kMaxRequestCount) {

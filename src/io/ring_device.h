@@ -16,7 +16,7 @@ class RingDevice final : public FileDeviceBase {
   // Blocks until the kernel has released the buffers of the submitted operations.
   ~RingDevice() override;
 
-  void Preallocate(uint64_t offset, uint64_t size) override;
+  void Execute(FileOperation operation) override;
 
  private:
   // Operations beyond this wait in submission order.
@@ -31,7 +31,6 @@ class RingDevice final : public FileDeviceBase {
     FileOperation::Vectors vectors;
   };
 
-  void Execute(FileOperation operation) override;
   void Submit(Request& request);
   void OnCompletion(Request& request, int result);
 

@@ -1,78 +1,71 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/units.h"
 
 namespace walbd {
 
-// Decides for how long a loop that has run out of work polls before it sleeps
-// (journal/adaptive-polling.md).
-//
-// The long limit covers a synchronous write to a disk. It applies only while requests take about
-// that long: quicker ones do not need it, and wake-ups are a small part of slower ones.
+// Decides how a thread that has run out of work waits (journal/adaptive-polling.md).
 class SpinPolicy {
  public:
-  static constexpr Duration kSpinLimit = 200us;
-  static constexpr Duration kLongSpinLimit = 1ms;
+  enum class Action : uint8_t {
+    kSleep,
+    kSpin,  // Polls for at most kSpinLimit, and then sleeps.
+    // Sleeps for kCoalescingDelay whatever arrives, so that no sender pays for waking the thread.
+    kCoalesce,
+  };
 
-  bool AreWaitsShort() const { return credit_.IsSufficient(); }
+  // It covers a synchronous write to a disk.
+  static constexpr Duration kSpinLimit = 1ms;
+  // About the latency of a wake-up.
+  static constexpr Duration kCoalescingDelay = 50us;
 
-  // Returns zero if the loop should sleep at once.
-  Duration GetSpinLimit(TimePoint now) const {
-    if (now < suspended_until_) return Duration::zero();
-    if (now < long_limit_until_ && long_credit_.IsSufficient()) return kLongSpinLimit;
-    return AreWaitsShort() ? kSpinLimit : Duration::zero();
+  // A thread with frequent events polls if its clients wait for each reply, which makes its latency
+  // their throughput, or if the load needs several threads, which then wake each other.
+  Action SelectAction(TimePoint now) const {
+    if (!short_waits_.IsSufficient()) return Action::kSleep;
+    const bool needs_polling = has_sibling_threads_ || repeated_events_.IsSufficient();
+    return needs_polling && now >= suspended_until_ ? Action::kSpin : Action::kCoalesce;
   }
 
+  void SetHasSiblingThreads(bool has_sibling_threads) { has_sibling_threads_ = has_sibling_threads; }
   // Records a wait of `duration` that ended with an event, with or without sleeping.
-  void RecordWait(Duration duration) {
-    credit_.RecordWait(duration);
-    long_credit_.RecordWait(duration);
-  }
+  void RecordWait(Duration duration) { short_waits_.Record(duration <= kSpinLimit); }
+  // Records an event of a descriptor, `interval` after the one before it.
+  void RecordEvent(Duration interval) { repeated_events_.Record(interval <= kSpinLimit); }
 
-  // Records the mean latency of the requests that have completed since the last call.
-  void RecordRequestLatency(Duration latency, TimePoint now) {
-    const bool needs_long_limit = latency > kSpinLimit / 2 && latency <= kLongSpinLimit;
-    long_limit_until_ = needs_long_limit ? now + kLatencyLifetime : now;
-  }
-
-  // Records a poll from `start` to `end`, before its wait is recorded. One that far exceeds the
-  // limit lost its core to another thread. A sleeping thread preempts such threads when it wakes,
-  // so polling is suspended.
-  void RecordSpin(TimePoint start, TimePoint end) {
-    if (end - start < GetSpinLimit(start) + kPreemptionThreshold) return;
+  // Records one poll. One that takes long has lost its core to another thread. A sleeping thread
+  // preempts such threads when it wakes, so polling is suspended.
+  void RecordPoll(TimePoint start, TimePoint end) {
+    if (end - start <= kSpinLimit) return;
     suspended_until_ = end + std::min(kSuspensionFactor * (end - start), kMaxSuspension);
   }
 
  private:
-  static constexpr Duration kWakeupCost = 50us;
-  static constexpr Duration kLatencyLifetime = 10ms;
-  static constexpr Duration kPreemptionThreshold = 400us;
   static constexpr int kSuspensionFactor = 32;
   static constexpr Duration kMaxSuspension = 200ms;
 
-  // A wait that ends within `limit` earns the cost of the wake-up that polling avoids, and a poll
-  // that finds nothing costs its duration. So the CPU time lost to failed polls is bounded by the
-  // time that successful ones save, and a loop at a low rate never polls.
+  // It is sufficient while there are more than `kMissCost` hits for each miss.
+  template <int kMissCost>
   class Credit {
    public:
-    explicit Credit(Duration limit) : limit_(limit) {}
-
-    bool IsSufficient() const { return balance_ >= limit_; }
-    void RecordWait(Duration duration) {
-      balance_ = std::clamp(balance_ + (duration <= limit_ ? kWakeupCost : -limit_),
-                            Duration::zero(), 5 * limit_);
+    bool IsSufficient() const { return balance_ >= kMaxBalance / 2; }
+    void Record(bool is_hit) {
+      balance_ = std::clamp(balance_ + (is_hit ? 1 : -kMissCost), 0, kMaxBalance);
     }
 
    private:
-    Duration limit_;
-    Duration balance_{};
+    static constexpr int kMaxBalance = 128;
+
+    int balance_ = 0;
   };
 
-  Credit credit_{kSpinLimit};
-  Credit long_credit_{kLongSpinLimit};
-  TimePoint long_limit_until_;
+  // A failed poll costs as much CPU time as 20 wake-ups.
+  Credit<kSpinLimit / kCoalescingDelay> short_waits_;
+  Credit<2> repeated_events_;
+  bool has_sibling_threads_ = false;
   TimePoint suspended_until_;
 };
 

@@ -25,6 +25,9 @@ class StreamHandler {
 
   // `data` is every unconsumed byte, contiguous. The handler may keep slices of it.
   virtual Consumption OnReceive(const Buffer& data) = 0;
+  // Replaces OnReceive for a message whose payload a StreamRelay has verified and copied to
+  // aligned memory that holds only payloads. `header` is the rest of the message.
+  virtual void OnVerifiedMessage(ByteSpan /*header*/, Buffer /*payload*/) { WALBD_CHECK(false); }
   // The send queue has become empty.
   virtual void OnSendQueueEmpty() {}
   // The connection failed or the peer closed it. This is the last callback.
@@ -40,9 +43,9 @@ struct AuthenticationOptions {
 };
 
 // A reliable, ordered byte stream. Destroying it closes the connection and drops queued bytes.
-class Stream {
+class ByteStream {
  public:
-  virtual ~Stream() = default;
+  virtual ~ByteStream() = default;
 
   // Starts receiving, or replaces the handler.
   virtual void SetHandler(StreamHandler* handler) = 0;
@@ -54,6 +57,17 @@ class Stream {
   virtual uint8_t* AllocateSendBytes(size_t size) = 0;
   virtual size_t GetQueuedBytes() const = 0;
 
+  // Starts mutual TLS with the process's certificate. Bytes queued so far leave in plaintext, and
+  // later ones after the handshake. A failure is reported through OnClosed. It is called at most
+  // once, when the handler has consumed every received byte or is about to.
+  virtual void Authenticate(const AuthenticationOptions& options) = 0;
+  // Valid once OnReceive has delivered bytes that followed Authenticate.
+  virtual const PeerIdentity& GetPeerIdentity() const = 0;
+};
+
+// A ByteStream whose socket belongs to its handler's loop, so that the socket's state is known.
+class Stream : public ByteStream {
+ public:
   // While paused, OnReceive is not called and the peer is eventually blocked.
   virtual void SetReceivePaused(bool paused) = 0;
   // True if the peer has closed its end, even if bytes that it sent earlier are still unread.
@@ -65,12 +79,6 @@ class Stream {
   virtual bool StartProbe() { return false; }
   virtual bool PollProbe() { return true; }
 
-  // Starts mutual TLS with the process's certificate. Bytes queued so far leave in plaintext, and
-  // later ones after the handshake. A failure is reported through OnClosed. It is called at most
-  // once, when the handler has consumed every received byte or is about to.
-  virtual void Authenticate(const AuthenticationOptions& options) = 0;
-  // Valid once OnReceive has delivered bytes that followed Authenticate.
-  virtual const PeerIdentity& GetPeerIdentity() const = 0;
   // Returns the id of the process that connected a Unix socket, or 0 for any other stream and for a
   // process outside this PID namespace. Must be called before Authenticate.
   virtual uint32_t GetPeerProcessId() const { return 0; }

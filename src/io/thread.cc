@@ -1,11 +1,14 @@
 #include "io/thread.h"
 
 #include <pthread.h>
+#include <sched.h>
 
+#include <array>
 #include <csignal>
 #include <system_error>
 #include <utility>
 
+#include "base/check.h"
 #include "io/system_error.h"
 
 namespace walbd {
@@ -32,6 +35,12 @@ Result<std::thread> StartThread(const std::string& name, std::move_only_function
   } catch (const std::system_error& error) {
     return MakeSystemError(error.code().value(), "cannot start the thread " + name);
   }
+}
+
+size_t CountUsableCores() {
+  std::array<cpu_set_t, 8> cores{};  // Linux supports 8,192.
+  WALBD_CHECK(::sched_getaffinity(0, sizeof(cores), cores.data()) == 0);
+  return CPU_COUNT_S(sizeof(cores), cores.data());
 }
 
 }  // namespace walbd

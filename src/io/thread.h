@@ -12,4 +12,7 @@ namespace walbd {
 // first 15 bytes of `name`.
 Result<std::thread> StartThread(const std::string& name, std::move_only_function<void()> function);
 
+// Returns the number of cores in the calling thread's affinity mask.
+size_t CountUsableCores();
+
 }  // namespace walbd

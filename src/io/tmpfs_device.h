@@ -15,8 +15,9 @@ class TmpfsDevice final : public FileDeviceBase {
  public:
   TmpfsDevice(EventLoop& loop, DeviceFile file);
 
- private:
   void Execute(FileOperation operation) override;
+
+ private:
   void UpdateIteration();
   uint64_t GetBackgroundBudget() const;
   void RunForegroundOperations();

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <sys/random.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "io/clock.h"
@@ -65,7 +66,24 @@ void UringLoop::Post(std::move_only_function<void()> function) {
   const std::scoped_lock lock(mutex_);
   if (posted_functions_.empty()) ::eventfd_write(wakeup_event_.Get(), 1);
   posted_functions_.push_back(std::move(function));
+  has_posted_functions_ = true;
 }
+
+// The fences here and in BeginSleep make this thread see the flag, or the sleeper see the messages.
+void UringLoop::WakeIfSleeping() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (is_sleeping_.load(std::memory_order_relaxed) && is_sleeping_.exchange(false)) {
+    ::eventfd_write(wakeup_event_.Get(), 1);
+  }
+}
+
+void UringLoop::BeginSleep() {
+  polled_sources_.PrepareToSleep();
+  is_sleeping_.store(true, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+bool UringLoop::HasDescriptors() const { return poller_->GetDescriptorCount() > (ring_ ? 2 : 1); }
 
 void UringLoop::RunPostedFunctions() {
   std::vector<std::move_only_function<void()>> functions;
@@ -74,6 +92,7 @@ void UringLoop::RunPostedFunctions() {
     eventfd_t wakeup_count = 0;
     ::eventfd_read(wakeup_event_.Get(), &wakeup_count);
     functions.swap(posted_functions_);
+    has_posted_functions_ = false;
   }
   for (auto& function : functions) function();
 }
@@ -81,15 +100,13 @@ void UringLoop::RunPostedFunctions() {
 void UringLoop::RunIteration() {
   UringLoop* const self = this;
   if (!waiter_.Wait({&self, 1}).empty()) HandleEvents();
-  if (const std::optional<Duration> latency = TakeMeanRequestLatency())
-    waiter_.RecordRequestLatency(*latency, ReadClock());
 }
 
 int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
 
 TimePoint UringLoop::GetWorkDeadline() const {
   // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
-  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() ||
+  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() || has_posted_functions_ || std::ranges::any_of(inboxes_, &Inbox::HasMessages) ||
                         (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
   return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
 }
@@ -99,16 +116,24 @@ bool UringLoop::CollectEvents(std::optional<Duration> timeout) {
   return poller_->Wait(timeout);
 }
 
-void UringLoop::HandleEvents() {
+void UringLoop::RecordEventIntervals(TimePoint now, SpinPolicy& policy) {
+  poller_->RecordEventIntervals(now, policy);
+}
+
+Duration UringLoop::HandleEvents() {
   iteration_time_ = ReadClock();
   poller_->DispatchEvents();
+  if (has_posted_functions_) RunPostedFunctions();
+  for (Inbox* inbox : inboxes_) inbox->DeliverMessages();
   if (ring_) ring_->DispatchCompletions();
   polled_sources_.DoWork(*iteration_time_);
   RunDeferredTimers();
   SubmitOutput();
   if (RunTimers()) SubmitOutput();
-  busy_time_.store(GetBusyTime() + (ReadClock() - *iteration_time_), std::memory_order_relaxed);
+  const Duration duration = ReadClock() - *iteration_time_;
+  busy_time_ += duration;
   iteration_time_.reset();
+  return duration;
 }
 
 void UringLoop::SubmitOutput() {
@@ -163,8 +188,6 @@ uint64_t UringLoop::GenerateRandom() {
   }
   return random_values_[--random_value_count_];
 }
-
-Duration UringLoop::GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
 
 void UringLoop::CountEvent(std::string_view name) {
   const std::scoped_lock lock(mutex_);

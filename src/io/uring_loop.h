@@ -42,8 +42,8 @@ class Watch {
   virtual ~Watch() = default;
 };
 
-// The production event loop. One thread at a time uses it, and always the same one if it has a
-// Ring. Only the methods marked thread-safe may be called from another.
+// The production event loop. One thread at a time uses it. Only the methods marked thread-safe may
+// be called from another. A thread that has submitted disk I/O must live until that has completed.
 //
 // Disk I/O goes through io_uring. Sockets use epoll and non-blocking system calls
 // (journal/socket-io.md). An iteration handles ready descriptors and disk completions, and submits
@@ -51,6 +51,14 @@ class Watch {
 // does not wait for the background work that they resume. All of it has one clock reading.
 class UringLoop final : public EventLoop {
  public:
+  // Messages from another loop (see LoopQueue). Every iteration delivers them.
+  class Inbox {
+   public:
+    virtual ~Inbox() = default;
+    virtual bool HasMessages() const = 0;
+    virtual void DeliverMessages() = 0;
+  };
+
   static Result<std::unique_ptr<UringLoop>> Create();
   ~UringLoop() override;
 
@@ -78,8 +86,26 @@ class UringLoop final : public EventLoop {
   TimePoint GetWorkDeadline() const;
   // Waits for at most `timeout`, or without limit. If it returns true, HandleEvents follows.
   bool CollectEvents(std::optional<Duration> timeout);
-  void HandleEvents();
+  // Optional, directly after CollectEvents. See Poller.
+  void RecordEventIntervals(TimePoint now, SpinPolicy& policy);
+  // Returns the time that it took.
+  Duration HandleEvents();
+  // False if CollectEvents can report nothing that GetWorkDeadline does not show.
+  bool HasDescriptors() const;
+  // Between these calls, new work of any kind makes the descriptor readable.
+  void BeginSleep();
+  void EndSleep() { is_sleeping_.store(false, std::memory_order_relaxed); }
+  // Adds the work of another loop on the same thread to GetBusyTime.
+  void AddThreadBusyTime(Duration duration) { other_loops_busy_time_ += duration; }
 
+  // Neither may be called while a thread runs the loop.
+  void AddInbox(Inbox& inbox) { inboxes_.push_back(&inbox); }
+  void RemoveInbox(Inbox& inbox) { std::erase(inboxes_, &inbox); }
+  // Thread-safe. It follows the addition of messages to an inbox.
+  void WakeIfSleeping();
+
+  // Unlike GetBusyTime, it excludes the thread's other loops.
+  Duration GetOwnBusyTime() const { return busy_time_; }
   // Thread-safe. Returns the totals of CountEvent.
   std::map<std::string, uint64_t> GetEventCounts() const;
 
@@ -101,8 +127,7 @@ class UringLoop final : public EventLoop {
 
   TimePoint GetTime() const override;
   uint64_t GenerateRandom() override;
-  // Thread-safe.
-  Duration GetBusyTime() const override;
+  Duration GetBusyTime() const override { return busy_time_ + other_loops_busy_time_; }
   void CountEvent(std::string_view name) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address,
                                            AcceptHandler on_accept) override;
@@ -119,17 +144,23 @@ class UringLoop final : public EventLoop {
   std::unique_ptr<SocketContext> socket_context_;
   std::unique_ptr<Ring> ring_;
   std::unique_ptr<Watch> ring_watch_;
-  FileDescriptor wakeup_event_;
-  std::unique_ptr<Watch> wakeup_watch_;
   PolledSourceSet polled_sources_;
   EventWaiter waiter_;
   std::optional<TimePoint> iteration_time_;  // Set while an iteration handles its events.
-  std::atomic<Duration> busy_time_{};
+  std::vector<Inbox*> inboxes_;
+  Duration busy_time_{};
+  Duration other_loops_busy_time_{};
   std::atomic<bool> is_stop_requested_ = false;
   std::array<uint64_t, 32> random_values_{};
   size_t random_value_count_ = 0;
 
-  mutable std::mutex mutex_;  // Guards the members below, and writes to wakeup_event_.
+  // Other threads read this cache line, which a busy loop does not write.
+  alignas(kCacheLineSize) std::atomic<bool> is_sleeping_ = false;
+  std::atomic<bool> has_posted_functions_ = false;
+  FileDescriptor wakeup_event_;
+  std::unique_ptr<Watch> wakeup_watch_;
+
+  mutable std::mutex mutex_;  // Guards the members below.
   std::vector<std::move_only_function<void()>> posted_functions_;
   std::map<std::string_view, uint64_t> event_counts_;
 };

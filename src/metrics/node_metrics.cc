@@ -93,9 +93,14 @@ void SampleStore(const StoreHost& host, MetricSet& metrics) {
 }  // namespace
 
 void AddNodeMetrics(LoopSampler& sampler, const Node& node) {
-  for (size_t index = 0; const Node::StoreThread& store : node.GetStoreThreads()) {
-    sampler.AddLoop(store.thread->GetLoop(), fmt::format("store{}", index++),
+  for (size_t index = 0; const Node::HostedStore& store : node.GetStores()) {
+    const std::string name = fmt::format("store{}", index++);
+    sampler.AddLoop(store.loops->GetStoreLoop(), name,
                     [&host = *store.host](MetricSet& metrics) { SampleStore(host, metrics); });
+    sampler.AddLoop(store.loops->GetDeviceLoop(), name + "-device", [](MetricSet&) {});
+    for (size_t network_index = 0; UringLoop* loop : store.loops->ListNetworkLoops()) {
+      sampler.AddLoop(*loop, fmt::format("{}-network{}", name, network_index++), [](MetricSet&) {});
+    }
   }
 }
 

@@ -20,21 +20,14 @@ Node::Node(UringLoop& loop, KeyValueStore& metadata, uint64_t cluster_id, EtcdOp
 
 Task<Status> Node::Start() {
   for (size_t index = 0; index < stores_.size(); ++index) {
-    Result<std::unique_ptr<LoopThread>> thread = LoopThread::Start(fmt::format("store{}", index));
-    if (!thread) co_return std::unexpected(thread.error());
-    stores_[index].thread = std::move(*thread);
-    stores_[index].watchdog = std::make_unique<ThreadWatchdog>(
-        loop_, *stores_[index].thread, "store " + options_.stores[index].path);
-    const Status status =
-        stores_[index].thread->Call([this, index] { return StartStoreHost(index); });
-    if (!status) co_return status;
+    if (Status started = StartStore(index); !started) co_return started;
   }
   // Reports are posted to `loop_`, which has not run since the first host was created.
   coordinator_ = std::make_unique<NodeCoordinator>(
       loop_, metadata_, options_.name, options_.rack, stores_.size(),
       [this](size_t index, StoreCommand command) {
-        StoreThread& store = stores_[index];
-        store.thread->GetLoop().Post([host = store.host, command] { host->Execute(command); });
+        const HostedStore& store = stores_[index];
+        store.loops->GetStoreLoop().Post([&host = *store.host, command] { host.Execute(command); });
       });
   const Status started = co_await coordinator_->WaitUntilStarted();
   if (started) tasks_.Spawn(StopLoopWhenSuperseded());
@@ -52,10 +45,12 @@ Task<Status> Node::Stop() {
   co_return co_await coordinator_->Stop();
 }
 
-// Runs on the store's thread.
-Status Node::StartStoreHost(size_t index) {
-  LoopThread& thread = *stores_[index].thread;
-  UringLoop& store_loop = thread.GetLoop();
+Status Node::StartStore(size_t index) {
+  HostedStore& store = stores_[index];
+  Result<std::unique_ptr<StoreLoops>> loops = StoreLoops::Create();
+  if (!loops) return std::unexpected(loops.error());
+  store.loops = std::move(*loops);
+  UringLoop& store_loop = store.loops->GetStoreLoop();
   Result<std::unique_ptr<KeyValueStore>> metadata = CreateEtcdClient(store_loop, etcd_);
   if (!metadata) return std::unexpected(metadata.error());
 
@@ -70,20 +65,28 @@ Status Node::StartStoreHost(size_t index) {
   options.get_device_id = [path = options.disk.path] { return ReadFileId(path); };
   options.open_device = [this, index, &store_loop]() -> Result<std::unique_ptr<Device>> {
     const NodeStoreOptions& disk = options_.stores[index];
-    Result<std::unique_ptr<Device>> device =
-        OpenFileDevice(store_loop, disk.path, disk.create_size);
+    Result<DeviceFile> file = OpenDeviceFile(disk.path, disk.create_size);
+    if (!file) return std::unexpected(file.error());
+    Result<std::unique_ptr<Device>> device = stores_[index].loops->GetDeviceRelay().CreateDevice(std::move(*file));
     if (!device || !options_.volatile_cache) return device;
     return MakeVolatileCacheDevice(store_loop, std::move(*device));
   };
+  options.stream_relay = &store.loops->GetStreamRelay();
   options.enforce_revocations = tls::RevokeCertificates;
   options.on_report = [this, index](const StoreReport& report) {
     loop_.Post([this, index, report] {
       if (coordinator_) coordinator_->HandleReport(index, report);
     });
   };
-  KeyValueStore& store_metadata = thread.Own(std::move(*metadata));
-  stores_[index].host =
-      &thread.Own(std::make_unique<StoreHost>(store_loop, store_metadata, std::move(options)));
+  store.metadata = std::move(*metadata);
+  store.host = std::make_unique<StoreHost>(store_loop, *store.metadata, std::move(options));
+
+  Result<std::unique_ptr<LoopPool>> threads = LoopPool::Start(fmt::format("store{}-io", index), store.loops->ListLoops());
+  if (!threads) return std::unexpected(threads.error());
+  store.threads = std::move(*threads);
+  const std::string& path = options_.stores[index].path;
+  store.watchdogs.emplace_back(loop_, store_loop, "store " + path);
+  store.watchdogs.emplace_back(loop_, store.loops->GetDeviceLoop(), "the device of store " + path);
   return {};
 }
 

@@ -1,31 +1,36 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
-#include "io/loop_thread.h"
+#include "io/loop_pool.h"
 #include "io/uring_loop.h"
 #include "metadata/etcd_client.h"
 #include "node/node_coordinator.h"
 #include "node/node_options.h"
+#include "node/store_loops.h"
 #include "node/thread_watchdog.h"
 
 namespace walbd {
 
-// A storage node: one thread, event loop and StoreHost per disk, and a NodeCoordinator on the
+// A storage node: a StoreHost with its loops and threads for each disk, and a NodeCoordinator on the
 // caller's loop. `loop` must not run again once the node has been destroyed.
 class Node {
  public:
-  struct StoreThread {
-    std::unique_ptr<LoopThread> thread;
-    StoreHost* host = nullptr;  // Owned by `thread`, and used only there.
-    std::unique_ptr<ThreadWatchdog> watchdog;
+  struct HostedStore {
+    std::unique_ptr<StoreLoops> loops;
+    // While `threads` exists, these two are used only on the store's loop.
+    std::unique_ptr<KeyValueStore> metadata;
+    std::unique_ptr<StoreHost> host;
+    std::unique_ptr<LoopPool> threads;
+    std::list<ThreadWatchdog> watchdogs;
   };
 
-  // `metadata` belongs to `loop` and outlives the node. Each thread has its own etcd client.
+  // `metadata` belongs to `loop` and outlives the node. Each store has its own etcd client.
   Node(UringLoop& loop, KeyValueStore& metadata, uint64_t cluster_id, EtcdOptions etcd,
        NodeOptions options);
 
@@ -35,10 +40,10 @@ class Node {
   Task<Status> Stop();
 
   // Requires a successful Start.
-  const std::vector<StoreThread>& GetStoreThreads() const { return stores_; }
+  const std::vector<HostedStore>& GetStores() const { return stores_; }
 
  private:
-  Status StartStoreHost(size_t index);
+  Status StartStore(size_t index);
   Task<> StopLoopWhenSuperseded();
 
   UringLoop& loop_;
@@ -47,7 +52,7 @@ class Node {
   const EtcdOptions etcd_;
   const NodeOptions options_;
   std::unique_ptr<NodeCoordinator> coordinator_;
-  std::vector<StoreThread> stores_;
+  std::vector<HostedStore> stores_;
   TaskGroup tasks_;
 };
 

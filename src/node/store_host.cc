@@ -196,7 +196,7 @@ Task<> StoreHost::Serve() {
   const TimePoint deadline = loop_.GetTime() + kReleaseTimeout;
   while (true) {
     Result<std::unique_ptr<StoreServer>> server =
-        StoreServer::Start(loop_, *store_, options_.disk.listen_address, options_.replica);
+        StoreServer::Start(loop_, *store_, options_.disk.listen_address, options_.replica, options_.stream_relay);
     if (server) {
       server_ = std::move(*server);
       break;

@@ -8,24 +8,23 @@
 
 namespace walbd {
 
-ThreadWatchdog::ThreadWatchdog(EventLoop& loop, LoopThread& thread, std::string description)
+ThreadWatchdog::ThreadWatchdog(EventLoop& loop, UringLoop& watched_loop, std::string description)
     : loop_(loop),
-      thread_(thread),
+      watched_loop_(watched_loop),
       description_(std::move(description)),
-      thread_id_(thread.Call([] { return ::gettid(); })),
       check_timer_(loop, [this] { CheckThread(); }) {
-  check_timer_.Start(kCheckInterval);
+  CheckThread();
 }
 
 void ThreadWatchdog::CheckThread() {
-  if (!is_posted_->exchange(true)) {
+  if (!probe_->is_posted.exchange(true)) {
     post_time_ = loop_.GetTime();
-    thread_.GetLoop().Post([is_posted = is_posted_] { *is_posted = false; });
+    watched_loop_.Post([probe = probe_] { probe->thread_id = ::gettid(); probe->is_posted = false; });
     check_timer_.Start(kCheckInterval);
     return;
   }
   std::string kernel_function;  // "0" while the thread is runnable.
-  std::ifstream(fmt::format("/proc/self/task/{}/wchan", thread_id_)) >> kernel_function;
+  std::ifstream(fmt::format("/proc/self/task/{}/wchan", probe_->thread_id.load())) >> kernel_function;
   loop_.CountEvent("node.thread_stuck");
   spdlog::warn("{}: its thread has handled no request for {} ms, and {}", description_,
                (loop_.GetTime() - post_time_) / 1ms,

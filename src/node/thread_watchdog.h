@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "io/loop_thread.h"
+#include "io/uring_loop.h"
 
 namespace walbd {
 
@@ -18,17 +18,21 @@ class ThreadWatchdog {
   static constexpr Duration kLogInterval = 10s;
 
   // It runs on `loop`. Both references outlive it. `description` names the thread in the log.
-  ThreadWatchdog(EventLoop& loop, LoopThread& thread, std::string description);
+  ThreadWatchdog(EventLoop& loop, UringLoop& watched_loop, std::string description);
 
  private:
+  // Written by the function that was posted at `post_time_`.
+  struct Probe {
+    std::atomic<bool> is_posted = false;
+    std::atomic<pid_t> thread_id = 0;
+  };
+
   void CheckThread();
 
   EventLoop& loop_;
-  LoopThread& thread_;
+  UringLoop& watched_loop_;
   const std::string description_;
-  const pid_t thread_id_;
-  // Cleared by the function that was posted at `post_time_`.
-  std::shared_ptr<std::atomic<bool>> is_posted_ = std::make_shared<std::atomic<bool>>(false);
+  const std::shared_ptr<Probe> probe_ = std::make_shared<Probe>();
   TimePoint post_time_;
   Timer check_timer_;
 };

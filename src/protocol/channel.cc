@@ -17,7 +17,7 @@ constexpr Duration kRefusalLingerTimeout = 250ms;
 
 }  // namespace
 
-Channel::Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handler)
+Channel::Channel(EventLoop& loop, std::unique_ptr<ByteStream> stream, Handler& handler)
     : loop_(loop),
       stream_(std::move(stream)),
       handler_(handler),
@@ -56,15 +56,35 @@ void Channel::OnClosed(const Error& error) {
 }
 
 StreamHandler::Consumption Channel::OnReceive(const Buffer& data) {
+  const Consumption consumption = DeliverFrames(data);
+  RecordArrival(consumption.consumed_bytes < data.size());
+  return consumption;
+}
+
+void Channel::OnVerifiedMessage(ByteSpan prefix, Buffer payload) {
+  RecordArrival(/*ends_inside_frame=*/false);
+  const std::optional<FrameHeader> header = error_ ? std::nullopt : ParseHeader(prefix);
+  if (!header) return;
+  Message message;
+  WALBD_CHECK(DecodeFrame(*header, prefix, std::move(payload), message).has_value());
+  std::get<AppendRequest>(message).is_payload_verified = true;
+  handler_.OnMessage(header->tag, message);
+}
+
+void Channel::RecordArrival(bool ends_inside_frame) {
   silent_interval_count_ = 0;
   const TimePoint now = loop_.GetTime();
   if (ingress_meter_ != nullptr && partial_frame_start_) {
     ingress_meter_->RecordWait(*partial_frame_start_, now);
   }
-  const Consumption consumption = DeliverFrames(data);
-  partial_frame_start_ =
-      consumption.consumed_bytes < data.size() ? std::optional(now) : std::nullopt;
-  return consumption;
+  partial_frame_start_ = ends_inside_frame ? std::optional(now) : std::nullopt;
+}
+
+std::optional<FrameHeader> Channel::ParseHeader(ByteSpan bytes) {
+  const Result<FrameHeader> header = DecodeFrameHeader(bytes);
+  if (header && header->GetFrameSize() <= max_frame_size_) return *header;
+  Fail(header ? Error{ErrorCode::kCorruption, fmt::format("a frame exceeds {} bytes", max_frame_size_)} : header.error());
+  return std::nullopt;
 }
 
 StreamHandler::Consumption Channel::DeliverFrames(const Buffer& data) {
@@ -73,15 +93,8 @@ StreamHandler::Consumption Channel::DeliverFrames(const Buffer& data) {
   while (!error_) {
     const ByteSpan remaining = data.span().subspan(offset);
     if (remaining.size() < sizeof(FrameHeader)) return {offset, sizeof(FrameHeader)};
-    const Result<FrameHeader> header = DecodeFrameHeader(remaining);
-    if (!header) {
-      Fail(header.error());
-      break;
-    }
-    if (header->GetFrameSize() > max_frame_size_) {
-      Fail({ErrorCode::kCorruption, fmt::format("a frame exceeds {} bytes", max_frame_size_)});
-      break;
-    }
+    const std::optional<FrameHeader> header = ParseHeader(remaining);
+    if (!header) break;
     if (remaining.size() < header->GetFrameSize()) return {offset, header->GetFrameSize()};
     if (Status decoded = DecodeFrame(*header, data, offset, message); !decoded) {
       Fail(std::move(decoded.error()));

@@ -31,7 +31,7 @@ class Channel : private StreamHandler {
     virtual void OnFailed(const Error& error) = 0;
   };
 
-  Channel(EventLoop& loop, std::unique_ptr<Stream> stream, Handler& handler);
+  Channel(EventLoop& loop, std::unique_ptr<ByteStream> stream, Handler& handler);
 
   template <typename T>
   void Send(uint64_t tag, const T& message) {
@@ -64,6 +64,10 @@ class Channel : private StreamHandler {
 
  private:
   Consumption OnReceive(const Buffer& data) override;
+  void OnVerifiedMessage(ByteSpan prefix, Buffer payload) override;
+  void RecordArrival(bool ends_inside_frame);
+  // Fails the channel, and returns nothing, if the header is malformed or the frame too large.
+  std::optional<FrameHeader> ParseHeader(ByteSpan bytes);
   Consumption DeliverFrames(const Buffer& data);
   void OnClosed(const Error& error) override;
   void BecomeClient();
@@ -71,7 +75,7 @@ class Channel : private StreamHandler {
   void StartHeartbeatTimer(int64_t slot_count);
 
   EventLoop& loop_;
-  std::unique_ptr<Stream> stream_;
+  std::unique_ptr<ByteStream> stream_;
   Handler& handler_;
   std::optional<Error> error_;
   size_t max_frame_size_ = SIZE_MAX;

@@ -28,7 +28,7 @@ void Follower::ApplyMarks(const LogMarks& marks) {
 void Follower::OnAppend(AppendRequest& request) {
   ApplyMarks(request.marks);
   is_streaming_ = true;
-  if (Status pushed = queue_.Push(std::move(request.entry)); !pushed) {
+  if (Status pushed = queue_.Push(std::move(request.entry), request.is_payload_verified); !pushed) {
     writer_.Fail(std::move(pushed.error()));
   }
 }

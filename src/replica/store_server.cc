@@ -41,7 +41,7 @@ Status CheckHello(const Message& message, StoreIdentity identity) {
 // The server side of one connection. Closing it releases its writers' claims.
 class ClientConnection : private Channel::Handler {
  public:
-  ClientConnection(EventLoop& loop, std::unique_ptr<Stream> stream, Store& store,
+  ClientConnection(EventLoop& loop, std::unique_ptr<ByteStream> stream, Store& store,
                    ReplicaSet& replicas)
       : store_(store),
         replicas_(replicas),
@@ -135,7 +135,7 @@ class ClientConnection : private Channel::Handler {
 
   Store& store_;
   ReplicaSet& replicas_;
-  const Stream& stream_;  // Owned by the channel.
+  const ByteStream& stream_;  // Owned by the channel.
   Channel channel_;
   ReplyAddress client_;
   Timer hello_timer_;
@@ -147,8 +147,8 @@ class ClientConnection : private Channel::Handler {
 
 class ListeningServer final : public StoreServer {
  public:
-  ListeningServer(EventLoop& loop, Store& store, const ReplicaOptions& options)
-      : loop_(loop), store_(store), replicas_(loop, store, options) {}
+  ListeningServer(EventLoop& loop, Store& store, const ReplicaOptions& options, StreamRelay* relay)
+      : loop_(loop), store_(store), relay_(relay), replicas_(loop, store, options) {}
 
   Status Listen(const std::string& address) {
     if (Status loaded = replicas_.Load(); !loaded) return loaded;
@@ -165,7 +165,8 @@ class ListeningServer final : public StoreServer {
   }
 
  private:
-  void Accept(std::unique_ptr<Stream> stream) {
+  void Accept(std::unique_ptr<Stream> accepted) {
+    std::unique_ptr<ByteStream> stream = relay_ != nullptr ? relay_->Relay(std::move(accepted)) : std::move(accepted);
     stream->Authenticate(kStoreServerAuthentication);
     const auto connection =
         connections_.emplace(connections_.end(), loop_, std::move(stream), store_, replicas_);
@@ -194,6 +195,7 @@ class ListeningServer final : public StoreServer {
 
   EventLoop& loop_;
   Store& store_;
+  StreamRelay* relay_;
   ReplicaSet replicas_;
   std::string last_warning_;
   TimePoint last_warning_time_;
@@ -205,8 +207,8 @@ class ListeningServer final : public StoreServer {
 
 Result<std::unique_ptr<StoreServer>> StoreServer::Start(EventLoop& loop, Store& store,
                                                         const std::string& listen_address,
-                                                        const ReplicaOptions& options) {
-  auto server = std::make_unique<ListeningServer>(loop, store, options);
+                                                        const ReplicaOptions& options, StreamRelay* relay) {
+  auto server = std::make_unique<ListeningServer>(loop, store, options, relay);
   if (Status status = server->Listen(listen_address); !status) {
     return std::unexpected(std::move(status.error()));
   }

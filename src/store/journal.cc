@@ -10,10 +10,7 @@ namespace {
 
 // Records that arrive meanwhile share the next write.
 constexpr size_t kMaxBatchesInFlight = 4;
-// A payload this large was received into memory of its own, so keeping it pins nothing else.
-constexpr size_t kMinRetainedPayloadSize = 128 * kKiB;
 constexpr Duration kCommitDelay = 10ms;
-constexpr Duration kShrinkDelay = 5s;
 
 size_t GetRecordsOffset() { return sizeof(Envelope) + GetEncodedSize(BatchHeader()); }
 
@@ -27,8 +24,7 @@ Journal::Journal(EventLoop& loop, StoreDevice& device, const Superblock& superbl
       on_durable_(std::move(on_durable)),
       submit_timer_(loop, [this] { Submit(); }),
       commit_timer_(loop, [this] { AddPendingCommits(); }),
-      callback_timer_(loop, [this] { RunDurableCallbacks(); }),
-      shrink_timer_(loop, [this] { payload_pool_.Shrink(); }) {}
+      callback_timer_(loop, [this] { RunDurableCallbacks(); }) {}
 
 void Journal::StartRecovery(const JournalState& state) {
   tail_ = durable_position_ = submitted_position_ = state.position;
@@ -96,12 +92,7 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
                      .payload_offset = static_cast<uint32_t>(batch.end_position - batch.position)};
   if (size == 0) return stored;
   Buffer& payload = stored.entry.payload;
-  // The allocator rounds a received payload up by a quarter, which a large backlog cannot afford.
-  const bool is_backlog_large = batch.position - tail_ > superblock_.journal_size / 4;
-  if (size < kMinRetainedPayloadSize || is_backlog_large || !payload.IsAlignedForDirectIo()) {
-    payload = payload_pool_.Allocate(size);
-    std::copy_n(entry.payload.data(), size, payload.data());
-  }
+  if (!payload.IsAlignedForDirectIo()) payload = Buffer::CopyFrom(payload.span());
   if (batch.payloads.empty() || !batch.payloads.back().TryExtend(payload))
     batch.payloads.push_back(payload);
   batch.payload_size += size;
@@ -191,9 +182,7 @@ void Journal::SubmitBatch(Batch& batch) {
 
 void Journal::OnBatchWritten(Batch& written_batch) {
   written_batch.is_written = true;
-  const Duration latency = loop_.GetTime() - written_batch.submit_time;
-  write_latency_.Record(latency);
-  loop_.RecordRequestLatency(latency);
+  write_latency_.Record(loop_.GetTime() - written_batch.submit_time);
   if (!batches_[durable_count_].is_written) return;
   for (; durable_count_ < submitted_count_ && batches_[durable_count_].is_written;
        ++durable_count_) {
@@ -228,8 +217,6 @@ void Journal::RunDurableCallbacks() {
 void Journal::AdvanceTail(uint64_t position) {
   tail_ = position;
   submit_timer_.Defer();
-  payload_pool_.Collect();
-  if (tail_ == GetHead()) shrink_timer_.Start(kShrinkDelay);
 }
 
 Batch Journal::TakeBatch() {

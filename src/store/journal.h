@@ -10,7 +10,6 @@
 #include "base/duration_histogram.h"
 #include "store/device_io.h"
 #include "store/journal_format.h"
-#include "store/payload_pool.h"
 #include "store/replica_record.h"
 
 namespace walbd {
@@ -110,7 +109,6 @@ class Journal {
   uint64_t checkpoint_position_ = 0;
   uint32_t previous_checksum_ = 0;
   uint64_t boot_count_ = 0;
-  PayloadPool payload_pool_;
   // It is emptied before a batch is submitted, so before any replica's deletion is durable.
   std::vector<ReplicaRecord*> pending_commits_;
   std::vector<ReplicaRecord*> advanced_replicas_;
@@ -121,7 +119,6 @@ class Journal {
   Timer submit_timer_;
   Timer commit_timer_;
   Timer callback_timer_;
-  Timer shrink_timer_;
 };
 
 }  // namespace walbd

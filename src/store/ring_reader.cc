@@ -11,7 +11,6 @@ constexpr uint64_t kMinSlabSize = 64 * kKiB;
 constexpr uint64_t kMaxSlabSize = 32 * kMiB;
 constexpr uint64_t kMaxReadSize = kHugePageSize;
 constexpr uint64_t kMaxReadAheadSize = 16 * kMiB;
-constexpr size_t kCacheLineSize = 64;
 
 }  // namespace
 

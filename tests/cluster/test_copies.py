@@ -218,6 +218,7 @@ def test_crashed_node_restarts_at_another_port(cluster):
     check_version(cluster, 1)
 
 
+@pytest.mark.threads
 def test_r17_node_with_a_refused_disk_serves_its_others(cluster):
     copy_machine(cluster, "node0", "node3")
     with cluster.edit_config("node3") as config:

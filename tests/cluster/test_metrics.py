@@ -112,6 +112,7 @@ def test_exported_metrics_are_well_formed_and_documented(cluster, volume):
 
 
 @pytest.mark.sanitize
+@pytest.mark.threads
 def test_prometheus_counts_requests_and_sees_a_failed_node(cluster, volume, prometheus):
     with connect(volume.get_uri()) as client:
         for index in range(100):

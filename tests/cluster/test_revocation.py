@@ -42,6 +42,7 @@ def read_validity_days(path):
 
 
 @pytest.mark.sanitize
+@pytest.mark.threads
 def test_revocation_ends_open_connections(cluster, create_volume):
     volume, other = create_volume("volume0", SIZE), create_volume("volume1", SIZE)
     cluster.run("volume", "attach", volume.name, "--to", "gateway0")

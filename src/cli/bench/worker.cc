@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/clock.h"
+#include "io/knob.h"
 
 namespace walbd::bench {
 namespace {
@@ -45,6 +46,8 @@ void Worker::RunPhase() {
     if (thread_.poller.Wait(is_polling ? 0ns : wake_time - now)) {
       thread_.poller.DispatchEvents();
       last_activity_time = ReadClock();
+    } else {
+      for (int count = KNOB("PAUSE", 30); count > 0; --count) __builtin_ia32_pause();
     }
   }
 

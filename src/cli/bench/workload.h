@@ -79,8 +79,5 @@ constexpr Duration ToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-constexpr double ToSeconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 
 }  // namespace walbd::bench

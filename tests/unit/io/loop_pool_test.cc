@@ -11,19 +11,19 @@
 #include <vector>
 
 #include "io/clock.h"
+#include "io/thread.h"
 
 namespace walbd {
 namespace {
 
-// A loop that serves fast requests with long iterations while `is_loaded` is set.
+// A loop that computes in long iterations while `is_loaded` is set.
 struct LoadedLoop {
   explicit LoadedLoop(const std::atomic<bool>& is_loaded)
       : loop(UringLoop::Create().value()), timer(*loop, [this, &is_loaded] {
           if (is_running.exchange(true)) has_overlapped = true;
           thread_id = std::this_thread::get_id();
-          if (is_loaded) {
-            std::this_thread::sleep_for(500us);
-            loop->RecordRequestLatency(100us);
+          const Duration end_cpu_time = ReadThreadCpuTime() + 500us;
+          while (is_loaded && ReadThreadCpuTime() < end_cpu_time) {
           }
           is_running = false;
           timer.Start(is_loaded ? 0ms : 2ms);
@@ -84,11 +84,18 @@ TEST_F(LoopPoolTest, IdleLoopsShareOneThreadAndRunPostedFunctions) {
 TEST_F(LoopPoolTest, SpreadsUnderLoadAndContractsAfterwards) {
   for (int cycle = 0; cycle < 3; ++cycle) {
     is_loaded_ = true;
-    ASSERT_TRUE(WaitForThreadCount(kLoopCount));
+    ASSERT_TRUE(WaitForThreadCount(std::min(kLoopCount, CountUsableCores())));
     is_loaded_ = false;
     ASSERT_TRUE(WaitForThreadCount(1));
   }
   for (const LoadedLoop& loaded : loops_) EXPECT_FALSE(loaded.has_overlapped);
+}
+
+TEST(SelectLoopsToMoveTest, MovesHalfOfTheLoadButNeitherTheFirstNorAnIdleLoop) {
+  using Indexes = std::vector<size_t>;
+  EXPECT_EQ(SelectLoopsToMove(std::vector<Duration>{1ms, 0ms, 5ms, 2ms, 2ms}), Indexes{2});
+  EXPECT_EQ(SelectLoopsToMove(std::vector<Duration>{5ms, 0ms, 3ms, 1ms}), (Indexes{2, 3}));
+  EXPECT_EQ(SelectLoopsToMove(std::vector<Duration>{0ms, 5ms, 0ms}), Indexes{});
 }
 
 }  // namespace

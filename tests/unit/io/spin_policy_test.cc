@@ -5,76 +5,63 @@
 namespace walbd {
 namespace {
 
+using Action = SpinPolicy::Action;
+
 constexpr TimePoint kNow{1h};
 
-SpinPolicy MakeSpinningPolicy() {
+// Returns the policy of a thread whose events are `wait` apart, and `interval` apart on each of its
+// descriptors.
+SpinPolicy MakePolicy(Duration wait, Duration interval) {
   SpinPolicy policy;
-  for (int index = 0; index < 100; ++index) policy.RecordWait(20us);
+  for (int index = 0; index < 1000; ++index) {
+    policy.RecordWait(wait);
+    policy.RecordEvent(interval);
+  }
   return policy;
 }
 
-TEST(SpinPolicyTest, SpinsOnlyAfterShortWaits) {
-  EXPECT_EQ(SpinPolicy().GetSpinLimit(kNow), 0us);
-  EXPECT_EQ(MakeSpinningPolicy().GetSpinLimit(kNow), SpinPolicy::kSpinLimit);
+TEST(SpinPolicyTest, SleepsUntilWaitsAreShort) {
+  EXPECT_EQ(SpinPolicy().SelectAction(kNow), Action::kSleep);
+  EXPECT_EQ(MakePolicy(2ms, 2ms).SelectAction(kNow), Action::kSleep);
+}
+
+TEST(SpinPolicyTest, SpinsThroughBackToBackDiskWrites) {
+  EXPECT_EQ(MakePolicy(400us, 700us).SelectAction(kNow), Action::kSpin);
+}
+
+TEST(SpinPolicyTest, CoalescesIndependentClientsUnlessTheyNeedSeveralThreads) {
+  SpinPolicy policy = MakePolicy(30us, 6ms);
+  EXPECT_EQ(policy.SelectAction(kNow), Action::kCoalesce);
+  policy.SetHasSiblingThreads(true);
+  EXPECT_EQ(policy.SelectAction(kNow), Action::kSpin);
 }
 
 TEST(SpinPolicyTest, ToleratesOneLongWaitAndStopsAfterSeveral) {
-  SpinPolicy policy = MakeSpinningPolicy();
+  SpinPolicy policy = MakePolicy(20us, 50us);
   policy.RecordWait(10ms);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kSpinLimit);
+  EXPECT_EQ(policy.SelectAction(kNow), Action::kSpin);
   for (int index = 0; index < 5; ++index) policy.RecordWait(10ms);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
+  EXPECT_EQ(policy.SelectAction(kNow), Action::kSleep);
 }
 
-TEST(SpinPolicyTest, NeverSpinsForInfrequentRequestsWithThreeQuickReplies) {
+TEST(SpinPolicyTest, AlwaysSleepsForInfrequentRequestsWithThreeQuickReplies) {
   SpinPolicy policy;
+  policy.SetHasSiblingThreads(true);
   for (int request = 0; request < 100; ++request) {
     for (const Duration wait : {100us, 10us, 10us, 5000us}) {
-      EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
+      EXPECT_EQ(policy.SelectAction(kNow), Action::kSleep);
       policy.RecordWait(wait);
     }
   }
 }
 
 TEST(SpinPolicyTest, SuspendsSpinningAfterPreemption) {
-  SpinPolicy policy = MakeSpinningPolicy();
-  policy.RecordSpin(kNow - SpinPolicy::kSpinLimit, kNow);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kSpinLimit);
-  policy.RecordSpin(kNow - 30s, kNow);
-  EXPECT_EQ(policy.GetSpinLimit(kNow + 50ms), 0us);
-  EXPECT_EQ(policy.GetSpinLimit(kNow + 1s), SpinPolicy::kSpinLimit);
-}
-
-// Returns the policy of a loop that waits `gap` for each request, and `latency` for its completion.
-SpinPolicy MakePolicyForRequests(Duration latency, Duration gap) {
-  SpinPolicy policy;
-  for (int request = 0; request < 100; ++request) {
-    policy.RecordWait(gap);
-    policy.RecordWait(latency);
-    policy.RecordRequestLatency(latency, kNow);
-  }
-  return policy;
-}
-
-TEST(SpinPolicyTest, SpinsThroughBackToBackDiskWrites) {
-  SpinPolicy policy = MakePolicyForRequests(400us, 300us);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
-  policy.RecordSpin(kNow - SpinPolicy::kLongSpinLimit, kNow);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), SpinPolicy::kLongSpinLimit);
-  policy.RecordSpin(kNow - 3ms, kNow);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
-}
-
-TEST(SpinPolicyTest, DropsTheLongLimitWhenRequestsStop) {
-  EXPECT_EQ(MakePolicyForRequests(400us, 300us).GetSpinLimit(kNow + 20ms), 0us);
-}
-
-TEST(SpinPolicyTest, HasNoLongLimitForInfrequentSlowOrQuickRequests) {
-  EXPECT_EQ(MakePolicyForRequests(400us, 5ms).GetSpinLimit(kNow), 0us);
-  EXPECT_EQ(MakePolicyForRequests(50us, 10us).GetSpinLimit(kNow), SpinPolicy::kSpinLimit);
-  SpinPolicy policy = MakePolicyForRequests(400us, 300us);
-  policy.RecordRequestLatency(7ms, kNow);
-  EXPECT_EQ(policy.GetSpinLimit(kNow), 0us);
+  SpinPolicy policy = MakePolicy(20us, 50us);
+  policy.RecordPoll(kNow - 5us, kNow);
+  EXPECT_EQ(policy.SelectAction(kNow), Action::kSpin);
+  policy.RecordPoll(kNow - 30s, kNow);
+  EXPECT_NE(policy.SelectAction(kNow + 50ms), Action::kSpin);
+  EXPECT_EQ(policy.SelectAction(kNow + 1s), Action::kSpin);
 }
 
 }  // namespace
