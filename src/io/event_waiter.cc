@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -17,33 +16,35 @@ namespace walbd {
 
 std::span<const size_t> EventWaiter::Wait(std::span<UringLoop* const> loops) {
   const TimePoint start = ReadClock();
-  TimePoint now = start;
-  if (!PollLoops(loops, start)) {
-    const SpinPolicy::Action action = spin_policy_.SelectAction(start);
-    if (action == SpinPolicy::Action::kSpin) Spin(loops, start);
-    if (action == SpinPolicy::Action::kCoalesce && KNOB("NAP", 50) > 0) {
-      std::this_thread::sleep_for(std::chrono::microseconds((int)KNOB("NAP", 50)));
-      PollLoops(loops, ReadClock());
-    }
-    if (ready_indexes_.empty()) SleepUntilReady(loops);
-    now = ReadClock();
-    spin_policy_.RecordWait(now - start);
-  }
-  for (const size_t index : ready_indexes_) loops[index]->RecordEventIntervals(now, spin_policy_);
+  if (start - poll_time_ < Duration(int64_t(KNOB("SKIP", 10) * 1000)) && FindLoopsWithMessages(loops)) return ready_indexes_;
+  if (PollLoops(loops, start)) return ready_indexes_;
+  Spin(loops, start);
+  if (ready_indexes_.empty()) SleepUntilReady(loops);
+  spin_policy_.RecordWait(ReadClock() - start);
   return ready_indexes_;
 }
 
 void EventWaiter::Spin(std::span<UringLoop* const> loops, TimePoint start) {
-  for (TimePoint now = start; ready_indexes_.empty() && now - start <= SpinPolicy::kSpinLimit;) {
+  const TimePoint deadline = start + spin_policy_.GetSpinLimit(start);
+  for (TimePoint now = start; ready_indexes_.empty() && now < deadline;) {
     ::sched_yield();  // The thread that will produce the event may be waiting for this core.
-    for (int count = KNOB("PAUSE", 30); count > 0; --count) __builtin_ia32_pause();
+    for (int count = KNOB("PAUSE", 60); count > 0; --count) __builtin_ia32_pause();
     const TimePoint previous = std::exchange(now, ReadClock());
-    if (KNOB("SUSP", 1)) spin_policy_.RecordPoll(previous, now);
+    spin_policy_.RecordPoll(previous, now);
     PollLoops(loops, now);
   }
 }
 
+bool EventWaiter::FindLoopsWithMessages(std::span<UringLoop* const> loops) {
+  ready_indexes_.clear();
+  for (size_t index = 0; index < loops.size(); ++index) {
+    if (loops[index]->HasMessages()) ready_indexes_.push_back(index);
+  }
+  return !ready_indexes_.empty();
+}
+
 bool EventWaiter::PollLoops(std::span<UringLoop* const> loops, TimePoint now) {
+  poll_time_ = now;
   ready_indexes_.clear();
   for (size_t index = 0; index < loops.size(); ++index) {
     UringLoop& loop = *loops[index];

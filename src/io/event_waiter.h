@@ -19,15 +19,16 @@ class EventWaiter {
   // Returns the indexes of the loops whose HandleEvents must be called before the next Wait. It may
   // return none.
   std::span<const size_t> Wait(std::span<UringLoop* const> loops);
-  SpinPolicy& GetSpinPolicy() { return spin_policy_; }
 
  private:
   // These fill ready_indexes_. PollLoops does not wait, and returns whether a loop is ready.
   void Spin(std::span<UringLoop* const> loops, TimePoint start);
+  bool FindLoopsWithMessages(std::span<UringLoop* const> loops);
   bool PollLoops(std::span<UringLoop* const> loops, TimePoint now);
   void SleepUntilReady(std::span<UringLoop* const> loops);
 
   SpinPolicy spin_policy_;
+  TimePoint poll_time_;  // Of the last PollLoops.
   std::vector<pollfd> descriptors_;
   std::vector<size_t> ready_indexes_;
 };

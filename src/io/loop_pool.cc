@@ -1,7 +1,5 @@
 #include "io/loop_pool.h"
 
-#include <sys/prctl.h>
-
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -18,10 +16,21 @@ namespace {
 
 #define kSamplingPeriod Duration(std::chrono::milliseconds(int(KNOB("PERIOD", 20))))
 // A round is one iteration of each loop that has work. An event waits for half of one on average.
-#define kLongRoundTime Duration(std::chrono::microseconds(int(KNOB("ROUND", 100))))
+#define kLongRoundTime Duration(std::chrono::microseconds(int(KNOB("ROUND", 80))))
 // A thread takes a loop if their utilizations, averaged over this time, add up to less.
 constexpr Duration kAveragingTime = 200ms;
-#define kMaxUtilization KNOB("MERGE", 0.85)
+
+struct Limits {
+  double long_round_share;  // Of a period. A thread above it gives loops away.
+  double utilization;       // A thread takes no loop that would raise it above this.
+};
+
+// Idle cores are spent on latency. Without them, another thread would only preempt one.
+Limits SelectLimits() {
+  const int idle_count = CountIdleCores();
+  return {.long_round_share = idle_count > KNOB("IDLE", 1) ? KNOB("EAGER", 0.3) : KNOB("OVER", 0.9),
+          .utilization = idle_count >= 0 ? KNOB("MERGE", 0.7) : 0.9};
+}
 
 // Returns the weight that an average keeps after `elapsed`.
 double ComputeDecay(Duration elapsed) {
@@ -66,7 +75,7 @@ Result<std::unique_ptr<LoopPool>> LoopPool::Start(const std::string& name,
 }
 
 LoopPool::LoopPool(std::span<UringLoop* const> loops)
-    : runners_(std::min(CountUsableCores(), loops.size())), loop_count_(loops.size()) {
+    : runners_(std::min(CountUsableCores(), loops.size())) {
   for (UringLoop* loop : loops) runners_.front().loops.push_back({loop});
 }
 
@@ -84,7 +93,7 @@ LoopPool::~LoopPool() {
 struct LoopPool::Sample {
   std::vector<Duration> busy_times;  // By loop.
   Duration elapsed{};
-  bool is_overloaded = false;
+  double long_round_share = 0;
 };
 
 LoopPool::Sample LoopPool::RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
@@ -106,14 +115,13 @@ LoopPool::Sample LoopPool::RunPeriod(std::span<UringLoop* const> loops, EventWai
   }
   // Rounds are also long while the thread has no core, and another thread would make that worse.
   const Duration off_core_time = sample.elapsed - (ReadThreadCpuTime() - start_cpu_time);
-  sample.is_overloaded = long_rounds_time - off_core_time > sample.elapsed * KNOB("OVER", 0.8);
+  sample.long_round_share = ToSeconds(long_rounds_time - off_core_time) / ToSeconds(sample.elapsed);
   return sample;
 }
 
 void LoopPool::RunThread(size_t runner_index) {
   Runner& runner = runners_[runner_index];
   EventWaiter waiter;
-  ::prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us would be added to the coalescing delay.
   std::unique_lock lock(mutex_);
   while (true) {
     runner.loops_added.wait(lock, [&] { return is_stopping_ || !runner.loops.empty(); });
@@ -121,9 +129,11 @@ void LoopPool::RunThread(size_t runner_index) {
     std::vector<UringLoop*> loops;
     for (const PooledLoop& pooled : runner.loops) loops.push_back(pooled.loop);
     runner.is_interrupted = false;
-    waiter.GetSpinPolicy().SetHasSiblingThreads(loops.size() < loop_count_);
     lock.unlock();
     const Sample sample = RunPeriod(loops, waiter, runner.is_interrupted);
+    // Most threads have nothing to decide, and need not look at the machine.
+    const bool may_move_loops = runner_index > 0 || (loops.size() > 1 && sample.long_round_share > 0);
+    const Limits limits = may_move_loops ? SelectLimits() : Limits{1, 0};
     lock.lock();
 
     const TimePoint now = ReadClock();
@@ -134,15 +144,15 @@ void LoopPool::RunThread(size_t runner_index) {
       pooled.sample_time = now;
     }
     if (runner.is_interrupted) continue;
-    if (sample.is_overloaded) {
-      Split(runner, sample, now);
+    if (sample.long_round_share > limits.long_round_share) {
+      Split(runner, sample, limits.utilization, now);
       continue;
     }
-    for (size_t index = loops.size(); index-- > 0;) TryMoveLoop(runner, index, runner_index, now);
+    for (size_t index = loops.size(); index-- > 0;) TryMoveLoop(runner, index, runner_index, limits.utilization, now);
   }
 }
 
-void LoopPool::Split(Runner& runner, const Sample& sample, TimePoint now) {
+void LoopPool::Split(Runner& runner, const Sample& sample, double max_utilization, TimePoint now) {
   const auto unused =
       std::ranges::find_if(runners_, [](const Runner& other) { return other.loops.empty(); });
   std::vector<size_t> indexes = SelectLoopsToMove(sample.busy_times);
@@ -152,18 +162,18 @@ void LoopPool::Split(Runner& runner, const Sample& sample, TimePoint now) {
   }
   std::ranges::sort(indexes, std::greater());
   bool has_moved = false;
-  for (const size_t index : indexes) has_moved |= TryMoveLoop(runner, index, runners_.size(), now);
+  for (const size_t index : indexes) has_moved |= TryMoveLoop(runner, index, runners_.size(), max_utilization, now);
   if (has_moved || indexes.empty() || unused == runners_.end()) return;
   runner.loops.front().loop->CountEvent("io.thread_split");
   for (const size_t index : indexes) MoveLoop(runner, index, *unused);
 }
 
-bool LoopPool::TryMoveLoop(Runner& source, size_t index, size_t target_count, TimePoint now) {
+bool LoopPool::TryMoveLoop(Runner& source, size_t index, size_t target_count, double max_utilization, TimePoint now) {
   for (Runner& target : runners_ | std::views::take(target_count)) {
     if (&target == &source || target.loops.empty()) continue;
     double utilization = source.loops[index].utilization;
     for (const PooledLoop& pooled : target.loops) utilization += pooled.GetUtilization(now);
-    if (utilization > kMaxUtilization) continue;
+    if (utilization > max_utilization) continue;
     if (source.loops.size() == 1) source.loops.front().loop->CountEvent("io.thread_merged");
     MoveLoop(source, index, target);
     return true;

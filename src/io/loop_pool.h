@@ -62,16 +62,15 @@ class LoopPool {
   static Sample RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
                           const std::atomic<bool>& is_interrupted);
   // These are called with mutex_ locked.
-  void Split(Runner& runner, const Sample& sample, TimePoint now);
+  void Split(Runner& runner, const Sample& sample, double max_utilization, TimePoint now);
   // Moves a loop to the first of `target_count` runners that is in use and has capacity for it.
-  bool TryMoveLoop(Runner& source, size_t index, size_t target_count, TimePoint now);
+  bool TryMoveLoop(Runner& source, size_t index, size_t target_count, double max_utilization, TimePoint now);
   static void MoveLoop(Runner& source, size_t index, Runner& target);
   // Makes the thread read `loops` and is_stopping_ again.
   static void Interrupt(Runner& runner);
 
   std::mutex mutex_;  // Guards the members below, except for the threads.
   std::deque<Runner> runners_;
-  const size_t loop_count_;
   bool is_stopping_ = false;
 };
 

@@ -46,13 +46,6 @@ bool Poller::Wait(std::optional<Duration> timeout) {
   return event_count_ > 0;
 }
 
-void Poller::RecordEventIntervals(TimePoint now, SpinPolicy& policy) {
-  for (const epoll_event& event : std::span(events_).first(event_count_)) {
-    auto* registration = static_cast<Registration*>(event.data.ptr);
-    policy.RecordEvent(now - std::exchange(registration->event_time_, now));
-  }
-}
-
 void Poller::DispatchEvents() {
   for (const epoll_event& event : std::span(events_).first(event_count_)) {
     auto* registration = static_cast<Registration*>(event.data.ptr);

@@ -12,7 +12,6 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "io/file_descriptor.h"
-#include "io/spin_policy.h"
 
 namespace walbd {
 
@@ -41,7 +40,6 @@ class Poller {
     std::move_only_function<void(uint32_t)> callback_;
     int descriptor_ = -1;
     uint32_t events_ = 0;
-    TimePoint event_time_;
   };
 
   explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
@@ -54,8 +52,6 @@ class Poller {
   // Waits for at most `timeout`, or without limit, and returns whether a descriptor is ready.
   // A signal or an io_uring completion may end the wait early.
   bool Wait(std::optional<Duration> timeout);
-  // Tells `policy`, for each descriptor of the last Wait, how long ago it was ready before.
-  void RecordEventIntervals(TimePoint now, SpinPolicy& policy);
   // Runs the callbacks for the last Wait.
   void DispatchEvents();
 

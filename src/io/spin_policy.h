@@ -1,71 +1,62 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdint>
 
 #include "base/units.h"
 
 namespace walbd {
 
-// Decides how a thread that has run out of work waits (journal/adaptive-polling.md).
+// Decides for how long a thread that has run out of work polls before it sleeps
+// (journal/adaptive-polling.md).
 class SpinPolicy {
  public:
-  enum class Action : uint8_t {
-    kSleep,
-    kSpin,  // Polls for at most kSpinLimit, and then sleeps.
-    // Sleeps for kCoalescingDelay whatever arrives, so that no sender pays for waking the thread.
-    kCoalesce,
-  };
-
+  static constexpr Duration kSpinLimit = 200us;
   // It covers a synchronous write to a disk.
-  static constexpr Duration kSpinLimit = 1ms;
-  // About the latency of a wake-up.
-  static constexpr Duration kCoalescingDelay = 50us;
+  static constexpr Duration kLongSpinLimit = 1ms;
 
-  // A thread with frequent events polls if its clients wait for each reply, which makes its latency
-  // their throughput, or if the load needs several threads, which then wake each other.
-  Action SelectAction(TimePoint now) const {
-    if (!short_waits_.IsSufficient()) return Action::kSleep;
-    const bool needs_polling = has_sibling_threads_ || repeated_events_.IsSufficient();
-    return needs_polling && now >= suspended_until_ ? Action::kSpin : Action::kCoalesce;
+  // Returns zero if the thread should sleep at once.
+  Duration GetSpinLimit(TimePoint now) const {
+    if (now < suspended_until_) return Duration::zero();
+    return std::max(credit_.GetLimit(), long_credit_.GetLimit());
   }
 
-  void SetHasSiblingThreads(bool has_sibling_threads) { has_sibling_threads_ = has_sibling_threads; }
   // Records a wait of `duration` that ended with an event, with or without sleeping.
-  void RecordWait(Duration duration) { short_waits_.Record(duration <= kSpinLimit); }
-  // Records an event of a descriptor, `interval` after the one before it.
-  void RecordEvent(Duration interval) { repeated_events_.Record(interval <= kSpinLimit); }
+  void RecordWait(Duration duration) {
+    credit_.RecordWait(duration);
+    long_credit_.RecordWait(duration);
+  }
 
   // Records one poll. One that takes long has lost its core to another thread. A sleeping thread
   // preempts such threads when it wakes, so polling is suspended.
   void RecordPoll(TimePoint start, TimePoint end) {
-    if (end - start <= kSpinLimit) return;
+    if (end - start <= kPreemptionThreshold) return;
     suspended_until_ = end + std::min(kSuspensionFactor * (end - start), kMaxSuspension);
   }
 
  private:
+  static constexpr Duration kPreemptionThreshold = 600us;
   static constexpr int kSuspensionFactor = 32;
   static constexpr Duration kMaxSuspension = 200ms;
 
-  // It is sufficient while there are more than `kMissCost` hits for each miss.
-  template <int kMissCost>
+  // Allows `limit` while at least `miss_cost` waits end within it for each one that does not.
   class Credit {
    public:
-    bool IsSufficient() const { return balance_ >= kMaxBalance / 2; }
-    void Record(bool is_hit) {
-      balance_ = std::clamp(balance_ + (is_hit ? 1 : -kMissCost), 0, kMaxBalance);
+    Credit(Duration limit, int miss_cost) : limit_(limit), miss_cost_(miss_cost) {}
+
+    Duration GetLimit() const { return balance_ >= miss_cost_ ? limit_ : Duration::zero(); }
+    void RecordWait(Duration duration) {
+      balance_ = std::clamp(balance_ + (duration <= limit_ ? 1 : -miss_cost_), 0, 5 * miss_cost_);
     }
 
    private:
-    static constexpr int kMaxBalance = 128;
-
+    Duration limit_;
+    int miss_cost_;
     int balance_ = 0;
   };
 
-  // A failed poll costs as much CPU time as 20 wake-ups.
-  Credit<kSpinLimit / kCoalescingDelay> short_waits_;
-  Credit<2> repeated_events_;
-  bool has_sibling_threads_ = false;
+  // Random events earn neither below about 5,000 a second.
+  Credit credit_{kSpinLimit, 4};
+  Credit long_credit_{kLongSpinLimit, 100};
   TimePoint suspended_until_;
 };
 

@@ -83,6 +83,8 @@ void UringLoop::BeginSleep() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
+bool UringLoop::HasMessages() const { return std::ranges::any_of(inboxes_, &Inbox::HasMessages); }
+
 bool UringLoop::HasDescriptors() const { return poller_->GetDescriptorCount() > (ring_ ? 2 : 1); }
 
 void UringLoop::RunPostedFunctions() {
@@ -106,7 +108,7 @@ int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
 
 TimePoint UringLoop::GetWorkDeadline() const {
   // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
-  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() || has_posted_functions_ || std::ranges::any_of(inboxes_, &Inbox::HasMessages) ||
+  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() || has_posted_functions_ || HasMessages() ||
                         (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
   return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
 }
@@ -114,10 +116,6 @@ TimePoint UringLoop::GetWorkDeadline() const {
 bool UringLoop::CollectEvents(std::optional<Duration> timeout) {
   WALBD_CHECK(!iteration_time_);
   return poller_->Wait(timeout);
-}
-
-void UringLoop::RecordEventIntervals(TimePoint now, SpinPolicy& policy) {
-  poller_->RecordEventIntervals(now, policy);
 }
 
 Duration UringLoop::HandleEvents() {

@@ -86,12 +86,11 @@ class UringLoop final : public EventLoop {
   TimePoint GetWorkDeadline() const;
   // Waits for at most `timeout`, or without limit. If it returns true, HandleEvents follows.
   bool CollectEvents(std::optional<Duration> timeout);
-  // Optional, directly after CollectEvents. See Poller.
-  void RecordEventIntervals(TimePoint now, SpinPolicy& policy);
   // Returns the time that it took.
   Duration HandleEvents();
   // False if CollectEvents can report nothing that GetWorkDeadline does not show.
   bool HasDescriptors() const;
+  bool HasMessages() const;
   // Between these calls, new work of any kind makes the descriptor readable.
   void BeginSleep();
   void EndSleep() { is_sleeping_.store(false, std::memory_order_relaxed); }

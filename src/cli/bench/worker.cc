@@ -47,7 +47,7 @@ void Worker::RunPhase() {
       thread_.poller.DispatchEvents();
       last_activity_time = ReadClock();
     } else {
-      for (int count = KNOB("PAUSE", 30); count > 0; --count) __builtin_ia32_pause();
+      for (int count = KNOB("PAUSE", 60); count > 0; --count) __builtin_ia32_pause();
     }
   }
 
