@@ -33,8 +33,7 @@ constexpr Duration kClusterIdRetryDelay = 200ms;
 size_t GetDefaultThreadCount() {
   constexpr size_t kCoresPerThread = 2;
   constexpr size_t kMaxDefaultThreadCount = 8;
-  return std::clamp<size_t>(CountUsableCores() / kCoresPerThread, 1,
-                            kMaxDefaultThreadCount);
+  return std::clamp<size_t>(CountUsableCores() / kCoresPerThread, 1, kMaxDefaultThreadCount);
 }
 
 Status ValidateOptions(const GatewayOptions& options) {

@@ -7,11 +7,14 @@
 #include <vector>
 
 #include "io/file_device.h"
-#include "io/knob.h"
 #include "io/system_error.h"
 
 namespace walbd {
 namespace {
+
+// A journal batch of one or two blocks comes from a store that is not busy, so a hand-off would
+// only add to its latency.
+constexpr uint64_t kMaxDirectWriteSize = 3 * kBlockSize;
 
 // The result shares the lock and the flags of `file`.
 Result<DeviceFile> DuplicateFile(const DeviceFile& file) {
@@ -33,9 +36,9 @@ class DeviceRelay::RelayedDevice final : public FileDeviceBase {
   ~RelayedDevice() override { relay_.CloseDevice(); }
 
   void Execute(FileOperation operation) override {
-    const bool is_direct =
-        operation.type == FileOperation::Type::kRead ||
-        (operation.type == FileOperation::Type::kDurableWrite && operation.size <= KNOB("DIRECT", 3) * kBlockSize);
+    const bool is_direct = operation.type == FileOperation::Type::kRead ||
+                           (operation.type == FileOperation::Type::kDurableWrite &&
+                            operation.size <= kMaxDirectWriteSize);
     is_direct ? direct_device_->Execute(std::move(operation)) : relay_.Submit(std::move(operation));
   }
 
@@ -80,7 +83,8 @@ void DeviceRelay::Submit(FileOperation operation) {
   PendingOperation& pending = pending_[id];
   pending.done = std::exchange(
       operation.done, [this, id](Status status) { completions_.Push({id, std::move(status)}); });
-  for (Buffer& buffer : operation.buffers) pending.buffers.push_back(std::exchange(buffer, buffer.Borrow()));
+  for (Buffer& buffer : operation.buffers)
+    pending.buffers.push_back(std::exchange(buffer, buffer.Borrow()));
   requests_.Push(std::move(operation));
 }
 

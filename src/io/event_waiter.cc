@@ -9,14 +9,19 @@
 
 #include "base/check.h"
 #include "io/clock.h"
-#include "io/knob.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
+namespace {
+
+// For this long after a poll, a request passes between the thread's loops without system calls.
+constexpr Duration kMaxPollDelay = 10us;
+
+}  // namespace
 
 std::span<const size_t> EventWaiter::Wait(std::span<UringLoop* const> loops) {
   const TimePoint start = ReadClock();
-  if (start - poll_time_ < Duration(int64_t(KNOB("SKIP", 10) * 1000)) && FindLoopsWithMessages(loops)) return ready_indexes_;
+  if (start - poll_time_ < kMaxPollDelay && FindLoopsWithMessages(loops)) return ready_indexes_;
   if (PollLoops(loops, start)) return ready_indexes_;
   Spin(loops, start);
   if (ready_indexes_.empty()) SleepUntilReady(loops);
@@ -28,7 +33,6 @@ void EventWaiter::Spin(std::span<UringLoop* const> loops, TimePoint start) {
   const TimePoint deadline = start + spin_policy_.GetSpinLimit(start);
   for (TimePoint now = start; ready_indexes_.empty() && now < deadline;) {
     ::sched_yield();  // The thread that will produce the event may be waiting for this core.
-    for (int count = KNOB("PAUSE", 60); count > 0; --count) __builtin_ia32_pause();
     const TimePoint previous = std::exchange(now, ReadClock());
     spin_policy_.RecordPoll(previous, now);
     PollLoops(loops, now);

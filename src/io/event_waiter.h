@@ -21,7 +21,7 @@ class EventWaiter {
   std::span<const size_t> Wait(std::span<UringLoop* const> loops);
 
  private:
-  // These fill ready_indexes_. PollLoops does not wait, and returns whether a loop is ready.
+  // These fill ready_indexes_. Two do not wait, and return whether a loop is ready.
   void Spin(std::span<UringLoop* const> loops, TimePoint start);
   bool FindLoopsWithMessages(std::span<UringLoop* const> loops);
   bool PollLoops(std::span<UringLoop* const> loops, TimePoint now);

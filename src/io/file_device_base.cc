@@ -62,7 +62,8 @@ void FileDeviceBase::Discard(uint64_t offset, uint64_t size, Callback<Status> do
 // It fails on a block device or a full file system, and the writes then find that out themselves.
 void FileDeviceBase::Preallocate(uint64_t offset, uint64_t size) {
   if (file_.is_on_tmpfs) return;  // tmpfs has no extents.
-  Execute({.type = Type::kPreallocate, .offset = offset, .size = size, .done = [](const Status&) {}});
+  Execute(
+      {.type = Type::kPreallocate, .offset = offset, .size = size, .done = [](const Status&) {}});
 }
 
 Status FileDeviceBase::ErasePartialBlock() {

@@ -8,28 +8,28 @@
 
 #include "io/clock.h"
 #include "io/event_waiter.h"
-#include "io/knob.h"
 #include "io/thread.h"
 
 namespace walbd {
 namespace {
 
-#define kSamplingPeriod Duration(std::chrono::milliseconds(int(KNOB("PERIOD", 20))))
-// A round is one iteration of each loop that has work. An event waits for half of one on average.
-#define kLongRoundTime Duration(std::chrono::microseconds(int(KNOB("ROUND", 80))))
-// A thread takes a loop if their utilizations, averaged over this time, add up to less.
-constexpr Duration kAveragingTime = 200ms;
+constexpr Duration kSamplingPeriod = 20ms;
+// A round is one iteration of each loop that has work. An event waits for half of one on average,
+// which in a long round exceeds the latency of a wake-up.
+constexpr Duration kLongRoundTime = 80us;
+constexpr Duration kAveragingTime = 200ms;  // Of utilizations.
 
 struct Limits {
   double long_round_share;  // Of a period. A thread above it gives loops away.
   double utilization;       // A thread takes no loop that would raise it above this.
 };
 
-// Idle cores are spent on latency. Without them, another thread would only preempt one.
+// Idle cores are spent on latency. Without them, another thread would only preempt one. Between the
+// two conditions, the pool neither grows nor shrinks for that reason.
 Limits SelectLimits() {
   const int idle_count = CountIdleCores();
-  return {.long_round_share = idle_count > KNOB("IDLE", 1) ? KNOB("EAGER", 0.3) : KNOB("OVER", 0.9),
-          .utilization = idle_count >= 0 ? KNOB("MERGE", 0.7) : 0.9};
+  return {.long_round_share = idle_count > 2 ? 0.3 : 0.8,
+          .utilization = idle_count > 0 ? 0.7 : 0.9};
 }
 
 // Returns the weight that an average keeps after `elapsed`.
@@ -97,7 +97,7 @@ struct LoopPool::Sample {
 };
 
 LoopPool::Sample LoopPool::RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
-                 const std::atomic<bool>& is_interrupted) {
+                                     const std::atomic<bool>& is_interrupted) {
   Sample sample{.busy_times = std::vector<Duration>(loops.size())};
   Duration long_rounds_time{};
   const Duration start_cpu_time = ReadThreadCpuTime();
@@ -127,20 +127,23 @@ void LoopPool::RunThread(size_t runner_index) {
     runner.loops_added.wait(lock, [&] { return is_stopping_ || !runner.loops.empty(); });
     if (is_stopping_) return;
     std::vector<UringLoop*> loops;
+    loops.reserve(runner.loops.size());
     for (const PooledLoop& pooled : runner.loops) loops.push_back(pooled.loop);
     runner.is_interrupted = false;
     lock.unlock();
     const Sample sample = RunPeriod(loops, waiter, runner.is_interrupted);
     // Most threads have nothing to decide, and need not look at the machine.
-    const bool may_move_loops = runner_index > 0 || (loops.size() > 1 && sample.long_round_share > 0);
+    const bool may_move_loops =
+        runner_index > 0 || (loops.size() > 1 && sample.long_round_share > 0);
     const Limits limits = may_move_loops ? SelectLimits() : Limits{1, 0};
     lock.lock();
 
     const TimePoint now = ReadClock();
     for (size_t index = 0; index < loops.size() && sample.elapsed > Duration::zero(); ++index) {
       PooledLoop& pooled = runner.loops[index];
-      pooled.utilization = std::lerp(ToSeconds(sample.busy_times[index]) / ToSeconds(sample.elapsed),
-                                     pooled.utilization, ComputeDecay(sample.elapsed));
+      pooled.utilization =
+          std::lerp(ToSeconds(sample.busy_times[index]) / ToSeconds(sample.elapsed),
+                    pooled.utilization, ComputeDecay(sample.elapsed));
       pooled.sample_time = now;
     }
     if (runner.is_interrupted) continue;
@@ -148,7 +151,8 @@ void LoopPool::RunThread(size_t runner_index) {
       Split(runner, sample, limits.utilization, now);
       continue;
     }
-    for (size_t index = loops.size(); index-- > 0;) TryMoveLoop(runner, index, runner_index, limits.utilization, now);
+    for (size_t index = loops.size(); index-- > 0;)
+      TryMoveLoop(runner, index, runner_index, limits.utilization, now);
   }
 }
 
@@ -158,17 +162,20 @@ void LoopPool::Split(Runner& runner, const Sample& sample, double max_utilizatio
   std::vector<size_t> indexes = SelectLoopsToMove(sample.busy_times);
   // The averages are too low for a load that has just risen, and would undo the split.
   for (size_t index = 0; index < runner.loops.size(); ++index) {
-    runner.loops[index].utilization = ToSeconds(sample.busy_times[index]) / ToSeconds(sample.elapsed);
+    runner.loops[index].utilization =
+        ToSeconds(sample.busy_times[index]) / ToSeconds(sample.elapsed);
   }
   std::ranges::sort(indexes, std::greater());
   bool has_moved = false;
-  for (const size_t index : indexes) has_moved |= TryMoveLoop(runner, index, runners_.size(), max_utilization, now);
+  for (const size_t index : indexes)
+    has_moved |= TryMoveLoop(runner, index, runners_.size(), max_utilization, now);
   if (has_moved || indexes.empty() || unused == runners_.end()) return;
   runner.loops.front().loop->CountEvent("io.thread_split");
   for (const size_t index : indexes) MoveLoop(runner, index, *unused);
 }
 
-bool LoopPool::TryMoveLoop(Runner& source, size_t index, size_t target_count, double max_utilization, TimePoint now) {
+bool LoopPool::TryMoveLoop(Runner& source, size_t index, size_t target_count,
+                           double max_utilization, TimePoint now) {
   for (Runner& target : runners_ | std::views::take(target_count)) {
     if (&target == &source || target.loops.empty()) continue;
     double utilization = source.loops[index].utilization;

@@ -21,8 +21,8 @@ std::vector<size_t> SelectLoopsToMove(std::span<const Duration> busy_times);
 
 // Runs event loops on as few threads as can serve them (journal/thread-pool.md). All loops start on
 // the first thread, and the first loop stays there. There are two rules:
-// - A thread whose events mostly queue for longer than a wake-up takes gives half of its load to
-//   an unused thread.
+// - A thread whose events often queue for longer than a wake-up takes gives up to half of its load
+//   to threads with spare capacity, or else to an unused one.
 // - A loop moves to an earlier thread that has spare capacity for it.
 // A loop moves only between iterations, so its objects need no locks, but they must not keep
 // thread-local state.
@@ -64,7 +64,8 @@ class LoopPool {
   // These are called with mutex_ locked.
   void Split(Runner& runner, const Sample& sample, double max_utilization, TimePoint now);
   // Moves a loop to the first of `target_count` runners that is in use and has capacity for it.
-  bool TryMoveLoop(Runner& source, size_t index, size_t target_count, double max_utilization, TimePoint now);
+  bool TryMoveLoop(Runner& source, size_t index, size_t target_count, double max_utilization,
+                   TimePoint now);
   static void MoveLoop(Runner& source, size_t index, Runner& target);
   // Makes the thread read `loops` and is_stopping_ again.
   static void Interrupt(Runner& runner);

@@ -192,7 +192,8 @@ class StreamRelay::Lane {
    private:
     Consumption OnReceive(const Buffer& data) override {
       if (!std::exchange(has_received_, true)) {
-        RunOnProxy([peer = stream_->GetPeerIdentity()](Proxy& proxy) { proxy.SetPeerIdentity(peer); });
+        RunOnProxy(
+            [peer = stream_->GetPeerIdentity()](Proxy& proxy) { proxy.SetPeerIdentity(peer); });
       }
       const Consumption consumption = ForwardMessages(data);
       if (lane_.pending_cost_ >= kWindowBytes) {
@@ -211,13 +212,18 @@ class StreamRelay::Lane {
       size_t forwarded_size = 0;
       size_t offset = 0;
       size_t size = format.get_size(data.span());
-      for (; size <= data.size() - offset; offset += size, size = format.get_size(data.span().subspan(offset))) {
+      for (; size <= data.size() - offset;
+           offset += size, size = format.get_size(data.span().subspan(offset))) {
         const Buffer message = data.Borrow().Slice(offset, size);
-        const size_t payload_size = format.verify_payload != nullptr ? format.verify_payload(message) : 0;
+        const size_t payload_size =
+            format.verify_payload != nullptr ? format.verify_payload(message) : 0;
         if (payload_size == 0) continue;
         ForwardBytes(data, forwarded_size, offset, offset);
         const ByteSpan header = message.span().first(size - payload_size);
-        Forward({id_, lane_.payload_packer_.Copy(message.span().last(payload_size)), size, {header.begin(), header.end()}});
+        Forward({id_,
+                 lane_.payload_packer_.Copy(message.span().last(payload_size)),
+                 size,
+                 {header.begin(), header.end()}});
         forwarded_size = offset + size;
       }
       ForwardBytes(data, forwarded_size, offset, data.size());
@@ -270,7 +276,8 @@ class StreamRelay::Lane {
     const Proxy* proxy = FindProxy(input.stream_id);
     if (proxy == nullptr) return;
     StreamHandler& handler = proxy->GetHandler();
-    if (!input.header.empty()) return handler.OnVerifiedMessage(input.header, std::move(input.data));
+    if (!input.header.empty())
+      return handler.OnVerifiedMessage(input.header, std::move(input.data));
     const size_t consumed_bytes = handler.OnReceive(input.data).consumed_bytes;
     // The handler may have destroyed the stream.
     WALBD_CHECK(consumed_bytes >= input.message_bytes || FindProxy(input.stream_id) == nullptr);
@@ -325,7 +332,9 @@ StreamRelay::StreamRelay(UringLoop& owner, std::span<UringLoop* const> network_l
 StreamRelay::~StreamRelay() = default;
 
 std::unique_ptr<ByteStream> StreamRelay::Relay(std::unique_ptr<Stream> accepted) {
-  return std::ranges::min_element(lanes_, {}, &Lane::GetStreamCount)->get()->Relay(std::move(accepted));
+  return std::ranges::min_element(lanes_, {}, &Lane::GetStreamCount)
+      ->get()
+      ->Relay(std::move(accepted));
 }
 
 }  // namespace walbd

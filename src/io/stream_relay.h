@@ -26,8 +26,7 @@ class StreamRelay {
     size_t (*verify_payload)(const Buffer& message) = nullptr;
   };
 
-  StreamRelay(UringLoop& owner, std::span<UringLoop* const> network_loops,
-              MessageFormat format);
+  StreamRelay(UringLoop& owner, std::span<UringLoop* const> network_loops, MessageFormat format);
   ~StreamRelay();
 
   // `accepted` belongs to the owner's loop and has not been used. Authenticate may be called on the

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/units.h"
-#include "io/knob.h"
 
 namespace walbd {
 namespace {
@@ -18,7 +17,7 @@ using Type = FileOperation::Type;
 constexpr uint64_t kForegroundBytesPerIteration = 2 * kMiB;
 // About 30 us of 4 KiB writes. The budget grows to twice an iteration's durable writes, so that a
 // flusher can always keep up with its journal.
-#define kMinBackgroundBytesPerIteration uint64_t(KNOB("PORTION", 64) * kKiB)
+constexpr uint64_t kMinBackgroundBytesPerIteration = 64 * kKiB;
 
 }  // namespace
 

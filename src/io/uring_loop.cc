@@ -108,7 +108,8 @@ int UringLoop::GetDescriptor() const { return poller_->GetDescriptor(); }
 
 TimePoint UringLoop::GetWorkDeadline() const {
   // Output is left only by OnSendQueueEmpty and by calls from outside an iteration.
-  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() || has_posted_functions_ || HasMessages() ||
+  const bool has_work = !socket_context_->streams_to_flush.empty() || polled_sources_.HasWork() ||
+                        has_posted_functions_ || HasMessages() ||
                         (ring_ && (ring_->HasSubmissions() || ring_->HasCompletions()));
   return has_work ? TimePoint::min() : GetNextDeadline().value_or(TimePoint::max());
 }

@@ -98,7 +98,7 @@ void AddNodeMetrics(LoopSampler& sampler, const Node& node) {
     sampler.AddLoop(store.loops->GetStoreLoop(), name,
                     [&host = *store.host](MetricSet& metrics) { SampleStore(host, metrics); });
     sampler.AddLoop(store.loops->GetDeviceLoop(), name + "-device", [](MetricSet&) {});
-    for (size_t network_index = 0; UringLoop* loop : store.loops->ListNetworkLoops()) {
+    for (size_t network_index = 0; UringLoop * loop : store.loops->ListNetworkLoops()) {
       sampler.AddLoop(*loop, fmt::format("{}-network{}", name, network_index++), [](MetricSet&) {});
     }
   }

@@ -67,7 +67,8 @@ Status Node::StartStore(size_t index) {
     const NodeStoreOptions& disk = options_.stores[index];
     Result<DeviceFile> file = OpenDeviceFile(disk.path, disk.create_size);
     if (!file) return std::unexpected(file.error());
-    Result<std::unique_ptr<Device>> device = stores_[index].loops->GetDeviceRelay().CreateDevice(std::move(*file));
+    Result<std::unique_ptr<Device>> device =
+        stores_[index].loops->GetDeviceRelay().CreateDevice(std::move(*file));
     if (!device || !options_.volatile_cache) return device;
     return MakeVolatileCacheDevice(store_loop, std::move(*device));
   };
@@ -81,7 +82,8 @@ Status Node::StartStore(size_t index) {
   store.metadata = std::move(*metadata);
   store.host = std::make_unique<StoreHost>(store_loop, *store.metadata, std::move(options));
 
-  Result<std::unique_ptr<LoopPool>> threads = LoopPool::Start(fmt::format("store{}-io", index), store.loops->ListLoops());
+  Result<std::unique_ptr<LoopPool>> threads =
+      LoopPool::Start(fmt::format("store{}-io", index), store.loops->ListLoops());
   if (!threads) return std::unexpected(threads.error());
   store.threads = std::move(*threads);
   const std::string& path = options_.stores[index].path;

@@ -17,8 +17,8 @@
 
 namespace walbd {
 
-// A storage node: a StoreHost with its loops and threads for each disk, and a NodeCoordinator on the
-// caller's loop. `loop` must not run again once the node has been destroyed.
+// A storage node: a StoreHost with its loops and threads for each disk, and a NodeCoordinator on
+// the caller's loop. `loop` must not run again once the node has been destroyed.
 class Node {
  public:
   struct HostedStore {

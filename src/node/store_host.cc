@@ -195,8 +195,8 @@ Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool for
 Task<> StoreHost::Serve() {
   const TimePoint deadline = loop_.GetTime() + kReleaseTimeout;
   while (true) {
-    Result<std::unique_ptr<StoreServer>> server =
-        StoreServer::Start(loop_, *store_, options_.disk.listen_address, options_.replica, options_.stream_relay);
+    Result<std::unique_ptr<StoreServer>> server = StoreServer::Start(
+        loop_, *store_, options_.disk.listen_address, options_.replica, options_.stream_relay);
     if (server) {
       server_ = std::move(*server);
       break;

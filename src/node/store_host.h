@@ -58,7 +58,7 @@ struct StoreHostOptions {
   std::move_only_function<Result<std::unique_ptr<Device>>()> open_device;
   // Returns StoreClaim::device_id for the open device.
   std::move_only_function<std::string()> get_device_id = [] { return ""; };
-  StreamRelay* stream_relay = nullptr;  // Optional. See StoreServer.
+  StreamRelay* stream_relay = nullptr;            // Optional. See StoreServer.
   RevocationAgent::Enforcer enforce_revocations;  // Optional.
   // Called from the event loop after each change. It may call Execute.
   std::move_only_function<void(const StoreReport&)> on_report;

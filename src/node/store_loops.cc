@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "io/knob.h"
 #include "io/thread.h"
 #include "protocol/frame.h"
 
@@ -11,8 +10,8 @@ namespace walbd {
 namespace {
 
 constexpr size_t kFirstNetworkLoopIndex = 2;
-// More would wait for the store's loop.
-#define kMaxNetworkLoopCount size_t(KNOB("NET", 3))
+// Three serve about as many writes as the store's loop can.
+constexpr size_t kMaxNetworkLoopCount = 3;
 
 }  // namespace
 
@@ -32,8 +31,7 @@ StoreLoops::StoreLoops(std::vector<std::unique_ptr<UringLoop>> loops)
     : loops_(std::move(loops)),
       device_relay_(GetStoreLoop(), GetDeviceLoop()),
       stream_relay_(GetStoreLoop(), ListNetworkLoops(),
-                    {GetRequiredFrameSize, VerifyAppendPayload}) {
-}
+                    {GetRequiredFrameSize, VerifyAppendPayload}) {}
 
 std::vector<UringLoop*> StoreLoops::ListLoops() const {
   std::vector<UringLoop*> loops;

@@ -19,12 +19,16 @@ ThreadWatchdog::ThreadWatchdog(EventLoop& loop, UringLoop& watched_loop, std::st
 void ThreadWatchdog::CheckThread() {
   if (!probe_->is_posted.exchange(true)) {
     post_time_ = loop_.GetTime();
-    watched_loop_.Post([probe = probe_] { probe->thread_id = ::gettid(); probe->is_posted = false; });
+    watched_loop_.Post([probe = probe_] {
+      probe->thread_id = ::gettid();
+      probe->is_posted = false;
+    });
     check_timer_.Start(kCheckInterval);
     return;
   }
   std::string kernel_function;  // "0" while the thread is runnable.
-  std::ifstream(fmt::format("/proc/self/task/{}/wchan", probe_->thread_id.load())) >> kernel_function;
+  std::ifstream(fmt::format("/proc/self/task/{}/wchan", probe_->thread_id.load())) >>
+      kernel_function;
   loop_.CountEvent("node.thread_stuck");
   spdlog::warn("{}: its thread has handled no request for {} ms, and {}", description_,
                (loop_.GetTime() - post_time_) / 1ms,

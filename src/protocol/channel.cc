@@ -83,7 +83,9 @@ void Channel::RecordArrival(bool ends_inside_frame) {
 std::optional<FrameHeader> Channel::ParseHeader(ByteSpan bytes) {
   const Result<FrameHeader> header = DecodeFrameHeader(bytes);
   if (header && header->GetFrameSize() <= max_frame_size_) return *header;
-  Fail(header ? Error{ErrorCode::kCorruption, fmt::format("a frame exceeds {} bytes", max_frame_size_)} : header.error());
+  Fail(header
+           ? Error{ErrorCode::kCorruption, fmt::format("a frame exceeds {} bytes", max_frame_size_)}
+           : header.error());
   return std::nullopt;
 }
 

@@ -51,7 +51,8 @@ size_t VerifyAppendPayload(const Buffer& frame) {
   const Result<FrameHeader> header = DecodeFrameHeader(frame.span());
   if (!header || header->type != GetMessageType<AppendRequest>()) return 0;
   Message message;
-  const bool is_intact = DecodeFrame(*header, frame, 0, message) && HasIntactPayload(std::get<AppendRequest>(message).entry);
+  const bool is_intact = DecodeFrame(*header, frame, 0, message) &&
+                         HasIntactPayload(std::get<AppendRequest>(message).entry);
   return is_intact ? header->payload_size : 0;
 }
 

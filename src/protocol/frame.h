@@ -61,8 +61,8 @@ void EncodeFramePrefix(uint64_t tag, const T& message, std::span<uint8_t> output
 // `bytes` holds at least a FrameHeader. Validates its type and sizes.
 Result<FrameHeader> DecodeFrameHeader(ByteSpan bytes);
 
-// Returns the size of the frame that `bytes` start with, or that of a header if theirs is incomplete
-// or malformed.
+// Returns the size of the frame that `bytes` start with, or that of a header if theirs is
+// incomplete or malformed.
 size_t GetRequiredFrameSize(ByteSpan bytes);
 
 // Returns the size of the payload if `frame` is a valid AppendRequest whose blocks match their

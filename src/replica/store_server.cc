@@ -166,7 +166,8 @@ class ListeningServer final : public StoreServer {
 
  private:
   void Accept(std::unique_ptr<Stream> accepted) {
-    std::unique_ptr<ByteStream> stream = relay_ != nullptr ? relay_->Relay(std::move(accepted)) : std::move(accepted);
+    std::unique_ptr<ByteStream> stream =
+        relay_ != nullptr ? relay_->Relay(std::move(accepted)) : std::move(accepted);
     stream->Authenticate(kStoreServerAuthentication);
     const auto connection =
         connections_.emplace(connections_.end(), loop_, std::move(stream), store_, replicas_);
@@ -207,7 +208,8 @@ class ListeningServer final : public StoreServer {
 
 Result<std::unique_ptr<StoreServer>> StoreServer::Start(EventLoop& loop, Store& store,
                                                         const std::string& listen_address,
-                                                        const ReplicaOptions& options, StreamRelay* relay) {
+                                                        const ReplicaOptions& options,
+                                                        StreamRelay* relay) {
   auto server = std::make_unique<ListeningServer>(loop, store, options, relay);
   if (Status status = server->Listen(listen_address); !status) {
     return std::unexpected(std::move(status.error()));

@@ -20,7 +20,7 @@ class StoreServer {
   static Result<std::unique_ptr<StoreServer>> Start(EventLoop& loop, Store& store,
                                                     const std::string& listen_address,
                                                     const ReplicaOptions& options,
- StreamRelay* relay = nullptr);
+                                                    StreamRelay* relay = nullptr);
   virtual ~StoreServer() = default;
 
   virtual StoreActivity GetActivity() const = 0;

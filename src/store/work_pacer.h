@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "io/event_loop.h"
-#include "io/knob.h"
 #include "protocol/status.h"
 
 namespace walbd {
@@ -39,8 +38,8 @@ class WorkPacer {
   }
 
  private:
-  const uint64_t kMinStepUnits = KNOB("STEP", 256);
-  const uint64_t kUnitsPerAppendedBlock = KNOB("UPB", 16);
+  static constexpr uint64_t kMinStepUnits = 1024;
+  static constexpr uint64_t kUnitsPerAppendedBlock = 32;
   static constexpr uint64_t kMaxStepUnits = 8192;
 
   EventLoop& loop_;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "io/knob.h"
-
 namespace walbd {
 
 CopyDeferral::CopyDeferral(EventLoop& loop, const VolumeLayout& layout,
@@ -22,7 +20,7 @@ void CopyDeferral::Update() {
   if (std::exchange(last_seq_, window_.GetLastSeq()) != window_.GetLastSeq()) {
     // The entries of a less busy volume would wait in vain, and cost two more wake-ups.
     const bool is_busy = now - std::exchange(last_entry_time_, now) < kMaxDelay;
-    if (is_busy && !deadline_ && KNOB("HEDGE", 2) != 0) deadline_ = now + kMaxDelay;
+    if (is_busy && !deadline_) deadline_ = now + kMaxDelay;
   }
   if (!deadline_) return;
   const TimePoint send_time = ComputeSendTime(*deadline_);
@@ -51,7 +49,8 @@ TimePoint CopyDeferral::ComputeSendTime(TimePoint deadline) const {
   }
   const uint64_t awaited_seq = std::max(window_.GetCompletedSeq(), sent_seq) + 1;
   if (awaited_seq > last_seq_) return deadline;
-  return std::min(deadline, window_.GetNumberingTime(awaited_seq) + Duration(int64_t(KNOB("HEDGE", 1.5) * window_.GetCommitLatency().count())));
+  const Duration quorum_timeout = window_.GetCommitLatency() * 3 / 2;
+  return std::min(deadline, window_.GetNumberingTime(awaited_seq) + quorum_timeout);
 }
 
 void CopyDeferral::Expedite() {
@@ -64,7 +63,8 @@ void CopyDeferral::SelectSlowestMember() {
     const uint64_t durable_seq = member->GetProgress().durable_seq;
     return durable_seq < member->GetSentSeq() ? durable_seq + 1 : UINT64_MAX;
   };
-  member_index_ = (*std::ranges::min_element(members_, {}, get_oldest_unacknowledged_seq))->GetIndex();
+  member_index_ =
+      (*std::ranges::min_element(members_, {}, get_oldest_unacknowledged_seq))->GetIndex();
 }
 
 }  // namespace walbd

@@ -11,8 +11,8 @@
 namespace walbd {
 
 // Delays the entries for one member that the quorum does not need, so that several share a packet
-// and a reply (journal/third-copy.md). They are sent when the quorum is late, when they fill a
-// batch, with a read's confirmation request, or after kMaxDelay.
+// and a reply (journal/third-copy.md). They are sent when the quorum takes half again as long as
+// usual, when they fill a batch, with a read's confirmation request, or after kMaxDelay.
 //
 // It only decides when entries are sent. What commits them does not change.
 class CopyDeferral {
@@ -44,7 +44,7 @@ class CopyDeferral {
   LogWindow& window_;
   size_t member_index_;
   std::optional<TimePoint> deadline_;  // Set while entries wait.
-  uint64_t last_seq_ = 0;  // As of the last Update.
+  uint64_t last_seq_ = 0;              // As of the last Update.
   TimePoint last_entry_time_;
   Timer timer_;
 };

@@ -94,7 +94,7 @@ MemberSession* ReadDispatcher::SelectMember(uint64_t min_seq, MemberMask exclude
     const bool owes_confirmation = member.GetProgress().confirmation_round < load.requested_round;
     // A deferred member is due a packet anyway. The replica id spreads idle volumes over members.
     return std::tuple(now < load.avoided_until, load.unanswered_count + (owes_confirmation ? 1 : 0),
-!deferral_.IsDeferred(member), member.GetMember().replica_id);
+                      !deferral_.IsDeferred(member), member.GetMember().replica_id);
   };
   MemberSession* selected = nullptr;
   for (const auto& member : members_) {

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "io/clock.h"
-#include "io/knob.h"
 
 namespace walbd::bench {
 namespace {
@@ -46,8 +45,6 @@ void Worker::RunPhase() {
     if (thread_.poller.Wait(is_polling ? 0ns : wake_time - now)) {
       thread_.poller.DispatchEvents();
       last_activity_time = ReadClock();
-    } else {
-      for (int count = KNOB("PAUSE", 60); count > 0; --count) __builtin_ia32_pause();
     }
   }
 

@@ -79,5 +79,4 @@ constexpr Duration ToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-
 }  // namespace walbd::bench

@@ -13,7 +13,9 @@ class CopyDeferralTest : public ScenarioTest {
  protected:
   // With fixed latencies, no quorum is late once the writer has measured them.
   CopyDeferralTest()
-      : scenario_(GetParam(), {.node = {.disk = {.min_latency = 100us, .max_latency = 100us, .long_delay_probability = 0}}}) {
+      : scenario_(GetParam(), {.node = {.disk = {.min_latency = 100us,
+                                                 .max_latency = 100us,
+                                                 .long_delay_probability = 0}}}) {
     scenario_.GetNetwork().GetOptions() = {.min_latency = 50us, .max_latency = 50us};
     WriteSerially();
     scenario_.RunFor(1s);
@@ -28,7 +30,8 @@ class CopyDeferralTest : public ScenarioTest {
 
   std::vector<uint64_t> FetchCounters(uint64_t StoreStatistics::* counter) {
     std::vector<uint64_t> values;
-    for (const size_t node : {kA, kB, kC}) values.push_back(scenario_.FetchStatistics(node).*counter);
+    for (const size_t node : {kA, kB, kC})
+      values.push_back(scenario_.FetchStatistics(node).*counter);
     return values;
   }
 
@@ -83,7 +86,7 @@ TEST_P(CopyDeferralTest, CloseSendsTheDeferredCopy) {
   ExpectAllCopies(kWriteCount + 3);
 }
 
-TEST_P(CopyDeferralTest, SilentMemberDelaysOneWriteByTwoCommitLatencies) {
+TEST_P(CopyDeferralTest, SilentMemberDelaysOnlyOneWriteAndByLittle) {
   for (const size_t node : {kA, kB, kC}) {
     const Duration healthy_latency = WriteSerially();
     const uint64_t late_count = scenario_.GetEventCount("writer.quorum_late");

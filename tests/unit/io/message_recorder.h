@@ -57,7 +57,8 @@ struct MessageRecorder final : StreamHandler {
   }
   void OnVerifiedMessage(ByteSpan header, Buffer payload) override {
     const Buffer message = Buffer::Allocate(header.size() + payload.size());
-    std::copy_n(payload.data(), payload.size(), std::copy_n(header.data(), header.size(), message.data()));
+    std::copy_n(payload.data(), payload.size(),
+                std::copy_n(header.data(), header.size(), message.data()));
     verified_payloads.push_back(std::move(payload));
     OnReceive(message);
   }

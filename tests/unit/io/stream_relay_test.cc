@@ -55,7 +55,8 @@ class StreamRelayTest : public ThreadCountFixture {
   TestAuthority authority_;
   // A Unix socket buffers little, so the bytes that it accepts have mostly reached the relay.
   const std::string address_ = "unix:" + directory_.GetPath("socket");
-  StreamRelay relay_{*loop_, std::array{remote_loop_.get()}, {GetMessageSize, VerifyMessagePayload}};
+  StreamRelay relay_{
+      *loop_, std::array{remote_loop_.get()}, {GetMessageSize, VerifyMessagePayload}};
   std::unique_ptr<Stream> accepted_;
   const std::unique_ptr<Listener> listener_ =
       loop_->Listen(address_, [this](auto stream) { accepted_ = std::move(stream); }).value();
