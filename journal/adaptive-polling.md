@@ -4,6 +4,8 @@
 each sleep also costs the thread over 40 µs of CPU. A depth-1 write has four hand-offs and a target of 100 µs. But an idle
 cluster must use no CPU, and the tests run on two cores.
 
+[thread-pool.md](thread-pool.md#waiting) has the later changes to the rule below.
+
 ## Options
 
 The workload is a chain of event loops with no disk: a client, a relay that forwards 4 KiB to three receivers, and a reply on the

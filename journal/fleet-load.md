@@ -1,8 +1,8 @@
 # The first measurement of the fleet load
 
 The question was where release 0.1 (83ce2f7) stands under [the fleet load](../docs/benchmarking.md#the-fleet-load),
-and whether the changes up to 79ce01b cost throughput. [Performance](../docs/performance.md#the-fleet-load) has the
-command, the hardware and the medians. The runs are listed in their order. Each met every condition in both rows.
+and whether the changes up to 79ce01b cost throughput. The command was `bench/run --duration 5 hosts-p99 hosts-closed`, on a VM with
+32 vCPUs. The runs are listed in their order. Each met every condition in both rows.
 
 ## `hosts-p99`
 

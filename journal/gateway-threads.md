@@ -32,6 +32,8 @@ its data.
 
 ## How many threads
 
+This was release 0.1's pool. [thread-pool.md](thread-pool.md) has its replacement.
+
 No fixed count suits every load. Deep writes to 8 volumes fit on one thread, and four threads spent
 another core on polling for them. Reads and shallow connections saturate four.
 

@@ -18,8 +18,8 @@ using ByteSpan = std::span<const uint8_t>;
 inline constexpr size_t kDirectIoAlignment = 4096;
 
 // A reference-counted slice of a heap allocation. Copying shares the bytes. Slices of one
-// allocation may belong to different threads. Bytes are not modified after a slice
-// of them has been handed to another component.
+// allocation may belong to different threads. Bytes are not modified after a slice of them has been
+// handed to another component.
 class Buffer {
  public:
   Buffer() = default;

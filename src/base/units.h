@@ -10,8 +10,8 @@ inline constexpr uint64_t kMiB = 1024 * kKiB;
 inline constexpr uint64_t kGiB = 1024 * kMiB;
 inline constexpr uint64_t kTiB = 1024 * kGiB;
 
-// The unit of atomicity, checksums and device I/O.
 inline constexpr size_t kCacheLineSize = 64;
+// The unit of atomicity, checksums and device I/O.
 inline constexpr uint64_t kBlockSize = 4 * kKiB;
 
 using Duration = std::chrono::nanoseconds;
