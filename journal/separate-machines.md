@@ -52,3 +52,32 @@ At 8cefeaa, on seven machines with a round trip of at least 2 ms: one for etcd a
 |---|--:|---|
 | A cluster that 0.1 had issued and started was upgraded, one process every 8 s, and switched to version 2 | 0.71 million | No violation. No stall reached 0.3 s, and the longest request took 0.13 s. |
 | Both gateways were reissued as confined. Then 17 faults in 135 s: power cuts and pauses of nodes, partitions of any machine, and killed gateways | 1.6 million, on both front ends | No violation, and no replica was replaced. The only stalls over 5 s were of a host that was cut off, and of clients that attached while etcd was. |
+
+## Several threads for a store
+
+A build between 6fabb0a and bc0a659 against release 0.1, on three nodes and four gateway machines of 8 cores, at an MTU of 1,500. Each store
+was a file on ext4. There were 200 prefilled volumes of 4 MiB, and three alternating runs of 12 s. The journals had wrapped at most
+twice, so the runs do not meet the suite's conditions. "Bare" is a program that exchanges the same requests over 600 unencrypted connections.
+CPU time is that of the processes, per replica write for a node and per write for a gateway.
+
+| Load | | Bare | 0.1 | New |
+|---|---|--:|--:|--:|
+| Closed loop | writes/s | 25,139, 25,314, 26,707 | 21,373, 26,646, 28,341 | 22,038, 27,706, 30,101 |
+| | node, µs | 22, 21, 20 | 42, 36, 34 | 78, 68, 65 |
+| | gateway, µs | 51, 50, 46 | 126, 109, 103 | 140, 152, 151 |
+| | packets a write | 15.5 | 15.2 to 15.7 | 15.5 to 15.7 |
+| 14,000 writes/s and 30% reads | worst gateway's p99, ms | 16, 18, 8.9 | 384, 50, 13 | 86, 22, 10 |
+| | node, µs | 29, 26, 27 | 62, 66, 68 | 89, 89, 88 |
+| | gateway, µs | 105, 107, 107 | 186, 183, 173 | 274, 287, 286 |
+| One volume at depth 1 | writes/s | 354, 622, 650 | 367, 423, 506 | 377, 376, 463 |
+| | node, µs | 107, 56, 67 | 413, 326, 274 | 399, 406, 311 |
+| | gateway, µs | 198, 116, 97 | 450, 432, 413 | 196, 252, 209 |
+
+**There is no gain, and the fleet load costs more CPU time.** Each machine's tunnel has one thread, which took 0.76 to 0.96 cores on the
+nodes, so the bare network is no faster. A store's loops were busy for 0.89 cores while its process used 1.89. The rest is probably two
+threads that poll. Release 0.1's gateway stopped polling when its requests took over 600 µs, and [the new rule](thread-pool.md#waiting)
+does not know their latency. That should return.
+
+The same build passed 23 faults in 123 s on four nodes with `--volatile-cache`: power cuts of one node and of all, pauses, partitions and killed
+gateways. `check_deployment.py` found no violation in 1.7 million requests. With single faults, the longest stall was 23 to 25 ms when a node
+failed, and 12 to 71 ms when it returned. After one gateway kill, stalls of 0.2 to 0.7 s recurred for 4 s, which is unexplained.

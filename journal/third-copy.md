@@ -17,7 +17,8 @@ The quorum is then the slower of two members instead of the second of three. So 
 latency, and the late member becomes the delayed one. A dead node thus delays one write of each volume by that much. Volumes start with
 different members, and a node that is slow because it has too many direct copies sheds them in the same way.
 
-Two cases are excluded. A volume with fewer than 250 writes/s would gain no batch and pay two wake-ups. A member that the writer is pacing
+Three cases are excluded. A volume with fewer than 250 writes/s would gain no batch and pay two wake-ups. Neither would
+one whose writes take over 2 ms (see below). A member that the writer is pacing
 gets its entries at once, because new ones wait for its acknowledgements.
 
 ## Measurements
@@ -32,8 +33,13 @@ Single steps, as in [device-threads.md](device-threads.md#problem). Each pair is
 | p99 at 100,000 writes/s, ms | 1.12, 2.62 | 0.80, 3.33 |
 | p99 at 70,000 writes/s, ms | 0.63, 3.56 | 0.63, 2.65 |
 | Closed loop, two threads a gateway, writes/s | 140,000 | 152,000, 159,000 |
-| Closed loop, three threads a gateway | 177,000; 170,000 | 150,000; 186,000 |
+| Closed loop, three threads a gateway | 177,000, 148,000, 170,000 | 150,000, 193,000, 186,000 |
 | Closed loop from 200 gateway processes | 58,000 | 54,000 |
 
 It saves 13% of the packets, not the computed 21%, because some quorums are late and the least busy volumes are excluded. On loopback,
-its effect on rates and tails is within the noise.
+its effect on the tail is within the noise, and the closed loop was faster in most pairs.
+
+On [separate machines](separate-machines.md#several-threads-for-a-store), where a write takes 2 to 14 ms, the first version did harm. Under the
+fleet load it saved no packets, and its median latency was higher in three rounds of three. At depth 1 it saved a sixth of the replies, and
+raised the p99 from 5.1, 3.6 and 3.2 ms to 5.3, 5.9 and 4.0. The limit of 2 ms followed, and has not been measured there. No real network
+with a round trip below 1 ms was available, so a gain outside loopback is not shown.

@@ -18,8 +18,9 @@ CopyDeferral::CopyDeferral(EventLoop& loop, const VolumeLayout& layout,
 void CopyDeferral::Update() {
   const TimePoint now = loop_.GetTime();
   if (std::exchange(last_seq_, window_.GetLastSeq()) != window_.GetLastSeq()) {
-    // The entries of a less busy volume would wait in vain, and cost two more wake-ups.
-    const bool is_busy = now - std::exchange(last_entry_time_, now) < kMaxDelay;
+    // Otherwise the next entry would come too late to share the packet.
+    const bool is_busy = now - std::exchange(last_entry_time_, now) < kMaxDelay &&
+                         window_.GetCommitLatency() < kMaxDelay / 2;
     if (is_busy && !deadline_) deadline_ = now + kMaxDelay;
   }
   if (!deadline_) return;

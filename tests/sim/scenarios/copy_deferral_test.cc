@@ -67,6 +67,17 @@ TEST_P(CopyDeferralTest, WriteAfterAPauseIsNotDeferred) {
   ExpectAllCopies(kWriteCount + 1);
 }
 
+TEST_P(CopyDeferralTest, NothingIsDeferredOnASlowNetwork) {
+  scenario_.GetNetwork().GetOptions() = {.min_latency = 1100us, .max_latency = 1100us};
+  WriteSerially();
+  std::vector<uint64_t> batch_counts = FetchCounters(&StoreStatistics::journal_batch_count);
+  WriteSerially();
+  for (size_t node = 0;
+       const uint64_t count : FetchCounters(&StoreStatistics::journal_batch_count)) {
+    EXPECT_GE(count - batch_counts[node++], kWriteCount);
+  }
+}
+
 TEST_P(CopyDeferralTest, DeferredCopyLeavesWithinTheMaximumDelay) {
   StartDeferral();
   scenario_.RunFor(CopyDeferral::kMaxDelay);
