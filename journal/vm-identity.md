@@ -66,7 +66,7 @@ The first version attached only when a queue started. A paused guest that was mi
 source had exited. Under an open handover a device now attaches at its handshake.
 
 Refusing every guest with a used ring and no record was simpler, but would have ended `virsh save` and
-`restore`. Such a guest attaches if it finds the volume free.
+`restore`. Such a guest attached if it found the volume free, until the [third check](#a-third-independent-check).
 
 So did a paused guest that was migrated without a handover, even after another VM had written: it was never refused,
 because its queues start only when it resumes. The first fix read the record once a second while a device had not
@@ -122,7 +122,7 @@ A paused VM that migrated without a handover while etcd was down wrote after ano
 the source attached and the destination's gateway reached etcd again only after the other VM had exited. So did one whose
 destination's gateway was down. With the source attached first it was refused, because the first poll had seen the source.
 
-No polling interval closes that. But QEMU cannot receive a migration until the gateway has answered its handshake, and the source
+No polling interval closes that. The next fix, which the third check replaced too, was this: QEMU cannot receive a migration until the gateway has answered its handshake, and the source
 cannot have exited by then. So the gateway reads the record once, and saves the result before it answers. If the record
 names a running VM or cannot be read, a guest with a used ring needs a handover. Otherwise it attaches only while the last
 writer is unchanged, which also notices a plain client. That costs a quorum read and a sync for each new device, and removes an
@@ -137,8 +137,8 @@ etcd lookup and a quorum read from every second of a paused one.
 | An unused ring means a new guest | Only on vhost-user, and only after the VM has registered and blocked the real destination. |
 | **`-incoming` in `/proc/PID/cmdline`** | Chosen. QEMU receives no migration without it, so refusing its absence breaks none. It works on both front ends, before the registration. |
 
-A vhost-user device also remembers which VM had the volume at its handshake, and no handover gives it the volume of another.
-Before, a leftover destination took the volume at the next handover to its host. What remains is a wrong QEMU with
+A vhost-user device also remembered which VM had the volume at its handshake. We claimed that no handover then gave it the volume
+of another, which was wrong: the comparison ran only while the record had an attachment ([replaced below](#a-third-independent-check)). What remains is a wrong QEMU with
 `-incoming`, which includes a running VM that once migrated there and hot-plugs the disk, and a process that is hidden or is not QEMU.
 
 ## Why a resumed NBD source cannot be detected
@@ -154,3 +154,35 @@ A rule that refuses the second refuses the first. A part could be caught: a sour
 still running. We did not build that. Each flush and the write after it would have to reach the replicas under a handover, and
 with `cache.no-flush=on` QEMU sends no flush, so a correct migration would lose its disk. Closing it needs the source's
 run state, which only QMP has. `handover end` before the source resumes supplies the same fact, and the source's next write then fences the destination.
+
+## A third independent check
+
+The check of dce0c51, with 376 cases, found four more violations:
+
+| Front end | Steps | Cause |
+|---|---|---|
+| vhost-user, 12 of 12 | A is fenced, or is the source of a completed migration. B writes and exits. A migrates without a handover, and its blocked write replaces B's block. | The volume was free and unchanged since the destination's handshake, as for a restored VM. |
+| vhost-user, 9 of 9 | A destination without a handover waits, and its source exits. B writes. A takeover to that gateway, or a handover that is meant for B, admits it. | Its source was compared only while the record had an attachment. |
+| vhost-user, 3 of 3 | A VM is restored paused beside a connected plain client, and misses its writes. | The last writer changes when a session attaches, not when it writes. |
+| NBD | The list cannot be saved, the gateway restarts, and a second disk is added and deleted. The first disk returns after another writer. | Only a missing or unreadable list made an unlisted VM count as interrupted. |
+
+All three checks had found holes in one allowance: a guest with a used ring and no record was admitted if what the gateway had
+seen of the record suggested that it had missed no write. A guest does not carry the time of its state, so no such evidence is proof.
+
+| Option | Verdict |
+|---|---|
+| Compare more at the handshake, such as the log's position or the fenced VMs | A fenced guest that migrates to a free volume still looks exactly like a restored one. |
+| A command that names the waiting process | It would rescue a forgotten handover in place, but needs a new field in the settings, and an operator could still name a stale guest. Not built. |
+| **Only the handover that was open when the device first connected, until it is complete** | Chosen. A command never reaches a guest that already waits, and a takeover, which is complete at once, admits none. |
+
+One number in the list replaced the source's identity, two flags, and the last writer at the handshake. It also stops a leftover
+destination of the same source, which no check had tried. A device whose queues have not started counts as migrated, or an open takeover would
+admit it at its handshake. With no source, the destination takes the volume at once, which fences a plain client.
+
+The price: restoring a saved vhost-user VM needs `handover start`, a destination may no longer start before its handover, and a
+guest that was migrated without one must be migrated again. `handover start` now refuses while a completed handover is open,
+where it used to succeed without effect.
+
+On NBD, every VM that is older than the gateway now counts as interrupted. That left the export names: an unsaved name looked like a new
+disk after a restart. Keeping the interruption across a new disk was tried first, but every later replug then needed another number.
+Now only a numbered name is a new disk, and it must be saved before its first use.

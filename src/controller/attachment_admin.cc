@@ -56,7 +56,7 @@ Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& dest
   }
   const std::optional<Handover>& handover = layout.settings.handover;
   if (handover && (handover->destination_name != destination_name ||
-                   (attachment && volume.ownership.HasCompletedHandover(layout.settings)))) {
+                   volume.ownership.HasCompletedHandover(layout.settings))) {
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout.name, handover->destination_name);
   }

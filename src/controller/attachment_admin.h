@@ -11,8 +11,8 @@
 namespace walbd {
 
 // Grants the volume to the gateway `destination_name`, and permits it to take the volume with its
-// first write. Fails with kConflict if another handover is open, or if a client of that gateway
-// owns the volume and no record tells it from the destination.
+// first write. Fails with kConflict if another or a completed handover is open, or if a client of
+// that gateway owns the volume and no record tells it from the destination.
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
                                          std::string destination_name);
 

@@ -162,9 +162,8 @@ void Export::CreateWriter() {
   options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
   options.resumes_attachment = vm_conditions_.resumes_attachment;
   options.requires_handover = vm_conditions_.requires_handover;
-  options.declines_handover = vm_conditions_.declines_handover;
+  options.handover_generation = vm_conditions_.handover_generation;
   options.known_writer_session_id = vm_conditions_.known_writer_session_id;
-  options.migration_source = vm_conditions_.migration_source;
   options.on_attachment_recorded = [this] {
     is_attachment_recorded_ = true;
     callbacks_.on_attachment_recorded();

@@ -32,9 +32,8 @@ struct SessionClients {
 struct VmConditions {
   bool resumes_attachment = false;
   bool requires_handover = false;
-  bool declines_handover = false;
+  std::optional<uint64_t> handover_generation;
   std::optional<uint64_t> known_writer_session_id;
-  std::optional<VmIdentity> migration_source;
 };
 
 struct ExportSample {

@@ -159,8 +159,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   co_return handle;
 }
 
-Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name) {
-  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name);
+Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name, bool may_be_cached) {
+  Task<Result<VolumeLayout>> lookup =
+      may_be_cached ? LookUpName(name.volume_name) : catalog_.LookUpVolume(name.volume_name);
+  Result<VolumeLayout> layout = co_await std::move(lookup);
   if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
   if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
     co_return std::unexpected(std::move(same.error()));

@@ -51,7 +51,8 @@ class ExportRouter final : public ExportProvider {
   Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
 
   // Fails if the volume's id differs from a nonzero `name.volume_id`, or if it is not granted.
-  Task<Result<VolumeLayout>> LookUpLayout(ExportName name);
+  // Unless `may_be_cached`, only the catalog answers.
+  Task<Result<VolumeLayout>> LookUpLayout(ExportName name, bool may_be_cached = true);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
   // `name.volume_id` is nonzero. Returns success if the volume has been deleted.

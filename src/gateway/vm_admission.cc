@@ -9,35 +9,42 @@ bool IsOutdated(const VmDisk& disk, const ExportClient& client) {
 
 }  // namespace
 
-VmConditions GetVmConditions(const VmDisk& disk, bool may_be_destination) {
+VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client) {
   if (disk.is_released) {
     return {.resumes_attachment = true,
-            .declines_handover = true,
+            .handover_generation = 0,
             .known_writer_session_id = disk.known_writer_session_id};
   }
   if (disk.has_attached) return {.resumes_attachment = true};
-  // The caches of a migrated guest are older than the writes of any client since the handshake. A
-  // refused guest that was not migrated was started by mistake, so a handover must not admit it.
-  const bool may_have_missed_writes =
-      disk.was_refused || disk.saw_other_vm || disk.known_writer_session_id;
-  return {.requires_handover = disk.was_migrated && may_have_missed_writes,
-          .declines_handover = !may_be_destination || (disk.was_refused && !disk.was_migrated),
-          .known_writer_session_id = disk.known_writer_session_id,
-          .migration_source = disk.migration_source};
+  // A device whose queues have not started may yet receive a migration.
+  const bool may_be_migrated = client.is_vhost_user && !client.has_started_queues;
+  return {.requires_handover = disk.was_migrated || may_be_migrated,
+          .handover_generation = disk.handover_generation};
+}
+
+bool IsNumberedDisk(const ExportClient& client, const ExportName& name) {
+  return !client.is_vhost_user && name.disk_number != 0;
 }
 
 bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName& name) {
   if (IsOutdated(disk, client)) return false;
-  if (!disk.has_attached) return name.volume_id != 0 && name.volume_id != disk.volume_id;
+  const bool is_other_volume = name.volume_id != 0 && name.volume_id != disk.volume_id;
+  if (!disk.has_attached) return is_other_volume;
   if (!disk.is_released) return false;
-  return client.is_vhost_user ? client.has_started_queues && !client.has_completed_requests
-                              : !disk.export_names.contains(client.export_name);
+  if (client.is_vhost_user) return client.has_started_queues && !client.has_completed_requests;
+  if (is_other_volume || disk.export_names.empty()) return true;
+  return IsNumberedDisk(client, name) && !disk.export_names.contains(client.export_name);
 }
 
 VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id) {
   VmDisk new_disk{disk.vm, disk.volume_name, volume_id, disk.is_read_only};
   new_disk.outdated_export_names = disk.outdated_export_names;
   new_disk.outdated_export_names.insert(disk.export_names.begin(), disk.export_names.end());
+  if (!disk.export_names.empty()) {
+    ExportName unnumbered_name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
+    if (disk.is_read_only) unnumbered_name.access = ExportAccess::kReadOnly;
+    new_disk.outdated_export_names.insert(unnumbered_name.Format());
+  }
   return new_disk;
 }
 
@@ -56,10 +63,6 @@ Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client) {
 }
 
 std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name) {
-  if (disk.was_migrated && !disk.has_attached) {
-    return "; if it is a migration's destination and nothing has written the volume since the "
-           "switchover, run `walbd volume handover start` instead";
-  }
   if (client.is_vhost_user || !(disk.is_released || IsOutdated(disk, client))) return "";
   if (name.volume_id == 0) name.volume_id = disk.volume_id;
   for (name.disk_number = 1; name.disk_number != 0; ++name.disk_number) {

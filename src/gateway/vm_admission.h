@@ -12,9 +12,12 @@
 
 namespace walbd {
 
-// `may_be_destination` is false if the VM is known to be no migration's destination.
-VmConditions GetVmConditions(const VmDisk& disk, bool may_be_destination);
+VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client);
 
+// Whether `client` is an NBD disk whose `name` ends in `+N`. Such a name is saved before its first
+// use, so one that the list lacks is a new disk. A name without a number may have been used
+// unsaved.
+bool IsNumberedDisk(const ExportClient& client, const ExportName& name);
 // Whether `client`, which has `name`, is certainly none of the disks that `disk` describes, and may
 // replace them.
 bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName& name);

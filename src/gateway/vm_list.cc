@@ -15,21 +15,15 @@ namespace {
 
 using Json = nlohmann::json;
 
-void VisitIdentityFields(auto& vm, auto visit) {
-  visit("host_id", vm.host_id);
-  visit("boot_id", vm.boot_id);
-  visit("process_id", vm.process_id);
-  visit("process_token", vm.process_token);
-}
-
 void VisitRequiredFields(auto& disk, auto visit) {
-  VisitIdentityFields(disk.vm, visit);
+  visit("host_id", disk.vm.host_id);
+  visit("boot_id", disk.vm.boot_id);
+  visit("process_id", disk.vm.process_id);
+  visit("process_token", disk.vm.process_token);
   visit("volume_name", disk.volume_name);
   visit("volume_id", disk.volume_id);
   visit("read_only", disk.is_read_only);
   visit("migrated", disk.was_migrated);
-  visit("refused", disk.was_refused);
-  visit("saw_other_vm", disk.saw_other_vm);
   visit("attached", disk.has_attached);
   visit("recorded", disk.is_recorded);
   visit("duplicate_count", disk.duplicate_count);
@@ -40,16 +34,12 @@ void VisitOptionalFields(auto& disk, auto visit) {
   visit("last_writer_session_id", disk.last_writer_session_id);
   visit("released", disk.is_released);
   visit("known_writer_session_id", disk.known_writer_session_id);
-  visit("migration_source", disk.migration_source);
+  visit("handover_generation", disk.handover_generation);
   visit("export_names", disk.export_names);
   visit("outdated_export_names", disk.outdated_export_names);
 }
 
 void ReadField(const Json& json, auto& field) { json.get_to(field); }
-
-void ReadField(const Json& json, VmIdentity& vm) {
-  VisitIdentityFields(vm, [&](const char* key, auto& field) { json.at(key).get_to(field); });
-}
 
 template <typename T>
 void ReadField(const Json& json, std::optional<T>& field) {
@@ -57,10 +47,6 @@ void ReadField(const Json& json, std::optional<T>& field) {
 }
 
 void WriteField(Json& json, const auto& field) { json = field; }
-
-void WriteField(Json& json, const VmIdentity& vm) {
-  VisitIdentityFields(vm, [&](const char* key, const auto& field) { json[key] = field; });
-}
 
 template <typename T>
 void WriteField(Json& json, const std::optional<T>& field) {

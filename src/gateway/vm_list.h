@@ -22,8 +22,6 @@ struct VmDisk {
   uint64_t volume_id = 0;
   bool is_read_only = false;
   bool was_migrated = false;  // The guest had completed requests before its first open here.
-  bool was_refused = false;   // An attach was refused.
-  bool saw_other_vm = false;  // Another VM may have had the volume at the vhost-user handshake.
   bool has_attached = false;  // This gateway has opened the volume for the VM.
   bool is_recorded = false;   // The replicas' record has named the VM.
   // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.
@@ -32,11 +30,12 @@ struct VmDisk {
   std::optional<uint64_t> last_writer_session_id;
   // An unplug has ended the attachment, but the VM may still have a disconnected disk.
   bool is_released = false;
-  // See WriterOptions. It is the VM's own session once the record has named the VM. Before
-  // `has_attached`, it is the last writer at the vhost-user handshake, if the volume had no VM.
+  // See WriterOptions. It is the VM's own session once the record has named the VM.
   std::optional<uint64_t> known_writer_session_id;
-  std::optional<VmIdentity> migration_source;  // Had the volume at the vhost-user handshake.
-  std::set<std::string> export_names;          // That the VM's NBD disks have attached by.
+  // Of the handover that was open when the disk first connected. No other gives it another VM's
+  // volume, or admits a migrated guest. 0 if there was none, or if the VM is no destination.
+  uint64_t handover_generation = 0;
+  std::set<std::string> export_names;  // That the VM's NBD disks may have attached by.
   // Of NBD disks that a new disk has replaced. They never attach again.
   std::set<std::string> outdated_export_names;
 

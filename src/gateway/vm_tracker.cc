@@ -14,6 +14,11 @@ namespace {
 constexpr Backoff kEndBackoff(100ms, 10s);
 constexpr Duration kSaveRetryInterval = 1s;
 
+// Returns 0 if no handover is open.
+uint64_t GetHandoverGeneration(const VolumeLayout& layout) {
+  return layout.settings.handover ? layout.settings.handover->generation : 0;
+}
+
 }  // namespace
 
 struct VmTracker::Entry {
@@ -62,13 +67,12 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
     saved_disks_ = std::move(*disks);
   } else {
     spdlog::warn("starting with an empty list of VMs: {}", disks.error().message);
-    has_unreadable_list_ = true;
   }
   std::error_code ignored_error;
   has_started_without_list_ = !std::filesystem::exists(options_.list_path, ignored_error);
+  // The last gateway may have failed to save `has_attached`.
   for (const VmDisk& disk : saved_disks_) {
-    Entry& entry = *AddEntry(disk);
-    if (disk.has_attached) entry.interruption = Entry::Interruption::kAnyFrontEnd;
+    AddEntry(disk)->interruption = Entry::Interruption::kAnyFrontEnd;
   }
 }
 
@@ -78,19 +82,25 @@ Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
   Result<ExportName> name = ExportName::Parse(client.export_name);
   const Result<VmIdentity> vm = processes_.Identify(client.process_id);
   if (!name || !vm) co_return co_await router_.GetInfo(std::move(client));
-  const std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
+  std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
   if (entry) {
     entry->unplug_timer.reset();
     const VmDisk& disk = entry->disk;
     const bool may_be_replaced = name->volume_id != 0 && (disk.is_released || !disk.has_attached);
     if (!may_be_replaced) name->volume_id = disk.volume_id;
   }
-  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(*name);
+  // A cached layout may lack the open handover.
+  const bool is_new_device = !entry && client.is_vhost_user && !name->IsReadOnly();
+  const Result<VolumeLayout> layout =
+      co_await router_.LookUpLayout(*name, /*may_be_cached=*/!is_new_device);
   if (!layout) co_return std::unexpected(layout.error());
-  if (!entry && client.is_vhost_user && !name->IsReadOnly() && options_.read_ownership) {
-    co_await ListAtHandshake(*vm, *layout);
+  if (is_new_device) co_await ListAtHandshake(*vm, *layout);
+  ExportInfo info = DescribeExport(*layout, name->IsReadOnly());
+  entry = FindEntry(*vm, *name);
+  if (entry && !entry->disk.has_attached && !name->IsReadOnly()) {
+    info.has_open_handover &= entry->disk.handover_generation == GetHandoverGeneration(*layout);
   }
-  co_return DescribeExport(*layout, name->IsReadOnly());
+  co_return info;
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client) {
@@ -180,7 +190,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   while ((entry = FindEntry(*vm, name)) && entry->is_ending) co_await entry_removed_.Wait();
   std::optional<Use> use;
   if (entry) use.emplace(*this, *entry);
-  Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
+  const bool is_new_device = !entry && client.is_vhost_user && !name.IsReadOnly();
+  Result<VolumeLayout> layout =
+      co_await router_.LookUpLayout(name, /*may_be_cached=*/!is_new_device);
   if (layout && entry) {
     if (IsNewDisk(entry->disk, client, name)) {
       entry->disk = ReplaceDisk(entry->disk, layout->volume_id);
@@ -197,16 +209,18 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   if (!entry) {
     // Another connection of the VM may have listed the disk meanwhile.
     if (FindEntry(*vm, name)) co_return co_await OpenForVm(std::move(client), std::move(name));
-    entry = AddEntry({*vm, name.volume_name, layout->volume_id, name.IsReadOnly()});
-    if ((has_started_without_list_ || has_unreadable_list_) && processes_.IsOlderThanGateway(*vm)) {
-      entry->interruption = Entry::Interruption::kAnyFrontEnd;
+    entry = AddEntry(MakeDisk(*vm, *layout, name.IsReadOnly()));
+    // An earlier gateway may have served the VM, and failed to save that in the list.
+    if (processes_.IsOlderThanGateway(*vm)) {
+      using enum Entry::Interruption;
+      entry->interruption = client.is_vhost_user ? kVhostUserOnly : kAnyFrontEnd;
     }
     use.emplace(*this, *entry);
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
 
   Result<std::unique_ptr<ExportHandle>> handle =
-      co_await Attach(entry, std::move(*layout), client, /*has_volume_id=*/name.volume_id != 0);
+      co_await Attach(entry, std::move(*layout), client, name);
   const VmDisk& disk = entry->disk;
   if (!handle && IsRefusal(handle.error())) {
     handle.error().message += DescribeRemedy(disk, client, name);
@@ -225,13 +239,14 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<Entry> entry,
                                                               VolumeLayout layout,
                                                               ExportClient client,
-                                                              bool has_volume_id) {
+                                                              ExportName name) {
   VmDisk& disk = entry->disk;
+  if (IsNumberedDisk(client, name)) disk.export_names.insert(client.export_name);
   co_await WaitUntilSaved();
   if (Status current = CheckDiskIsCurrent(disk, client); !current) {
     co_return std::unexpected(std::move(current.error()));
   }
-  if (Status listed = CheckListed(disk); !listed && !has_volume_id) {
+  if (Status listed = CheckListed(disk, client, name); !listed) {
     co_return std::unexpected(std::move(listed.error()));
   }
   const bool is_reader = disk.is_read_only || disk.last_writer_session_id ||
@@ -241,8 +256,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
                                     .is_read_only = is_reader};
   if (!is_reader) {
     request.session.vm = disk.vm;
-    request.vm_conditions =
-        GetVmConditions(disk, processes_.MayBeMigrationDestination(client.process_id));
+    request.vm_conditions = GetVmConditions(disk, client);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) owner->disk.is_recorded = true;
       save_timer_.Defer();
@@ -250,7 +264,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   }
   Result<std::unique_ptr<ExportHandle>> handle = co_await router_.OpenSession(std::move(request));
   if (!handle) {
-    disk.was_refused |= IsRefusal(handle.error());
+    // A refused guest that runs and was not migrated is no destination.
+    if (IsRefusal(handle.error()) && client.has_started_queues && !disk.was_migrated) {
+      disk.handover_generation = 0;
+    }
     save_timer_.Defer();
     co_return handle;
   }
@@ -285,28 +302,37 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   co_return handle;
 }
 
-Task<> VmTracker::ListAtHandshake(VmIdentity vm, VolumeLayout layout) {
-  const std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
-  if (FindEntry(vm, {layout.name})) co_return;
-  VmDisk disk{vm, layout.name, layout.volume_id};
-  if (!record) {
-    disk.saw_other_vm = true;  // The record may name the source of a migration.
-  } else if (!record->attachment || processes_.HasExited(record->attachment->vm)) {
-    disk.known_writer_session_id = record->last_writer_session_id;
-  } else if (!MayBeSameProcess(record->attachment->vm, vm)) {
-    disk.saw_other_vm = true;
-    disk.migration_source = record->attachment->vm;
+VmDisk VmTracker::MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
+                           bool is_read_only) const {
+  VmDisk disk{vm, layout.name, layout.volume_id, is_read_only};
+  if (processes_.MayBeMigrationDestination(vm.process_id)) {
+    disk.handover_generation = GetHandoverGeneration(layout);
   }
+  return disk;
+}
+
+Task<> VmTracker::ListAtHandshake(VmIdentity vm, VolumeLayout layout) {
+  VmDisk disk = MakeDisk(vm, layout, /*is_read_only=*/false);
+  // After a takeover, an attach at the handshake would only be refused and reported.
+  if (disk.handover_generation != 0 && options_.read_ownership) {
+    const std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
+    if (record && record->HasCompletedHandover(layout.settings)) disk.handover_generation = 0;
+  }
+  if (FindEntry(vm, {layout.name})) co_return;
   AddEntry(std::move(disk));
   co_await WaitUntilSaved();
 }
 
-Status VmTracker::CheckListed(const VmDisk& disk) const {
+Status VmTracker::CheckListed(const VmDisk& disk, const ExportClient& client,
+                              const ExportName& name) const {
+  const bool is_numbered = IsNumberedDisk(client, name);
   const auto is_same_disk = [&](const VmDisk& saved) {
-    return saved.vm == disk.vm && saved.volume_id == disk.volume_id;
+    return saved.vm == disk.vm && saved.volume_id == disk.volume_id &&
+           (!is_numbered || saved.export_names.contains(client.export_name));
   };
-  if (disk.has_attached || std::ranges::any_of(saved_disks_, is_same_disk) ||
-      (has_started_without_list_ && processes_.IsOlderThanGateway(disk.vm))) {
+  if (std::ranges::any_of(saved_disks_, is_same_disk)) return {};
+  if (!is_numbered && (name.volume_id != 0 || disk.has_attached ||
+                       (has_started_without_list_ && processes_.IsOlderThanGateway(disk.vm)))) {
     return {};
   }
   return MakeError(
@@ -374,7 +400,6 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   VmDisk released_disk = disk;
   released_disk.is_released = disk.has_attached;
   released_disk.is_recorded = false;
-  released_disk.saw_other_vm = true;  // If it has not attached, it may still have had the record.
   if (entry->interruption != Entry::Interruption::kAnyFrontEnd) released_disk.export_names.clear();
   AddEntry(std::move(released_disk))->interruption = entry->interruption;
 }

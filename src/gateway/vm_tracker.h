@@ -21,6 +21,8 @@ namespace walbd {
 // Invariants (P7):
 //   - A VmDisk is saved before its attach, and again with `has_attached` before its first request.
 //   - While a disk is listed, its VM reaches no other volume by that name.
+//   - A vhost-user guest that another process has served attaches only under the handover that was
+//     open when its device first connected.
 //   - An attachment ends only when its VM has no connection to the volume, and has provably exited
 //     or has unplugged the disk.
 //   - If the VM may still have a disconnected disk after an unplug, it stays listed. That disk
@@ -68,12 +70,15 @@ class VmTracker final : public ExportProvider {
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(std::shared_ptr<Entry> entry,
                                                      VolumeLayout layout, ExportClient client,
-                                                     bool has_volume_id);
-  // Lists a vhost-user device with the volume's present owner or last writer. A migration's
-  // destination completes its handshake before the source exits, but may open its disk much later.
+                                                     ExportName name);
+  // Returns the entry of a disk that connects for the first time.
+  VmDisk MakeDisk(const VmIdentity& vm, const VolumeLayout& layout, bool is_read_only) const;
+  // Lists a vhost-user device before it can receive a migration, so that no later handover admits
+  // its guest.
   Task<> ListAtHandshake(VmIdentity vm, VolumeLayout layout);
-  // Fails if only the unsaved list would keep the new VM from another volume of the same name.
-  Status CheckListed(const VmDisk& disk) const;
+  // Fails if only the unsaved list would keep the new VM from another volume of the same name,
+  // or would show that a numbered export name has been used.
+  Status CheckListed(const VmDisk& disk, const ExportClient& client, const ExportName& name) const;
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.
@@ -92,8 +97,7 @@ class VmTracker final : public ExportProvider {
   std::vector<std::shared_ptr<Entry>> entries_;
   std::vector<VmDisk> saved_disks_;
   bool has_started_without_list_ = false;
-  bool has_unreadable_list_ = false;  // At the start.
-  std::string save_error_;            // Empty if the last write of the list succeeded.
+  std::string save_error_;  // Empty if the last write of the list succeeded.
   Condition entry_removed_{loop_};
   Condition saved_{loop_};
   Timer update_timer_{loop_, [this] { Update(); }};

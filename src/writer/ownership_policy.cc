@@ -60,8 +60,11 @@ class Decider {
     return attachment.gateway_name == options_.owner_name && attachment.vm != options_.vm &&
            options_.is_vm_gone && options_.is_vm_gone(attachment.vm);
   }
-  bool MayBeDestinationOf(const VmIdentity& source) const {
-    return !options_.declines_handover && options_.migration_source.value_or(source) == source;
+  // Whether the open handover can still give the volume to the session's VM.
+  bool MayBeDestination() const {
+    const uint64_t generation = settings_.handover.value_or(Handover()).generation;
+    return IsAtDestination() && !record_.HasCompletedHandover(settings_) &&
+           options_.handover_generation.value_or(generation) == generation;
   }
   // Whether the settlement of a cancelled handover may end the grant of the session's gateway.
   bool HasUnsettledGrant() const {
@@ -209,20 +212,20 @@ class Decider {
     if (IsOwner()) return ResumeAttachment();
     // The VM may have attached the volume under format version 1, which has no record.
     const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
-    const bool needs_record =
-        options_.resumes_attachment || (options_.requires_handover && !IsAtDestination());
+    const bool may_be_recorded = IsRegistered() || may_be_unrecorded_owner;
     const bool has_missed_no_write =
         !record_.attachment && options_.known_writer_session_id == record_.last_writer_session_id;
-    if (needs_record && !IsRegistered() && !may_be_unrecorded_owner && !has_missed_no_write) {
+    if (options_.resumes_attachment && !may_be_recorded && !has_missed_no_write) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "volume {} is no longer attached to this VM, and may have been written "
                        "since; stop the VM",
                        name_);
     }
-    const bool is_completed = record_.HasCompletedHandover(settings_);
-    if (record_.attachment && !MayBeDestinationOf(record_.attachment->vm)) {
-      return RefuseFor(*record_.attachment);
+    if (options_.requires_handover && !may_be_recorded && !MayBeDestination()) {
+      return RefuseMigratedGuest();
     }
+    if (record_.attachment && !MayBeDestination()) return RefuseFor(*record_.attachment);
+    const bool is_completed = record_.HasCompletedHandover(settings_);
     if (!is_completed && IsDestinationSession()) return AdmitDestination(self);
     if (record_.attachment) return RefuseFor(*record_.attachment);
     if (settings_.handover && !(is_completed ? IsAtDestination() : may_be_unrecorded_owner)) {
@@ -270,6 +273,15 @@ class Decider {
     return MakeError(ErrorCode::kConflict,
                      "volume {} is attached by {}; stop that VM, or run `walbd volume takeover`",
                      name_, FormatAttachment(holder));
+  }
+
+  Status RefuseMigratedGuest() const {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "a migrated or restored guest gets volume {0} only by a handover that starts "
+                     "before its QEMU; if nothing has written the volume since the guest last had "
+                     "it, run `walbd volume handover start {0} --to {1}`, and then migrate or "
+                     "restore the guest again; otherwise stop the VM",
+                     name_, options_.owner_name);
   }
 
   Status RefuseForHandover() const {

@@ -9,6 +9,7 @@
 // - Under an open handover, one VM at the destination registers, and takes the record with its
 //   first write or when the source ends. If the handover ends first, only the latter remains, and a
 //   write of the source fences that VM.
+// - A migrated or restored guest attaches in no other way.
 
 #include <cstdint>
 #include <optional>

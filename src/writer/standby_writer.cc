@@ -168,6 +168,9 @@ class StandbyWriter final : public Writer {
     if (IsRecordedVm(options_, *record)) {
       is_vm_recorded_ = true;
       LeaveStandby(/*takes_volume=*/false);
+    } else if (options_.requires_handover && record->epoch != 0 && !record->attachment &&
+               !record->has_unrecorded_client) {
+      LeaveStandby();  // No source runs, and the guest would miss the writes of a plain client.
     } else if (options_.vm && record->destination != ownership_.destination) {
       loop_.CountEvent("writer.destination_registered");
       CreateWriter(AttachMode::kClient, AttachPurpose::kRegisterDestination);

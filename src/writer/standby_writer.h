@@ -15,6 +15,8 @@ namespace walbd {
 //   the first write     takes the volume by force, which fences the source
 //   the handover ends   the session attaches as any other client does
 //
+// With `requires_handover`, the session takes a volume that no VM has at once.
+//
 // A write that was submitted under a handover takes effect only if the session takes the volume
 // under that handover, and while the connection of the write is open: a client that has closed it
 // may have written through the source since. Otherwise the session stops. A VM that the record

@@ -211,9 +211,8 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .vm = outer.vm,
                         .resumes_attachment = outer.resumes_attachment,
                         .requires_handover = outer.requires_handover,
-                        .declines_handover = outer.declines_handover,
+                        .handover_generation = outer.handover_generation,
                         .known_writer_session_id = outer.known_writer_session_id,
-                        .migration_source = outer.migration_source,
                         .is_read_only = outer.is_read_only,
                         .purpose = purpose};
   options.is_vm_gone = [&outer](const VmIdentity& vm) {

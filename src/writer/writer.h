@@ -32,15 +32,14 @@ struct WriterOptions {
   std::optional<VmIdentity> vm;
   // `vm` has been served before, so the session attaches only if the record still names it.
   bool resumes_attachment = false;
-  // `vm` may have outdated caches, so only a handover or a takeover to this gateway admits it.
+  // `vm` may be a migrated or restored guest, whose caches may be outdated. It attaches only as the
+  // destination of a handover that is not complete, and never by a takeover.
   bool requires_handover = false;
-  // `vm` is known to be no migration's destination, so no handover gives it another VM's volume.
-  bool declines_handover = false;
+  // If present, the only handover that `vm` may be the destination of, or 0 for none.
+  std::optional<uint64_t> handover_generation;
   // `vm` has missed no write while this is the record's `last_writer_session_id`. Until that
-  // changes, `resumes_attachment` and `requires_handover` do not keep it from a free volume.
+  // changes, `resumes_attachment` does not keep it from a free volume.
   std::optional<uint64_t> known_writer_session_id;
-  // The only VM that can have migrated to `vm`. No handover gives `vm` the volume of another.
-  std::optional<VmIdentity> migration_source;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
   AttachPurpose purpose = AttachPurpose::kServe;

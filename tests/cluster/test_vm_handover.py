@@ -1,7 +1,9 @@
 """P7 during a live migration. test_migration.py migrates a Linux guest under load."""
 
+import re
 import time
 
+import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, NODES
@@ -27,6 +29,28 @@ def assert_resumed_destination_waits(hosts, destination):
     destination.assert_blocked(destination.submit_write(0, "x"))
     assert "handover start" in hosts.wait_until_waiting(destination)
     assert hosts.read_block(0) == "b"
+
+
+def save_vm(hosts, vm, directory):
+    vm.start_migration(f"exec:cat >{directory}/state")
+    vm.wait_for_migration("completed")
+    vm.kill()
+    hosts.wait_until_free()
+
+
+def restore_vm(hosts, directory, gateway="gateway0"):
+    vm = hosts.start_vm(gateway, arguments=["-incoming", f"exec:cat {directory}/state"])
+    vm.wait_for_migration("completed")
+    return vm
+
+
+def migrate_again_as_the_refusal_says(hosts, waiting_vm):
+    """Returns the new destination on gateway1."""
+    command = re.search(r"`walbd (volume handover start .*)`", hosts.wait_until_waiting(waiting_vm))
+    hosts.cluster.run(*command[1].split())
+    destination, uri = hosts.start_destination("gateway1")
+    waiting_vm.migrate_to(destination, uri)
+    return destination
 
 
 def start_recorded_destination(cluster, hosts):
@@ -134,12 +158,19 @@ def test_paused_vm_keeps_its_volume_in_a_migration(hosts, qemu_version):
 
 
 @on_vhost_user
-def test_destination_may_start_before_the_handover(cluster, hosts):
-    hosts.start_owner()
-    destination, _ = hosts.start_destination("gateway1")
+def test_destination_that_started_before_the_handover_does_not_use_it(cluster, hosts):
+    source = hosts.start_owner()
+    source.execute("stop")
+    old_destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(old_destination, uri)
+    source.execute("cont")
+    source.write(0, "b")
     hosts.run_volume("handover", "start", "--to", "gateway1")
-    cluster.wait_until(lambda: hosts.volume.get_info()["destination"] == {
-        "gateway": "gateway1", "process_id": destination.pid}, "the destination is recorded")
+    old_destination.execute("cont")
+    old_destination.assert_blocked(old_destination.submit_write(0, "x"))
+    destination, uri = start_recorded_destination(cluster, hosts)
+    source.migrate_to(destination, uri)
+    assert destination.read(0) == "b"
 
 
 @pytest.mark.parametrize("event", ["pause", "reboot"])
@@ -200,9 +231,7 @@ def test_destination_without_a_handover_waits_for_one(hosts):
     source.kill()  # It may have run on, so the destination's caches may be outdated.
     hosts.wait_until_free()
     destination.assert_blocked(request)
-    assert "handover start" in hosts.wait_until_waiting(destination)
-    hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination.wait_for(request)
+    migrate_again_as_the_refusal_says(hosts, destination).wait_for(request)
 
 
 @on_vhost_user
@@ -224,7 +253,7 @@ def test_paused_destination_without_a_handover_waits_for_one(cluster, hosts, res
     assert "handover start" in cluster.run("status", check=False).stdout
     assert hosts.read_block(0) == "b"
     hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination.wait_for(request)
+    destination.assert_blocked(request)
 
 
 @on_vhost_user
@@ -285,15 +314,91 @@ def test_paused_vm_that_migrates_while_its_new_gateway_is_down_waits_for_a_hando
 def test_paused_restored_vm_does_not_resume_after_another_writer(hosts, directory):
     vm = hosts.start_owner()
     vm.execute("stop")
-    vm.start_migration(f"exec:cat >{directory}/state")
-    vm.wait_for_migration("completed")
-    vm.kill()
-    restored = hosts.start_vm(arguments=["-incoming", f"exec:cat {directory}/state"])
-    restored.wait_for_migration("completed")
-    hosts.wait_until_free()
+    save_vm(hosts, vm, directory)
+    restored = restore_vm(hosts, directory)
     with connect(hosts.get_uri()) as handle:
         handle.pwrite(b"b" * BLOCK_SIZE, 0)
     assert_resumed_destination_waits(hosts, restored)
+
+
+@on_vhost_user
+def test_paused_restored_vm_misses_no_write_of_a_connected_plain_client(hosts, directory):
+    vm = hosts.start_owner()
+    vm.execute("stop")
+    save_vm(hosts, vm, directory)
+    with connect(hosts.get_uri()) as handle:
+        restored = restore_vm(hosts, directory)
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    hosts.wait_until_free()
+    assert_resumed_destination_waits(hosts, restored)
+
+
+@on_vhost_user
+def test_restore_under_a_handover_fences_a_connected_plain_client(hosts, directory):
+    vm = hosts.start_owner()
+    vm.execute("stop")
+    save_vm(hosts, vm, directory)
+    handle = nbd.NBD()
+    handle.connect_uri(hosts.get_uri("--gateway", "gateway0"))
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    restored = restore_vm(hosts, directory, "gateway1")
+    hosts.wait_for_attachment("gateway1", restored)
+    with pytest.raises(nbd.Error):
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    restored.execute("cont")
+    assert restored.read(0) == "a"
+
+
+@on_vhost_user
+@pytest.mark.parametrize("cause", ["detach", "takeover", "open_takeover", "migration"])
+def test_fenced_vm_does_not_return_by_a_migration(hosts, qemu_version, cause):
+    source = hosts.start_owner()
+    if cause == "migration":
+        hosts.run_volume("handover", "start", "--to", "gateway1")
+        other_vm, uri = hosts.start_destination("gateway1")
+        source.migrate_to(other_vm, uri)
+    else:
+        hosts.run_volume(*(["detach", "--force"] if cause == "detach" else
+                           ["takeover", "--to", "gateway1", "--yes"]))
+        other_vm = hosts.start_vm("gateway1")
+    other_vm.write(0, "b")
+    other_vm.kill()
+    hosts.wait_until_free()
+    if cause != "open_takeover":
+        hosts.run_volume("handover", "end")
+    source.execute("cont")
+    request = source.submit_write(0, "x")
+    hosts.wait_until_waiting(source)
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    destination.assert_blocked(request, destination.submit_read(0))
+    assert hosts.start_vm("gateway1").read(0) == "b"
+
+
+@on_vhost_user
+@pytest.mark.parametrize("command", ["takeover", "handover", "completed_handover"])
+def test_leftover_destination_does_not_use_a_command_for_another_vm(hosts, command):
+    source = hosts.start_owner()
+    old_destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(old_destination, uri)
+    request = old_destination.submit_write(0, "x")
+    source.kill()
+    hosts.wait_until_free()
+    owner = hosts.start_vm()
+    owner.write(0, "b")
+    if command == "takeover":
+        hosts.run_volume("takeover", "--to", "gateway1", "--yes")
+    else:
+        hosts.run_volume("handover", "start", "--to", "gateway1")
+    if command == "completed_handover":
+        destination, uri = hosts.start_destination("gateway1")
+        owner.migrate_to(destination, uri)
+        destination.write(1, "c")
+        destination.kill()
+    owner.kill()
+    hosts.wait_until_free()
+    old_destination.assert_blocked(request)
+    assert hosts.start_vm("gateway1").read(0) == "b"
 
 
 @on_vhost_user
@@ -337,12 +442,25 @@ def test_vm_that_was_started_by_mistake_gets_the_volume_by_a_takeover_but_no_han
     waiting_vm.wait_for(request)
 
 
-def test_saved_vm_is_restored_without_a_command(hosts, directory):
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_saved_nbd_vm_is_restored_without_a_command(hosts, directory):
+    save_vm(hosts, hosts.start_owner(), directory)
+    assert restore_vm(hosts, directory).read(0) == "a"
+
+
+@pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
+def test_saved_vm_is_restored_under_a_handover(cluster, hosts, directory, qemu_version, gateway):
     vm = hosts.start_owner()
-    vm.start_migration(f"exec:cat >{directory}/state")
-    vm.wait_for_migration("completed")
-    vm.execute("quit")
-    hosts.wait_until_free()
-    restored = hosts.start_vm(arguments=["-incoming", f"exec:cat {directory}/state"])
-    restored.wait_for_migration("completed")
-    assert restored.read(0) == "a"
+    for previous_character, character in ["ab", "bc"]:
+        save_vm(hosts, vm, directory)
+        if character == "c":
+            result = cluster.run("volume", "handover", "start", hosts.volume.name, "--to", gateway,
+                                 check=False)
+            assert result.returncode != 0 and "end it first" in result.stderr
+            hosts.run_volume("handover", "end")
+        hosts.run_volume("handover", "start", "--to", gateway)
+        vm = restore_vm(hosts, directory, gateway)
+        assert vm.read(0) == previous_character
+        vm.write(0, character)
+    hosts.run_volume("handover", "end")
+    hosts.wait_for_attachment(gateway, vm)

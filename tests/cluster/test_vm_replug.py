@@ -43,6 +43,30 @@ def test_disconnected_disk_does_not_return_after_another_writer(cluster, hosts, 
 
 
 @on_nbd
+@pytest.mark.parametrize("suffix", ["", "+1"])
+def test_disk_that_the_list_lacks_does_not_return_after_another_writer(cluster, hosts, suffix):
+    path, export_name = hosts.get_nbd_export()
+    hosts.write_from_other_vm("a")
+    (list_path,) = (cluster.directory / "gateway0").glob("vms-*.json")
+    cluster.stop("gateway0")
+    list_path.with_suffix(".json.new").mkdir()
+    cluster.start("gateway0")
+    vm = hosts.start_owner()
+    assert vm.add_nbd_node("second", path, export_name + "+2") is not None
+    cluster.kill("gateway0")
+    list_path.with_suffix(".json.new").rmdir()
+    cluster.start("gateway0")
+    assert vm.add_nbd_node("second", path, export_name + suffix) is None
+    vm.delete_node("second")
+    hosts.write_from_other_vm("b", "gateway1")
+    request = vm.submit_write(0, "x")
+    vm.assert_blocked(request)
+    assert vm.add_nbd_node("third", path, export_name + "+3") is None
+    vm.assert_blocked(request)
+    assert hosts.read_block(0, "--live") == "b"
+
+
+@on_nbd
 def test_dropped_connection_does_not_return_after_another_writer(hosts):
     """QEMU never reconnects a disk that it has closed, so the test's process is the VM."""
     def connect_as_vm():

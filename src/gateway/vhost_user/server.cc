@@ -14,8 +14,8 @@ namespace {
 
 // How long the handshake waits to learn whether the volume is read-only.
 constexpr Duration kLookupTimeout = 1s;
-// A migration's destination may connect before its handover starts.
-constexpr Duration kHandoverPollInterval = 1s;
+// The volume may change while a device has not started.
+constexpr Duration kLookupInterval = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
 constexpr Duration kWarningInterval = 10s;
 
@@ -51,7 +51,7 @@ class Server::Session {
       if (info) {
         may_be_destination_ = info->has_open_handover;
         device_->SetInfo(*info);
-        co_await Sleep(server_.loop_, kHandoverPollInterval);
+        co_await Sleep(server_.loop_, kLookupInterval);
       } else if (!PrepareRetry(info.error())) {
         co_return;
       }

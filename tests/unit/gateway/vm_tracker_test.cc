@@ -58,7 +58,10 @@ class VmTrackerTest : public GatewayFixture {
   }
 
   Result<std::unique_ptr<ExportHandle>> Open(uint32_t process_id) {
-    return simulation.RunTask(tracker->Open({"disk", process_id, /*is_vhost_user=*/true}));
+    return simulation.RunTask(tracker->Open({.export_name = "disk",
+                                             .process_id = process_id,
+                                             .is_vhost_user = true,
+                                             .has_started_queues = true}));
   }
 
   uint32_t GetRecordedProcessId(Duration delay = 1s) {
@@ -159,7 +162,7 @@ TEST_F(VmTrackerTest, ListKeepsItsOptionalFields) {
                                      {.last_writer_session_id = 0,
                                       .is_released = true,
                                       .known_writer_session_id = 0,
-                                      .migration_source = VmIdentity{1, 2, 3, 4},
+                                      .handover_generation = 7,
                                       .export_names = {"a", "b"},
                                       .outdated_export_names = {"c"}}};
   ASSERT_TRUE(SaveVmList(list_path, disks));

@@ -122,13 +122,28 @@ TEST_F(OwnershipPolicyTest, ReleasedVmResumesOnlyUntilAnotherWriterAttaches) {
   }
 }
 
-TEST_F(OwnershipPolicyTest, HandoverAdmitsOnlyADestinationOfTheRecordedVm) {
+TEST_F(OwnershipPolicyTest, HandoverAdmitsOnlyADestinationThatConnectedUnderIt) {
   OpenHandover();
-  for (const uint32_t source_id : {3, 1}) {
+  for (const uint64_t generation : {uint64_t{0}, kHandoverGeneration - 1, kHandoverGeneration}) {
     WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-    options.migration_source = MakeVm(source_id);
-    EXPECT_EQ(Attach(std::move(options)).has_value(), source_id == GetOwnerId());
+    options.handover_generation = generation;
+    EXPECT_EQ(Attach(std::move(options)).has_value(), generation == kHandoverGeneration);
   }
+}
+
+TEST_F(OwnershipPolicyTest, MigratedGuestGetsNoFreeVolumeWithoutAnIncompleteHandover) {
+  const auto attach_guest = [this] {
+    WriterOptions options = MakeOptions("destination", 2);
+    options.requires_handover = true;
+    return Attach(std::move(options));
+  };
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_THAT(attach_guest().error().message,
+              HasSubstr("`walbd volume handover start db0 --to destination`"));
+  OpenHandover();
+  ASSERT_TRUE(Attach(MakeOptions("destination", 0, AttachPurpose::kRevoke, AttachMode::kForced)));
+  EXPECT_FALSE(attach_guest());
+  EXPECT_TRUE(Attach(MakeOptions("destination", 3)));
 }
 
 TEST_F(OwnershipPolicyTest, OldestFencedVmIsForgottenAndStillCannotResume) {
