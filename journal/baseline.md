@@ -82,3 +82,31 @@ tenth](../journal/throttle.md#one-flusher-slower-than-its-peers). The runs of e1
 three of `sequential`, two of `quiet`, and one each of `write`, `one-volume`, `vhost-one-volume`,
 `many-volumes`, `read`, `sequential-4-stores`, `disk-depth-1`, `overload` and `restart`. Every run met the
 suite's conditions, and none is omitted.
+
+## Release 0.1 against the baseline
+
+Three alternating runs each of the baseline and the release, on a VM with a busy host.
+
+| Row | Metric | Baseline | Release |
+|---|---|--:|--:|
+| `write` | writes/s | 133,700 (112,500 to 187,400) | 136,800 (134,600 to 141,200) |
+| | writes/s per server core | 26,000 (24,400 to 32,200) | 32,000 (31,800 to 33,900) |
+| `depth-1` | mean, µs | 46 (44 to 50) | 42 (41 to 44) |
+| `disk-write`, ext4 | writes/s | 23,700 (23,400 to 24,300) | 34,400 (33,300 to 34,700) |
+| | p99, ms | 53 (53 to 56) | 14 |
+
+## Release 0.1's misses
+
+These runs were not profiled. The causes are from the linked experiments.
+
+| Miss | Cause |
+|---|---|
+| Writes per core | The kernel copies a write 13 times, and takes [two thirds of a store's time and 84% of a gateway thread's](write-path-tuning.md#what-is-left). Bypassing it for the device [gains only 7%](copy-limit.md). |
+| `write-tls` | [Encryption](tls-data-path.md) adds 1.4 µs to the 5.6 µs that a saturated store thread spends on a write. Traffic between hosts is encrypted, so this row is the closer one to a deployment. |
+| `write-1-gateway-thread` | The gateway's thread is 95% to 98% busy. |
+| `vhost-one-volume` | A volume has one store thread on each node, and [the same copies](copy-limit.md) saturate it as through NBD. |
+| `many-volumes` | The three store threads are saturated, so requests queue. Shallow connections amortize a 5 µs send over few requests. Without [the copies into tmpfs](copy-limit.md#a-thread-for-the-copies), a store thread serves 40% more. Use two stores a node. |
+| Reads per core | Twelve store threads poll between small batches. [Polling less halves the rate](copy-limit.md#reads-per-core). |
+| `sequential`, `sequential-4-stores` | One store thread a node is saturated. With four, [copies and checksums](copy-limit.md) take over half of the servers' time. With a gateway and a journal, a block is copied 14 times. Those copies share one machine's memory bandwidth, which gives the second roofline. |
+| `quiet` | The p99 is 0.7 to 0.8 ms alone and 1.4 to 2.2 ms beside the bulk writer, whose copies it waits for on the same store thread. [Smaller portions](iteration-order.md) cost bulk transfers a fifth of their rate or more. |
+| `disk-depth-1` | The three stores share a disk that runs one cache flush at a time. It alone [takes 1.27 times fio's mean](adaptive-polling.md#depth-1-on-a-disk). The request path and the client's wake-up add about 50 µs each. |

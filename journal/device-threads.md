@@ -71,7 +71,8 @@ portions of tmpfs writes. Commit bc0a659 has these as environment switches, with
 
 ## What limits it now
 
-- **The fleet load:** the machine. At 100,000 writes/s, three nodes, four gateways and the client keep 30 vCPUs busy. Above
+- **The fleet load:** the machine. `bench/run` gave 75,095, 87,588 and 68,085 writes/s at a p99 of 1 ms, against 29,554, 32,493 and 24,652
+  for release 0.1. Single steps held that p99 at 100,000 only while the host withheld no CPU time. At 100,000 writes/s, three nodes, four gateways and the client keep 30 vCPUs busy. Above
   that, runnable threads wait for a core for milliseconds. The hottest volume has 5% of the load at depth 8, so its backlog grows
   without bound once the mean latency passes about 0.6 ms.
 - **Deep and large writes:** the device loop. Writes to one tmpfs file hold its inode lock, and a block is written twice, at 4.5 µs
