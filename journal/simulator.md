@@ -167,3 +167,10 @@ Of seeds 1 to 1,000, these caught each deliberate bug:
 | `empty-disk-votes` | 21 |
 | `copied-disk-votes` | 8 (at 774311f) |
 | `free-journal-before-checkpoint-sync` | 7 |
+
+## A confirmation from replicas that lacked the change
+
+A change of the writer's timing made fixed seed 2824 break P8. A command inspected a volume at generation 2, a move took the replicas to
+generation 4, and etcd was restored to the record that the command had read. Its compare-and-swap then succeeded. The replicas acknowledged
+its generation 3 as superseded, and the record, which was all that `ConfirmLayout` checked, had the change. The command reported that a grant
+had ended while every replica still had it. `ConfirmLayout` now also reads the layout of each replica that confirms.

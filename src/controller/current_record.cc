@@ -51,7 +51,7 @@ Task<Result<VolumeInspection>> WaitForCurrentRecord(ClusterAccess cluster, std::
 
 Task<Result<bool>> ConfirmLayout(ClusterAccess cluster, std::vector<Member> members,
                                  VolumeLayout layout, ChangePredicate has_change) {
-  const MemberResults results = co_await SendLayout(cluster.stores, std::move(members), layout);
+  const MemberResults results = co_await SendLayout(cluster.stores, members, layout);
   if (!layout.HasQuorum([&](size_t index) { return results[index].has_value(); })) {
     co_return MakeError(
         ErrorCode::kUnavailable,
@@ -59,8 +59,18 @@ Task<Result<bool>> ConfirmLayout(ClusterAccess cluster, std::vector<Member> memb
         "replicas answer: {}",
         layout.name, GetFirstError(results).error().message);
   }
-  // A replica also confirms a layout that another one has superseded. If etcd was restored
-  // meanwhile, that one may lack the change, which only the record shows.
+  // A replica also confirms a layout that another one has superseded. If etcd was restored, before
+  // the change was recorded or afterwards, that one or the record may lack the change.
+  std::vector<bool> has_member_change(members.size());
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (!results[index]) continue;
+    const Result<VolumeLayout> held =
+        co_await FetchLayout(cluster.stores, members[index], layout.volume_id);
+    has_member_change[index] =
+        held && (held->generation == layout.generation || has_change(*held, layout));
+  }
+  if (!layout.HasQuorum([&](size_t index) -> bool { return has_member_change[index]; }))
+    co_return false;
   Catalog catalog(cluster.metadata);
   const Result<VolumeRecord> record = co_await catalog.GetVolume(layout.name);
   if (!record) co_return std::unexpected(record.error());

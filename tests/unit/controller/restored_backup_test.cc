@@ -1,6 +1,7 @@
 // etcd was restored from a backup, so a volume's record is older than its replicas.
 
 #include "controller/attachment_admin.h"
+#include "controller/current_record.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {
@@ -51,6 +52,27 @@ TEST_F(RestoredBackupTest, CreationDoesNotTakeOverTheNameOfAUsedVolume) {
   RestoreCreatingRecord();
   ASSERT_FALSE(Create("vm"));
   EXPECT_EQ(Await(catalog_.LookUpVolume("vm")).value(), layout_);
+}
+
+// A command has inspected the replicas before a move, and recorded its change after the restore.
+TEST_F(RestoredBackupTest, ChangeOfTheRestoredRecordIsNotConfirmedByReplicasThatLackIt) {
+  VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+  record.layout.settings.is_read_only = true;
+  record.layout.AdvanceMembership();
+  const VolumeLayout changed = Await(catalog_.UpdateVolume(record)).value().layout;
+  const auto confirm_with_newer_replicas = [&](VolumeLayout held) {
+    held.generation = 10;
+    for (const Member& member : layout_.members) {
+      GetReplica(member).status.generation = held.generation;
+      GetReplica(member).layout = held;
+    }
+    const ChangePredicate is_read_only = [](const VolumeLayout& current, const VolumeLayout&) {
+      return current.settings.is_read_only;
+    };
+    return Await(ConfirmLayout(cluster_, changed.members, changed, is_read_only)).value();
+  };
+  EXPECT_FALSE(confirm_with_newer_replicas(layout_));
+  EXPECT_TRUE(confirm_with_newer_replicas(changed));
 }
 
 TEST_F(RestoredBackupTest, AttachedVolumeIsNotDeleted) {
