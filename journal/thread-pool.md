@@ -34,7 +34,7 @@ merging whole threads can leave each half idle.
 
 Only the timer meets the target of five cores. Commit 6fabb0a uses it when one thread serves many independent clients, and polls
 otherwise. On the next VM that gave 5.5 to 8.7 cores and a p99 of 0.9 ms or more at 25,000 writes/s: the longer rounds made the nodes
-split, and both threads then polled. It was dropped, so that target is missed.
+split, and both threads then polled. It was dropped, so that target is missed: `bench/run` gave 9.8 cores, against 7.0 for release 0.1.
 
 One polling limit of 1 ms, kept while 99 waits in 100 end within it, was simpler than [two](adaptive-polling.md). But after the host had
 withheld CPU time, sleeping threads took over 1 ms to wake and never earned it again, in four runs of nine. Both limits stay. The long one
