@@ -199,7 +199,7 @@ void RepairScheduler::QueueWork(const Survey& survey) {
 void RepairScheduler::QueueRepair(const VolumeStatus& volume, const RepairPlan& plan) {
   const VolumeLayout& layout = volume.record.layout;
   QueuedRepair repair{.volume_name = layout.name,
-                      .generation = layout.generation,
+                      .layout_hash = layout.ComputeHash(),
                       .current_replica_count = volume.current_replica_count,
                       .has_started_replacement = layout.members.size() > kReplicaCount,
                       .is_move = volume.record.move && AreVotersServing(volume)};
@@ -252,7 +252,7 @@ void RepairScheduler::QueueMoves(MovePlanner& planner) {
 void RepairScheduler::QueueMove(const PlannedMove& planned) {
   const VolumeLayout& layout = planned.record->layout;
   QueuedRepair repair{.volume_name = layout.name,
-                      .generation = layout.generation,
+                      .layout_hash = layout.ComputeHash(),
                       .current_replica_count = kReplicaCount,
                       .is_move = true,
                       .placement = planned.placement,
@@ -296,7 +296,8 @@ bool RepairScheduler::TryStartRepair(QueuedRepair& repair) {
   }
   const VolumeRecord* record = cache_.FindVolume(repair.volume_name);
   if (record == nullptr) return true;
-  if (repair.placement && record->layout.generation == repair.generation) {
+  // A generation does not identify a layout: the name may have been reused, or etcd restored.
+  if (repair.placement && record->layout.ComputeHash() == repair.layout_hash) {
     // A repair goes to the least busy node, which is fastest. A move goes to the emptiest store.
     PlacementRequest request = *repair.placement;
     request.get_node_activity = [&](const std::string& name) -> uint32_t {

@@ -33,7 +33,7 @@ class RepairScheduler {
  private:
   struct QueuedRepair {
     std::string volume_name;
-    uint64_t generation = 0;
+    uint64_t layout_hash = 0;             // Of the layout that the other fields were derived from.
     std::vector<std::string> node_names;  // Of the members that take part.
     size_t current_replica_count = 0;
     bool has_failed = false;

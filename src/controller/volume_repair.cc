@@ -92,9 +92,9 @@ Task<Status> VolumeRepair::Run() {
     }
     RepairPlan plan =
         PlanRepair(volume, topology, context_.outages, context_.slow_nodes, context_.is_rebuilding);
-    if (replacement_.move_reason && IsMovable(volume, plan)) {
-      plan = {.action = RepairAction::kAddLearner,
-              .member = *record_.layout.FindMember(replacement_.replica_id)};
+    const Member* moved_member = record_.layout.FindMember(replacement_.replica_id);
+    if (replacement_.move_reason && moved_member != nullptr && IsMovable(volume, plan)) {
+      plan = {.action = RepairAction::kAddLearner, .member = *moved_member};
     } else if (replacement_.move_reason) {
       replacement_ = {};
     }

@@ -187,5 +187,22 @@ TEST_F(NodeAdminTest, SecondNodeOfOneNameIsRefusedUntilTheFirstHasStopped) {
   EXPECT_TRUE(Await(WaitUntilNodeNameIsFree(metadata_, second)));
 }
 
+TEST_F(NodeAdminTest, QueuedMoveIsNotAppliedToAnotherVolumeOfItsName) {
+  AddNodes(3);
+  CreateMany(2);
+  AddNodes(1);
+  ASSERT_TRUE(Drain({"node0"}));
+  StartController({.survey_interval = 60s, .max_moves_per_node = 1});
+  simulation_.RunFor(5s);
+  ASSERT_EQ(ListReplacements().size(), 1);
+  const std::string moving_name = ListReplacements()[0].name;
+  const std::string queued_name = moving_name == "0" ? "1" : "0";
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, queued_name)));
+  const VolumeLayout successor = Create(queued_name).value();
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, moving_name)));  // It frees the slots.
+  simulation_.RunFor(5s);
+  EXPECT_EQ(Await(catalog_.LookUpVolume(queued_name)).value(), successor);
+}
+
 }  // namespace
 }  // namespace walbd
