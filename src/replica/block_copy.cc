@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <numeric>
 #include <utility>
 
 #include "protocol/validation.h"
@@ -17,6 +18,7 @@ constexpr size_t kMaxPendingBatches = 64;
 constexpr uint64_t kMaxScannedBlocks = 16384;  // For one batch, including the skipped ones.
 constexpr Duration kCursorSaveInterval = 100ms;
 constexpr Duration kMaxBatchDelay = 10s;
+constexpr Duration kStatusTimeout = 500ms;
 
 }  // namespace
 
@@ -30,8 +32,7 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
       copier_(core.log.CreateCopier()),
       min_commit_seq_(core.log.GetCommitSeq()) {}
 
-Task<Result<LogPosition>> BlockCopy::Run(bool accepts_damage) {
-  accepts_damage_ = accepts_damage;
+Task<Result<LogPosition>> BlockCopy::Run() {
   Status status;
   if (record_.start_seq > record_.base.seq) status = co_await ListBlocks();
   if (status) status = co_await CopyBlocks();
@@ -40,7 +41,7 @@ Task<Result<LogPosition>> BlockCopy::Run(bool accepts_damage) {
   const Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(source_, std::move(no_blocks), min_commit_seq_);
   if (!reply) co_return std::unexpected(reply.error());
-  co_return LogPosition{.epoch = reply->commit_epoch, .seq = reply->commit_seq};
+  co_return std::max(newest_position_, LogPosition{reply->commit_epoch, reply->commit_seq});
 }
 
 // The whole set is fetched first, because the source's record of changes keeps growing with
@@ -134,27 +135,80 @@ Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Pe
     if (!differing) co_return done(std::unexpected(std::move(differing.error())));
     ranges = std::move(*differing);
   }
-  BlockData data;
-  if (!ranges.empty()) {
-    Result<ReadBlocksReply> reply = co_await core_.ReadFromPeer(source_, ranges, min_commit_seq_);
-    if (!reply) co_return done(std::unexpected(std::move(reply.error())));
-    data = std::move(reply->data);
-  }
-  if (!data.damaged_indexes.empty()) {
-    core_.loop.CountEvent("replica.resync_source_damaged");
-    if (!accepts_damage_) {
-      co_return done(MakeError(ErrorCode::kCorruption, "the replica at {} has damaged blocks",
-                               source_.store.address));
-    }
-    repairer_.AddDamagedBlocks(ranges, data);
-    data = MaterializeDamage(data);
-  }
   // Even an empty write waits for a checkpoint: a block that compared equal may have been copied by
   // an earlier attempt that did not wait for one.
+  if (ranges.empty()) {
+    co_await WriteBlocks(std::move(ranges), BlockData());
+    co_return done(Status());
+  }
+  Result<std::vector<BlockRange>> damaged = co_await CopyIntactBlocks(source_, std::move(ranges));
+  if (!damaged) co_return done(std::unexpected(std::move(damaged.error())));
+  if (damaged->empty()) co_return done(Status());
+  core_.loop.CountEvent("replica.resync_source_damaged");
+  done(co_await CopyDamagedBlocks(std::move(*damaged)));
+}
+
+// Storing a block as damaged may overwrite its last good copy, because the copy set is a superset,
+// or let the controller replace the voter that has it. A peer's failure for another block, or at
+// another time, says nothing about its copy of this one.
+Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
+  Status status;
+  for (const Member& peer : core_.GetPeers()) {
+    if (peer.role == MemberRole::kLearner || peer.replica_id == source_.replica_id) continue;
+    Result<std::vector<BlockRange>> damaged = co_await CopyIntactBlocks(peer, ranges);
+    if (damaged) {
+      ranges = std::move(*damaged);
+      if (ranges.empty()) co_return Status();
+      continue;
+    }
+    const bool has_no_copy = co_await HasNoCopy(peer, damaged.error().code);
+    if (has_no_copy) continue;
+    status = MakeError(ErrorCode::kUnavailable, "block {} is damaged at {}, and {} failed: {}",
+                       ranges.front().first, source_.store.address, peer.store.address,
+                       damaged.error().message);
+  }
+  if (!status) co_return status;
+  BlockData data;
+  data.checksums.resize(CountBlocks(ranges), kHoleChecksum);
+  data.damaged_indexes.resize(data.checksums.size());
+  std::iota(data.damaged_indexes.begin(), data.damaged_indexes.end(), 0);
+  repairer_.AddDamagedBlocks(ranges, data);
+  co_await WriteBlocks(std::move(ranges), MaterializeDamage(data));
+  co_return Status();
+}
+
+Task<Result<std::vector<BlockRange>>> BlockCopy::CopyIntactBlocks(Member peer,
+                                                                  std::vector<BlockRange> ranges) {
+  Result<ReadBlocksReply> reply = co_await core_.ReadFromPeer(peer, ranges, min_commit_seq_);
+  if (!reply) co_return std::unexpected(std::move(reply.error()));
+  newest_position_ = std::max(newest_position_, {reply->commit_epoch, reply->commit_seq});
+  PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
+  if (!blocks.intact_ranges.empty()) {
+    co_await WriteBlocks(std::move(blocks.intact_ranges), std::move(blocks.intact_data));
+  }
+  co_return std::move(blocks.damaged_ranges);
+}
+
+Task<> BlockCopy::WriteBlocks(std::vector<BlockRange> ranges, BlockData data) {
   Future<> written;
   copier_->Write(std::move(ranges), std::move(data), written.MakeCallback());
   co_await written;
-  done(Status());
+}
+
+// Returns whether waiting for `peer`, which failed with `code`, is pointless. After a forced
+// recovery two empty replicas resync at once, and must not wait for each other.
+Task<bool> BlockCopy::HasNoCopy(Member peer, ErrorCode code) {
+  if (code == ErrorCode::kNotFound) co_return true;
+  if (record_.base.seq != 0) co_return false;
+  GetStatusRequest request;
+  request.replica_ids.emplace(1, peer.replica_id);
+  const Result<GetStatusReply> reply =
+      co_await core_.context.GetPeers().Call(peer.store, std::move(request), kStatusTimeout);
+  if (!reply) co_return false;
+  co_return std::ranges::all_of(reply->replicas, [](const ReplicaStatus& replica) {
+    return replica.state == ReplicaState::kSuspect ||
+           (replica.state == ReplicaState::kResyncing && replica.last_position.seq == 0);
+  });
 }
 
 bool BlockCopy::HoldsAnyBlock(const std::vector<BlockRange>& ranges) const {

@@ -32,9 +32,10 @@ class BlockCopy {
             CopyProgress& progress);
 
   // Returns a committed position that no copied block is newer than. The copies are durable. A
-  // block that is damaged on the source is copied as damaged if `accepts_damage`, and otherwise
-  // fails the attempt with kCorruption.
-  Task<Result<LogPosition>> Run(bool accepts_damage);
+  // block that is damaged on the source is read from another voter. It is copied as damaged only if
+  // every voter has just reported that block as damaged or has no copy. Otherwise the attempt
+  // fails.
+  Task<Result<LogPosition>> Run();
 
  private:
   Task<Status> ListBlocks();
@@ -42,6 +43,12 @@ class BlockCopy {
   Task<> WaitForCommittedEntries();
   Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
                    Callback<Status> done);
+  Task<Status> CopyDamagedBlocks(std::vector<BlockRange> ranges);
+  // Copies the blocks of `ranges` that are intact on `peer`, and returns the others.
+  Task<Result<std::vector<BlockRange>>> CopyIntactBlocks(Member peer,
+                                                         std::vector<BlockRange> ranges);
+  Task<> WriteBlocks(std::vector<BlockRange> ranges, BlockData data);
+  Task<bool> HasNoCopy(Member peer, ErrorCode code);
   // Returns the blocks of `ranges` whose hashes differ between this replica and the source.
   Task<Result<std::vector<BlockRange>>> FindDifferingBlocks(std::vector<BlockRange> ranges);
   bool HoldsAnyBlock(const std::vector<BlockRange>& ranges) const;
@@ -54,7 +61,7 @@ class BlockCopy {
   CopyProgress& progress_;
   const std::unique_ptr<ReplicaLog::Copier> copier_;
   const uint64_t min_commit_seq_;
-  bool accepts_damage_ = false;
+  LogPosition newest_position_;  // The highest commit position of a peer that supplied blocks.
   Roaring blocks_to_copy_;
   Roaring own_blocks_;  // Compared by hash first. Empty if the source listed exactly what changed.
   TimePoint cursor_save_time_;

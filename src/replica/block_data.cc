@@ -48,4 +48,16 @@ BlockData MaterializeDamage(const BlockData& data) {
   return result;
 }
 
+// Damaged blocks have no payload, so only their checksums are dropped.
+PartitionedBlocks PartitionByDamage(std::span<const BlockRange> ranges, BlockData data) {
+  PartitionedBlocks result{.intact_data = {.payload = std::move(data.payload)}};
+  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
+  for (uint32_t index = 0; index < blocks.size(); ++index) {
+    const bool is_damaged = std::ranges::binary_search(data.damaged_indexes, index);
+    AppendBlock(is_damaged ? result.damaged_ranges : result.intact_ranges, blocks[index]);
+    if (!is_damaged) result.intact_data.checksums.push_back(data.checksums[index]);
+  }
+  return result;
+}
+
 }  // namespace walbd

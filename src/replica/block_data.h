@@ -24,4 +24,13 @@ std::vector<std::optional<Hash128>> HashBlocks(const BlockData& data);
 // damaged where it is written.
 BlockData MaterializeDamage(const BlockData& data);
 
+struct PartitionedBlocks {
+  std::vector<BlockRange> intact_ranges;
+  BlockData intact_data;
+  std::vector<BlockRange> damaged_ranges;
+};
+
+// `data` describes the blocks of `ranges`.
+PartitionedBlocks PartitionByDamage(std::span<const BlockRange> ranges, BlockData data);
+
 }  // namespace walbd

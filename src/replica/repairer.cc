@@ -68,18 +68,11 @@ Task<> Repairer::CopyFromPeer(Member source, std::vector<BlockRange> ranges) {
   Result<ReadBlocksReply> reply =
       co_await core_.ReadFromPeer(source, ranges, core_.log.GetCommitSeq());
   if (!reply) co_return;
-  // Blocks that are damaged on the source too have no payload, so only their checksums are dropped.
-  BlockData intact{.payload = std::move(reply->data.payload)};
-  std::vector<BlockRange> intact_ranges;
-  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
-  for (uint32_t index = 0; index < blocks.size(); ++index) {
-    if (std::ranges::binary_search(reply->data.damaged_indexes, index)) continue;
-    AppendBlock(intact_ranges, blocks[index]);
-    intact.checksums.push_back(reply->data.checksums[index]);
-  }
-  if (intact_ranges.empty()) co_return;
+  PartitionedBlocks blocks = PartitionByDamage(ranges, std::move(reply->data));
+  if (blocks.intact_ranges.empty()) co_return;
   Future<> written;
-  copier->Write(std::move(intact_ranges), std::move(intact), written.MakeCallback());
+  copier->Write(std::move(blocks.intact_ranges), std::move(blocks.intact_data),
+                written.MakeCallback());
   co_await written;
 }
 

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/codec.h"
@@ -13,7 +12,6 @@ namespace walbd {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kStatusTimeout = 500ms;
 
 }  // namespace
 
@@ -81,46 +79,21 @@ Task<> Resyncer::WaitUntilStable(LogPosition position) {
   }
 }
 
-// Returns whether waiting for `source`, which failed with `code`, is pointless. After a forced
-// recovery two empty replicas resync at once, and must not wait for each other.
-Task<bool> Resyncer::IsExhausted(Member source, ErrorCode code) {
-  if (code == ErrorCode::kCorruption || code == ErrorCode::kNotFound) co_return true;
-  if (GetRecord().base.seq != 0) co_return false;
-  GetStatusRequest request;
-  request.replica_ids.emplace(1, source.replica_id);
-  const Result<GetStatusReply> reply =
-      co_await core_.context.GetPeers().Call(source.store, std::move(request), kStatusTimeout);
-  if (!reply) co_return false;
-  co_return std::ranges::all_of(reply->replicas, [](const ReplicaStatus& replica) {
-    return replica.state == ReplicaState::kSuspect ||
-           (replica.state == ReplicaState::kResyncing && replica.last_position.seq == 0);
-  });
-}
-
 Task<> Resyncer::Complete(uint64_t source_replica_id) {
   const std::vector<Member> first_peers = core_.GetPeers();
   size_t peer_index =
       std::ranges::find(first_peers, source_replica_id, &Member::replica_id) - first_peers.begin();
   LogPosition end_position;
-  std::set<uint64_t> exhausted_ids;
   for (;; ++peer_index) {
     if (core_.log.IsSuspect()) co_return;  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
     const Member& source = peers[peer_index % peers.size()];
     BlockCopy copy(core_, repairer_, source, GetRecord(), progress_);
-    // Accepting damage may overwrite the last good copy of a block, because the copy set is a
-    // superset, or let the controller replace the voter that has it.
-    const auto is_exhausted = [&](const Member& peer) {
-      return peer.role == MemberRole::kLearner || peer == source ||
-             exhausted_ids.contains(peer.replica_id);
-    };
-    const Result<LogPosition> result = co_await copy.Run(std::ranges::all_of(peers, is_exhausted));
+    const Result<LogPosition> result = co_await copy.Run();
     if (result) {
       end_position = *result;
       break;
     }
-    const bool is_source_exhausted = co_await IsExhausted(source, result.error().code);
-    if (is_source_exhausted) exhausted_ids.insert(source.replica_id);
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);
     co_await Sleep(core_.loop, kRetryDelay);
   }

@@ -30,7 +30,6 @@ class Resyncer {
  private:
   Task<> RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id);
   Task<> Complete(uint64_t source_replica_id);
-  Task<bool> IsExhausted(Member source, ErrorCode code);
   Task<> WaitUntilStable(LogPosition position);
   ResyncRecord& GetRecord();
 

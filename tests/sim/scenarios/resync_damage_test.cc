@@ -1,0 +1,86 @@
+// A resync whose sources have damaged blocks.
+
+#include "controller/member_requests.h"
+#include "tests/sim/random_run/disk_damager.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+class ResyncDamageTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ResyncDamageTest, ScenarioTest::GetSeeds());
+
+constexpr uint64_t kBlockCount = 2 * kJournalBlocks;
+// The convergence check overwrites the last block.
+constexpr uint64_t kLateBlock = kBlockCount - 2;
+
+// A resync of the whole volume takes about eight seconds.
+ClusterOptions MakeOptions() {
+  return {.volume_block_counts = {kBlockCount},
+          .node = {.replica = {.resync_bytes_per_second = kMiB}}};
+}
+
+// Damages every version of `block` on the node's disk.
+void DamageBlock(NodeHost& node, uint64_t block) {
+  Disk& disk = node.GetDisk();
+  for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
+    if (GetTaggedBlock(ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize))) == block) {
+      disk.FlipBit(offset + 100);
+    }
+  }
+}
+
+void ExpectResyncWaitsForB(Scenario& scenario, Client& client, uint64_t write_id) {
+  scenario.GetNode(kB).Kill();
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
+  scenario.StartNodes({kB});
+  EXPECT_EQ(scenario.ReadBlock(client, kLateBlock), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9DamageOfOneBlockDoesNotExcludeThePeerForAnother) {
+  Scenario scenario(GetParam(), MakeOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, kC);
+  const uint64_t write_id = scenario.WriteBlock(client, kLateBlock);
+  scenario.RunFor(5s);
+  DamageBlock(scenario.GetNode(kB), 0);
+  DamageBlock(scenario.GetNode(kA), kLateBlock);
+  scenario.GetNetwork().Partition("node0", "node2");  // The first source is B.
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("B repairs block 0",
+                     [&] { return scenario.GetEventCount("replica.block_repaired") > 0; });
+  scenario.GetNetwork().HealAll();
+  scenario.RunFor(500ms);
+  ExpectResyncWaitsForB(scenario, client, write_id);
+}
+
+TEST_P(ResyncDamageTest, S9BlockListBeyondTheOldSizeDoesNotExcludeAPeer) {
+  Scenario scenario(GetParam(), MakeOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, kC);
+  const uint64_t write_id = scenario.WriteBlock(client, kLateBlock);
+  scenario.RunFor(5s);
+  DamageBlock(scenario.GetNode(kA), kLateBlock);
+  scenario.StartNodes({kC});
+  scenario.WaitUntilResyncing(kC);
+  scenario.RunFor(500ms);
+  scenario.GetNode(kC).Kill();
+  VolumeRecord record = scenario.FetchClusterStatus().value().volumes.at(0).record;
+  record.layout.size_bytes *= 2;
+  record.layout.AdvanceMembership();
+  ASSERT_TRUE(
+      scenario.GetSimulation().RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
+  scenario.RunFor(10s);
+  // C resumes its resync with the old size.
+  scenario.Partition(kFirstGateway, {kC});
+  scenario.GetControllers().front().Kill();
+  scenario.StartNodes({kC});
+  scenario.RunFor(1s);
+  scenario.GetNetwork().HealAll();
+  scenario.GetControllers().front().Start();
+  ExpectResyncWaitsForB(scenario, client, write_id);
+}
+
+}  // namespace
+}  // namespace walbd::sim
