@@ -31,6 +31,7 @@ struct ExportClient {
   bool is_vhost_user = false;
   bool has_completed_requests = false;  // Some back end has served its guest before.
   bool has_started_queues = false;      // If false, `has_completed_requests` is unknown.
+  bool has_lost_pages = false;          // See vhost_user::Device::HasLostPages.
 };
 
 inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {

@@ -49,6 +49,13 @@ VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id) {
 }
 
 Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client) {
+  if (client.has_lost_pages) {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "process {} was migrated or saved while the source's gateway was down, so its "
+                     "guest memory may lack data of completed requests; stop this VM and resume "
+                     "the source, or reset the guest (system_reset, virsh reset)",
+                     disk.vm.process_id);
+  }
   if (IsOutdated(disk, client)) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "process {} has replaced its disk '{}' of volume {} with a new one",

@@ -24,7 +24,8 @@ bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName&
 // Returns the entry of a new disk that replaces `disk`. It outdates the export names of `disk`.
 VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id);
 
-// Fails if `client` is a disk that a new one has replaced, or if that cannot be decided yet.
+// Fails if `client` is a disk that a new one has replaced, if that cannot be decided yet, or if
+// its guest has lost pages.
 Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client);
 // Returns what the operator can do about a refusal of `client`, to append to its message. It may be
 // empty.

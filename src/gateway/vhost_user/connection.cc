@@ -19,6 +19,10 @@ constexpr Duration kRefusalLogInterval = 10s;
 
 bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->CanFetch(); }
 
+bool HasCompletions(const Device::Queue& queue) {
+  return queue.ring && queue.ring->HasCompletions();
+}
+
 Buffer MakeId(const std::string& volume_name, size_t size) {
   std::string serial = MakeDiskSerial(volume_name);
   serial.resize(size);
@@ -55,7 +59,9 @@ void Connection::CloseTransport() {
   watches_.clear();
   if (!lease_) return;
   SetDisconnection(is_unplugged_ ? Disconnection::kUnplugged : GetDevice().ClassifyDisconnection());
-  if (has_failed_ || GetDevice().NeedsVolume()) lease_->device.reset();
+  const bool can_wait = GetDevice().HasLostPages() && GetOutstandingCount() == 0 &&
+                        std::ranges::none_of(GetDevice().GetQueues(), HasCompletions);
+  if (has_failed_ || (GetDevice().NeedsVolume() && !can_wait)) lease_->device.reset();
   lease_.reset();
 }
 
@@ -66,6 +72,7 @@ bool Connection::HasWork() const {
 
 // Takes one request from each queue in turn.
 void Connection::DoWork() {
+  if (lease_ && GetDevice().HasLostPages()) return Close();
   const std::span<Device::Queue> queues = GetDevice().GetQueues();
   size_t fetched_count = 0;
   size_t empty_count = 0;
@@ -107,7 +114,7 @@ void Connection::HandleMessages() {
   watches_.clear();  // A message may close a descriptor.
   Status status = GetDevice().HandleMessages();
   is_unplugged_ = status && GetDevice().PollUnplug();
-  if (is_unplugged_) return Close();
+  if (is_unplugged_ || (status && GetDevice().HasLostPages())) return Close();
   if (status) status = WatchDescriptors();
   if (!status) {
     Fail(status.error());
@@ -283,9 +290,9 @@ void Connection::PublishCompletions() {
   // The guest's next request often follows at once, and the limits may have room again.
   StartPolling();
   for (const Device::Queue& queue : GetDevice().GetQueues()) {
-    if (queue.ring && queue.ring->HasCompletions() && queue.ring->Publish()) {
-      SignalEvent(queue.call);
-    }
+    if (!HasCompletions(queue)) continue;
+    GetDevice().MarkLogUnsynced();
+    if (queue.ring->Publish()) SignalEvent(queue.call);
   }
   if (GetDevice().HasWaitingMessage()) {
     message_timer_.Defer();

@@ -22,8 +22,9 @@ struct DeviceLease {
 };
 
 // Serves a device's queues from a volume, until the device is unplugged or must release the
-// volume. When it closes, it returns a device whose queues are stopped and destroys any other:
-// the front end reconnects, and the in-flight tables name the requests to submit again.
+// volume. When it closes, it returns a device whose queues are stopped or whose guest has lost
+// pages, and destroys any other: the front end reconnects, and the in-flight tables name the
+// requests to submit again.
 //
 // A write's data is copied once, before anything reads it. Checksums and all replicas use that
 // copy, so a guest that changes the buffer in flight gets some mix of its versions, the same

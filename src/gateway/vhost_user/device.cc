@@ -43,12 +43,37 @@ Status CheckFeatures(uint64_t features, uint64_t offered_features) {
 
 }  // namespace
 
-Device::Device(FileDescriptor socket, const ExportName& export_name)
+Device::Device(FileDescriptor socket, const ExportName& export_name,
+               std::shared_ptr<DirtyLogGroup> log_group)
     : socket_(std::move(socket)),
       volume_name_(export_name.volume_name),
-      info_{.is_read_only = export_name.IsReadOnly()} {}
+      info_{.is_read_only = export_name.IsReadOnly()},
+      log_group_(std::move(log_group)) {}
+
+Device::~Device() {
+  const std::unique_lock lock = log_group_->AcquireLock();
+  log_group_->RemoveMember(this);
+}
 
 Status Device::HandleMessages() {
+  const std::unique_lock lock = log_group_->AcquireLock();
+  Status status = ReceiveMessages();
+  // After an error, the rings may be unmapped.
+  log_group_->SetMember(this, status ? DescribeLogMember() : DirtyLogGroup::Member());
+  return status;
+}
+
+DirtyLogGroup::Member Device::DescribeLogMember() const {
+  DirtyLogGroup::Member member;
+  for (const Queue& queue : queues_) {
+    if (!queue.ring) continue;
+    if (uint16_t* flags = queue.ring->GetLoggedFlags()) member.logged_flags.push_back(flags);
+    member.has_lost_pages |= queue.ring->HasLostPages();
+  }
+  return member;
+}
+
+Status Device::ReceiveMessages() {
   Status status = HandleQueuedMessages();
   for (size_t count = 0; status && count < kMaxMessageCount; ++count) {
     Result<std::optional<Message>> message = socket_.Receive();
@@ -153,12 +178,8 @@ Status Device::HandleDeviceMessage(Message& message) {
       return SendReply(message, GetBytes(uint64_t{kMaxQueueCount}));
     case RequestType::kSetMemoryTable:
       return SetMemoryTable(message);
-    case RequestType::kSetLogBase: {
-      const auto description = message.GetPayload<LogDescription>();
-      const Status status = memory_.SetLog(message.descriptors.front(), description);
-      // QEMU ignores the reply's payload, and rust-vmm's front end expects the description.
-      return status ? SendReply(message, GetBytes(description)) : status;
-    }
+    case RequestType::kSetLogBase:
+      return SetLog(message);
     case RequestType::kSetBackendChannel:
       backend_channel_.emplace(std::move(message.descriptors.front()));
       return {};
@@ -234,9 +255,21 @@ Status Device::SetFeatures(uint64_t features) {
   features_ = features;
   are_queues_always_enabled_ = (features & kFeatureProtocolFeatures) == 0;
   memory_.SetLoggingEnabled((features & kFeatureLogAll) != 0);
+  for (const Queue& queue : queues_) {
+    if (queue.ring && !memory_.IsLoggingEnabled()) queue.ring->ClearUnsyncedLogFlag();
+  }
   // A guest keeps the features of an earlier connection, when the volume may have been read-only.
   if ((features & kFeatureReadOnly) != 0) has_read_only_feature_ = true;
   return CheckFeatures(features, kFeatures | kFeatureReadOnly);
+}
+
+Status Device::SetLog(const Message& message) {
+  const auto description = message.GetPayload<LogDescription>();
+  Status status = memory_.SetLog(message.descriptors.front(), description);
+  if (!status) return status;
+  if (std::exchange(may_have_lost_log_, false)) memory_.MarkAllDirty();
+  // QEMU ignores the reply's payload, and rust-vmm's front end expects the description.
+  return SendReply(message, GetBytes(description));
 }
 
 Status Device::SetMemoryTable(const Message& message) {
@@ -310,6 +343,11 @@ Status Device::StartQueue(size_t index) {
   if (!ring) return std::unexpected(std::move(ring.error()));
   if (IsSuspended()) AnnounceSizeChange();
   queue.ring = std::move(*ring);
+  // QEMU has reconnected during a migration, and has discarded the previous log without reading it.
+  if (memory_.IsLoggingEnabled() && !has_stopped_queue_) {
+    may_have_lost_log_ = memory_.IsLogMissing();
+    if (!may_have_lost_log_) memory_.MarkAllDirty();
+  }
   // A previous back end may have been killed between a completion and its interrupt.
   SignalEvent(queue.call);
   return {};

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "gateway/export_provider.h"
+#include "gateway/vhost_user/dirty_log_group.h"
 #include "gateway/vhost_user/guest_memory.h"
 #include "gateway/vhost_user/inflight_region.h"
 #include "gateway/vhost_user/message_socket.h"
@@ -33,7 +34,12 @@ class Device {
     std::unique_ptr<Virtqueue> ring;  // Null while the queue is stopped.
   };
 
-  Device(FileDescriptor socket, const ExportName& export_name);
+  // `log_group` is that of the front end's other devices.
+  Device(FileDescriptor socket, const ExportName& export_name,
+         std::shared_ptr<DirtyLogGroup> log_group);
+  Device(const Device&) = delete;
+  Device& operator=(const Device&) = delete;
+  ~Device();
 
   // Until the first call, only the export's name says whether it is read-only.
   void SetInfo(ExportInfo info) { info_ = info; }
@@ -54,6 +60,13 @@ class Device {
   bool HasStartedHandshake() const { return has_started_handshake_; }
   // Whether this or another back end has completed a request of a started queue.
   bool HasCompletedRequests() const;
+  // Whether the guest was migrated or saved without pages that a back end had written. No request
+  // may be fetched then, because the guest could write their old content to the volume.
+  bool HasLostPages() const { return log_group_->HasLostPages(); }
+  // Must precede the publication of completions.
+  void MarkLogUnsynced() {
+    if (memory_.IsLoggingEnabled()) log_group_->MarkLogUnsynced();
+  }
 
   // Reads the back-end channel. Returns true, once, if the front end has removed the device, which
   // means that the front end has stopped the queues and closed the channel, and keeps the socket.
@@ -78,6 +91,8 @@ class Device {
   std::span<Queue> GetQueues() { return queues_; }
 
  private:
+  Status ReceiveMessages();
+  DirtyLogGroup::Member DescribeLogMember() const;
   // Handles messages in order, up to one that must wait.
   Status HandleQueuedMessages();
   bool MustWait(const Message& message);
@@ -87,6 +102,7 @@ class Device {
   Status SendReply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
 
   Status SetFeatures(uint64_t features);
+  Status SetLog(const Message& message);
   Status SetMemoryTable(const Message& message);
   Status SendConfig(const Message& message);
   Status SetConfig(const ConfigRange& range);
@@ -112,9 +128,11 @@ class Device {
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
   bool has_started_handshake_ = false;
   bool has_stopped_queue_ = false;
+  bool may_have_lost_log_ = false;  // That of an earlier connection, until the next one is set.
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;
 
+  const std::shared_ptr<DirtyLogGroup> log_group_;
   GuestMemory memory_;
   std::optional<InflightRegion> inflight_region_;
   std::vector<Queue> queues_;

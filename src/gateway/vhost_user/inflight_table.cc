@@ -76,8 +76,10 @@ Result<std::vector<uint16_t>> InflightTable::Recover(uint16_t used_index) {
   return heads;
 }
 
+bool InflightTable::IsInitialized() const { return LoadShared(header_->version) != 0; }
+
 bool InflightTable::HasInflightMark() const {
-  if (LoadShared(header_->version) == 0) return false;
+  if (!IsInitialized()) return false;
   const size_t entry_count = std::min<size_t>(LoadShared(header_->entry_count), entries_.size());
   return std::ranges::any_of(entries_.first(entry_count),
                              [](Entry& entry) { return LoadShared(entry.is_in_flight) != 0; });

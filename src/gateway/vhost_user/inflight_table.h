@@ -12,14 +12,17 @@ namespace walbd::vhost_user {
 // memory that the front end keeps while the back end restarts, in the layout that the vhost-user
 // specification gives for split queues.
 //
-// The process may be killed between any two stores. Only Recover and HasInflightMark read the
-// memory.
+// The process may be killed between any two stores. Only Recover, IsInitialized and
+// HasInflightMark read the memory.
 class InflightTable {
  public:
   static size_t GetSize(uint16_t queue_size);
 
   // `bytes` has GetSize(queue_size) bytes, is aligned to 8 and outlives the table.
   InflightTable(std::span<uint8_t> bytes, uint16_t queue_size);
+
+  // False until Recover and after Clear, and so in the new region of a migration's destination.
+  bool IsInitialized() const;
 
   // Comes first. Returns the heads that the previous back end left unfinished, in the order in
   // which it fetched them. `used_index` is that of the used ring.

@@ -33,7 +33,8 @@ class Server::Session {
         name_(ExportName::Parse(export_name).value()),
         client_{std::move(export_name), GetPeerProcessId(socket), /*is_vhost_user=*/true},
         attaches_while_stopped_(server.provider_.HasAttachment(client_)),
-        device_(std::make_unique<Device>(std::move(socket), name_)),
+        device_(std::make_unique<Device>(std::move(socket), name_,
+                                         server.GetLogGroup(client_.process_id))),
         handshake_timer_(server.loop_, [this] { WatchSocket(); }),
         removal_timer_(server.loop_, [&server, id] { server.sessions_.erase(id); }) {
     handshake_timer_.Start(kLookupTimeout);
@@ -64,12 +65,16 @@ class Server::Session {
       if (!device_) co_return;
       client_.has_completed_requests = device_->HasCompletedRequests();
       client_.has_started_queues = device_->NeedsVolume();
+      client_.has_lost_pages = device_->HasLostPages();
       if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(client_);
       if (!device_) co_return;
       if (handle && *handle) device_->SetInfo((*handle)->GetInfo());
       if (IsUsedByOtherDevice()) {
         handle =
             MakeError(ErrorCode::kConflict, "another vhost-user device of the process uses it");
+      }
+      if (handle && device_->HasLostPages()) {
+        handle = MakeError(ErrorCode::kPermissionDenied, "its guest memory may be incomplete");
       }
       if (handle) co_return LendDevice(**handle);
       if (!PrepareRetry(handle.error())) co_return;
@@ -190,6 +195,14 @@ class Server::Session {
 Server::Server(UringLoop& loop, ExportProvider& provider) : loop_(loop), provider_(provider) {}
 
 Server::~Server() = default;
+
+std::shared_ptr<DirtyLogGroup> Server::GetLogGroup(uint32_t process_id) {
+  absl::erase_if(log_groups_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<DirtyLogGroup> group = log_groups_[process_id].lock();
+  if (!group) group = std::make_shared<DirtyLogGroup>();
+  log_groups_[process_id] = group;
+  return group;
+}
 
 void Server::AddFrontEnd(const std::string& export_name, FileDescriptor socket) {
   const uint64_t id = next_session_id_++;

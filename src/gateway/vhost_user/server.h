@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "gateway/export_provider.h"
+#include "gateway/vhost_user/dirty_log_group.h"
 #include "io/file_descriptor.h"
 #include "io/uring_loop.h"
 
@@ -33,11 +34,14 @@ class Server {
  private:
   class Session;
 
+  std::shared_ptr<DirtyLogGroup> GetLogGroup(uint32_t process_id);
+
   UringLoop& loop_;
   ExportProvider& provider_;
   uint64_t next_session_id_ = 0;
   // The process id and the volume's name of each attached device that may write.
   absl::btree_set<std::pair<uint32_t, std::string>> writable_disks_;
+  absl::btree_map<uint32_t, std::weak_ptr<DirtyLogGroup>> log_groups_;  // By process id.
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
 };
 

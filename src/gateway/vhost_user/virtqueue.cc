@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "gateway/vhost_user/dirty_log_group.h"
+
 namespace walbd::vhost_user {
 namespace {
 
 constexpr int kReorderedCountShift = 1;  // Above VRING_USED_F_NO_NOTIFY.
-constexpr uint16_t kMaxReorderedCount = UINT16_MAX >> kReorderedCountShift;
+constexpr uint16_t kMaxReorderedCount = (kUsedFlagUnsyncedLog - 1) >> kReorderedCountShift;
 
 // Returns null unless the range is in one region and aligned.
 template <typename T>
@@ -42,8 +44,16 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
 }
 
 Status Virtqueue::RecoverRequests() {
-  flags_ = LoadShared(used_->flags);
+  const uint16_t flags = LoadShared(used_->flags);
+  flags_ = flags & ~kUsedFlagUnsyncedLog;
   reordered_count_ = flags_ >> kReorderedCountShift;
+  if (flags != flags_ && !inflight_->IsInitialized()) {
+    // The table stays unused, so that the next back end refuses the guest too.
+    inflight_.reset();
+    has_lost_pages_ = has_failed_ = true;
+    return {};
+  }
+  if (!memory_.IsLoggingEnabled()) ClearUnsyncedLogFlag();
   Result<std::vector<uint16_t>> heads = inflight_->Recover(published_index_);
   if (heads && heads->empty() && reordered_count_ != 0) {
     heads = FindUnfinishedHeads();
@@ -86,8 +96,13 @@ uint16_t Virtqueue::Stop() {
   // A previous back end may have been killed between storing the index and logging it.
   StoreUsed(used_->idx, published_index_);
   SetKicksEnabled(true);
+  ClearUnsyncedLogFlag();
   if (inflight_) inflight_->Clear();
   return next_available_index_;
+}
+
+void Virtqueue::ClearUnsyncedLogFlag() {
+  if (inflight_) StoreUsed(used_->flags, flags_);
 }
 
 Status Virtqueue::MapRings(const vhost_vring_addr& addresses) {
@@ -184,7 +199,8 @@ bool Virtqueue::Publish() {
   if (inflight_) inflight_->BeginPublish(completed_heads_);
   flags_ = (flags_ & VRING_USED_F_NO_NOTIFY) | (reordered_count_ << kReorderedCountShift);
   // The flags and the index change in one store.
-  StoreUsed(*reinterpret_cast<uint32_t*>(used_), flags_ | (uint32_t{published_index_} << 16));
+  const uint16_t flags = flags_ | (GetLoggedFlags() != nullptr ? kUsedFlagUnsyncedLog : 0);
+  StoreUsed(*reinterpret_cast<uint32_t*>(used_), flags | (uint32_t{published_index_} << 16));
   if (inflight_) inflight_->EndPublish(completed_heads_, published_index_);
   for (const uint16_t head : completed_heads_) fetch_numbers_[head] = 0;
   fetched_count_ -= completed_heads_.size();
@@ -199,7 +215,8 @@ bool Virtqueue::Publish() {
 void Virtqueue::SetKicksEnabled(bool is_enabled) {
   if (!has_event_index_) {
     flags_ = (flags_ & ~VRING_USED_F_NO_NOTIFY) | (is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
-    StoreUsed(used_->flags, flags_);
+    // Only the low byte: another thread may set kUsedFlagUnsyncedLog.
+    StoreUsed(*reinterpret_cast<uint8_t*>(&used_->flags), static_cast<uint8_t>(flags_));
   } else {
     // The guest kicks when its index passes the event index, so one that it has passed disables.
     StoreUsed(GetAvailableEvent(*used_, size_), next_available_index_ - (is_enabled ? 0 : 1));

@@ -21,7 +21,9 @@ namespace walbd::vhost_user {
 //
 // The in-flight table does not migrate. So the unused bits of the used ring's flags hold
 // `reordered_count_`. With that count, the rings in guest memory determine the unfinished requests
-// (journal/vhost-user.md).
+// (journal/vhost-user.md). The highest bit is kUsedFlagUnsyncedLog. It is set with each completion
+// under the dirty log, and cleared when the queue stops or the log ends. A queue that starts with
+// it and an unused in-flight table has been migrated without that log, and fetches nothing.
 class Virtqueue {
  public:
   struct Options {
@@ -66,6 +68,14 @@ class Virtqueue {
   // True if every request that this or a previous back end fetched has been published.
   bool IsDrained() const { return fetched_count_ == 0 && !HasRecoveredRequests(); }
 
+  bool HasLostPages() const { return has_lost_pages_; }
+  // Returns the used ring's flags if a completion would set kUsedFlagUnsyncedLog, or else null.
+  uint16_t* GetLoggedFlags() const {
+    return inflight_ && memory_.IsLoggingEnabled() ? &used_->flags : nullptr;
+  }
+  // The front end has read the dirty log or no longer needs it. Does nothing if HasLostPages.
+  void ClearUnsyncedLogFlag();
+
   // After enabling, check CanFetch: the guest may have added a request without a kick.
   void SetKicksEnabled(bool is_enabled);
 
@@ -95,6 +105,7 @@ class Virtqueue {
   uint16_t published_index_ = 0;
   FetchMode fetch_mode_ = FetchMode::kNone;
   bool has_failed_ = false;
+  bool has_lost_pages_ = false;
   std::deque<uint16_t> recovered_heads_;
   std::vector<uint16_t> completed_heads_;
   std::vector<uint64_t> fetch_numbers_;  // By head: its fetch order from 1, or 0 if published.
@@ -104,7 +115,7 @@ class Virtqueue {
   uint64_t highest_completed_number_ = 0;
   // Completions since the completed requests last formed a prefix of the fetch order. Saturates.
   uint16_t reordered_count_ = 0;
-  uint16_t flags_ = 0;  // Of the used ring.
+  uint16_t flags_ = 0;  // Of the used ring, without kUsedFlagUnsyncedLog.
 };
 
 }  // namespace walbd::vhost_user

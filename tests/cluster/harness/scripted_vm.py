@@ -161,6 +161,10 @@ class ScriptedVm:
         time.sleep(BLOCKED_SECONDS)
         assert not set(requests) & set(self.list_completions())
 
+    def fill_memory(self) -> None:
+        """Makes 128 MiB above the requests nonzero, so that a migration's first pass sends them."""
+        self._call("memset", 32 << 20, 128 << 20, 0x55)
+
     def start_migration(self, uri: str, bytes_per_second: int = 1 << 40) -> None:
         self.execute("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
         self.execute("migrate", uri=uri)

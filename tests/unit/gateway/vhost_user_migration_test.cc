@@ -22,6 +22,28 @@ class VhostUserMigrationTest : public VhostUserDeviceFixture {
     EXPECT_TRUE(front_end.Connect(OpenSocket()));
     return write;
   }
+
+  // Starts the queues of `migrated_guest` as its destination does, and submits a write.
+  void ExpectRefusalAtDestination(TestGuest& migrated_guest, const std::string& export_name) {
+    const size_t completion_count = migrated_guest.GetCompletions().size();
+    migrated_guest.GetFrontEnd().DropInflightRegion();
+    Attach(migrated_guest, export_name);
+    migrated_guest.Submit(migrated_guest.Build(VIRTIO_BLK_T_FLUSH, 0, ""));
+    loop->RunTask(Sleep(*loop, 50ms));
+    RunIterations();
+    EXPECT_EQ(migrated_guest.GetCompletions().size(), completion_count);
+  }
+  void ExpectWorkingDiskAtDestination() {
+    RestartGateway();
+    front_end.DropInflightRegion();
+    Attach(*guest);
+    ExpectWorkingDisk(*guest);
+  }
+  void CompleteRequestsInPreCopy() {
+    Attach(*guest);
+    StartLogging(front_end);
+    ExpectWorkingDisk(*guest);
+  }
 };
 
 TEST_F(VhostUserMigrationTest, OvertakenRequestIsFoundInTheRingsAndSurvivesAnotherRestart) {
@@ -43,6 +65,55 @@ TEST_F(VhostUserMigrationTest, QueueDoesNotStartIfTheRingNoLongerHasTheRequest) 
   EXPECT_FALSE(front_end.StartQueues());
   ASSERT_TRUE(front_end.Connect(OpenSocket()));
   EXPECT_FALSE(front_end.StartQueues());
+}
+
+TEST_F(VhostUserMigrationTest, GuestWhoseDirtyLogWasLostStaysRefused) {
+  CompleteRequestsInPreCopy();
+  RestartGateway();
+  ExpectRefusalAtDestination(*guest, "disk");
+  RestartGateway();
+  Attach(*guest);
+  RequestStop();
+  ReceiveBase();
+  ASSERT_TRUE(front_end.StartQueues());
+  loop->RunTask(Sleep(*loop, 50ms));
+  EXPECT_EQ(guest->GetCompletions().size(), 2);
+}
+
+TEST_F(VhostUserMigrationTest, LostDirtyLogRefusesAnIdleDiskOfTheSameGuest) {
+  const auto idle_disk = CreateGuest();
+  Attach(*idle_disk, "disk@ro");
+  StartLogging(idle_disk->GetFrontEnd());
+  CompleteRequestsInPreCopy();
+  RestartGateway();
+  ExpectRefusalAtDestination(*idle_disk, "disk@ro");
+}
+
+TEST_F(VhostUserMigrationTest, GuestIsServedIfPreCopyCompletedNoRequest) {
+  Attach(*guest);
+  ExpectWorkingDisk(*guest);
+  StartLogging(front_end);
+  ExpectWorkingDiskAtDestination();
+}
+
+TEST_F(VhostUserMigrationTest, GuestIsServedIfItsQueuesHadStopped) {
+  CompleteRequestsInPreCopy();
+  RequestStop();
+  ReceiveBase();
+  ExpectWorkingDiskAtDestination();
+}
+
+TEST_F(VhostUserMigrationTest, GuestIsServedIfTheDirtyLogHadEnded) {
+  CompleteRequestsInPreCopy();
+  ASSERT_TRUE(front_end.Call(RequestType::kSetFeatures, GetBytes(FrontEnd::Options().features)));
+  ExpectWorkingDiskAtDestination();
+}
+
+TEST_F(VhostUserMigrationTest, GuestIsServedIfItHadReconnectedWithoutTheDirtyLog) {
+  CompleteRequestsInPreCopy();
+  RestartGateway();
+  Attach(*guest);
+  ExpectWorkingDiskAtDestination();
 }
 
 }  // namespace
