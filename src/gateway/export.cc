@@ -186,7 +186,7 @@ void Export::CreateWriter() {
   options.has_abandoned_request = [this] {
     return std::ranges::any_of(connections_, [](const Connection& entry) {
       // After NBD_CMD_DISC, a connection stays open although its client has closed it.
-      return entry.connection->GetOutstandingCount() > 0 &&
+      return !entry.is_read_only && entry.connection->HasOutstandingWrite() &&
              (entry.connection->IsClosed() || entry.connection->HasPeerClosed());
     });
   };

@@ -22,6 +22,12 @@ void ExportConnection::Close() {
   context_.owner.OnConnectionStateChanged();
 }
 
+bool ExportConnection::HasOutstandingWrite() const {
+  return std::ranges::any_of(requests_, [](const Request& request) {
+    return request.kind == RequestKind::kWrite || request.kind == RequestKind::kZeroing;
+  });
+}
+
 size_t ExportConnection::AddRequest(const Request& request) {
   if (free_indexes_.empty()) {
     free_indexes_.push_back(requests_.size());

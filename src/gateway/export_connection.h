@@ -83,6 +83,7 @@ class ExportConnection {
   void Close();
   bool IsClosed() const { return is_closed_; }
   size_t GetOutstandingCount() const { return requests_.size() - free_indexes_.size(); }
+  bool HasOutstandingWrite() const;
 
  protected:
   enum class RequestKind : uint8_t { kUnused, kRead, kWrite, kZeroing, kBlockStatus };

@@ -256,10 +256,7 @@ class StandbyWriter final : public Writer {
   }
 
   bool StopIfWriteWasAbandoned() {
-    if (queued_writes_.empty() || !options_.has_abandoned_request ||
-        !options_.has_abandoned_request()) {
-      return false;
-    }
+    if (!options_.has_abandoned_request || !options_.has_abandoned_request()) return false;
     Stop({ErrorCode::kConflict, "a client closed its connection before the handover was complete"});
     return true;
   }

@@ -64,7 +64,8 @@ struct WriterOptions {
   std::move_only_function<void()> on_layout_doubtful;
   // Optional. GetLayout has changed. It may also run inside UpdateLayout.
   std::move_only_function<void()> on_layout_changed;
-  // Optional. Whether an outstanding request is from a connection that its client has closed.
+  // Optional. Whether an outstanding write is from a connection that its client has closed. The
+  // write may still wait above the writer, for a rate limit.
   std::move_only_function<bool()> has_abandoned_request;
   // Optional, as a pair. The network can delay a close. Once poll_client_probes returns true,
   // has_abandoned_request and all later writes reflect every close before start_client_probes.

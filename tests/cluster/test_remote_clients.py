@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import socket
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -12,6 +13,7 @@ import pytest
 
 from harness.cluster import MIB, NODES
 from harness.processes import run_command, wait_until
+from harness.raw_nbd import NBD_CMD_DISC, RawNbdClient, encode_request, encode_write
 from harness.volume import connect as connect_locally
 
 pytestmark = pytest.mark.root
@@ -32,22 +34,26 @@ def cluster(new_cluster, network):
     return new_cluster
 
 
+def call_on_control_host(cluster, function):
+    def call_in_namespace():
+        with open(cluster.command_prefix[1].removeprefix("--net=")) as namespace:
+            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        return function()
+
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(call_in_namespace).result()
+
+
 @pytest.fixture
 def connect(cluster, network, volume):
     """Returns a function that opens a connection from the control host to gateway1."""
-    def connect_in_namespace():
-        with open(cluster.command_prefix[1].removeprefix("--net=")) as namespace:
-            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+    def open_handle():
         handle = nbd.NBD()
         handle.set_tls_certificates(str(cluster.directory / "vm"))
         handle.connect_uri(f"nbds://{network.get_address('gateway1')}/{volume.name}")
         return handle
 
-    def connect_in_thread():
-        with ThreadPoolExecutor(1) as executor:
-            return executor.submit(connect_in_namespace).result()
-
-    return connect_in_thread
+    return lambda: call_on_control_host(cluster, open_handle)
 
 
 def get_local_port(handle):
@@ -101,6 +107,35 @@ def test_r11_close_reaches_handover_destination_after_the_takeover(cluster, netw
     destination.pwrite(b"c" * BLOCK_SIZE, 0)
     destination.pwrite(b"d" * BLOCK_SIZE, BLOCK_SIZE)
     assert destination.pread(2 * BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE + b"d" * BLOCK_SIZE
+
+
+def test_r11_close_that_follows_disc_reaches_handover_destination_late(cluster, network, volume):
+    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
+    certificates = cluster.directory / "vm"
+    tls_context = ssl.create_default_context(cafile=certificates / "ca-cert.pem")
+    tls_context.load_cert_chain(certificates / "client-cert.pem", certificates / "client-key.pem")
+    stream = call_on_control_host(
+        cluster, lambda: socket.create_connection((network.get_address("gateway1"), 10809)))
+    port = stream.getsockname()[1]
+    destination = RawNbdClient(stream, volume.name, tls_context)
+    cluster.pause(*NODES)
+    destination.stream.sendall(encode_write(0, b"a" * BLOCK_SIZE) + encode_request(NBD_CMD_DISC))
+    wait_until(lambda: "taking the volume over" in cluster.read_log("gateway1"),
+               "the write waits in the destination")
+    cluster.pause("gateway1")
+    cluster.resume(*NODES)
+    network.drop_connection(port, "gateway1")
+    destination.stream.close()
+    with connect_locally(volume.get_uri()) as source:
+        source.pwrite(b"b" * BLOCK_SIZE, 0)
+    cluster.resume("gateway1")
+    wait_until(lambda: volume.get_info()["owner"] == "gateway1"
+               or "detached" in cluster.read_log("gateway1"), "the destination has attached")
+    network.heal()
+    wait_until(lambda: re.search("detached|ending the session", cluster.read_log("gateway1")),
+               "the destination's session has ended")
+    with connect_locally(volume.get_uri("gateway1")) as reader:
+        assert reader.pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
 
 
 @pytest.mark.sanitize

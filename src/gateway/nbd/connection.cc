@@ -66,10 +66,10 @@ void Connection::CloseIfPeerClosed() {
 // sent earlier, because libnbd stops sending once it has received anything until a reply follows.
 void Connection::OnConnectionAdded() {
   possibly_stale_bytes_ = kMaxBacklogBytes;
-  if (IsClosed() || state_ == State::kDisconnecting) return;
-  is_probe_needed_ = stream_->StartProbe();
+  if (IsClosed()) return;
+  is_probe_needed_ = stream_->StartProbe();  // After NBD_CMD_DISC too, for PollPeerProbe.
   probe_poll_delay_.Reset();
-  if (GetOutstandingCount() == 0) return;
+  if (GetOutstandingCount() == 0 || state_ == State::kDisconnecting) return;
   PauseReceive(is_probe_needed_ ? State::kDraining : State::kProbingPeer);
 }
 

@@ -113,6 +113,16 @@ TEST_F(ExportTest, WriteIsAbandonedWhenItsClientClosesAfterDisconnect) {
   EXPECT_TRUE(disk.writer->HasAbandonedRequest());
 }
 
+TEST_F(ExportTest, ReadOfAClosedConnectionIsNoAbandonedWrite) {
+  auto client = Attach();
+  disk.has_quorum = false;
+  client->SendRequest({Command::kRead, 0, 1});
+  simulation.RunFor(10ms);
+  client.reset();
+  simulation.RunFor(10ms);
+  EXPECT_FALSE(disk.writer->HasAbandonedRequest());
+}
+
 TEST_F(ExportTest, GoWaitsForAQuorumBeyondTheNegotiationTimeout) {
   disk.has_quorum = false;
   const auto client = BeginAttach();
