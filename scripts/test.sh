@@ -39,7 +39,7 @@ run_stage() {
     sanitize) run_ctest sanitize ;;
     threads) run_thread_tests ;;
     cluster)
-      build_preset release && build_preset sanitize && scripts/build-release-0.1.sh &&
+      build_preset release && build_preset sanitize && scripts/build-releases.sh &&
         run_cluster_tests
       ;;
     fuzz) scripts/fuzz.sh 20 ;;

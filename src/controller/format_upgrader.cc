@@ -50,7 +50,7 @@ Task<Status> FormatUpgrader::TryUpgrade() {
   const Status raised = co_await RaiseClusterFormatVersion(store_, *status);
   if (!raised) co_return raised;
   loop_.CountEvent("controller.format_version_raised");
-  spdlog::info("the cluster has format version {}", kFormatVersion);
+  spdlog::info("the cluster has format version {}", status->GetNextVersion());
   co_return Status();
 }
 
@@ -83,10 +83,7 @@ Task<> FormatUpgrader::FenceOutdatedNodes() {
   if (!cluster || cluster->format_version == kFirstFormatVersion) co_return;
   const Result<RangePage> page = co_await store_.ReadPrefix(keys::kNodePrefix);
   if (!page) co_return;
-  // An earlier record may be from a snapshot, and describe a node that has been upgraded since.
-  for (const KeyValue& entry : page->entries) {
-    if (entry.revision > cluster->revision) co_await FenceIfOutdated(entry);
-  }
+  for (const KeyValue& entry : page->entries) co_await FenceIfOutdated(entry);
   WatchHandler on_event = [this](const WatchEvent& event) {
     if (event.value) tasks_.Spawn(FenceIfOutdated({event.key, *event.value, event.revision}));
   };
@@ -94,28 +91,42 @@ Task<> FormatUpgrader::FenceOutdatedNodes() {
 }
 
 Task<> FormatUpgrader::FenceIfOutdated(KeyValue entry) {
+  while (true) {
+    const Status status = co_await TryFenceIfOutdated(entry);
+    if (status || !IsTransient(status.error())) co_return;
+    co_await Sleep(loop_, kPollInterval);
+  }
+}
+
+Task<Status> FormatUpgrader::TryFenceIfOutdated(KeyValue entry) {
   const Result<ProcessRecord> process = DecodeRecord<ProcessRecord>(entry);
-  if (!process ||
-      std::max(process->max_format_version, process->record_version) > kFirstFormatVersion)
-    co_return;
+  if (!process) co_return std::unexpected(process.error());
+  const uint32_t node_version = std::max(process->max_format_version, process->record_version);
+  if (node_version == kFormatVersion) co_return Status();
+  const Result<KeyValue> cluster_entry = co_await store_.Get(keys::kCluster);
+  if (!cluster_entry) co_return std::unexpected(cluster_entry.error());
+  const Result<ClusterRecord> cluster = DecodeClusterEntry(*cluster_entry);
+  if (!cluster) co_return std::unexpected(cluster.error());
+  // An earlier record may be from a snapshot, and describe a node that has been upgraded since.
+  if (node_version >= cluster->format_version || entry.revision <= cluster->revision) {
+    co_return Status();
+  }
   Result<NodeRecord> node = DecodeRecord<NodeRecord>(entry);
-  if (!node || node->stores.empty()) co_return;
+  if (!node || node->stores.empty()) co_return Status();
   const std::string failure = fmt::format(
       "node {} runs release {}, which is too old for the cluster; restart it with a later one",
       node->name, process->release);
   spdlog::warn("{}", failure);
   for (StoreRecord& store : node->stores) {
     store.failure = failure;
-    store.format_version = kExtensibleFormatVersion;
+    store.format_version = cluster->format_version;
   }
   Transaction transaction;
   transaction.comparisons.push_back({entry.key, entry.revision});
   transaction.mutations.push_back({entry.key, EncodeRecord(*node)});
-  while (true) {
-    const Result<Revision> revision = co_await store_.Commit(transaction);
-    if (revision || !IsTransient(revision.error())) co_return;
-    co_await Sleep(loop_, kPollInterval);
-  }
+  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (!revision) co_return std::unexpected(revision.error());
+  co_return Status();
 }
 
 }  // namespace walbd

@@ -13,7 +13,7 @@ namespace walbd {
 // has lost an earlier switch. Every controller runs one, because the leader may be of an earlier
 // release. `store` outlives it.
 //
-// A node of release 0.1 checks the version only when it starts, so it may register after the
+// A node of an earlier release checks the version only when it starts, so it may register after the
 // switch: it was starting, or was cut off and removed. Its stores are then recorded as failed, in a
 // record that it does not overwrite.
 class FormatUpgrader {
@@ -34,9 +34,10 @@ class FormatUpgrader {
   Task<Status> TryUpgrade();
   Task<Status> RecordVersion1Leader(const FormatStatus& status);
   Task<> RunNodeFencing();
-  // Returns when etcd cannot be watched, and at once before the switch.
+  // Returns when etcd cannot be watched, and at once at format version 1.
   Task<> FenceOutdatedNodes();
   Task<> FenceIfOutdated(KeyValue entry);
+  Task<Status> TryFenceIfOutdated(KeyValue entry);
 
   EventLoop& loop_;
   KeyValueStore& store_;

@@ -8,8 +8,19 @@
 namespace walbd {
 namespace {
 
-// The permanent value of keys::kVersion1Leader after the switch. It is not a valid controller name.
-constexpr std::string_view kLeaderRedirect = "(format version 2)";
+// The permanent value of keys::kVersion1Leader after the switch to `format_version`. It is not a
+// valid controller name. A release that does not support the version takes it for another leader.
+std::string FormatLeaderRedirect(uint32_t format_version) {
+  return fmt::format("(format version {})", format_version);
+}
+
+bool IsLeaderRedirect(const std::string& value) {
+  for (uint32_t version = kExtensibleFormatVersion; version <= kFormatVersion; ++version) {
+    if (value == FormatLeaderRedirect(version)) return true;
+  }
+  return false;
+}
+
 // A standby controller of release 0.1 renews a lease of this length that has no key.
 constexpr Duration kVersion1ElectionTimeToLive = 5s;
 
@@ -64,10 +75,12 @@ Task<Status> AddVersion1Controllers(KeyValueStore& store, bool counts_standbys,
 
 }  // namespace
 
-bool FormatStatus::HasLostSwitch() const {
-  return std::ranges::any_of(processes, [this](const ProcessStatus& process) {
-    return process.role == Role::kNode && process.record.record_version > cluster.format_version;
-  });
+uint32_t FormatStatus::GetHighestStoreVersion() const {
+  uint32_t version = kFirstFormatVersion;
+  for (const ProcessStatus& process : processes) {
+    if (process.role == Role::kNode) version = std::max(version, process.record.record_version);
+  }
+  return version;
 }
 
 std::vector<std::string> FormatStatus::ListBlockers() const {
@@ -117,13 +130,16 @@ Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_st
 Task<Status> RaiseClusterFormatVersion(KeyValueStore& store, FormatStatus status) {
   Transaction transaction;
   transaction.comparisons.push_back({keys::kCluster, status.cluster.revision});
-  if (!status.HasLostSwitch()) {
+  const bool has_lost_switch = status.HasLostSwitch();
+  if (!has_lost_switch) {
     for (const ProcessKeys& kind : kProcessKeys) {
       transaction.comparisons.push_back({kind.record_prefix, status.revision, /*is_prefix=*/true});
     }
   }
-  status.cluster.format_version = kFormatVersion;
+  status.cluster.format_version = status.GetNextVersion();
   AddClusterMutations(status.cluster, transaction);
+  // After a lost switch, the leader may be of an earlier release.
+  if (has_lost_switch) transaction.mutations.push_back({keys::kLeader, std::nullopt});
   const Result<Revision> revision = co_await store.Commit(std::move(transaction));
   if (!revision) co_return std::unexpected(revision.error());
   co_return Status();
@@ -152,14 +168,15 @@ Task<Status> RemoveProcessRecord(KeyValueStore& store, Role role, std::string na
 
 Task<Result<KeyValue>> ReadLeaderEntry(KeyValueStore& store) {
   Result<KeyValue> entry = co_await store.Get(keys::kVersion1Leader);
-  if (!entry || entry->value != kLeaderRedirect) co_return entry;
+  if (!entry || !IsLeaderRedirect(entry->value)) co_return entry;
   co_return co_await store.Get(keys::kLeader);
 }
 
 void AddClusterMutations(const ClusterRecord& cluster, Transaction& transaction) {
   transaction.mutations.push_back({keys::kCluster, EncodeRecord(cluster)});
   if (cluster.format_version == kFirstFormatVersion) return;
-  transaction.mutations.push_back({keys::kVersion1Leader, std::string(kLeaderRedirect)});
+  transaction.mutations.push_back(
+      {keys::kVersion1Leader, FormatLeaderRedirect(cluster.format_version)});
 }
 
 }  // namespace walbd

@@ -29,9 +29,14 @@ struct FormatStatus {
   size_t unnamed_controller_count = 0;
 
   bool IsUpgradePending() const { return cluster.format_version < kFormatVersion; }
+  uint32_t GetHighestStoreVersion() const;
   // Whether a node has a store of a higher version than the cluster's. The switch has then
   // happened, and etcd has lost it.
-  bool HasLostSwitch() const;
+  bool HasLostSwitch() const { return GetHighestStoreVersion() > cluster.format_version; }
+  // A lost switch proves only that every process supports the version of the stores.
+  uint32_t GetNextVersion() const {
+    return HasLostSwitch() ? GetHighestStoreVersion() : kFormatVersion;
+  }
   // Describes each process that keeps the cluster from kFormatVersion, with the remedy.
   std::vector<std::string> ListBlockers() const;
 };
@@ -40,8 +45,8 @@ struct FormatStatus {
 // costs one etcd request for each running process; without it `unnamed_controller_count` is 0.
 Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_standbys = true);
 
-// Raises the cluster to kFormatVersion. Fails with kConflict if the cluster record has changed or,
-// unless `status.HasLostSwitch()`, if a process has registered after `status.revision`.
+// Raises the cluster to `status.GetNextVersion()`. Fails with kConflict if the cluster record has
+// changed or, unless `status.HasLostSwitch()`, if a process has registered after `status.revision`.
 Task<Status> RaiseClusterFormatVersion(KeyValueStore& store, FormatStatus status);
 
 // Deletes the record of a gateway or a controller. Fails with kConflict while it holds a lease.
@@ -50,7 +55,7 @@ Task<Status> RemoveProcessRecord(KeyValueStore& store, Role role, std::string na
 // Returns the key on which controllers compete, with the leader's name if there is one.
 Task<Result<KeyValue>> ReadLeaderEntry(KeyValueStore& store);
 
-// Adds the mutations that write `cluster`, and from version 2 on keep controllers of release 0.1
+// Adds the mutations that write `cluster`, and keep controllers that do not support its version
 // from leading: they check the cluster record only when they start.
 void AddClusterMutations(const ClusterRecord& cluster, Transaction& transaction);
 

@@ -219,6 +219,7 @@ Task<> StoreHost::FollowFormatVersion() {
     const Result<uint32_t> version = co_await ReadClusterFormatVersion(loop_, metadata_);
     if (version) store_->RaiseFormatVersion(*version);
     co_await Sleep(loop_, kProgressInterval);
+    co_await RecordHolderOnDisk();
   }
 }
 

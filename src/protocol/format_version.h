@@ -11,7 +11,9 @@ inline constexpr uint32_t kFirstFormatVersion = 1;
 // Adds extensions to records (base/codec.h), and with them attachment records, grants, revocations
 // and the holders of stores.
 inline constexpr uint32_t kExtensibleFormatVersion = 2;
+// Adds the data and requests that release 0.2 would misread or drop (docs/upgrading.md).
+inline constexpr uint32_t kIntegrityFormatVersion = 3;
 // The highest that this build supports.
-inline constexpr uint32_t kFormatVersion = kExtensibleFormatVersion;
+inline constexpr uint32_t kFormatVersion = kIntegrityFormatVersion;
 
 }  // namespace walbd

@@ -255,7 +255,7 @@ def test_r17_copy_is_refused_after_etcd_has_lost_its_data(cluster):
 
 def test_r17_stores_of_release_0_1_move_only_after_a_clean_stop(new_cluster):
     if not OLD_EXECUTABLE.exists():
-        pytest.skip("needs scripts/build-release-0.1.sh")
+        pytest.skip("needs scripts/build-releases.sh")
     cluster = new_cluster
     with Upgrade(cluster).use_old_release():
         cluster.configure(nodes=6)

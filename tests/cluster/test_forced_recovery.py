@@ -74,7 +74,7 @@ def test_suspect_replica_that_is_half_resynced_is_not_chosen(cluster, create_vol
     assert_filled_with(volume, b"a")
 
 
-@pytest.mark.skipif(not OLD_EXECUTABLE.exists(), reason="needs scripts/build-release-0.1.sh")
+@pytest.mark.skipif(not OLD_EXECUTABLE.exists(), reason="needs scripts/build-releases.sh")
 def test_volume_that_release_0_1_recovered_from_a_half_copy(new_cluster, create_volume, directory):
     cluster, upgrade = new_cluster, Upgrade(new_cluster)
     with upgrade.use_old_release():

@@ -221,7 +221,7 @@ def test_renewal_keeps_lifetime_and_confinement(new_cluster):
 
 def test_certificates_of_release_0_1_are_reissued_after_the_upgrade(new_cluster, create_volume):
     if not OLD_EXECUTABLE.exists():
-        pytest.skip("needs scripts/build-release-0.1.sh")
+        pytest.skip("needs scripts/build-releases.sh")
     cluster, upgrade = new_cluster, Upgrade(new_cluster)
     with upgrade.use_old_release():
         cluster.configure(gateways=2)

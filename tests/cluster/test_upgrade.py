@@ -1,4 +1,4 @@
-"""A cluster of release 0.1 is upgraded one process at a time. See docs/upgrading.md."""
+"""A cluster of an earlier release is upgraded one process at a time. See docs/upgrading.md."""
 
 import hashlib
 import random
@@ -10,21 +10,32 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB
 from harness.etcd import read_persistent_keys
-from harness.upgrade import OLD_EXECUTABLE, OLD_RELEASE, Upgrade, measure_longest_stall
+from harness.upgrade import (FORMAT_VERSION, RELEASE_0_1, RELEASE_0_2, Upgrade,
+                             measure_longest_stall)
 from harness.volume import connect
 
 NODES = ["node0", "node1", "node2"]
 GATEWAYS = ["gateway0", "gateway1"]
 CONTROLLERS = ["controller0", "controller1"]
 VOLUME_SIZE = 32 * MIB
+NEWER_DISK_FORMAT = f"newer disk format version {FORMAT_VERSION}"
 OLD_STANDBY = "1 standby controller(s) run release 0.1"
+
+from_each_release = pytest.mark.parametrize("old_release", [RELEASE_0_1, RELEASE_0_2],
+                                            ids=["0.1", "0.2"])
+from_release_0_2 = pytest.mark.parametrize("old_release", [RELEASE_0_2], ids=["0.2"])
 
 
 @pytest.fixture
-def upgrade(new_cluster):
-    if not OLD_EXECUTABLE.exists():
-        pytest.skip("needs scripts/build-release-0.1.sh")
-    upgrade = Upgrade(new_cluster)
+def old_release():
+    return RELEASE_0_1
+
+
+@pytest.fixture
+def upgrade(new_cluster, old_release):
+    if not old_release.executable.exists():
+        pytest.skip("needs scripts/build-releases.sh")
+    upgrade = Upgrade(new_cluster, old_release)
     with upgrade.use_old_release():
         new_cluster.configure(gateways=2, controllers=2)
         new_cluster.start_all()
@@ -80,6 +91,7 @@ def rebuild_catalog(cluster):
     cluster.wait_until(has_volume, "the catalog is rebuilt")
 
 
+@from_each_release
 @pytest.mark.parametrize("order_name, stop_method", [("nodes_first", "stop"), ("random", "stop"),
                                                      ("nodes_last", "kill")])
 def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directory, order_name,
@@ -92,10 +104,11 @@ def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directo
     wait_until_working(volumes, loads)
     order = choose_order(order_name)
     for index, name in enumerate(order):
-        upgrade.assert_version_1()
+        upgrade.assert_old_version()
         releases = upgrade.get_releases()
         for server in NODES + GATEWAYS + order[:index]:
-            expected_release = upgrade.new_release if server in order[:index] else OLD_RELEASE
+            is_new = server in order[:index]
+            expected_release = upgrade.new_release if is_new else upgrade.old_release.name
             assert releases[server] == expected_release, releases
         getattr(cluster, stop_method)(name)
         cluster.start(name)
@@ -115,6 +128,7 @@ def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directo
         volume.check_promises()
 
 
+@from_each_release
 @pytest.mark.parametrize("new_servers", [["node0", "gateway0", *CONTROLLERS], ["node1", "node2"]],
                          ids=["new_controllers", "old_controllers"])
 def test_mixed_releases_repair_and_administer_volumes(upgrade, cluster, create_volume, new_servers):
@@ -146,7 +160,7 @@ def test_mixed_releases_repair_and_administer_volumes(upgrade, cluster, create_v
         run("volume", "verify", name)
         cluster.wait_until(lambda: run_other("volume", "delete", name, "--yes",
                                              check=False).returncode == 0, f"{name} is deleted")
-    upgrade.assert_version_1()
+    upgrade.assert_old_version()
     volume.check_promises(disk_was_damaged=True)
 
 
@@ -170,8 +184,45 @@ def test_each_process_can_return_to_the_old_release_before_the_switch(upgrade, c
           for name in CONTROLLERS),
         *(f"node {name} runs release 0.1" for name in NODES),
         "gateway gateway0 runs release 0.1", OLD_STANDBY)
-    upgrade.assert_version_1()
+    upgrade.assert_old_version()
     volume.check_promises()
+
+
+@from_release_0_2
+def test_each_process_can_return_to_release_0_2_before_the_switch(upgrade, cluster, create_volume):
+    volume = create_volume(size=VOLUME_SIZE)
+    load = volume.start_load(depth=4)
+    servers = CONTROLLERS + ["gateway0"] + NODES
+    for name in servers:
+        upgrade.restart_new(name)
+        wait_until_working([volume], [load])
+    upgrade.assert_held_back("gateway gateway1 runs release 0.2.0-dev")
+    for name in servers:
+        cluster.kill(name)
+        upgrade.start_old(name)
+        wait_until_working([volume], [load])
+    upgrade.assert_old_version()
+    volume.check_promises()
+
+
+@from_release_0_2
+def test_removed_controller_of_release_0_2_never_leads_after_the_switch(upgrade, cluster):
+    old_controller = wait_for_leader(cluster)
+    new_controller = get_other_controller(old_controller)
+    cluster.pause(old_controller)
+    upgrade.restart_new(new_controller, *NODES, *GATEWAYS)
+    upgrade.wait_for_blockers(f"controller {old_controller} is down")
+    cluster.run("controller", "remove", old_controller)
+    upgrade.wait_for_switch(NODES)
+    log = cluster.read_log(old_controller)
+    cluster.stop(new_controller)
+    cluster.resume(old_controller)
+    cluster.wait_until(lambda: "no longer leads" in cluster.read_log(old_controller)[len(log):],
+                       "the old controller has stopped leading")
+    time.sleep(3)
+    assert cluster.get_status()["controller"] is None
+    cluster.start(new_controller)
+    assert wait_for_leader(cluster) == new_controller
 
 
 def test_down_process_holds_the_switch_back_until_it_is_removed(upgrade, cluster):
@@ -213,6 +264,7 @@ def test_old_standby_controller_holds_the_switch_back_and_never_leads_after_it(u
     assert wait_for_leader(cluster) == leader
 
 
+@from_each_release
 def test_old_node_that_registers_after_the_switch_gets_no_replica(upgrade, cluster):
     cluster.pause("node2")
     upgrade.restart_new(*CONTROLLERS, *GATEWAYS, "node0", "node1")
@@ -220,13 +272,14 @@ def test_old_node_that_registers_after_the_switch_gets_no_replica(upgrade, clust
     cluster.run("node", "remove", "node2")
     upgrade.wait_for_switch(["node0", "node1"])
     cluster.resume("node2")
-    cluster.wait_until(lambda: "node node2 runs release 0.1, which is too old"
-                       in cluster.run("status").stdout, "the store of node2 counts as failed")
+    cluster.wait_until(lambda: f"node node2 runs release {upgrade.old_release.name}, which is too "
+                       "old" in cluster.run("status").stdout, "the store of node2 counts as failed")
     assert cluster.run("volume", "create", "vm1", "--size", "1M", check=False).returncode == 1
     upgrade.restart_new("node2")
     cluster.run("volume", "create", "vm1", "--size", "1M")
 
 
+@from_each_release
 def test_old_release_is_refused_after_the_switch(upgrade, cluster, create_volume):
     volume = create_volume(size=VOLUME_SIZE)
     volume.write_and_detach(MIB)
@@ -242,20 +295,22 @@ def test_old_release_is_refused_after_the_switch(upgrade, cluster, create_volume
                     ["volume", "delete", "volume0", "--yes"], ["node", "drain", "node0"],
                     ["gateway", "remove", "gateway0"], ["catalog", "rebuild"], ["status"]]:
         result = upgrade.run_old(*command, check=False)
-        assert result.returncode == 1 and "record version 2" in result.stderr, result
+        assert result.returncode == 1, result
+        assert f"record version {FORMAT_VERSION}" in result.stderr, result
     result = upgrade.run_old("node", "format", cluster.get_store_path("node0"),
                              "--config", cluster.get_config_path("node0"), check=False)
-    assert result.returncode == 1 and "newer disk format version 2" in result.stderr, result
+    assert result.returncode == 1 and NEWER_DISK_FORMAT in result.stderr, result
     assert read_persistent_keys(cluster) == keys
     assert hash_store(cluster, "node0") == store_hash
     cluster.start(*upgrade.list_servers())
     volume.check_promises()
 
 
+@from_each_release
 def test_old_command_that_runs_during_the_switch_is_refused(upgrade, cluster, directory):
     log_path = directory / "import.log"
-    command = [OLD_EXECUTABLE, "--config", cluster.get_config_path(), "volume", "import", "vm1",
-               "-", "--size", "16M"]
+    command = [upgrade.old_release.executable, "--config", cluster.get_config_path(), "volume",
+               "import", "vm1", "-", "--size", "16M"]
     with log_path.open("wb") as log, subprocess.Popen(command, stdin=subprocess.PIPE,
                                                       stderr=log) as importer:
         try:
@@ -273,6 +328,7 @@ def test_old_command_that_runs_during_the_switch_is_refused(upgrade, cluster, di
     cluster.run("volume", "delete", "vm1", "--yes")
 
 
+@from_each_release
 @pytest.mark.parametrize("has_snapshot", [True, False], ids=["restored", "lost"])
 def test_switch_outlasts_etcd_while_a_node_is_down(upgrade, cluster, create_volume, directory,
                                                    has_snapshot):
@@ -293,7 +349,7 @@ def test_switch_outlasts_etcd_while_a_node_is_down(upgrade, cluster, create_volu
     upgrade.start_old("controller1")  # etcd admits it now, and the stores do not.
     store_hash = hash_store(cluster, "node2")
     result = upgrade.run_old("node", "--config", cluster.get_config_path("node2"), check=False)
-    assert result.returncode == 1 and "newer disk format version 2" in result.stderr, result
+    assert result.returncode == 1 and NEWER_DISK_FORMAT in result.stderr, result
     assert hash_store(cluster, "node2") == store_hash
     if has_snapshot:
         result = upgrade.run_old("volume", "resize", "volume0", "--size", "1G", check=False)
@@ -308,6 +364,7 @@ def test_switch_outlasts_etcd_while_a_node_is_down(upgrade, cluster, create_volu
     volume.check_promises()
 
 
+@from_each_release
 def test_loss_of_etcd_during_the_upgrade_causes_no_switch(upgrade, cluster, create_volume):
     volume = create_volume(size=VOLUME_SIZE)
     volume.write_and_detach(MIB)
@@ -315,13 +372,14 @@ def test_loss_of_etcd_during_the_upgrade_causes_no_switch(upgrade, cluster, crea
     cluster.stop(*CONTROLLERS)
     erase_etcd(cluster)
     cluster.start("etcd0", *CONTROLLERS)
-    upgrade.assert_held_back("node node2 runs release 0.1")
+    upgrade.assert_held_back(f"node node2 runs release {upgrade.old_release.name}")
     rebuild_catalog(cluster)
     upgrade.restart_new("node2")
     upgrade.wait_for_switch(NODES)
     volume.check_promises()
 
 
+@from_each_release
 def test_stopped_dev_directory_starts_with_either_release_and_switches(upgrade, cluster,
                                                                        create_volume):
     volume = create_volume(size=VOLUME_SIZE)
@@ -337,12 +395,12 @@ def test_stopped_dev_directory_starts_with_either_release_and_switches(upgrade, 
     volume.check_promises()
 
 
-def test_new_cluster_starts_at_version_2(new_cluster):
+def test_new_cluster_starts_at_the_newest_version(new_cluster):
     new_cluster.configure()
     new_cluster.start_all()
     upgrade = Upgrade(new_cluster)
-    assert upgrade.get_format()["version"] == 2
-    assert [upgrade.read_store_versions(node) for node in NODES] == [{2}] * 3
+    assert upgrade.get_format()["version"] == FORMAT_VERSION
+    assert [upgrade.read_store_versions(node) for node in NODES] == [{FORMAT_VERSION}] * 3
     assert (f"Release:     {upgrade.new_release}: controller0, node0, node1, node2, gateway0\n"
             in new_cluster.run("status").stdout)
 
@@ -354,7 +412,7 @@ def test_running_vm_is_protected_from_the_upgrade_of_its_gateway_on(upgrade, clu
     upgrade.restart_new(*GATEWAYS)
     vm.write(0, "b")
     hosts.assert_second_vm_is_refused("gateway0", "attached by gateway0")
-    upgrade.assert_version_1()
+    upgrade.assert_old_version()
 
     upgrade.restart_new(*NODES, *CONTROLLERS)
     upgrade.wait_for_switch(NODES)

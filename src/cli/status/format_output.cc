@@ -11,9 +11,15 @@ namespace {
 constexpr size_t kMaxListedCount = 20;
 
 std::vector<std::string> ListWaitingFeatures(const FormatStatus& status) {
-  if (status.cluster.format_version >= kExtensibleFormatVersion) return {};
-  return {"durable VM attachments", "confined gateways", "revocation by stores",
-          "holder records on disks"};
+  std::vector<std::string> features;
+  if (status.cluster.format_version < kExtensibleFormatVersion) {
+    features = {"durable VM attachments", "confined gateways", "revocation by stores",
+                "holder records on disks"};
+  }
+  if (status.cluster.format_version < kIntegrityFormatVersion) {
+    features.emplace_back("the integrity checks of version 3");
+  }
+  return features;
 }
 
 std::vector<std::string> ListPendingBlockers(const FormatStatus& status) {
@@ -60,7 +66,7 @@ std::string FormatVersions(const FormatStatus& status) {
   const std::vector<std::string> blockers = ListPendingBlockers(status);
   const std::string separator = "\n             ";
   text +=
-      fmt::format("Upgrade:     version {} {}\n", kFormatVersion,
+      fmt::format("Upgrade:     version {} {}\n", status.GetNextVersion(),
                   blockers.empty() ? "starts by itself in a few seconds"
                                    : "waits because" + separator + JoinFirst(blockers, separator));
   return text + fmt::format("Waiting:     {}\n", absl::StrJoin(ListWaitingFeatures(status), ", "));

@@ -1,6 +1,7 @@
-"""A local cluster that release 0.1 created, and whose processes run either release."""
+"""A local cluster that an earlier release created, and whose processes run either release."""
 
 import contextlib
+import dataclasses
 import json
 import struct
 import subprocess
@@ -11,9 +12,18 @@ from typing import Iterator
 from .cluster import Cluster, Json
 from .etcd import read_persistent_keys
 
-# scripts/build-release-0.1.sh builds it.
-OLD_EXECUTABLE = Path(__file__).parents[3] / "build-0.1" / "walbd"
-OLD_RELEASE = "0.1"
+
+@dataclasses.dataclass(frozen=True)
+class Release:
+    name: str  # As `status` shows it.
+    executable: Path  # scripts/build-releases.sh builds it.
+    format_version: int
+
+
+RELEASE_0_1 = Release("0.1", Path(__file__).parents[3] / "build-0.1" / "walbd", 1)
+RELEASE_0_2 = Release("0.2.0-dev", Path(__file__).parents[3] / "build-0.2" / "walbd", 2)
+OLD_EXECUTABLE = RELEASE_0_1.executable
+FORMAT_VERSION = 3
 # A controller makes the switch after 10 s in which nothing has held it back.
 SWITCH_SECONDS = 13.0
 
@@ -23,13 +33,15 @@ _SUPERBLOCK_OFFSETS = (0, 512 << 10)
 class Upgrade:
     """Commands of `cluster` itself use the new executable."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, old_release: Release = RELEASE_0_1) -> None:
         self.cluster = cluster
+        self.old_release = old_release
         self.new_release = cluster.run("--version").stdout.split()[1]
 
     @contextlib.contextmanager
     def use_old_release(self) -> Iterator[None]:
-        new_executable, self.cluster.executable = self.cluster.executable, OLD_EXECUTABLE
+        new_executable = self.cluster.executable
+        self.cluster.executable = self.old_release.executable
         try:
             yield
         finally:
@@ -71,12 +83,14 @@ class Upgrade:
                 versions.add(struct.unpack("<I", store.read(4))[0])
         return versions
 
-    def assert_version_1(self) -> None:
-        assert self.get_format()["version"] == 1
+    def assert_old_version(self) -> None:
+        version = self.old_release.format_version
+        assert self.get_format()["version"] == version
         for key, value in read_persistent_keys(self.cluster).items():
-            assert not value.startswith("{") or json.loads(value)["version"] == 1, (key, value)
+            if value.startswith("{"):
+                assert 1 <= json.loads(value)["version"] <= version, (key, value)
         for node in self.list_nodes():
-            assert self.read_store_versions(node) == {1}, node
+            assert self.read_store_versions(node) == {version}, node
 
     def wait_for_blockers(self, *expected_texts: str) -> None:
         """Waits until the blockers in the status start with exactly `expected_texts`."""
@@ -89,14 +103,15 @@ class Upgrade:
     def assert_held_back(self, *expected_texts: str) -> None:
         self.wait_for_blockers(*expected_texts)
         time.sleep(SWITCH_SECONDS)
-        self.assert_version_1()
+        self.assert_old_version()
         text = self.cluster.run("status").stdout
         assert all(expected_text in text for expected_text in expected_texts), text
 
     def wait_for_switch(self, nodes: list[str]) -> None:
-        self.cluster.wait_until(lambda: self.get_format()["version"] == 2, "the switch")
-        self.cluster.wait_until(lambda: all(self.read_store_versions(node) == {2}
-                                            for node in nodes), "the stores have version 2")
+        self.cluster.wait_until(lambda: self.get_format()["version"] == FORMAT_VERSION,
+                                "the switch")
+        self.cluster.wait_until(lambda: all(self.read_store_versions(node) == {FORMAT_VERSION}
+                                            for node in nodes), "the stores have switched")
 
 
 def measure_longest_stall(progress_path: Path) -> float:

@@ -1,4 +1,4 @@
-// The switch from format version 1 to 2.
+// The switch from format version 1 to the newest.
 
 #include <gmock/gmock.h>
 
@@ -22,8 +22,8 @@ class FormatSwitchTest : public ScenarioTest {
   }
 
   void WaitForSwitch(size_t node_index) {
-    scenario_.WaitUntil("the store has version 2",
-                        [&] { return GetStoreVersion(node_index) == 2; });
+    scenario_.WaitUntil("the store has the newest version",
+                        [&] { return GetStoreVersion(node_index) == kFormatVersion; });
     scenario_.RunFor(1s);
   }
 
@@ -69,7 +69,7 @@ TEST_P(FormatSwitchTest, StoreClosesAndRefusesClientsOfVersion1) {
   for (const RecordingChannel* client : {connected_client.get(), late_client.get()}) {
     EXPECT_TRUE(client->error);
     EXPECT_THAT(std::get<ErrorReply>(client->messages.back().second).error.message,
-                HasSubstr("the cluster has format version 2"));
+                HasSubstr(fmt::format("the cluster has format version {}", kFormatVersion)));
   }
 }
 

@@ -66,6 +66,16 @@ TEST_F(FormatStatusTest, OnlyANodeProvesAnEarlierSwitch) {
   EXPECT_TRUE(ReadStatus().HasLostSwitch());
 }
 
+TEST_F(FormatStatusTest, LostSwitchIsRestoredOnlyToTheVersionOfTheStores) {
+  RegisterGateway("gateway0", R"({"name":"gateway0","version":1,"max_format_version":2})");
+  NodeRecord record = MakeNodeRecord("node0", 1);
+  record.stores[0].format_version = kExtensibleFormatVersion;
+  node_.UpdateRecord(record);
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(Await(RaiseClusterFormatVersion(store_, ReadStatus())));
+  EXPECT_EQ(Await(catalog_.GetFormatVersion()).value(), kExtensibleFormatVersion);
+}
+
 TEST_F(FormatStatusTest, UpdatedRecordReturnsAfterARestoreThatCausedNoFailure) {
   const std::string key = keys::kNodePrefix + std::string("node0");
   const std::string backup = Await(store_.Get(key))->value;

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Builds build-0.1/walbd and build-0.2/walbd, the executables of the earlier releases, from this
+# repository's history, unless they exist. tests/cluster/test_upgrade.py runs them.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+source scripts/common.sh
+
+build_release() {
+  local directory=$PWD/build-$1 release_commit=$2
+  if [[ -x $directory/walbd ]]; then return; fi
+  if ! git cat-file -e "$release_commit^{commit}"; then
+    echo "error: commit $release_commit is missing; use a clone with the whole history" >&2
+    exit 1
+  fi
+  mkdir -p "$directory/source"
+  git archive "$release_commit" | tar --extract --directory "$directory/source"
+  (cd "$directory/source" && BUILD_TESTING=OFF build_preset release --target walbd)
+  mv "$directory/source/build/walbd" "$directory/walbd"
+  rm -r "$directory/source"
+}
+
+build_release 0.1 83ce2f7
+build_release 0.2 6989fe2
