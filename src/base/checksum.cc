@@ -21,6 +21,11 @@ uint32_t ComputeBlockChecksum(const uint8_t* block) {
   return crc == kHoleChecksum ? 1 : crc;
 }
 
+uint32_t ComputeBlockHash(const uint8_t* block, uint64_t salt) {
+  const auto hash = static_cast<uint32_t>(XXH3_64bits_withSeed(block, kBlockSize, salt));
+  return hash == kHoleChecksum ? 1 : hash;
+}
+
 Hash128 ComputeHash128(ByteSpan bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {.low = hash.low64, .high = hash.high64};

@@ -15,6 +15,10 @@ uint32_t ComputeCrc32c(ByteSpan bytes, uint32_t previous = 0);
 // Returns the CRC32C of the 4 KiB at `block`, with kHoleChecksum mapped to 1.
 uint32_t ComputeBlockChecksum(const uint8_t* block);
 
+// Returns a nonlinear hash of the 4 KiB at `block`, which is never kHoleChecksum. Whatever two
+// different blocks contain, their hashes under a secret `salt` are equal with probability 2^-32.
+uint32_t ComputeBlockHash(const uint8_t* block, uint64_t salt);
+
 // Decides whether two blocks are equal. CRC32C cannot: blocks that embed their own CRC32C collide.
 struct Hash128 {
   uint64_t low = 0;

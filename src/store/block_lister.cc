@@ -14,16 +14,14 @@ constexpr size_t kRangesPerStep = 2048;
 
 }  // namespace
 
-Task<Roaring> BlockLister::CollectUnflushedBlocks(uint64_t through_seq, bool includes_zeros,
-                                                  uint64_t first_block, uint64_t end_block) {
+Task<Roaring> BlockLister::CollectUnflushedBlocks(uint64_t through_seq, uint64_t first_block,
+                                                  uint64_t end_block) {
   Roaring blocks;
   for (uint64_t seq = replica_.flushed_seq + 1; seq <= through_seq;
        seq = std::max(seq, replica_.flushed_seq) + 1) {
     const LogEntry& entry = replica_.GetEntry(seq).entry;
-    if ((includes_zeros || entry.kind == EntryKind::kWrite) && entry.blocks.first < end_block &&
-        entry.blocks.GetEnd() > first_block) {
+    if (entry.blocks.first < end_block && entry.blocks.GetEnd() > first_block)
       AddRange(blocks, entry.blocks);
-    }
     if (pacer_.CountWork(1)) co_await pacer_.Yield();
   }
   co_return blocks;
@@ -37,9 +35,17 @@ Task<> BlockLister::AddWrittenBlocks(uint32_t logical_index, Roaring& blocks) {
     checksums = core_.checksums.Find(mapped->extent);
     if (checksums == nullptr) co_await core_.checksums.Load(mapped->extent);
   }
+  const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
+  const bool has_unflushed_write = replica_.extents.Find(logical_index)->pending_write_count > 0;
+  const auto is_written = [&](uint32_t index) {
+    if ((*checksums)[index] != kHoleChecksum) return true;
+    if (!has_unflushed_write || first_block + index >= replica_.settings.block_count) return false;
+    const uint64_t seq = replica_.dirty_map.Find(first_block + index);
+    return seq != 0 && replica_.GetEntry(seq).entry.kind == EntryKind::kWrite;
+  };
   for (uint32_t first = 0, end = 0; first < kExtentBlocks; first = ++end) {
-    while (end < kExtentBlocks && (*checksums)[end] != kHoleChecksum) ++end;
-    AddRange(blocks, {uint64_t{logical_index} * kExtentBlocks + first, end - first});
+    while (end < kExtentBlocks && is_written(end)) ++end;
+    AddRange(blocks, {first_block + first, end - first});
   }
   if (pacer_.CountWork(kExtentBlocks / 4)) co_await pacer_.Yield();
 }
@@ -70,8 +76,7 @@ Task<> BlockLister::RunListAllocatedBlocks(uint64_t first_block, uint64_t end_bl
       logical_indexes.push_back(*index);
     }
   }
-  Roaring blocks =
-      co_await CollectUnflushedBlocks(replica_.commit_seq, false, first_block, end_block);
+  Roaring blocks;
   for (const uint32_t index : logical_indexes) co_await AddWrittenBlocks(index, blocks);
   BlockList list = co_await ListPage(blocks, first_block, end_block);
   if (!core_.device.HasFailed()) done(std::move(list));
@@ -81,7 +86,7 @@ Task<> BlockLister::RunListChangedBlocks(uint64_t after_seq, uint64_t through_se
                                          uint64_t first_block, uint64_t end_block,
                                          Callback<std::optional<BlockList>> done) {
   co_await pacer_.Yield();
-  Roaring blocks = co_await CollectUnflushedBlocks(through_seq, true, first_block, end_block);
+  Roaring blocks = co_await CollectUnflushedBlocks(through_seq, first_block, end_block);
   if (after_seq < replica_.flushed_seq) {
     const BlockList flushed =
         co_await ListPage(replica_.base.changed_blocks, first_block, end_block);

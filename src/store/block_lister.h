@@ -9,8 +9,8 @@
 
 namespace walbd {
 
-// Builds each page in steps. Blocks move from the journal to the block region and the change record
-// meanwhile, so the journal is listed first.
+// Builds each page in steps. Changed blocks move from the journal to the change record meanwhile,
+// so the journal is listed first.
 class BlockLister {
  public:
   BlockLister(StoreCore& core, ReplicaRecord& replica)
@@ -31,9 +31,11 @@ class BlockLister {
                               uint64_t end_block, Callback<std::optional<BlockList>> done);
   // Returns at least the blocks in [first_block, end_block) of the entries up to `through_seq` that
   // are still unflushed when it returns.
-  Task<Roaring> CollectUnflushedBlocks(uint64_t through_seq, bool includes_zeros,
-                                       uint64_t first_block, uint64_t end_block);
-  // Adds the blocks of an extent that are not holes in the block region.
+  Task<Roaring> CollectUnflushedBlocks(uint64_t through_seq, uint64_t first_block,
+                                       uint64_t end_block);
+  // Adds the blocks of an extent that are not holes in the block region or have a committed write
+  // in the dirty map. It reads both in one step: the flusher skips a write that has a newer
+  // version.
   Task<> AddWrittenBlocks(uint32_t logical_index, Roaring& blocks);
   Task<BlockList> ListPage(const Roaring& blocks, uint64_t first_block, uint64_t end_block);
 

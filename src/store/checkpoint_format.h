@@ -31,8 +31,10 @@ struct ReplicaSettings {
 struct Spill {
   std::vector<LogEntry> entries;
   std::vector<uint32_t> extents;
+  std::vector<uint32_t> hashes;  // Of the payload blocks. It needs kExtensibleFormatVersion.
 
   static void VisitFields(auto& self, auto& visit) { visit(self.entries, self.extents); }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.hashes); }
 };
 
 struct ExtentMapping {

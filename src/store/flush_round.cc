@@ -1,6 +1,7 @@
 #include "store/flush_round.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -136,13 +137,16 @@ void FlushRound::SelectEntries(ReplicaWork& work) const {
   const auto end = std::ranges::partition_point(replica.entries, is_passed);
   const uint64_t last_seq = replica.freed_seq + (end - replica.entries.begin());
   work.flush_through_seq = std::min(last_seq, replica.stable_seq);
-  for (uint64_t seq = work.flush_through_seq + 1; seq <= last_seq; ++seq) {
-    work.unstable_entries.push_back(replica.GetEntry(seq).entry);
-  }
+  const auto add_unstable_entry = [&work](const StoredEntry& stored) {
+    work.unstable_entries.push_back(stored.entry);
+    std::ranges::copy(stored.hashes, std::back_inserter(work.unstable_hashes));
+  };
+  for (uint64_t seq = work.flush_through_seq + 1; seq <= last_seq; ++seq)
+    add_unstable_entry(replica.GetEntry(seq));
   // A later truncation dropped lower seqs.
   for (const auto& tail : replica.truncated_tails | std::views::reverse) {
     for (const StoredEntry& stored : tail) {
-      if (is_passed(stored)) work.unstable_entries.push_back(stored.entry);
+      if (is_passed(stored)) add_unstable_entry(stored);
     }
   }
   // After a ResetLog, the log continues beyond the flusher's position.
@@ -227,6 +231,8 @@ Task<> FlushRound::PlanSpill(ReplicaWork& work) {
   }
   for (const uint32_t extent : base.spill.extents) result_.freed_spill_extents.add(extent);
   base.spill = {.entries = work.unstable_entries};
+  if (core_.header.GetFormatVersion() >= kExtensibleFormatVersion)
+    base.spill.hashes = work.unstable_hashes;
   uint64_t slot = 0;
   for (const LogEntry& entry : work.unstable_entries) {
     for (size_t offset = 0; offset < entry.payload.size(); offset += kBlockSize, ++slot) {

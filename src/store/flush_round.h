@@ -40,6 +40,7 @@ class FlushRound {
     ReplicaRecord* replica = nullptr;
     uint64_t flush_through_seq = 0;
     std::vector<LogEntry> unstable_entries;
+    std::vector<uint32_t> unstable_hashes;  // Of their payload blocks.
     std::vector<BlockCopyRequest> copies;
   };
 

@@ -83,11 +83,17 @@ void Journal::AppendRecord(Batch& batch, const auto&... values) {
   batch.body_size = EncodeStreamRecord(body + batch.body_size, values...) - body;
 }
 
-StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
+StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry, uint32_t format_version) {
   const size_t size = entry.payload.size();
-  Batch& batch = GetOpenBatch(GetStreamRecordSize(RecordKind::kEntry, replica_id, entry), size);
-  AppendRecord(batch, RecordKind::kEntry, replica_id, entry);
+  BlockHashes hashes = HashPayload(entry.payload, superblock_.salt);
+  EntryExtension extension;
+  if (format_version >= kExtensibleFormatVersion) extension.hashes = hashes;
+  Batch& batch =
+      GetOpenBatch(GetStreamRecordSize(RecordKind::kEntry, replica_id, entry, extension), size);
+  AppendRecord(batch, RecordKind::kEntry, replica_id, entry, extension);
+  batch.has_unhashed_payload |= extension.hashes.size() < hashes.size();
   StoredEntry stored{.entry = entry,
+                     .hashes = std::move(hashes),
                      .batch_position = batch.position,
                      .payload_offset = static_cast<uint32_t>(batch.end_position - batch.position)};
   if (size == 0) return stored;
@@ -174,10 +180,21 @@ void Journal::SubmitBatch(Batch& batch) {
   batch.submit_time = loop_.GetTime();
   ++batch_count_;
   written_bytes_ += batch.end_position - batch.position;
+  if (batch.has_unhashed_payload) return WritePayloadThenHeader(batch);
   BufferList data = {std::move(batch.header)};
   for (Buffer& payload : std::exchange(batch.payloads, {})) data.push_back(std::move(payload));
   device_.WriteRing(superblock_.GetJournal(), batch.position, std::move(data),
                     [this, &batch] { OnBatchWritten(batch); });
+}
+
+// Without hashes, recovery could take the previous lap's blocks for the payload of a torn batch.
+void Journal::WritePayloadThenHeader(Batch& batch) {
+  device_.WriteRing(superblock_.GetJournal(), batch.position + batch.header.size(),
+                    std::exchange(batch.payloads, {}), [this, &batch] {
+                      device_.WriteRing(superblock_.GetJournal(), batch.position,
+                                        {std::move(batch.header)},
+                                        [this, &batch] { OnBatchWritten(batch); });
+                    });
 }
 
 void Journal::OnBatchWritten(Batch& written_batch) {

@@ -32,6 +32,7 @@ struct Batch {
   uint64_t boot_count = 0;
   uint32_t checksum = 0;
   bool is_written = false;
+  bool has_unhashed_payload = false;  // An entry's record has no EntryExtension.
   TimePoint submit_time;
   absl::InlinedVector<Touch, 2> touches;
   std::vector<Control> controls;  // Without the commit marks.
@@ -59,8 +60,9 @@ class Journal {
   static void Touch(Batch& batch, ReplicaRecord& replica);
   void SetBootCount(uint64_t boot_count) { boot_count_ = boot_count; }
 
-  // The caller adds the result to the replica and then calls TouchOpenBatch.
-  StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry);
+  // The caller adds the result to the replica and then calls TouchOpenBatch. `format_version` is
+  // the store's.
+  StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry, uint32_t format_version);
   void TouchOpenBatch(ReplicaRecord& replica) { Touch(batches_.back(), replica); }
   // `record` has been applied to `replica`.
   void AddControl(ReplicaRecord* replica, ControlRecord record);
@@ -93,6 +95,7 @@ class Journal {
   void AddCommitRecord(ReplicaRecord& replica);
   void Submit();
   void SubmitBatch(Batch& batch);
+  void WritePayloadThenHeader(Batch& batch);
   void OnBatchWritten(Batch& batch);
   void RunDurableCallbacks();
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/validation.h"
+#include "store/payload_hashes.h"
 
 namespace walbd {
 namespace {
@@ -39,17 +39,23 @@ std::optional<ScannedBatch> JournalScanner::DecodeBatch(const SealedHeader& seal
     ControlRecord& control = record.control;
     LogEntry& entry = record.stored.entry;
     const bool is_entry = records.Peek(control.kind) && control.kind == RecordKind::kEntry;
-    const bool is_valid =
-        is_entry ? records.Read(control.kind, control.replica_id, entry) : records.Read(control);
+    EntryExtension extension;
+    const bool is_valid = is_entry
+                              ? records.Read(control.kind, control.replica_id, entry, extension)
+                              : records.Read(control);
     const uint64_t size = entry.checksums.size() * kBlockSize;
-    if (!is_valid || size > batch.size - offset) return std::nullopt;
+    if (!is_valid || size > batch.size - offset ||
+        (!extension.hashes.empty() && extension.hashes.size() != entry.checksums.size())) {
+      return std::nullopt;
+    }
+    record.stored.hashes = std::move(extension.hashes);
     record.stored.batch_position = batch.header.position;
     record.stored.payload_offset = static_cast<uint32_t>(offset);
     if (size > 0) {
       entry.payload = reader_.GetBytes(batch.header.position + offset, size);
       reader_.PrefetchBlock(batch.header.position + offset + size);
     }
-    record.stored.has_damage = !HasIntactPayload(entry);
+    record.stored.has_damage = !VerifyPayload(entry, superblock_.salt, record.stored.hashes);
     batch.has_damaged_payload |= record.stored.has_damage;
     offset += size;
   }

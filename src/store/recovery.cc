@@ -146,7 +146,9 @@ Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
   const Buffer payloads = Buffer::Allocate(base.spill.extents.size() * kExtentSize);
   uint64_t size = 0;
   for (const LogEntry& entry : base.spill.entries) size += entry.checksums.size() * kBlockSize;
-  if (size > payloads.size()) co_return MakeInconsistencyError("the spill", replica.id);
+  const std::vector<uint32_t>& hashes = base.spill.hashes;
+  if (size > payloads.size() || (!hashes.empty() && hashes.size() * kBlockSize != size))
+    co_return MakeInconsistencyError("the spill", replica.id);
   OperationCounter reads;
   for (uint64_t offset = 0; offset < size; offset += kExtentSize) {
     core_.device.Read(core_.superblock.GetExtentOffset(base.spill.extents[offset / kExtentSize]),
@@ -158,8 +160,13 @@ Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
     core_.loop.CountEvent("store.spill_recovered");
     StoredEntry stored{.entry = entry, .is_in_journal = false};
     stored.entry.payload = payloads.Slice(offset, entry.checksums.size() * kBlockSize);
+    if (!hashes.empty()) {
+      const auto entry_hashes =
+          std::span(hashes).subspan(offset / kBlockSize, entry.checksums.size());
+      stored.hashes.assign(entry_hashes.begin(), entry_hashes.end());
+    }
     offset += stored.entry.payload.size();
-    stored.has_damage = !HasIntactPayload(stored.entry);
+    stored.has_damage = !VerifyPayload(stored.entry, core_.superblock.salt, stored.hashes);
     if (Status added = AddEntry(replica, std::move(stored)); !added) co_return added;
   }
   co_return Status();

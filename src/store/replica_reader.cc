@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "protocol/validation.h"
 
 namespace walbd {
 namespace {
@@ -134,6 +133,7 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   co_await Sleep(core_.loop, Duration::zero());
   bool is_freed = !replica_.IsReadable(after_seq + 1, core_.journal.GetIntactPosition());
   std::vector<LogEntry> entries;
+  std::vector<BlockHashes> hashes;
   std::vector<std::pair<size_t, uint64_t>> flushed_entries;  // Index and journal position.
   uint64_t cost = 0;
   for (uint64_t seq = after_seq + 1; !is_freed && seq <= replica_.durable_seq; ++seq) {
@@ -144,6 +144,7 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
       flushed_entries.emplace_back(entries.size(), stored.batch_position + stored.payload_offset);
     }
     entries.push_back(stored.entry);
+    hashes.push_back(stored.hashes);
   }
   OperationCounter reads;
   for (size_t first = 0, end = 0; first < flushed_entries.size(); first = end) {
@@ -171,7 +172,9 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   }
   if (core_.device.HasFailed()) co_return;
   if (is_freed) co_return done(MakeError(ErrorCode::kNotFound, "seq {} is freed", after_seq + 1));
-  const auto damaged = std::ranges::find_if_not(entries, HasIntactPayload);
+  const auto damaged = std::ranges::find_if_not(entries, [&](const LogEntry& entry) {
+    return VerifyPayload(entry, core_.superblock.salt, hashes[&entry - entries.data()]);
+  });
   if (damaged != entries.end() && damaged == entries.begin()) {
     co_return done(MakeError(ErrorCode::kCorruption, "seq {} fails its checksum", after_seq + 1));
   }

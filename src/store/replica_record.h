@@ -12,6 +12,7 @@
 #include "store/dirty_map.h"
 #include "store/extent_map.h"
 #include "store/journal_format.h"
+#include "store/payload_hashes.h"
 #include "store/replica_log.h"
 
 namespace walbd {
@@ -40,6 +41,7 @@ inline EpochRecord MakeEpochRecord(const LogEntry& epoch_start) {
 
 struct StoredEntry {
   LogEntry entry;  // Its payload is dropped when it is flushed.
+  BlockHashes hashes;
   uint64_t batch_position = 0;
   uint32_t payload_offset = 0;  // From the start of the batch.
   bool is_in_journal = true;    // False if it was recovered from a spill.

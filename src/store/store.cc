@@ -81,7 +81,7 @@ class DiskStore final : public Store {
   }
 
   StoreCore core_;
-  StoreHeader header_{core_.loop, core_.device, core_.superblock};
+  StoreHeader& header_ = core_.header;
   Flusher flusher_;
   absl::btree_map<uint64_t, std::unique_ptr<StoredReplica>> logs_;
   uint64_t boot_count_ = 0;

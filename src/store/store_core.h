@@ -11,6 +11,7 @@
 #include "store/extent_allocator.h"
 #include "store/journal.h"
 #include "store/replica_record.h"
+#include "store/store_header.h"
 #include "store/throttle.h"
 #include "store/work_pacer.h"
 
@@ -50,6 +51,7 @@ struct StoreCore {
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.
   std::list<std::shared_ptr<ReplicaRecord>> replicas;
   StoreDevice device;
+  StoreHeader header{loop, device, superblock};
   ChecksumTable checksums;
   CheckpointLog checkpoints;
   Journal journal;

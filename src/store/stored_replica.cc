@@ -75,7 +75,8 @@ bool StoredReplica::TryAdmit(const LogEntry& entry) {
 }
 
 void StoredReplica::Append(const LogEntry& entry) {
-  core_.AddEntry(record_, core_.journal.AddEntry(record_.id, entry));
+  core_.AddEntry(record_,
+                 core_.journal.AddEntry(record_.id, entry, core_.header.GetFormatVersion()));
   core_.journal.TouchOpenBatch(record_);
   core_.statistics.appended_blocks += entry.checksums.size();
 }

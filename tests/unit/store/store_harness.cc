@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "tests/support/crc_collision.h"
 
 namespace walbd {
 namespace {
@@ -19,6 +20,8 @@ void FillBlock(Tag tag, uint8_t* block) {
   for (size_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
     std::memcpy(block + offset, &tag, sizeof(tag));
   }
+  if ((tag & kZeroBlockCrcTag) != 0) ForceCrc32c({block, kBlockSize}, GetZeroBlockCrc32c());
+  if ((tag & kLowCrcTag) != 0) ForceCrc32c({block, kBlockSize}, tag % 2);
 }
 
 bool HasContent(const uint8_t* block, Tag tag) {

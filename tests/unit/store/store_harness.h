@@ -19,6 +19,10 @@ using Tag = uint64_t;
 using Tags = std::vector<Tag>;
 inline constexpr Tag kHoleTag = 0;
 inline constexpr Tag kDamagedTag = UINT64_MAX;
+// A block whose tag has this bit has the CRC32C of a block of zeros.
+inline constexpr Tag kZeroBlockCrcTag = Tag{1} << 62;
+// A block whose tag has this bit has the CRC32C 0 or 1.
+inline constexpr Tag kLowCrcTag = Tag{1} << 61;
 
 // The blocks have consecutive tags from `first_tag` on.
 BlockData MakeBlockData(Tag first_tag, uint32_t block_count);
