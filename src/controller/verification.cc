@@ -209,17 +209,56 @@ class Verifier {
   VerifyReport report_;
 };
 
+bool IsVerified(const MemberStatus& member) {
+  return member.member.role == MemberRole::kVoter || member.member.role == MemberRole::kJoining;
+}
+
+// A write is acknowledged before any replica knows that it has committed, so equal blocks at a
+// commit seq do not show that each replica has it. This waits until each has the newest entry that
+// any had at the start, and until the record has the replicas' size.
+Task<Result<VolumeInspection>> WaitForCompleteLogs(ClusterAccess cluster, std::string name,
+                                                   Duration timeout) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + timeout;
+  std::optional<LogPosition> required_position;
+  while (true) {
+    Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    if (!inspection) co_return inspection;
+    const VolumeStatus& volume = inspection->status;
+    LogPosition newest_position;
+    for (const MemberStatus& member : volume.members) {
+      if (CanServe(member))
+        newest_position = std::max(newest_position, member.replica->last_position);
+    }
+    if (!required_position) required_position = newest_position;
+    std::string problem;
+    if (const MemberStatus* member = FindMember(volume, [&](const MemberStatus& candidate) {
+          return IsVerified(candidate) && CanServe(candidate) &&
+                 candidate.replica->last_position < std::min(*required_position, newest_position);
+        })) {
+      problem = fmt::format("the replica on {} lacks entries that a peer has", member->node_name);
+    } else if (FindMemberWithUnrecordedLayout(volume) != nullptr) {
+      problem = "a replica has a layout that its record in etcd lacks";
+    }
+    if (problem.empty()) co_return inspection;
+    if (loop.GetTime() >= deadline) {
+      co_return MakeError(ErrorCode::kUnavailable, "cannot verify volume {}: {}", name, problem);
+    }
+    co_await Sleep(loop, kRetryInterval);
+  }
+}
+
 }  // namespace
 
 Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
                                         VerifyOptions options) {
-  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+  const Result<VolumeInspection> inspection =
+      co_await WaitForCompleteLogs(cluster, name, options.replica_timeout);
   if (!inspection) co_return std::unexpected(inspection.error());
   const VolumeStatus& volume = inspection->status;
   std::vector<MemberStatus> voters;
   for (MemberStatus member : volume.members) {
-    const MemberRole role = member.member.role;
-    if (role != MemberRole::kVoter && role != MemberRole::kJoining) continue;
+    if (!IsVerified(member)) continue;
     if (IsLost(member) || volume.record.state != VolumeState::kActive) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot verify volume {}: {}", name,
                           volume.problem);

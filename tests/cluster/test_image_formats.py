@@ -9,6 +9,7 @@ import os
 import random
 import shutil
 import signal
+import struct
 import subprocess
 import tarfile
 import zipfile
@@ -216,12 +217,75 @@ def test_impossible_conversion_leaves_no_volume(cluster, directory, disk):
 
 def test_truncated_image_is_refused(cluster, disk):
     for _, driver, options in DISK_FORMATS:
-        if driver == "qcow":  # The format records no size.
-            continue
         path = convert(disk, driver, *options)
         os.truncate(path, path.stat().st_size // 2 // MIB * MIB)
         result = run_import(cluster, path, "--format", driver)
         assert result.returncode == 1 and list_volumes(cluster) == [], (driver, options)
+
+
+def test_image_that_ends_inside_its_last_cluster_is_refused(cluster, directory):
+    disk = directory / "disk.raw"
+    disk.write_bytes(random.Random(1).randbytes(4 * MIB))
+    for driver, options in [("qcow2", []), ("qcow2", ["-o", "cluster_size=2M"]), ("qcow", []),
+                            ("vmdk", []), ("parallels", [])]:
+        path = convert(disk, driver, *options)
+        os.truncate(path, path.stat().st_size - 100)
+        assert_refused(cluster, run_import(cluster, path, "--format", driver), "is truncated")
+
+
+@pytest.mark.parametrize("driver", ["qcow", "qcow2"])
+def test_image_that_ends_inside_its_last_l2_table_is_refused(cluster, directory, driver):
+    path = directory / "image"
+    run_command("qemu-img", "create", "-f", driver, path, "2M")
+    run_command("qemu-io", "-f", driver, "-c", "write 1M 4k", path)
+    content = path.read_bytes()
+    l1_offset, = struct.unpack_from(">Q", content, 40)
+    l1_entry, = struct.unpack_from(">Q", content, l1_offset)
+    os.truncate(path, l1_entry % (1 << 56) + 8)
+    assert_refused(cluster, run_import(cluster, path, "--format", driver), "is truncated")
+
+
+def test_truncated_referenced_file_is_refused(cluster, directory, disk):
+    def check_refusal(path, driver, referenced_path):
+        os.truncate(referenced_path, 2 * MIB)
+        result = run_import(cluster, path, "--format", driver, "--follow-references")
+        assert_refused(cluster, result, str(referenced_path))
+
+    for driver in ("qcow2", "qcow"):
+        base, overlay = convert(disk, driver), directory / "overlay"
+        run_command("qemu-img", "create", "-f", "qcow2", "-b", base, "-F", driver, overlay)
+        check_refusal(overlay, "qcow2", base)
+    data_path = directory / "data"
+    check_refusal(convert(disk, "qcow2", "-o", f"data_file={data_path}"), "qcow2", data_path)
+    check_refusal(convert(disk, "vmdk", "-o", "subformat=monolithicFlat"), "vmdk",
+                  directory / "image-flat")
+
+
+def test_vmdk_with_several_extents_is_checked_in_each_file(cluster, directory):
+    path = directory / "image"
+    run_command("qemu-img", "create", "-f", "vmdk", "-o", "subformat=twoGbMaxExtentFlat", path,
+                "2049M")
+    run_command("qemu-io", "-f", "vmdk", "-c", "write 2047M 2M", path)
+    arguments = [path, "--format", "vmdk", "--follow-references"]
+    assert b"2 MiB of data" in run_import(cluster, *arguments).stdout
+    cluster.run("volume", "delete", "db", "--yes")
+    os.truncate(directory / "image-f002", MIB // 2)
+    assert_refused(cluster, run_import(cluster, *arguments), "image-f002' is truncated")
+
+
+@pytest.mark.parametrize("subformat", ["fixed", "dynamic"])
+def test_vhd_keeps_the_sectors_beyond_its_geometry(cluster, disk, subformat):
+    path = convert(disk, "vpc", "-o", f"force_size=on,subformat={subformat}")
+    content = bytearray(path.read_bytes())
+    footer = content[-512:]
+    footer[28:32] = b"vbox"
+    struct.pack_into(">HBBII", footer, 56, DISK_SIZE // 512 // (4 * 17), 4, 17, footer[63], 0)
+    struct.pack_into(">I", footer, 64, ~sum(footer) % (1 << 32))
+    content[-512:] = footer
+    if subformat == "dynamic":
+        content[:512] = footer
+    path.write_bytes(content)
+    assert_imported(cluster, run_import(cluster, path, "--format", "vhd"), disk)
 
 
 def test_conversion_transfers_only_allocated_data(cluster, directory):

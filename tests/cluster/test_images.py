@@ -7,6 +7,9 @@ import pty
 import random
 import signal
 import subprocess
+import tempfile
+import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -149,6 +152,70 @@ def test_interrupted_export_leaves_no_file(cluster, directory, image):
         assert process.wait(TIMEOUT_SECONDS) == 1
     cluster.resume("node0", "node1")
     assert not list(directory.glob("output*"))
+
+
+def test_export_has_the_size_of_a_volume_that_grew_while_it_waited(cluster, directory):
+    cluster.run("volume", "create", "db", "--size", MIB)
+    fifo = directory / "fifo"
+    os.mkfifo(fifo)
+    with start_command(cluster, "volume", "export", "db", fifo) as exporter:
+        cluster.wait_until(lambda: is_opening_fifo(exporter.pid), "the export opens the FIFO")
+        cluster.run("volume", "resize", "db", "--size", 2 * MIB)
+        with connect(cluster.run("volume", "uri", "db").stdout.strip()) as handle:
+            handle.pwrite(b"x" * MIB, MIB)
+        is_complete = fifo.read_bytes() == bytes(MIB) + b"x" * MIB
+        assert exporter.wait(TIMEOUT_SECONDS) == 0
+    assert is_complete
+
+
+def is_opening_fifo(pid):
+    return Path(f"/proc/{pid}/wchan").read_text() in ("wait_for_partner", "fifo_open")
+
+
+@pytest.mark.threads
+def test_transfers_keep_their_volumes_while_their_pipes_stall(cluster, directory):
+    content = random.Random(1).randbytes(32 * MIB)
+    (directory / "image").write_bytes(content)
+    cluster.run("volume", "import", "data", directory / "image")
+    cluster.run("volume", "create", "empty", "--size", len(content))
+    with (start_command(cluster, "volume", "import", "new", "-", "--size", len(content),
+                        stdin=subprocess.PIPE) as importer,
+          start_command(cluster, "volume", "export", "data", "-", stdout=subprocess.PIPE) as data,
+          start_command(cluster, "volume", "export", "empty", "-",
+                        stdout=subprocess.PIPE) as empty):
+        importer.stdin.write(content[:4 * MIB])
+        importer.stdin.flush()
+        assert data.stdout.peek(1) and empty.stdout.peek(1)
+        time.sleep(9)  # A store closes a connection after at most 6 s of silence.
+        for name in ("new", "data", "empty"):
+            assert_fails(cluster, "walbd volume", "volume", "delete", name, "--yes")
+        importer.communicate(content[4 * MIB:], timeout=TIMEOUT_SECONDS)
+        are_complete = data.stdout.read() == content and empty.stdout.read() == bytes(len(content))
+        assert [process.wait(TIMEOUT_SECONDS) for process in (importer, data, empty)] == [0] * 3
+    cluster.run("volume", "export", "new", directory / "output")
+    are_complete = are_complete and (directory / "output").read_bytes() == content
+    assert are_complete
+
+
+def test_export_follows_symbolic_links(cluster, directory):
+    cluster.run("volume", "create", "db", "--size", MIB)
+    link, target = directory / "link", directory / "backups" / "db.raw"
+    target.parent.mkdir()
+    link.symlink_to("backups/db.raw")
+    cluster.run("volume", "export", "db", link)
+    assert link.is_symlink() and target.stat().st_size == MIB
+
+    link.unlink()
+    link.symlink_to("/proc/self/fd/1")
+    with tempfile.TemporaryFile(dir=directory) as output:
+        with start_command(cluster, "volume", "export", "db", link, "--overwrite",
+                           stdout=output) as exporter:
+            assert exporter.wait(TIMEOUT_SECONDS) == 0
+        assert link.is_symlink() and os.fstat(output.fileno()).st_size == MIB
+
+    link.unlink()
+    link.symlink_to(link.name)
+    assert_fails(cluster, "symbolic links", "volume", "export", "db", link)
 
 
 def test_progress_bar_appears_only_on_a_terminal(cluster, image):

@@ -111,8 +111,7 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
 Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   const TimePoint start_time = ReadClock();
   Catalog catalog(client.GetAccess().metadata);
-  const Result<VolumeLayout> layout =
-      client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
+  Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
   if (!layout) return std::unexpected(layout.error());
   if (const auto& handover = layout->settings.handover) {
     // Owning the volume could keep the source's restarted gateway out.
@@ -130,7 +129,6 @@ Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   if (!image) return std::unexpected(image.error());
   const Result<uint64_t> data_bytes = CopyVolumeToImage(client, *layout, **image);
   if (!data_bytes) return std::unexpected(data_bytes.error());
-  if (Status finished = (*image)->Finish(); !finished) return finished;
   if (arguments.prints_json) {
     PrintJson(ToJson(*layout));
   } else {

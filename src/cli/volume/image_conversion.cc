@@ -2,32 +2,21 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
-#include <array>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 #include "base/units.h"
+#include "cli/volume/image_integrity.h"
 #include "cli/volume/qemu_img.h"
 #include "gateway/nbd/protocol.h"
 
 namespace walbd {
 namespace {
 
-// What `qemu-img check` supports, and its exit code if it finds only wasted space.
-constexpr auto kCheckableDrivers =
-    std::to_array<std::string_view>({"parallels", "qcow2", "qed", "vdi", "vhdx", "vmdk"});
-constexpr int kLeakedSpaceExitCode = 3;
 constexpr uint32_t kMaxWriteSize = 32 * kMiB;
 // The client's flags, and NBD_OPT_EXPORT_NAME with an empty name.
 constexpr size_t kClientHandshakeSize = sizeof(uint32_t) + nbd::kOptionHeaderSize;
-
-std::unexpected<Error> MakeQemuImgError(std::string_view subcommand, const std::string& path,
-                                        int exit_code) {
-  return MakeError(ErrorCode::kInvalidArgument, "`qemu-img {}` failed on '{}' with exit code {}",
-                   subcommand, path, exit_code);
-}
 
 std::unexpected<Error> MakeReferenceError(const std::string& path, std::string_view file_kind) {
   return MakeError(ErrorCode::kInvalidArgument,
@@ -97,11 +86,7 @@ class ConvertedImage final : public ImageSource {
     return MakeError(ErrorCode::kIo, "qemu-img exited before the end of '{}'", path_);
   }
 
-  Status WaitForSuccess() {
-    const Result<int> exit_code = converter_->WaitForExit();
-    if (!exit_code) return std::unexpected(exit_code.error());
-    return *exit_code == 0 ? Status() : MakeQemuImgError("convert", path_, *exit_code);
-  }
+  Status WaitForSuccess() { return converter_->WaitForSuccess("convert", path_); }
 
   std::unique_ptr<QemuImg> converter_;
   std::string path_;
@@ -132,12 +117,13 @@ Status CheckFormat(const ImageReader& file, const ConversionOptions& options) {
 
 // `qemu-img info` does not open a backing file.
 Result<uint64_t> ReadVirtualSize(const std::string& path, const ConversionOptions& options) {
-  const auto process = QemuImg::Start({"info", "--output=json", "-f", options.qemu_driver, path});
+  const auto process = QemuImg::Start(
+      {"info", "--output=json", "--image-opts", FormatImageOptions(path, options.qemu_driver)});
   if (!process) return std::unexpected(process.error());
   std::string output;
-  const Result<int> exit_code = (*process)->WaitForExit(&output);
-  if (!exit_code) return std::unexpected(exit_code.error());
-  if (*exit_code != 0) return MakeQemuImgError("info", path, *exit_code);
+  if (Status exited = (*process)->WaitForSuccess("info", path, &output); !exited) {
+    return std::unexpected(exited.error());
+  }
   const auto description = nlohmann::json::parse(output, nullptr, /*allow_exceptions=*/false);
   const auto size = description.find("virtual-size");
   if (size == description.end() || !size->is_number_unsigned() || *size == 0) {
@@ -147,17 +133,6 @@ Result<uint64_t> ReadVirtualSize(const std::string& path, const ConversionOption
     return MakeReferenceError(path, "a backing file");
   }
   return size->get<uint64_t>();
-}
-
-// A conversion would read the missing end of a truncated file as zeros.
-Status CheckIntegrity(const std::string& path, const std::string& qemu_driver) {
-  if (std::ranges::count(kCheckableDrivers, qemu_driver) == 0) return {};
-  const auto process = QemuImg::Start({"check", "-q", "-f", qemu_driver, path});
-  if (!process) return std::unexpected(process.error());
-  const Result<int> exit_code = (*process)->WaitForExit();
-  if (!exit_code) return std::unexpected(exit_code.error());
-  if (*exit_code == 0 || *exit_code == kLeakedSpaceExitCode) return {};
-  return MakeQemuImgError("check", path, *exit_code);
 }
 
 }  // namespace
@@ -171,12 +146,12 @@ Result<std::unique_ptr<ImageSource>> ConvertImage(const ImageReader& file,
                                : std::filesystem::absolute(file.GetPath());
   const Result<uint64_t> size_bytes = ReadVirtualSize(path, options);
   if (!size_bytes) return std::unexpected(size_bytes.error());
-  if (Status intact = CheckIntegrity(path, options.qemu_driver); !intact) {
+  if (Status intact = CheckImageIntegrity(path, options.qemu_driver); !intact) {
     return std::unexpected(intact.error());
   }
-  Result<std::unique_ptr<QemuImg>> converter =
-      QemuImg::Start({"convert", "-q", "-n", "--target-is-zero", "-f", options.qemu_driver,
-                      "--target-image-opts", path, "driver=nbd,server.type=fd,server.str=1"});
+  Result<std::unique_ptr<QemuImg>> converter = QemuImg::Start(
+      {"convert", "-q", "-n", "--target-is-zero", "--image-opts", "--target-image-opts",
+       FormatImageOptions(path, options.qemu_driver), "driver=nbd,server.type=fd,server.str=1"});
   if (!converter) return std::unexpected(converter.error());
   return std::make_unique<ConvertedImage>(std::move(*converter), path, *size_bytes);
 }

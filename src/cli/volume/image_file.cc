@@ -37,6 +37,20 @@ Result<uint64_t> MeasureSize(const FileDescriptor& descriptor, const std::string
   return size;
 }
 
+// Returns an absolute path that is not a symbolic link. The file need not exist.
+Result<std::filesystem::path> FollowSymbolicLinks(const std::string& path) {
+  constexpr int kMaxLinkCount = 40;  // As in Linux.
+  std::error_code error;
+  std::filesystem::path current = std::filesystem::absolute(path, error);
+  for (int count = 0; count <= kMaxLinkCount; ++count) {
+    const std::filesystem::path target = std::filesystem::read_symlink(current, error);
+    if (error) return current;
+    current = current.parent_path() / target;
+  }
+  errno = ELOOP;
+  return MakeFileError("create", path);
+}
+
 }  // namespace
 
 bool IsStandardOutput(const std::string& path) {
@@ -201,18 +215,22 @@ Result<std::unique_ptr<ImageWriter>> ImageWriter::Create(const std::string& path
   const bool is_regular_file = S_ISREG(attributes.st_mode);
   const bool is_block_device = S_ISBLK(attributes.st_mode);
   if ((is_regular_file || is_block_device) && !may_overwrite) return MakeExistsError(path);
-  const bool is_in_place = path == kStandardStreamPath || (exists && !is_regular_file);
+  const Result<std::filesystem::path> target =
+      path == kStandardStreamPath ? path : FollowSymbolicLinks(path);
+  if (!target) return std::unexpected(target.error());
+  // A link in /proc may lead to a file that has no name to replace.
+  std::error_code error;
+  const bool is_in_place =
+      path == kStandardStreamPath ||
+      (exists && (!is_regular_file || !std::filesystem::equivalent(path, *target, error)));
   const Status opened =
-      is_in_place ? writer->OpenInPlace(is_block_device) : writer->CreateTemporaryFile();
+      is_in_place ? writer->OpenInPlace(is_block_device) : writer->CreateTemporaryFile(*target);
   if (!opened) return std::unexpected(opened.error());
   return writer;
 }
 
-Status ImageWriter::CreateTemporaryFile() {
-  std::error_code error;
-  const std::filesystem::path target =
-      std::filesystem::weakly_canonical(std::filesystem::path(".") / path_, error);
-  if (!error) path_ = target;  // A symbolic link keeps pointing to the image.
+Status ImageWriter::CreateTemporaryFile(std::filesystem::path target) {
+  path_ = std::move(target);  // A symbolic link keeps pointing to the image.
   std::string temporary_path = path_.string() + ".partial-XXXXXX";
   descriptor_ = FileDescriptor(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!descriptor_.IsValid()) return MakeFileError("create", path_);
@@ -222,7 +240,7 @@ Status ImageWriter::CreateTemporaryFile() {
 
 Status ImageWriter::OpenInPlace(bool is_block_device) {
   // O_EXCL refuses a block device that is mounted.
-  const int flags = O_WRONLY | O_CLOEXEC | (is_block_device ? O_EXCL : 0);
+  const int flags = O_WRONLY | O_TRUNC | O_CLOEXEC | (is_block_device ? O_EXCL : 0);
   descriptor_ = path_ == kStandardStreamPath ? DuplicateDescriptor(STDOUT_FILENO)
                                              : FileDescriptor(open(path_.c_str(), flags));
   if (!descriptor_.IsValid()) return MakeFileError("open", path_);
@@ -232,9 +250,15 @@ Status ImageWriter::OpenInPlace(bool is_block_device) {
   if (!is_block_device) return {};
   const Result<uint64_t> device_size = MeasureSize(descriptor_, path_);
   if (!device_size) return std::unexpected(device_size.error());
-  if (*device_size >= size_bytes_) return {};
+  device_size_ = *device_size;
+  return SetSize(size_bytes_);
+}
+
+Status ImageWriter::SetSize(uint64_t size_bytes) {
+  size_bytes_ = size_bytes;
+  if (!device_size_ || *device_size_ >= size_bytes_) return {};
   return MakeError(ErrorCode::kNoSpace, "device '{}' has {} bytes, and the volume has {}",
-                   path_.string(), *device_size, size_bytes_);
+                   path_.string(), *device_size_, size_bytes_);
 }
 
 Status ImageWriter::Write(const ImageExtent& extent) {

@@ -93,6 +93,8 @@ class ImageWriter {
   ImageWriter& operator=(const ImageWriter&) = delete;
   ~ImageWriter();
 
+  // It precedes the first Write. Fails if the target is a smaller block device.
+  Status SetSize(uint64_t size_bytes);
   // Extents are whole blocks in ascending order. What lies between them reads as zeros.
   Status Write(const ImageExtent& extent);
   // Completes the image and makes it durable.
@@ -101,7 +103,7 @@ class ImageWriter {
  private:
   ImageWriter(std::string path, uint64_t size_bytes, bool may_overwrite);
 
-  Status CreateTemporaryFile();
+  Status CreateTemporaryFile(std::filesystem::path target);
   Status OpenInPlace(bool is_block_device);
   Status AdvanceTo(uint64_t offset);
   Status WriteFully(ByteSpan bytes);
@@ -109,7 +111,8 @@ class ImageWriter {
   std::filesystem::path path_;
   uint64_t size_bytes_;
   bool may_overwrite_;
-  std::string temporary_path_;  // Empty when writing in place, and after Finish.
+  std::optional<uint64_t> device_size_;  // Of a block device.
+  std::string temporary_path_;           // Empty when writing in place, and after Finish.
   FileDescriptor descriptor_;
   uint64_t offset_ = 0;
 };

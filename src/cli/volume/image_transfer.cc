@@ -26,7 +26,7 @@ class Importer {
     ProgressBar progress("Importing");
     Status status = session_.Attach(layout, "walbd volume import", /*is_read_only=*/false);
     while (status) {
-      const Result<ImageExtent> chunk = image.ReadNext();
+      const Result<ImageExtent> chunk = session_.RunBlocking([&] { return image.ReadNext(); });
       if (!chunk) return std::unexpected(chunk.error());
       if (chunk->data.empty()) break;
       progress.Update(chunk->offset, image.GetSize());
@@ -70,13 +70,18 @@ class Importer {
 
 class Exporter {
  public:
-  Exporter(ClusterClient& client, const VolumeLayout& layout, ImageWriter& image)
+  Exporter(ClusterClient& client, VolumeLayout& layout, ImageWriter& image)
       : layout_(layout), image_(image), session_(client) {}
 
   Result<uint64_t> Run() {
     Status status = session_.Attach(layout_, "walbd volume export", /*is_read_only=*/true);
+    if (!status) return std::unexpected(status.error());
+    // The volume may have grown since its record was read, or the record may be from a backup.
+    layout_ = session_.GetWriter().GetLayout();
+    status = image_.SetSize(layout_.size_bytes);
     while (status && offset_ < layout_.size_bytes) status = ReadNextExtents();
     if (status) status = WriteCompletedReads(0);
+    if (status) status = session_.RunBlocking([this] { return image_.Finish(); });
     if (!status) return std::unexpected(status.error());
     return data_bytes_;
   }
@@ -125,7 +130,9 @@ class Exporter {
       Status status = session_.WaitUntil([&read] { return read.data.has_value(); });
       if (!status) return status;
       for (const Buffer& buffer : read.data.value_or(BufferList())) {
-        if (status = image_.Write({read.offset, buffer}); !status) return status;
+        const ImageExtent extent = {read.offset, buffer};
+        status = session_.RunBlocking([&] { return image_.Write(extent); });
+        if (!status) return status;
         read.offset += buffer.size();
         outstanding_bytes_ -= buffer.size();
       }
@@ -135,7 +142,7 @@ class Exporter {
     return {};
   }
 
-  const VolumeLayout& layout_;
+  VolumeLayout& layout_;
   ImageWriter& image_;
   ProgressBar progress_{"Exporting"};
   uint64_t offset_ = 0;  // Of the next read.
@@ -153,7 +160,7 @@ Result<uint64_t> CopyImageToVolume(ClusterClient& client, ImageSource& image,
   return Importer(client).Run(image, layout);
 }
 
-Result<uint64_t> CopyVolumeToImage(ClusterClient& client, const VolumeLayout& layout,
+Result<uint64_t> CopyVolumeToImage(ClusterClient& client, VolumeLayout& layout,
                                    ImageWriter& image) {
   return Exporter(client, layout, image).Run();
 }

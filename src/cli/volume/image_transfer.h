@@ -13,8 +13,7 @@ namespace walbd {
 // The volume is empty and at least as large as the image.
 Result<uint64_t> CopyImageToVolume(ClusterClient& client, ImageSource& image,
                                    const VolumeLayout& layout);
-// Copies the first `layout.size_bytes`. The caller finishes `image`.
-Result<uint64_t> CopyVolumeToImage(ClusterClient& client, const VolumeLayout& layout,
-                                   ImageWriter& image);
+// Copies the whole volume and finishes `image`. `layout` becomes the one that the replicas have.
+Result<uint64_t> CopyVolumeToImage(ClusterClient& client, VolumeLayout& layout, ImageWriter& image);
 
 }  // namespace walbd

@@ -1,5 +1,6 @@
 #include "cli/volume/qemu_img.h"
 
+#include <absl/strings/str_replace.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -68,6 +69,26 @@ Result<int> QemuImg::WaitForExit(std::string* output) {
   pid_ = 0;
   if (WIFEXITED(status)) return WEXITSTATUS(status);
   return MakeError(ErrorCode::kIo, "qemu-img was ended by signal {}", WTERMSIG(status));
+}
+
+Status QemuImg::WaitForSuccess(std::string_view subcommand, const std::string& path,
+                               std::string* output) {
+  const Result<int> exit_code = WaitForExit(output);
+  if (!exit_code) return std::unexpected(exit_code.error());
+  return *exit_code == 0 ? Status() : MakeQemuImgError(subcommand, path, *exit_code);
+}
+
+std::string FormatImageOptions(const std::string& path, const std::string& qemu_driver) {
+  // Otherwise the size of most VHDs is that of their CHS geometry, which is rounded down.
+  const char* size_option = qemu_driver == "vpc" ? ",force_size_calc=current_size" : "";
+  return fmt::format("driver={}{},file.filename={}", qemu_driver, size_option,
+                     absl::StrReplaceAll(path, {{",", ",,"}}));
+}
+
+std::unexpected<Error> MakeQemuImgError(std::string_view subcommand, const std::string& path,
+                                        int exit_code) {
+  return MakeError(ErrorCode::kInvalidArgument, "`qemu-img {}` failed on '{}' with exit code {}",
+                   subcommand, path, exit_code);
 }
 
 }  // namespace walbd

@@ -21,6 +21,9 @@ VolumeSession::VolumeSession(ClusterClient& client) : client_(client), changed_(
 Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owner_name,
                              bool is_read_only) {
   UringLoop& loop = client_.GetLoop();
+  Result<std::unique_ptr<BackgroundLoopRunner>> runner = BackgroundLoopRunner::Start(loop);
+  if (!runner) return std::unexpected(runner.error());
+  background_runner_ = std::move(*runner);
   const TimePoint retry_deadline = loop.GetTime() + Export::kAttachRetryTimeout;
   // The stores require a named gateway's owner name to be the name in its certificate.
   const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/cluster_client.h"
+#include "cli/volume/background_loop_runner.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -26,6 +27,8 @@ class VolumeSession {
   // Handles events, at least once, until `predicate` is true. Fails after a failed request, the
   // loss of the volume, or an interruption. It reports a stall on stderr.
   Status WaitUntil(const std::function<bool()>& predicate);
+  // Keeps the volume while `function` blocks, as BackgroundLoopRunner does. Valid after Attach.
+  auto RunBlocking(auto function) { return background_runner_->RunBlocking(std::move(function)); }
 
  private:
   Task<> HandleEventsUntil(const std::function<bool()>& predicate);
@@ -37,6 +40,7 @@ class VolumeSession {
   Condition changed_;
   std::unique_ptr<Writer> writer_;
   TaskGroup tasks_;
+  std::unique_ptr<BackgroundLoopRunner> background_runner_;
 };
 
 }  // namespace walbd

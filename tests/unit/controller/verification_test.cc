@@ -122,6 +122,23 @@ TEST_F(VerificationTest, FindsADifferenceWhileTheCommitSeqNeverStops) {
   EXPECT_THAT(Await(VerifyVolume(cluster_, "vm"))->bad_blocks, ElementsAre(10));
 }
 
+TEST_F(VerificationTest, ReplicaThatLacksAnUncommittedEntryIsAnError) {
+  for (const size_t index : {0, 1}) ++GetReplica(layout_.members[index]).status.last_position.seq;
+  const Result<VerifyReport> report = Await(VerifyVolume(cluster_, "vm"));
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, testing::HasSubstr("lacks entries that a peer has"));
+}
+
+TEST_F(VerificationTest, WaitsForAReplicaThatCatchesUp) {
+  for (const size_t index : {0, 1}) ++GetReplica(layout_.members[index]).status.last_position.seq;
+  Timer timer(loop_, [&] {
+    ++GetReplica(layout_.members[2]).status.last_position.seq;
+    GetHashes(2)[10] = Hash128{7, 7};
+  });
+  timer.Start(5s);
+  EXPECT_THAT(Await(VerifyVolume(cluster_, "vm")).value().bad_blocks, ElementsAre(10));
+}
+
 TEST_F(VerificationTest, UnreadableReplicaIsAnErrorThatNamesItsNode) {
   stores_[1].Stop();
   EXPECT_THAT(Await(VerifyVolume(cluster_, "vm")).error().message, testing::HasSubstr("node1"));

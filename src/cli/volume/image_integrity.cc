@@ -1,0 +1,192 @@
+#include "cli/volume/image_integrity.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+#include "cli/files.h"
+#include "cli/volume/image_file.h"
+#include "cli/volume/qemu_img.h"
+
+namespace walbd {
+namespace {
+
+using Json = nlohmann::json;
+
+// What `qemu-img check` supports, and its exit code if it finds only wasted space.
+constexpr auto kCheckableDrivers =
+    std::to_array<std::string_view>({"parallels", "qcow2", "qed", "vdi", "vhdx", "vmdk"});
+constexpr int kLeakedSpaceExitCode = 3;
+
+struct DataFile {
+  std::string path;
+  std::optional<uint64_t> size_bytes;  // Absent for a URL.
+};
+
+// One image of a backing chain.
+struct ChainedImage {
+  std::string path;
+  std::string qemu_driver;
+  std::map<uint64_t, DataFile> files_by_end_offset;  // The offsets are those of the virtual disk.
+};
+
+DataFile MeasureFile(const std::string& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const off_t size = descriptor.IsValid() ? lseek(descriptor.Get(), 0, SEEK_END) : -1;
+  return {path, size < 0 ? std::nullopt : std::optional<uint64_t>(size)};
+}
+
+Status CheckRangeExists(const DataFile& file, uint64_t offset, uint64_t size) {
+  if (!file.size_bytes || (offset <= *file.size_bytes && size <= *file.size_bytes - offset)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "'{}' is truncated: it has {} bytes, and the image needs {} bytes at offset {}",
+                   file.path, *file.size_bytes, size, offset);
+}
+
+std::vector<ChainedImage> ParseChain(const Json& descriptions, const std::string& top_path) {
+  // qemu-img replaces the bytes of a name that are not UTF-8.
+  const auto get_path = [&](const Json& name) {
+    return name == descriptions.at(0).at("filename") ? top_path : name.get<std::string>();
+  };
+  std::vector<ChainedImage> chain;
+  for (const Json& description : descriptions) {
+    ChainedImage& image =
+        chain.emplace_back(get_path(description.at("filename")), description.at("format"));
+    const Json details = description.value("/format-specific/data"_json_pointer, Json::object());
+    uint64_t end_offset = 0;
+    for (const Json& extent : details.value("extents", Json::array())) {
+      end_offset += extent.at("virtual-size").get<uint64_t>();
+      image.files_by_end_offset.emplace(end_offset, MeasureFile(get_path(extent.at("filename"))));
+    }
+    // A raw backing file may have any size.
+    if (end_offset == 0 && image.qemu_driver != "raw") {
+      image.files_by_end_offset.emplace(UINT64_MAX,
+                                        MeasureFile(details.value("data-file", image.path)));
+    }
+  }
+  return chain;
+}
+
+Status RunQemuCheck(const ChainedImage& image) {
+  if (std::ranges::count(kCheckableDrivers, image.qemu_driver) == 0) return {};
+  const auto process = QemuImg::Start({"check", "-q", "-f", image.qemu_driver, image.path});
+  if (!process) return std::unexpected(process.error());
+  const Result<int> exit_code = (*process)->WaitForExit();
+  if (!exit_code) return std::unexpected(exit_code.error());
+  if (*exit_code == 0 || *exit_code == kLeakedSpaceExitCode) return {};
+  return MakeQemuImgError("check", image.path, *exit_code);
+}
+
+// A missing L1 or L2 table of qcow or qcow2 reads as unallocated clusters.
+Status CheckQcowTables(const ChainedImage& image) {
+  const bool is_version_1 = image.qemu_driver == "qcow";
+  const DataFile file = MeasureFile(image.path);
+  if ((!is_version_1 && image.qemu_driver != "qcow2") || !file.size_bytes) return {};
+  const FileDescriptor descriptor(open(image.path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto read_words = [&](uint64_t offset, size_t count) -> Result<std::vector<uint64_t>> {
+    const size_t size = count * sizeof(uint64_t);
+    if (Status exists = CheckRangeExists(file, offset, size); !exists) {
+      return std::unexpected(exists.error());
+    }
+    std::vector<uint64_t> words(count);
+    if (pread(descriptor.Get(), words.data(), size, static_cast<off_t>(offset)) !=
+        static_cast<ssize_t>(size)) {
+      return MakeFileError("read", image.path);
+    }
+    for (uint64_t& word : words) word = std::byteswap(word);
+    return words;
+  };
+  // qemu-img has opened the image, so these fields are within its limits.
+  const Result<std::vector<uint64_t>> header = read_words(0, 6);
+  if (!header) return std::unexpected(header.error());
+  uint64_t l1_entry_count = static_cast<uint32_t>((*header)[4]);
+  uint64_t l2_size = uint64_t{1} << ((*header)[2] % 64);
+  uint64_t offset_mask = 0x00ff'ffff'ffff'fe00;
+  if (is_version_1) {
+    const uint64_t cluster_bits = (*header)[4] >> 56;
+    const uint64_t l2_bits = (*header)[4] >> 48 & 0xff;
+    l1_entry_count = DivideRoundingUp((*header)[3], uint64_t{1} << ((cluster_bits + l2_bits) % 64));
+    l2_size = sizeof(uint64_t) << (l2_bits % 32);
+    offset_mask = UINT64_MAX;
+  }
+  const Result<std::vector<uint64_t>> l1_table = read_words((*header)[5], l1_entry_count);
+  if (!l1_table) return std::unexpected(l1_table.error());
+  for (const uint64_t entry : *l1_table) {
+    if ((entry & offset_mask) == 0) continue;
+    if (Status exists = CheckRangeExists(file, entry & offset_mask, l2_size); !exists)
+      return exists;
+  }
+  return {};
+}
+
+// `qemu-img map` joins adjacent ranges only within one file. A compressed cluster has no offset,
+// and fails to decompress if it is incomplete.
+Status CheckMapEntry(const Json& entry, const std::vector<ChainedImage>& chain) {
+  if (!entry.at("data").get<bool>() || !entry.contains("offset")) return {};
+  const auto& files = chain.at(entry.at("depth").get<size_t>()).files_by_end_offset;
+  const auto file = files.upper_bound(entry.at("start").get<uint64_t>());
+  if (file == files.end()) return {};
+  return CheckRangeExists(file->second, entry.at("offset"), entry.at("length"));
+}
+
+// The map of a fragmented image is large, so it is parsed in pieces.
+Status CheckDataExists(const std::vector<ChainedImage>& chain) {
+  const ChainedImage& top = chain.front();
+  const auto process = QemuImg::Start(
+      {"map", "--output=json", "--image-opts", FormatImageOptions(top.path, top.qemu_driver)});
+  if (!process) return std::unexpected(process.error());
+  std::vector<uint8_t> bytes(64 * kKiB);
+  std::string text;
+  while (true) {
+    const Result<size_t> size = ReadFully((*process)->GetSocket(), "qemu-img", bytes);
+    if (!size) return std::unexpected(size.error());
+    if (*size == 0) break;
+    text.append(bytes.begin(), bytes.begin() + static_cast<ptrdiff_t>(*size));
+    size_t position = 0;
+    for (size_t end = 0; (end = text.find('}', position)) != std::string::npos;) {
+      const size_t start = text.find('{', position);
+      position = end + 1;
+      Status exists = CheckMapEntry(Json::parse(text.substr(start, position - start)), chain);
+      if (!exists) return exists;
+    }
+    text.erase(0, position);
+  }
+  return (*process)->WaitForSuccess("map", top.path);
+}
+
+Status CheckChain(const std::string& path, const std::string& qemu_driver) {
+  const auto process = QemuImg::Start({"info", "--output=json", "--backing-chain", "--image-opts",
+                                       FormatImageOptions(path, qemu_driver)});
+  if (!process) return std::unexpected(process.error());
+  std::string output;
+  if (Status exited = (*process)->WaitForSuccess("info", path, &output); !exited) return exited;
+  const std::vector<ChainedImage> chain = ParseChain(Json::parse(output), path);
+  for (const ChainedImage& image : chain) {
+    if (Status intact = RunQemuCheck(image); !intact) return intact;
+    if (Status intact = CheckQcowTables(image); !intact) return intact;
+  }
+  return CheckDataExists(chain);
+}
+
+}  // namespace
+
+Status CheckImageIntegrity(const std::string& path, const std::string& qemu_driver) {
+  try {
+    return CheckChain(path, qemu_driver);
+  } catch (const std::exception& exception) {
+    return MakeError(ErrorCode::kIo, "cannot parse what qemu-img reports for '{}': {}", path,
+                     exception.what());
+  }
+}
+
+}  // namespace walbd
