@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/codec.h"
 #include "metadata/catalog.h"
 #include "metadata/node_agent.h"
@@ -18,6 +19,13 @@ constexpr Duration kProgressInterval = NodeAgent::kPublishInterval / 4;
 // The kernel releases the sockets of a killed process's io_uring shortly after the process's exit.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 10ms;
+constexpr Backoff kReopenBackoff(500ms, 15s);
+// How often a start is repeated after an I/O error, which may be transient.
+constexpr int kMaxIoRetryCount = 3;
+
+bool HasErrorCode(const Status& status, ErrorCode code) {
+  return !status && status.error().code == code;
+}
 
 // Returns the cluster's format version, or kFirstFormatVersion if etcd has no cluster record. It
 // waits for as long as etcd is unreachable.
@@ -63,20 +71,25 @@ void StoreHost::Execute(StoreCommand command) {
 }
 
 Task<> StoreHost::Identify() {
-  const Status status = co_await OpenDevice(/*forces_format=*/false);
+  Status status = co_await OpenDevice(/*forces_format=*/false);
+  for (int count = 0; count < kMaxIoRetryCount && HasErrorCode(status, ErrorCode::kIo); ++count) {
+    co_await Sleep(loop_, kReopenBackoff.GetDelay());
+    status = co_await OpenDevice(/*forces_format=*/false);
+  }
   status ? SetPhase(StorePhase::kIdentified) : SetOpenFailure(status.error());
 }
 
 Task<> StoreHost::OpenOrRebuild() {
   Status status = co_await OpenStore();
-  if (!status && status.error().code == ErrorCode::kCorruption) {
+  for (int count = 0; count < kMaxIoRetryCount && HasErrorCode(status, ErrorCode::kIo); ++count) {
+    co_await Sleep(loop_, kReopenBackoff.GetDelay());
+    status = co_await ReopenStore(/*forces_format=*/false);
+  }
+  if (HasErrorCode(status, ErrorCode::kCorruption)) {
     loop_.CountEvent("node.store_damaged");
     SetFailure(StorePhase::kDamaged, status.error());
     if (report_.record.store.store_id == 0) co_return;  // It may be a copy of another node's disk.
-    co_await WaitUntilStoreIsRedundant(peers_, metadata_, report_.record.store.store_id);
-    loop_.CountEvent("node.damaged_store_formatted");
-    status = co_await OpenDevice(/*forces_format=*/true);
-    if (status) status = co_await OpenStore();
+    status = co_await ReopenOrFormatDamagedStore();
   }
   if (!status) {
     SetOpenFailure(status.error());
@@ -96,6 +109,35 @@ Task<> StoreHost::OpenOrRebuild() {
   report_.record.failure.clear();
   SampleProgress();
   SetPhase(StorePhase::kOpened);
+}
+
+// What looked like damage may have been a read error, so only a store that has just failed to open
+// once more is formatted.
+Task<Status> StoreHost::ReopenOrFormatDamagedStore() {
+  const uint64_t store_id = report_.record.store.store_id;
+  for (Backoff backoff = kReopenBackoff;; backoff.Increase()) {
+    co_await Sleep(loop_, backoff.GetDelay());
+    const Status opened = co_await ReopenStore(/*forces_format=*/false);
+    if (HasErrorCode(opened, ErrorCode::kIo) || HasErrorCode(opened, ErrorCode::kConflict))
+      continue;
+    if (!HasErrorCode(opened, ErrorCode::kCorruption)) co_return opened;
+    if (report_.record.store.store_id != store_id) co_return opened;
+    // Another loop releases the device's lock.
+    co_await Sleep(loop_, kReopenBackoff.GetDelay());
+    const Status redundant = co_await CheckStoreIsRedundant(peers_, metadata_, store_id);
+    if (redundant) break;
+    loop_.CountEvent("node.damaged_store_kept");
+    spdlog::warn("damaged store {:016x} is not erased yet: {}", store_id,
+                 redundant.error().message);
+  }
+  loop_.CountEvent("node.damaged_store_formatted");
+  co_return co_await ReopenStore(/*forces_format=*/true);
+}
+
+Task<Status> StoreHost::ReopenStore(bool forces_format) {
+  const Status status = co_await OpenDevice(forces_format);
+  if (!status) co_return status;
+  co_return co_await OpenStore();
 }
 
 Task<Status> StoreHost::OpenDevice(bool forces_format) {

@@ -82,6 +82,8 @@ class StoreHost {
  private:
   Task<> Identify();
   Task<> OpenOrRebuild();
+  Task<Status> ReopenOrFormatDamagedStore();
+  Task<Status> ReopenStore(bool forces_format);
   Task<Status> OpenDevice(bool forces_format);
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
   Task<Status> ClaimStoreId();

@@ -3,14 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
 #include "base/zero_check.h"
 #include "store/device_io.h"
+#include "store/sealed_record.h"
 
 namespace walbd {
 namespace {
+
+// Of an MBR, a GPT's protective MBR, FAT and NTFS.
+constexpr size_t kBootSignatureOffset = 510;
+constexpr std::array<uint8_t, 2> kBootSignature = {0x55, 0xaa};
+// md's default superblock is in the second block, and leaves the first unchanged.
+constexpr std::array<uint8_t, 4> kMdMagic = {0xfc, 0x4e, 0x2b, 0xa9};
 
 struct OffsetRange {
   uint64_t start = 0;
@@ -39,6 +47,22 @@ Task<Result<uint64_t>> ZeroRanges(Device& device, std::vector<OffsetRange> range
 }
 
 }  // namespace
+
+Task<bool> HasLaterForeignSignature(Device& device, uint32_t format_version) {
+  // The store uses only the first block of this range. A bad sector in it must not stop the store.
+  const Result<Buffer> region = co_await ReadDevice(device, 0, kRootOffsets[0]);
+  if (!region) co_return false;
+  const ByteSpan bytes = region->span();
+  const auto has_bytes = [bytes](size_t offset, ByteSpan expected) {
+    return std::ranges::equal(bytes.subspan(offset, expected.size()), expected);
+  };
+  // A partitioning tool keeps the first sector's boot code, and with it the superblock.
+  if (has_bytes(kBootSignatureOffset, kBootSignature)) co_return true;
+  if (!PeekEnvelope(bytes, kSuperblockMagic, kBlockSize))
+    co_return !IsAllZero(bytes.subspan(kBlockSize));
+  // Release 0.1 left earlier signatures. A store erases them before it leaves that version.
+  co_return format_version >= kExtensibleFormatVersion&& has_bytes(kBlockSize, kMdMagic);
+}
 
 Task<Status> EraseSignaturesBeforeFormat(Device& device) {
   std::vector<OffsetRange> ranges = {{kSuperblockOffsets[0] + kBlockSize, kSuperblockOffsets[1]},

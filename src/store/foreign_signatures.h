@@ -16,6 +16,10 @@ namespace walbd {
 // signature either. The farthest one, Promise FastTrack's, is 3,087 sectors before the end.
 inline constexpr uint64_t kTrailerSize = 2 * kMiB;
 
+// Whether another program has taken over a device that still has a superblock of `format_version`.
+// Partitioning leaves one or both copies, and `wipefs` knows neither.
+Task<bool> HasLaterForeignSignature(Device& device, uint32_t format_version);
+
 // Zeroes the trailer, and the header region except for the superblocks.
 Task<Status> EraseSignaturesBeforeFormat(Device& device);
 

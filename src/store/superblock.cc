@@ -8,6 +8,7 @@
 #include "store/checkpoint_log.h"
 #include "store/device_io.h"
 #include "store/foreign_signatures.h"
+#include "store/journal_format.h"
 #include "store/sealed_record.h"
 
 namespace walbd {
@@ -80,6 +81,31 @@ Task<Status> ZeroJournal(Device& device, RingRegion journal) {
   co_return co_await SyncDevice(device);
 }
 
+// Returns the error for a device that has no superblock: kNotFound if it is blank.
+Task<Error> ClassifyDeviceWithoutSuperblock(Device& device) {
+  // Partition tables, file systems and RAID members have signatures at one of the ends.
+  for (uint64_t offset = 0; offset < device.GetSize();
+       offset = std::max(offset + kHeaderRegionSize, device.GetSize() - kHeaderRegionSize)) {
+    const Result<Buffer> region =
+        co_await ReadDevice(device, offset, std::min(kHeaderRegionSize, device.GetSize() - offset));
+    if (!region) co_return region.error();
+    if (!IsAllZero(region->span())) {
+      co_return Error{ErrorCode::kCorruption, "the device holds foreign data, not a walbd store"};
+    }
+  }
+  if (device.GetSize() >= kHeaderRegionSize + kMinJournalSize) {
+    const Result<Buffer> journal = co_await ReadDevice(device, kHeaderRegionSize, kMinJournalSize);
+    if (!journal) co_return journal.error();
+    for (uint64_t offset = 0; offset < journal->size(); offset += kBlockSize) {
+      if (PeekEnvelope(journal->span().subspan(offset), kBatchMagic, kMinJournalSize)) {
+        co_return Error{ErrorCode::kCorruption,
+                        "the device has the journal of a store, but no superblock"};
+      }
+    }
+  }
+  co_return Error{ErrorCode::kNotFound, "the device is blank"};
+}
+
 }  // namespace
 
 Buffer SealSuperblock(const Superblock& superblock) {
@@ -95,9 +121,13 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
   }
   bool is_format_interrupted = false;
   std::optional<uint32_t> found_version;
+  std::optional<Error> read_error;
   for (const uint64_t offset : kSuperblockOffsets) {
     const Result<Buffer> block = co_await ReadDevice(device, offset, kBlockSize);
-    if (!block) continue;
+    if (!block) {
+      read_error = block.error();
+      continue;
+    }
     const auto envelope = PeekEnvelope(block->span(), kSuperblockMagic, kBlockSize);
     if (!envelope) continue;
     found_version = std::max(found_version.value_or(0), envelope->version);
@@ -112,6 +142,11 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
     if (Status valid = ValidateGeometry(superblock, device.GetSize()); !valid) {
       co_return std::unexpected(std::move(valid.error()));
     }
+    const bool is_reused = co_await HasLaterForeignSignature(device, superblock.format_version);
+    if (is_reused) {
+      co_return MakeError(ErrorCode::kCorruption,
+                          "the device holds foreign data that has replaced a walbd store");
+    }
     co_return superblock;
   }
   if (is_format_interrupted) co_return MakeError(ErrorCode::kNotFound, "a format was interrupted");
@@ -122,18 +157,8 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
   }
   if (found_version)
     co_return MakeError(ErrorCode::kCorruption, "every superblock copy is damaged");
-  // Partition tables, file systems and RAID members have signatures at one of the ends.
-  for (uint64_t offset = 0; offset < device.GetSize();
-       offset = std::max(offset + kHeaderRegionSize, device.GetSize() - kHeaderRegionSize)) {
-    const Result<Buffer> region =
-        co_await ReadDevice(device, offset, std::min(kHeaderRegionSize, device.GetSize() - offset));
-    if (!region) co_return std::unexpected(region.error());
-    if (!IsAllZero(region->span())) {
-      co_return MakeError(ErrorCode::kCorruption,
-                          "the device holds foreign data, not a walbd store");
-    }
-  }
-  co_return MakeError(ErrorCode::kNotFound, "the device is blank");
+  if (read_error) co_return std::unexpected(*read_error);
+  co_return std::unexpected(co_await ClassifyDeviceWithoutSuperblock(device));
 }
 
 Task<Result<StoreIdentity>> ReadStoreIdentity(Device& device) {

@@ -1,5 +1,7 @@
 """No tool takes a store for the RAID member or file system that its device was before."""
 
+import contextlib
+import hashlib
 import os
 import struct
 import zlib
@@ -10,6 +12,7 @@ import pytest
 from harness.cluster import MIB
 from harness.disks import attach_loop_device, read_nonzero_blocks
 from harness.processes import run_command
+from harness.upgrade import OLD_EXECUTABLE, Upgrade
 from harness.volume import connect
 
 # Not a multiple of 4 KiB, so the last sector is outside every block of the store.
@@ -75,13 +78,19 @@ def create_file(path):
     os.truncate(path, DEVICE_SIZE)
 
 
+@pytest.fixture
+def uses_release_0_1():
+    return False
+
+
 @pytest.fixture(params=["file", pytest.param("loop device", marks=pytest.mark.root)])
-def store_path(request, directory, resources, new_cluster):
+def store_path(request, directory, resources, new_cluster, uses_release_0_1):
     path = directory / "device"
     create_file(path)
     if request.param == "loop device":
         path = resources.enter_context(attach_loop_device(path, DEVICE_SIZE))
-    new_cluster.configure()
+    with Upgrade(new_cluster).use_old_release() if uses_release_0_1 else contextlib.nullcontext():
+        new_cluster.configure()
     new_cluster.set_store_path("node0", path)
     with new_cluster.edit_config("node0") as config:
         del config["node"]["stores"][0]["size"]
@@ -105,10 +114,44 @@ def test_format_of_a_sparse_file_allocates_neither_end(new_cluster):
     assert path.stat().st_blocks * 512 < 4 * MIB + MIB // 4
 
 
+def assert_node_leaves_store_unchanged(cluster, path, message):
+    def hash_store():
+        with path.open("rb") as file:
+            return hashlib.file_digest(file, "sha256").digest()
+
+    expected_hash = hash_store()
+    result = run_command("timeout", 30, cluster.executable, "node", "--config",
+                         cluster.get_config_path("node0"), check=False)
+    assert result.returncode == 1 and message in result.stderr, result
+    assert hash_store() == expected_hash
+
+
+@pytest.mark.cluster_options(store_size="256M")
+def test_store_that_another_program_has_taken_over_is_left_unchanged(cluster, directory):
+    cluster.stop("node0")
+    path = cluster.get_store_path("node0")
+    run_command("cp", "--sparse=always", path, directory / "original")
+    for name in ("GPT", "md 1.2", "LUKS2", "btrfs", "ext4"):
+        run_command("cp", "--sparse=always", directory / "original", path)
+        SIGNATURE_WRITERS[name](path)
+        assert_node_leaves_store_unchanged(cluster, path, "holds foreign data")
+
+
+@pytest.mark.cluster_options(store_size="256M")
+def test_store_with_a_zeroed_header_is_left_unchanged(cluster):
+    cluster.stop("node0")
+    path = cluster.get_store_path("node0")
+    write_bytes(path, 0, bytes(MIB))
+    assert_node_leaves_store_unchanged(cluster, path, "the journal of a store, but no superblock")
+
+
+@pytest.mark.skipif(not OLD_EXECUTABLE.exists(), reason="needs scripts/build-releases.sh")
+@pytest.mark.parametrize("uses_release_0_1", [True], ids=["0.1"])
 def test_start_erases_the_signatures_that_a_format_of_release_0_1_left(
         new_cluster, store_path, directory, create_volume):
     cluster = new_cluster
-    cluster.start_all()
+    with Upgrade(cluster).use_old_release():
+        cluster.start_all()
     volume = create_volume(size=8 * MIB)
     content = os.urandom(volume.size)
     with connect(volume.get_uri()) as handle:

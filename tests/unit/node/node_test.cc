@@ -9,6 +9,7 @@
 #include "metadata/catalog.h"
 #include "node/node_coordinator.h"
 #include "protocol/store_client.h"
+#include "store/superblock.h"
 #include "tests/sim/runtime/disk.h"
 #include "tests/sim/runtime/memory_key_value_store.h"
 #include "tests/sim/runtime/simulation.h"
@@ -347,6 +348,56 @@ TEST_F(NodeTest, DamagedStoreIsErasedOnlyWhenItsVolumesHaveAQuorumWithoutIt) {
   EXPECT_TRUE(GetStatus(node->GetStore()).value().replicas.empty());
   EXPECT_EQ(ListNodes().at(0).record.stores.at(0).store, node->GetStore());
   EXPECT_EQ(ListNodes().at(0).record.stores.at(0).failure, "");
+}
+
+TEST_F(NodeTest, StoreIsOpenedAgainAfterReadErrorsAtItsStart) {
+  for (const auto& offsets : {kSuperblockOffsets, kRootOffsets}) {
+    sim::Disk& disk = AddDisk();
+    const std::string name = fmt::format("node{}", offsets[0]);
+    const StoreAddress store = StartNode({&disk}, name)->GetStore();
+    ASSERT_TRUE(GetPublishedProgress(store));
+    for (const uint64_t offset : offsets) disk.FailNextReads(offset, 3);
+    const auto node = StartNode({&disk}, name);
+    simulation.RunFor(30s);
+    EXPECT_EQ(node->GetPhase(), StorePhase::kServing);
+    EXPECT_EQ(node->GetStore(), store);
+  }
+}
+
+class DamagedStoreTest : public NodeTest {
+ protected:
+  void SetUp() override {
+    node_ = StartNode({&damaged_disk_});
+    for (const char* name : {"node1", "node2"}) peers_.push_back(StartNode({&AddDisk()}, name));
+    layout_ = MakeLayout(node_->GetStore(), {peers_[0]->GetStore(), peers_[1]->GetStore()});
+    for (size_t index = 0; index < kReplicaCount; ++index)
+      ASSERT_TRUE(CreateReplica(layout_, index));
+  }
+
+  StorePhase RestartWithDamage() {
+    node_.reset();
+    DestroyStoreMetadata(damaged_disk_);
+    node_ = StartNode({&damaged_disk_});
+    simulation.RunFor(120s);
+    return node_->GetPhase();
+  }
+
+  sim::Disk& damaged_disk_ = AddDisk();
+  std::unique_ptr<SimulatedNode> node_;
+  std::vector<std::unique_ptr<SimulatedNode>> peers_;
+  VolumeLayout layout_;
+};
+
+TEST_F(DamagedStoreTest, IsKeptWhileAVolumeHasNoRecord) {
+  EXPECT_EQ(RestartWithDamage(), StorePhase::kDamaged);
+  RecordVolume(layout_);
+  simulation.RunFor(120s);
+  EXPECT_EQ(node_->GetPhase(), StorePhase::kServing);
+}
+
+TEST_F(DamagedStoreTest, IsKeptWhileTwoStoresAreSilent) {
+  peers_.clear();
+  EXPECT_EQ(RestartWithDamage(), StorePhase::kDamaged);
 }
 
 TEST_F(NodeTest, DamagedStoreIsKeptAfterEtcdLostItsData) {

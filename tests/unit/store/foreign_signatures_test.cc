@@ -66,7 +66,7 @@ TEST(ForeignSignaturesTest, NoExtentIsInTheTrailer) {
 }
 
 TEST(ForeignSignaturesTest, OpeningErasesSignaturesAndKeepsTheData) {
-  StoreHarness harness({.device_size = kDeviceSize});
+  StoreHarness harness({.device_size = kDeviceSize, .format_version = kFirstFormatVersion});
   harness.AppendStable(harness.CreateReplica(1, 16), MakeWrite({3, 1}, 7));
   harness.Flush(harness.GetReplica(1));
   harness.Kill();
