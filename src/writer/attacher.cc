@@ -334,7 +334,15 @@ void Attacher::OnPhaseTimer() {
     loop_.CountEvent("writer.start_timeout");
     avoided_replica_id_ = source_replica_id_;
     start_timeout_.Increase();
-    MayMembersIgnoreRecord() ? YieldToMaintenanceWriter() : Restart();
+    // The epoch may need a member that another session has claimed, and that session these.
+    const bool are_claims_split = committed_epoch_ == 0 && std::ranges::any_of(members_, IsOwned);
+    if (MayMembersIgnoreRecord()) {
+      // Every retry would adopt the same record, which the members accept from the controller.
+      loop_.CountEvent("writer.yielded_to_maintenance");
+      YieldClaims();
+    } else {
+      are_claims_split ? YieldClaims() : Restart();
+    }
   }
 }
 
@@ -350,10 +358,8 @@ bool Attacher::MayMembersIgnoreRecord() const {
   });
 }
 
-// Every retry would adopt the same record, and its claims would keep out the controller's writer,
-// from which the members accept it.
-void Attacher::YieldToMaintenanceWriter() {
-  loop_.CountEvent("writer.yielded_to_maintenance");
+// Releases the members for long enough that another session can commit an epoch.
+void Attacher::YieldClaims() {
   handler_.OnAttachStarted();
   BackOff();
   phase_timer_.Start(kMinMaintenanceDelay + start_timeout_.GetDelay());

@@ -73,7 +73,7 @@ class Attacher {
   void OnPhaseTimer();
   // Whether a member refuses the proposed ownership record if it comes from a confined gateway.
   bool MayMembersIgnoreRecord() const;
-  void YieldToMaintenanceWriter();
+  void YieldClaims();
   void CheckLayout();
   void SendRequests(Phase phase, uint64_t epoch);
   void BackOff();
