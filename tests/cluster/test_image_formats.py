@@ -273,6 +273,23 @@ def test_vmdk_with_several_extents_is_checked_in_each_file(cluster, directory):
     assert_refused(cluster, run_import(cluster, *arguments), "image-f002' is truncated")
 
 
+def test_vmdk_descriptor_is_imported_whole_or_refused(cluster, directory):
+    def import_descriptor(middle_line):
+        path = directory / "disk.vmdk"
+        path.write_text('# Disk DescriptorFile\nversion=1\nCID=fffffffe\nparentCID=ffffffff\n'
+                        'createType="twoGbMaxExtentFlat"\n'
+                        f'RW 2048 FLAT "a" 0\n{middle_line}\nRW 2048 FLAT "c" 0\n')
+        return run_import(cluster, path, "--format", "vmdk", "--follow-references")
+
+    for name in "abc":
+        (directory / name).write_bytes(name.encode() * MIB)
+    expected_path = directory / "expected"
+    expected_path.write_bytes(b"a" * MIB + b"b" * MIB + b"c" * MIB)
+    assert_imported(cluster, import_descriptor('RW 2048 FLAT "b" 0'), expected_path)
+    for line in ("RW 2048 ZERO", 'RDONLY 2048 FLAT "b" 0', '\nRW 2048 FLAT "b" 0'):
+        assert_refused(cluster, import_descriptor(line), "misreads the extents")
+
+
 @pytest.mark.parametrize("subformat", ["fixed", "dynamic"])
 def test_vhd_keeps_the_sectors_beyond_its_geometry(cluster, disk, subformat):
     path = convert(disk, "vpc", "-o", f"force_size=on,subformat={subformat}")

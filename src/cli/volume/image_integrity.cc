@@ -6,9 +6,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <ranges>
+#include <sstream>
 #include <vector>
 
 #include "base/units.h"
@@ -25,6 +28,7 @@ using Json = nlohmann::json;
 constexpr auto kCheckableDrivers =
     std::to_array<std::string_view>({"parallels", "qcow2", "qed", "vdi", "vhdx", "vmdk"});
 constexpr int kLeakedSpaceExitCode = 3;
+constexpr std::streamsize kMaxVmdkDescriptorSize = kMiB;  // qemu-img reads no more.
 
 struct DataFile {
   std::string path;
@@ -129,6 +133,36 @@ Status CheckQcowTables(const ChainedImage& image) {
   return {};
 }
 
+// qemu-img skips the extent lines that it does not support, and reads one twice after a blank line.
+// All later data would have a wrong offset.
+Status CheckVmdkExtents(const ChainedImage& image) {
+  if (image.qemu_driver != "vmdk") return {};
+  std::ifstream file(image.path, std::ios::binary);
+  std::string descriptor(kMaxVmdkDescriptorSize, '\0');
+  file.read(descriptor.data(), kMaxVmdkDescriptorSize);
+  if (file.gcount() == 0 || descriptor.starts_with("KDMV") || descriptor.starts_with("COWD"))
+    return {};
+  std::istringstream lines(descriptor.c_str());
+  std::vector<uint64_t> end_offsets;
+  bool has_unsupported_extent = false;
+  for (std::string line; std::getline(lines, line);) {
+    std::string access;
+    std::string type;
+    uint64_t sector_count = 0;
+    std::istringstream(line) >> access >> sector_count >> type;
+    if (access != "RW" && access != "RDONLY" && access != "NOACCESS") continue;
+    has_unsupported_extent |= access != "RW" || type == "ZERO";
+    end_offsets.push_back((end_offsets.empty() ? 0 : end_offsets.back()) + sector_count * 512);
+  }
+  if (!has_unsupported_extent &&
+      std::ranges::equal(end_offsets, image.files_by_end_offset | std::views::keys))
+    return {};
+  return MakeError(ErrorCode::kUnsupported,
+                   "qemu-img misreads the extents of '{}': it supports only RW extents that have a "
+                   "file, on consecutive lines",
+                   image.path);
+}
+
 // `qemu-img map` joins adjacent ranges only within one file. A compressed cluster has no offset,
 // and fails to decompress if it is incomplete.
 Status CheckMapEntry(const Json& entry, const std::vector<ChainedImage>& chain) {
@@ -174,6 +208,7 @@ Status CheckChain(const std::string& path, const std::string& qemu_driver) {
   for (const ChainedImage& image : chain) {
     if (Status intact = RunQemuCheck(image); !intact) return intact;
     if (Status intact = CheckQcowTables(image); !intact) return intact;
+    if (Status intact = CheckVmdkExtents(image); !intact) return intact;
   }
   return CheckDataExists(chain);
 }
