@@ -6,15 +6,19 @@ import tarfile
 import tomllib
 from pathlib import Path
 
+import pytest
 import tomli_w
 
+from harness.access import get_grants
 from harness.cluster import BLOCK_SIZE, NODES
 from harness.etcd import put_key, read_persistent_keys, run_etcdctl
+from harness.upgrade import Upgrade
 from harness.volume import connect
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures" / "v1"
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
 # Each volume's block count and acknowledged writes: (first_block, block_count, version).
+# The cluster of version 2 has the same.
 VERSION_1_VOLUMES = {
     "template": (3072, [(2040, 8, 7)]),
     "data": (2048, [(0, 1100, 1), (100, 20, 0),
@@ -50,9 +54,9 @@ def list_replica_ids(keys):
             for member in json.loads(value)["members"]}
 
 
-def test_killed_cluster_of_version_1_starts_with_all_its_data(new_cluster):
-    cluster = new_cluster
-    with tarfile.open(FIXTURE_DIRECTORY / "cluster.tar.xz") as archive:
+def start_fixture_cluster(cluster, version):
+    """Returns the keys of the fixture's etcd."""
+    with tarfile.open(FIXTURE_DIRECTORY / version / "cluster.tar.xz") as archive:
         cluster.directory.mkdir(mode=0o700)
         archive.extract("dev.toml", cluster.directory)
         update_dev_file(cluster, base_port=cluster.base_port)
@@ -61,10 +65,37 @@ def test_killed_cluster_of_version_1_starts_with_all_its_data(new_cluster):
     for path in cluster.directory.glob("*/layout-key.pem"):
         path.write_bytes((cluster.directory / "layout-key.pem").read_bytes())
     cluster.start("etcd0")
-    keys = json.loads((FIXTURE_DIRECTORY / "etcd.json").read_text())
+    keys = json.loads((FIXTURE_DIRECTORY / version / "etcd.json").read_text())
+    if version != "v1":  # After a crash, a disk opens only at the address of its holder.
+        for node in NODES:
+            record = json.loads(keys[f"/walbd/catalog/nodes/{node}"])
+            with cluster.edit_config(node) as config:
+                config["node"]["stores"][0]["listen"] = record["stores"][0]["address"]
     for key, value in keys.items():
         put_key(cluster, key, value)
     cluster.start_all()
+    return keys
+
+
+def check_records_of_version_2(cluster):
+    assert get_grants(cluster, "template") == ["granted"]
+    info = json.loads(cluster.run("volume", "info", "attached", "--json").stdout)
+    assert info["attachment"] == {"gateway": "gateway1", "process_id": 32406, "connected": False}
+    cluster.run("volume", "detach", "attached", "--force")
+    with connect(cluster.run("volume", "uri", "attached").stdout.strip()) as handle:
+        assert handle.pread(2 * BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE + bytes(BLOCK_SIZE)
+    # The stores' copies restore a revocation that etcd has lost.
+    key = "/walbd/certificates/revoked/gateway:revoked:3d81b8947ff94a79"
+    cluster.stop("controller0", "gateway0", "gateway1", *NODES)
+    run_etcdctl(cluster, "", "del", key, check=True)
+    cluster.start(*NODES)
+    cluster.wait_until(lambda: key in read_persistent_keys(cluster), "the revocation is restored")
+
+
+@pytest.mark.parametrize("version", ["v1", "v2"])
+def test_killed_cluster_of_an_earlier_version_starts_with_all_its_data(new_cluster, version):
+    cluster = new_cluster
+    keys = start_fixture_cluster(cluster, version)
 
     def connect_volume(name):
         return connect(cluster.run("volume", "uri", name).stdout.strip())
@@ -90,6 +121,14 @@ def test_killed_cluster_of_version_1_starts_with_all_its_data(new_cluster):
         check_blocks(handle, block_count, [*writes, (51, 1, 5)])
     wait_until_healthy()
     assert list_replica_ids(read_persistent_keys(cluster)) == list_replica_ids(keys)
+
+    Upgrade(cluster).wait_for_switch(list(NODES))
+    cluster.kill(*NODES)
+    cluster.start(*NODES)
+    with connect_volume("data") as handle:
+        check_blocks(handle, block_count, [*writes, (51, 1, 5)])
+    if version == "v2":
+        check_records_of_version_2(cluster)
 
 
 def test_etcd_of_a_newer_version_is_refused_and_unchanged(cluster):
