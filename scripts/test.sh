@@ -51,17 +51,29 @@ run_stage() {
   esac
 }
 
-if (($# == 0)); then set -- unit sanitize threads cluster fuzz lint; fi
-scripts/install-dependencies.sh test
+run_stages() {
+  local stage start_seconds result
+  for stage in "$@"; do
+    echo "=== $stage"
+    start_seconds=$SECONDS
+    result=passed
+    run_stage "$stage" || result=FAILED
+    echo "$stage: $result in $((SECONDS - start_seconds)) s" >>"$log_directory/summary"
+  done
+}
 
-summary=()
-exit_code=0
-for stage in "$@"; do
-  echo "=== $stage"
-  start_seconds=$SECONDS
-  result=passed
-  run_stage "$stage" || { result=FAILED exit_code=1; }
-  summary+=("$stage: $result in $((SECONDS - start_seconds)) s")
-done
-printf '%s\n' "${summary[@]}"
-exit "$exit_code"
+# The stages on real processes mostly wait, so the linters and fuzzers run beside them.
+run_all_stages() {
+  run_stages unit sanitize
+  (renice --priority 19 "$BASHPID" && run_stages lint fuzz) >"$log_directory/background" 2>&1 &
+  run_stages threads cluster
+  wait $!
+  cat "$log_directory/background"
+}
+
+scripts/install-dependencies.sh test
+log_directory=$(mktemp --directory)
+trap 'rm -r "$log_directory"' EXIT
+if (($# == 0)); then run_all_stages; else run_stages "$@"; fi
+cat "$log_directory/summary"
+! grep --quiet FAILED "$log_directory/summary"
