@@ -34,6 +34,7 @@ struct VmConditions {
   bool requires_handover = false;
   std::optional<uint64_t> handover_generation;
   std::optional<uint64_t> known_writer_session_id;
+  SwitchoverRule switchover_rule = SwitchoverRule::kNone;
 };
 
 struct ExportSample {
@@ -127,6 +128,7 @@ class Export : private ExportConnection::Owner {
   };
 
   void OnConnectionStateChanged() override { update_timer_.Defer(); }
+  bool IsAttachmentRecorded() const override { return is_attachment_recorded_; }
   void OnSlowRequest(const std::string& description) override;
 
   // Returns the number of handles and open connections.

@@ -40,6 +40,8 @@ class ExportConnection {
     // The connection has closed, or the last request of a closed or draining connection has
     // completed.
     virtual void OnConnectionStateChanged() = 0;
+    // Whether the replicas' record names the connection's VM by now.
+    virtual bool IsAttachmentRecorded() const = 0;
     virtual void OnSlowRequest(const std::string& description) = 0;
   };
 

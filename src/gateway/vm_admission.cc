@@ -15,11 +15,14 @@ VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client) {
             .handover_generation = 0,
             .known_writer_session_id = disk.known_writer_session_id};
   }
-  if (disk.has_attached) return {.resumes_attachment = true};
+  const SwitchoverRule rule =
+      client.is_vhost_user ? SwitchoverRule::kRequiredIfConnected : SwitchoverRule::kRequired;
+  if (disk.has_attached) return {.resumes_attachment = true, .switchover_rule = rule};
   // A device whose queues have not started may yet receive a migration.
   const bool may_be_migrated = client.is_vhost_user && !client.has_started_queues;
   return {.requires_handover = disk.was_migrated || may_be_migrated,
-          .handover_generation = disk.handover_generation};
+          .handover_generation = disk.handover_generation,
+          .switchover_rule = rule};
 }
 
 bool IsNumberedDisk(const ExportClient& client, const ExportName& name) {

@@ -43,11 +43,18 @@ struct HandoverDestination {
   // After a switchover or the handover's end: the seq of the last epoch start. A later entry is a
   // write of the source, which outdates the destination's state.
   uint64_t idle_seq = 0;
+  // The destination's first write has set `idle_seq`, and the source has reported no switchover.
+  // The source may have written since the migration, so that write waits.
+  bool awaits_switchover = false;
+
+  // Under an open handover: whether the source has reported a switchover.
+  bool HasSwitchedOver() const { return idle_seq != 0 && !awaits_switchover; }
 
   bool operator==(const HandoverDestination&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.attachment, self.handover_generation, self.idle_seq);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.awaits_switchover); }
 };
 
 // A consensus register. Each attach adopts the record of the highest epoch among its quorum, may

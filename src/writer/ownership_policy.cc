@@ -90,21 +90,25 @@ class Decider {
 
   // The end of a handover does not show which of the two VMs runs. A later write of the source
   // fences the destination, and the end of the source's attachment promotes the destination. The
-  // same holds from a switchover until the source reports pre-copy again.
+  // same holds from a switchover until the source reports pre-copy again, and from a write of the
+  // destination that waits.
   void UpdateDestination(HandoverDestination& destination) {
     const bool is_handover_open =
         settings_.handover && settings_.handover->generation == destination.handover_generation;
     const MigrationStep step = IsOwner() ? options_.migration_step : MigrationStep::kNone;
     if (is_handover_open && destination.idle_seq == 0 && step != MigrationStep::kSwitchover) return;
     const std::optional<uint64_t> last_seq = decision_.state.last_seq;
+    const bool has_switched_over = is_handover_open && destination.HasSwitchedOver();
     if (!record_.attachment) {
-      const bool is_plain_source = IsClient() && session_.has_attached;
+      const bool is_plain_source = IsClient() && session_.has_attached && !options_.is_read_only;
       is_plain_source ? FenceDestination() : EndAttachment();
-    } else if (destination.idle_seq != 0 && last_seq > destination.idle_seq) {
+    } else if ((destination.idle_seq != 0 && last_seq > destination.idle_seq) ||
+               (has_switched_over && step == MigrationStep::kResumed)) {
       FenceDestination();
     } else if (last_seq) {
       destination.idle_seq =
-          is_handover_open && step == MigrationStep::kPreCopy ? 0 : *last_seq + 1;
+          has_switched_over && step == MigrationStep::kPreCopy ? 0 : *last_seq + 1;
+      if (step == MigrationStep::kSwitchover) destination.awaits_switchover = false;
     }
   }
 
@@ -162,6 +166,11 @@ class Decider {
   void Revoke() {
     decision_.contention_rule = ContentionRule::kDisplace;
     if (session_.has_attached) return;
+    // The handover's destination may have taken the volume just before the takeover.
+    if (IsDestinationSession() && record_.HasCompletedHandover(settings_) && record_.attachment &&
+        record_.attachment->gateway_name == options_.owner_name) {
+      return;
+    }
     const auto is_revoked = [this](const Attachment& attachment) {
       const std::optional<std::string>& gateway_name = options_.revoked_gateway_name;
       return !gateway_name || attachment.gateway_name == *gateway_name;
@@ -205,6 +214,10 @@ class Decider {
     if (IsDestinationSession()) {
       return record_.destination ? RefuseFor(record_.destination->attachment) : Status();
     }
+    // Only a plain source that was there before the destination's VM continues.
+    const bool is_source = session_.has_attached &&
+                           (options_.is_read_only || record_.last_writer_session_id == session_.id);
+    if (record_.destination && !is_source) return RefuseFor(record_.destination->attachment);
     return record_.HasCompletedHandover(settings_) ? RefuseForHandover() : Status();
   }
 
@@ -264,6 +277,10 @@ class Decider {
     }
     if (!record_.destination) record_.destination = {self};
     record_.destination->handover_generation = handover_generation;
+    if (options_.has_waiting_write && record_.attachment && record_.destination->idle_seq == 0) {
+      record_.destination->idle_seq = decision_.state.last_seq.value_or(0) + 1;
+      record_.destination->awaits_switchover = true;
+    }
     if (IsClient()) FenceAttachment();
     decision_.contention_rule = ContentionRule::kDisplace;
     return {};

@@ -20,6 +20,7 @@ struct SampleState {
   std::vector<MemberState> member_states;
   uint64_t highest_seq = 0;
   OwnershipRecord ownership;
+  bool has_client_session = false;
   std::optional<VolumeLayout> newer_layout;
   Condition changed;
 };
@@ -40,6 +41,7 @@ Task<MemberState> QueryMember(SampleState& state, const Member& member) {
     co_return MemberState::kUnusable;
   }
   state.ownership.KeepNewer(replica.ownership);
+  state.has_client_session |= replica.has_client_owner;
   if (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying) {
     co_return MemberState::kHasNoWriter;
   }
@@ -114,6 +116,7 @@ Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
   QuorumSample sample{.newer_layout = std::move(state.newer_layout)};
   if (sample.newer_layout || !layout.HasQuorum(has_answered)) co_return sample;
   sample.ownership = std::move(state.ownership);
+  sample.has_client_session = state.has_client_session;
   if (!layout.HasQuorum(follows_writer)) co_return sample;
   sample.barrier_seq = state.highest_seq;
   for (size_t index = 0; index < layout.members.size(); ++index) {

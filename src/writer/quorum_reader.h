@@ -24,6 +24,7 @@ struct QuorumSample {
   std::vector<Member> sources;               // The voters. Those that follow a writer come first.
   std::optional<VolumeLayout> newer_layout;  // Valid. It excludes the other results.
   std::optional<OwnershipRecord> ownership;  // The newest, if a quorum has answered.
+  bool has_client_session = false;           // A member that has answered is claimed by a client.
 };
 
 // Asks every member for its status, and returns once the replies decide the result.

@@ -100,6 +100,12 @@ void Replicator::AllowWrites() {
 
 void Replicator::ReportMigrationStep(MigrationStep step) {
   if (!options_.vm || !options_.layout.settings.handover) return;
+  // The guest's writes must not commit under a step that hides an uncommitted switchover or resume.
+  const MigrationStep pending = options_.migration_step;
+  if ((pending == MigrationStep::kSwitchover && step == MigrationStep::kResumed) ||
+      (pending == MigrationStep::kResumed && step == MigrationStep::kPreCopy)) {
+    return;
+  }
   options_.migration_step = step;
   attacher_.Restart();
 }

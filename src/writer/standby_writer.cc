@@ -17,6 +17,9 @@ namespace {
 
 // No replica pushes layouts or records to a session without a claim.
 constexpr Duration kPollInterval = 1s;
+constexpr Backoff kWaitingWritePollBackoff(2ms, 100ms);
+// A source whose gateway runs has a session again sooner, also after a registration displaced it.
+constexpr Duration kSourceAbsenceTimeout = 2s;
 constexpr Duration kProbePollInterval = 5ms;
 
 class StandbyWriter final : public Writer {
@@ -68,6 +71,7 @@ class StandbyWriter final : public Writer {
 
   std::string DescribeState() const override {
     if (IsOwner()) return writer_->DescribeState();
+    if (is_standby_ && options_.has_waiting_write) return DescribeWaitingWrite();
     return fmt::format("{}: {}", is_standby_ ? "standby for a handover" : "taking the volume over",
                        writer_ ? writer_->DescribeState() : "reading beside the owner");
   }
@@ -117,6 +121,14 @@ class StandbyWriter final : public Writer {
   bool IsOwner() const { return !is_standby_ && is_writer_attached_; }
   bool HasHandoverEnded() const { return options_.layout.settings.handover != handover_; }
 
+  std::string DescribeWaitingWrite() const {
+    return fmt::format(
+        "the destination's first write waits, because the source has reported no switchover; if "
+        "the migration has completed, stop the source's VM or run `walbd volume takeover {} --to "
+        "{}`",
+        options_.layout.name, options_.owner_name);
+  }
+
   // It is always correct to report no hole.
   Task<> ReportAllocated(uint64_t size, Callback<std::vector<AllocationExtent>> done) {
     co_await Sleep(loop_, Duration::zero());
@@ -124,13 +136,20 @@ class StandbyWriter final : public Writer {
   }
 
   Task<> PollReplicas() {
-    while (true) {
+    for (Backoff backoff = kWaitingWritePollBackoff;;) {
       const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
       ApplySample(sample);
       if (sample.newer_layout) continue;
-      co_await Sleep(loop_, kPollInterval);
+      const bool is_urgent = options_.has_waiting_write && sample.ownership;
+      co_await Sleep(loop_, is_urgent ? backoff.TakeDelay() : kPollInterval);
       if (!sample.ownership && options_.on_layout_doubtful) options_.on_layout_doubtful();
     }
+  }
+
+  void RestartPolling() {
+    has_sample_ = false;
+    standby_tasks_.CancelAll();
+    standby_tasks_.Spawn(PollReplicas());
   }
 
   // Returns false if the session may not read.
@@ -139,6 +158,11 @@ class StandbyWriter final : public Writer {
     if (!sample.ownership) return false;
     ownership_.KeepNewer(*sample.ownership);
     has_sample_ = true;
+    if (sample.has_client_session) {
+      source_absence_time_.reset();
+    } else if (!source_absence_time_) {
+      source_absence_time_ = loop_.GetTime();
+    }
     update_timer_.Defer();
     return DecideRegistration().has_value();
   }
@@ -165,19 +189,37 @@ class StandbyWriter final : public Writer {
     if (!is_standby_ || !has_sample_ || is_registering_) return;
     const Result<OwnershipRecord> record = DecideRegistration();
     if (!record) return Stop(record.error());
+    if (options_.has_waiting_write && StopIfWriteWasAbandoned()) return;
+    const bool takes_free_volume = options_.requires_handover || options_.handover_generation == 0;
     if (IsRecordedVm(options_, *record)) {
       is_vm_recorded_ = true;
       LeaveStandby(/*takes_volume=*/false);
-    } else if (options_.requires_handover && record->epoch != 0 && !record->attachment &&
+    } else if (options_.has_waiting_write && (!record->attachment || IsSourceStopped())) {
+      LeaveStandby();
+    } else if (options_.vm && takes_free_volume && record->epoch != 0 && !record->attachment &&
                !record->has_unrecorded_client) {
       LeaveStandby();  // No source runs, and the guest would miss the writes of a plain client.
     } else if (options_.vm && record->destination != ownership_.destination) {
+      if (options_.has_waiting_write && is_vm_recorded_ && MaySourceBeDisconnected()) return;
       loop_.CountEvent("writer.destination_registered");
       CreateWriter(AttachMode::kClient, AttachPurpose::kRegisterDestination);
     } else {
       is_vm_recorded_ = options_.vm && record->destination;
       ReportAttached();
     }
+  }
+
+  // Whether `switchover_rule` lets a write take the volume from the source's VM.
+  bool IsSourceStopped() const {
+    const HandoverDestination destination = ownership_.destination.value_or(HandoverDestination());
+    return destination.HasSwitchedOver() ||
+           (MaySourceBeDisconnected() && !destination.awaits_switchover &&
+            loop_.GetTime() >=
+                source_absence_time_.value_or(loop_.GetTime()) + kSourceAbsenceTimeout);
+  }
+
+  bool MaySourceBeDisconnected() const {
+    return options_.switchover_rule == SwitchoverRule::kRequiredIfConnected && source_absence_time_;
   }
 
   void ReportAttached() {
@@ -233,6 +275,11 @@ class StandbyWriter final : public Writer {
     if (is_standby_) takeover_timer_.Defer();
   }
 
+  void OnWriteQueued() {
+    if (options_.switchover_rule == SwitchoverRule::kNone) return LeaveStandby();
+    if (!std::exchange(options_.has_waiting_write, true)) RestartPolling();
+  }
+
   // Whether the queued writes needed the handover, which has ended.
   bool HasExpiredWrites() const {
     return HasHandoverEnded() && !is_ordinary_client_ && !is_vm_recorded_ &&
@@ -283,9 +330,8 @@ class StandbyWriter final : public Writer {
     if (is_registering_) {
       DestroyWriter();
       ownership_ = {};
-      has_sample_ = false;
-      standby_tasks_.CancelAll();
-      standby_tasks_.Spawn(PollReplicas());
+      source_absence_time_.reset();
+      RestartPolling();
       return RestartReads();
     }
     if (!is_standby_ && HasExpiredWrites()) return LeaveStandby();
@@ -337,7 +383,8 @@ class StandbyWriter final : public Writer {
   OwnershipRecord ownership_;        // The newest that a sample has shown.
   bool has_sample_ = false;          // A quorum has answered since the start or the registration.
   bool is_vm_recorded_ = false;      // As the owner or as the destination.
-  std::unique_ptr<Writer> writer_;   // In standby: null, a maintenance writer or a registration.
+  std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
+  std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
   bool is_writer_attached_ = false;
   bool is_registering_ = false;
   Callback<> on_released_;
@@ -348,7 +395,7 @@ class StandbyWriter final : public Writer {
   std::vector<Callback<>> queued_writes_;
   Timer attached_timer_;
   Timer update_timer_;
-  Timer takeover_timer_{loop_, [this] { LeaveStandby(); }};
+  Timer takeover_timer_{loop_, [this] { OnWriteQueued(); }};
   Timer probe_timer_{loop_, [this] { FinishAttach(); }};
   TaskGroup standby_tasks_;
   TaskGroup read_tasks_;

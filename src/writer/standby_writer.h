@@ -12,10 +12,12 @@ namespace walbd {
 //
 //   a read              is served by the replicas that follow the source (quorum_reader.h). If no
 //                       writer is attached, it is served by a maintenance writer, which yields.
-//   the first write     takes the volume by force, which fences the source
+//   the first write     takes the volume by force, which fences the source. It may have to wait for
+//                       a source that is a VM: see SwitchoverRule.
 //   the handover ends   the session attaches as any other client does
 //
-// With `requires_handover`, the session takes a volume that no VM has at once.
+// With `requires_handover`, or for a VM that is no migration's destination, the session takes a
+// volume that no VM has at once.
 //
 // A write that was submitted under a handover takes effect only if the session takes the volume
 // under that handover, and while the connection of the write is open: a client that has closed it

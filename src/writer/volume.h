@@ -22,6 +22,7 @@ enum class MigrationStep : uint8_t {
   kNone,
   kPreCopy,     // The guest runs, and the destination will receive what it changes.
   kSwitchover,  // Pre-copy has stopped, and the destination may have the guest's final state.
+  kResumed,     // The guest runs outside any migration, which outdates an earlier switchover.
 };
 
 // An attached volume as front ends see it. Offsets and sizes are bytes of any alignment. The caller
@@ -46,7 +47,7 @@ class Volume {
   // Returns consecutive extents that cover a nonempty prefix of the range.
   virtual void GetAllocation(uint64_t offset, uint64_t size,
                              Callback<std::vector<AllocationExtent>> done) = 0;
-  // After kSwitchover, and until kPreCopy, a write fences the handover's recorded destination.
+  // After kSwitchover, and until kPreCopy, a write or kResumed fences the recorded destination.
   virtual void ReportMigrationStep(MigrationStep /*step*/) {}
 };
 

@@ -213,6 +213,7 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .requires_handover = outer.requires_handover,
                         .handover_generation = outer.handover_generation,
                         .known_writer_session_id = outer.known_writer_session_id,
+                        .has_waiting_write = outer.has_waiting_write,
                         .is_read_only = outer.is_read_only,
                         .purpose = purpose};
   options.is_vm_gone = [&outer](const VmIdentity& vm) {

@@ -22,6 +22,14 @@ enum class AttachPurpose : uint8_t {
   kRevoke,               // Ends the record, and fences the VM or the plain client that has it.
 };
 
+// Whether the first write of a handover's destination waits until the source VM has reported a
+// switchover or has lost its attachment. Without a report, the source may have resumed and written.
+enum class SwitchoverRule : uint8_t {
+  kNone,
+  kRequiredIfConnected,  // A source that reports switchovers cannot do so while it has no session.
+  kRequired,
+};
+
 // The callbacks run from the event loop. on_attached and on_stopped may destroy the writer.
 struct WriterOptions {
   VolumeLayout layout;  // Valid.
@@ -40,7 +48,9 @@ struct WriterOptions {
   // `vm` has missed no write while this is the record's `last_writer_session_id`. Until that
   // changes, `resumes_attachment` does not keep it from a free volume.
   std::optional<uint64_t> known_writer_session_id;
-  bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
+  SwitchoverRule switchover_rule = SwitchoverRule::kNone;
+  bool has_waiting_write = false;  // kRegisterDestination records that `switchover_rule` holds one.
+  bool is_read_only = false;       // Until AllowWrites. See Writer::GetLastWriterSessionId.
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
   AttachPurpose purpose = AttachPurpose::kServe;
   std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.

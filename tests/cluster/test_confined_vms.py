@@ -27,6 +27,7 @@ def start_standby_vm(hosts, source):
 def test_grant_moves_with_the_attachment(cluster, hosts, source, writes_first):
     destination = start_standby_vm(hosts, source)
     if writes_first:
+        hosts.run_volume("takeover", "--to", "gateway1", "--yes")  # The source was paused.
         destination.write(0, "b")
     source.kill()
     hosts.run_volume("handover", "end")

@@ -62,6 +62,7 @@ class MigratingGuest:
         return self._stack.enter_context(contextlib.closing(guest))
 
     def start_destination(self, gateway):
+        self._gateway = gateway
         self._uri = f"unix:{self._directory}/migration{next(self._socket_indexes)}"
         self.destination = self._start_qemu(gateway, "-incoming", self._uri)
 
@@ -82,6 +83,9 @@ class MigratingGuest:
         """Returns the QEMU process of the source, which is still running."""
         print(self._front_end, "downtime:", self.migrate_until("completed")["downtime"], "ms")
         source, self.current = self.current, self.destination
+        if self._front_end == "nbd":  # It has no switchover, so the writes wait for the source.
+            self._cluster.run("volume", "takeover", self._volume.name, "--to", self._gateway,
+                              "--yes")
         self.wait_for_writes()
         return source
 

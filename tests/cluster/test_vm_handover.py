@@ -69,6 +69,7 @@ def test_attachment_moves_at_the_destinations_first_write(hosts, gateway):
     source.migrate_to(destination, uri)
     assert destination.read(0) == "b"
     hosts.wait_for_attachment("gateway0", source)
+    hosts.confirm_nbd_migration(gateway)
     destination.write(0, "c")
     hosts.wait_for_attachment(gateway, destination)
 
@@ -425,6 +426,7 @@ def test_vm_that_boots_under_an_open_handover_is_no_destination(hosts, qemu_vers
     source.write(0, "b")
     destination, uri = hosts.start_destination(gateway)
     source.migrate_to(destination, uri)
+    hosts.confirm_nbd_migration(gateway)
     destination.write(1, "c")
     assert destination.read(0) == "b"
 

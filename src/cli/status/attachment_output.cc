@@ -22,6 +22,14 @@ std::string FormatWaitingVm(const WaitingVm& vm) {
   return FormatAttachment({vm.gateway_name, {.process_id = vm.process_id}});
 }
 
+bool IsDestinationWaiting(const VolumeStatus& volume) {
+  return volume.ownership.destination && volume.ownership.destination->awaits_switchover;
+}
+
+bool IsAnyVmWaiting(const VolumeStatus& volume) {
+  return !volume.waiting_vms.empty() || IsDestinationWaiting(volume);
+}
+
 void AddProblem(std::string_view subject, std::vector<std::string> items, std::string action,
                 VmImpact vm_impact, std::vector<Problem>& problems) {
   const size_t count = items.size();
@@ -44,12 +52,12 @@ std::optional<std::string> GetOwnerName(const VolumeStatus& volume) {
 }
 
 bool HasAttachmentProblem(const VolumeStatus& volume) {
-  return IsDisconnected(volume) || !volume.waiting_vms.empty();
+  return IsDisconnected(volume) || IsAnyVmWaiting(volume);
 }
 
 std::string DescribeAttachmentProblem(const VolumeStatus& volume) {
   if (IsDisconnected(volume)) return "its VM has not reconnected";
-  return volume.waiting_vms.empty() ? "" : "a VM is waiting for it";
+  return IsAnyVmWaiting(volume) ? "a VM is waiting for it" : "";
 }
 
 std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
@@ -64,7 +72,13 @@ std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
     }
   }
   std::vector<std::string> disconnected_vms;
+  std::vector<std::string> waiting_destinations;
   for (const VolumeStatus& volume : cluster.volumes) {
+    if (IsDestinationWaiting(volume)) {
+      waiting_destinations.push_back(
+          fmt::format("{} on {}", volume.record.layout.name,
+                      FormatAttachment(volume.ownership.destination->attachment)));
+    }
     if (!IsDisconnected(volume)) continue;
     disconnected_vms.push_back(fmt::format("{} on {}", volume.record.layout.name,
                                            FormatAttachment(*volume.ownership.attachment)));
@@ -74,6 +88,11 @@ std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
              "`walbd volume info NAME` and the gateway's log say why. Stop a VM that was started "
              "by mistake or has lost its volume. A migration's destination needs `walbd volume "
              "handover start NAME --to GATEWAY`.",
+             VmImpact::kWaitingOrDisconnected, problems);
+  AddProblem("migrated VMs whose writes wait for the source", std::move(waiting_destinations),
+             "The gateway cannot tell whether the source has run since the migration. If it has, "
+             "stop the destination's VM. Otherwise stop the source's VM, or run `walbd volume "
+             "takeover NAME --to GATEWAY`.",
              VmImpact::kWaitingOrDisconnected, problems);
   AddProblem("VMs that have not reconnected", std::move(disconnected_vms),
              "They keep their volumes. Check the gateway; on NBD, QEMU reconnects at its next "
@@ -93,7 +112,9 @@ std::string FormatAttachmentDetails(const VolumeStatus& volume) {
                         IsDisconnected(volume) ? ", which has not reconnected" : "");
   }
   if (const auto& destination = volume.ownership.destination) {
-    text += fmt::format("Destination: {}\n", FormatAttachment(destination->attachment));
+    text += fmt::format(
+        "Destination: {}{}\n", FormatAttachment(destination->attachment),
+        destination->awaits_switchover ? ", whose writes wait until the source exits" : "");
   }
   for (const WaitingVm& vm : volume.waiting_vms) {
     // A confined gateway must not be able to send control characters to the terminal.

@@ -95,12 +95,20 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
               fmt::format("take volume '{}' from {} and drop its unacknowledged writes",
                           arguments.name, DescribeOwner(*volume).value_or("its last owner")));
   if (!confirmed) return confirmed;
+  const Result<VolumeLayout> layout = RunAudited(
+      client,
+      fmt::format("takeover of volume {} for gateway {}", arguments.name, arguments.gateway_name),
+      TakeOverVolume, arguments.name, arguments.gateway_name);
+  if (!layout) return std::unexpected(layout.error());
+  const Result<VolumeStatus> result = GetVisibleVolumeStatus(client, arguments.name);
+  if (result && result->ownership.attachment && volume->record.layout.settings.handover) {
+    fmt::print(stderr,
+               "note: {0} has the volume, as the destination of the open handover. To fence that "
+               "VM, run `walbd volume handover end {1}` and then this command again\n",
+               FormatAttachment(*result->ownership.attachment), arguments.name);
+  }
   return PrintLayout(
-      RunAudited(client,
-                 fmt::format("takeover of volume {} for gateway {}", arguments.name,
-                             arguments.gateway_name),
-                 TakeOverVolume, arguments.name, arguments.gateway_name),
-      arguments,
+      layout, arguments,
       fmt::format(
           "Only {1} can attach volume {0} now.\n"
           "When the new VM runs and the old one is gone, run: walbd volume handover end {0}",

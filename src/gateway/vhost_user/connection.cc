@@ -150,18 +150,29 @@ Status Connection::WatchDescriptors() {
   return status;
 }
 
-// QEMU keeps the dirty log on if the guest resumes during pre-copy, but not after a migration.
+// QEMU keeps the dirty log on if the guest resumes during pre-copy, but not after a migration. It
+// also starts the queues of a migrated source when it reconnects, so only a request shows pre-copy.
 void Connection::UpdateMigrationStep() {
-  const bool is_in_pre_copy =
-      is_started_ && GetDevice().GetMemory().IsLoggingEnabled() && GetDevice().NeedsVolume();
-  if (std::exchange(is_in_pre_copy_, is_in_pre_copy) != is_in_pre_copy) {
-    GetVolume().ReportMigrationStep(is_in_pre_copy ? MigrationStep::kPreCopy
-                                                   : MigrationStep::kSwitchover);
+  const bool is_logging = GetDevice().GetMemory().IsLoggingEnabled();
+  const bool is_running = GetDevice().NeedsVolume();
+  const bool was_in_pre_copy =
+      std::exchange(is_in_pre_copy_, is_started_ && is_logging && is_running);
+  if (is_started_ && is_running && !is_logging) ReportMigrationStep(MigrationStep::kResumed);
+  if (!is_logging || is_running) return;
+  if (was_in_pre_copy) ReportMigrationStep(MigrationStep::kSwitchover);
+  // Without a record, a handover is optional, and the destination needs the volume to be free.
+  if (!GetOwner().IsAttachmentRecorded()) Close();
+}
+
+void Connection::ReportMigrationStep(MigrationStep step) {
+  // A switchover is repeated, because the last one may have been a pause under another handover.
+  if (std::exchange(reported_step_, step) != step || step == MigrationStep::kSwitchover) {
+    GetVolume().ReportMigrationStep(step);
   }
-  if (GetDevice().MustReleaseVolume()) Close();
 }
 
 void Connection::FetchRequest(size_t queue_index) {
+  if (is_in_pre_copy_) ReportMigrationStep(MigrationStep::kPreCopy);
   const Device::Queue& queue = GetDevice().GetQueues()[queue_index];
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();

@@ -64,6 +64,7 @@ class Connection final : public ExportConnection, private PolledSource {
   Status WatchDescriptors();
   // It must run between a start of the queues and their first request.
   void UpdateMigrationStep();
+  void ReportMigrationStep(MigrationStep step);
 
   void FetchRequest(size_t queue_index);
   void RefuseRequest(const FetchedRequest& fetched, const Error& error);
@@ -81,6 +82,7 @@ class Connection final : public ExportConnection, private PolledSource {
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
   bool is_in_pre_copy_ = false;
+  MigrationStep reported_step_ = MigrationStep::kNone;
   bool is_started_ = false;
   bool has_failed_ = false;
   bool is_unplugged_ = false;

@@ -51,11 +51,6 @@ class Device {
   bool HasWaitingMessage() const { return !messages_.empty(); }
   // True if a queue may fetch requests or has unfinished ones.
   bool NeedsVolume() const;
-  // True if the queues have stopped as at a live migration's switchover, and the destination has
-  // no other way to get the volume: without a record, a handover is optional.
-  bool MustReleaseVolume() const {
-    return (features_ & kFeatureLogAll) != 0 && !NeedsVolume() && !info_.is_attachment_recorded;
-  }
   // False for a socket that no device of the front end uses, such as after `device_del`.
   bool HasStartedHandshake() const { return has_started_handshake_; }
   // Whether this or another back end has completed a request of a started queue.

@@ -69,6 +69,11 @@ class VmHosts:
             vm.execute("cont")
         return destination
 
+    def confirm_nbd_migration(self, gateway: str) -> None:
+        """Lets the destination write while the source lives. vhost-user reports that by itself."""
+        if self.front_end == "nbd":
+            self.run_volume("takeover", "--to", gateway, "--yes")
+
     def assert_second_vm_is_refused(self, gateway: str, expected_reason: str) -> None:
         if self.front_end == "nbd":
             assert expected_reason in get_start_error(self.get_arguments(gateway))

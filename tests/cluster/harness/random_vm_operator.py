@@ -79,15 +79,18 @@ class RandomVmOperator:
         source = self._owner
         destination, uri = self._start_destination()
         self._check_model()
-        if self._choose_flag("paused"):
+        is_paused = self._choose_flag("paused")
+        if is_paused:
             source.process.execute("stop")
         source.process.migrate_to(destination.process, uri)
-        self._inject_fault()
+        may_lose_switchover = self._inject_fault() == self._restart_gateway
         source_exits_first = self._choose_flag("the source exits before the destination writes")
         if source_exits_first:
             source.process.kill()
             self._end_handover()
             self._inject_fault()
+        elif is_paused or may_lose_switchover or source.front_end == "nbd":
+            self._hosts.run_volume("takeover", "--to", destination.gateway, "--yes")
         destination.process.execute("cont")
         self._owner = destination
         self._check_model()
@@ -138,9 +141,9 @@ class RandomVmOperator:
 
     # Faults and mistaken commands. None changes who has the volume.
 
-    def _inject_fault(self) -> None:
-        self._run_one_of(self._restart_gateway, self._restart_gateway, self._restart_server,
-                         self._run_refused_command, self._connect_plain_client)
+    def _inject_fault(self) -> Callable[[], None]:
+        return self._run_one_of(self._restart_gateway, self._restart_gateway, self._restart_server,
+                                self._run_refused_command, self._connect_plain_client)
 
     def _restart_gateway(self) -> None:
         gateway = self._choose_gateway()
@@ -225,10 +228,11 @@ class RandomVmOperator:
         vm.blocked_request = vm.process.submit_write(0, "x")
         return vm
 
-    def _run_one_of(self, *functions: Callable[[], None]) -> None:
+    def _run_one_of(self, *functions: Callable[[], None]) -> Callable[[], None]:
         function = self._random.choice(functions)
         print(function.__name__)
         function()
+        return function
 
     def _choose_flag(self, description: str) -> bool:
         is_chosen = self._random.random() < 0.5

@@ -57,7 +57,8 @@ void VirtualMachine::Connect() {
 
 std::unique_ptr<Attachment> VirtualMachine::Attach(Attachment::Callbacks callbacks) {
   WriterOptions options{.vm = VmIdentity{.process_id = static_cast<uint32_t>(index_)},
-                        .resumes_attachment = has_attached_ && options_.reports_resumption};
+                        .resumes_attachment = has_attached_ && options_.reports_resumption,
+                        .switchover_rule = options_.switchover_rule};
   options.on_attached = [this, on_attached = std::move(callbacks.on_attached)]() mutable {
     has_attached_ = true;
     on_attached();

@@ -11,6 +11,7 @@ struct VirtualMachineOptions {
   uint64_t request_count = 0;  // That each new session starts with.
   // Whether its gateway knows that a connection is not its first, as with vhost-user.
   bool reports_resumption = false;
+  SwitchoverRule switchover_rule = SwitchoverRule::kNone;
   Duration reconnect_delay = 100ms;
 };
 

@@ -259,6 +259,10 @@ VirtualMachine& VmOperator::StartVm(CheckedVolume& volume, GatewayHost& gateway,
                                 .reports_resumption = random_.GenerateBool(),
                                 .reconnect_delay = GenerateLogUniformDuration(random_, 50ms, 4s)};
   if (is_destination) options.workload.initial_read_count = random_.GenerateLogUniform(1, 4095) - 1;
+  // kNone stands for a source that has reported its switchover.
+  constexpr std::array kRules = {SwitchoverRule::kNone, SwitchoverRule::kRequiredIfConnected,
+                                 SwitchoverRule::kRequired};
+  options.switchover_rule = kRules.at(options.request_count % kRules.size());
   return vms_.emplace_back(cluster_, gateway, volume, options);
 }
 

@@ -273,11 +273,41 @@ TEST_F(OwnershipPolicyTest, WriteFencesTheDestinationOnlyAfterASwitchover) {
   EXPECT_EQ(GetOwnerId(), 1);
 }
 
-TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSessionContinues) {
+TEST_F(OwnershipPolicyTest, WaitingWriteIsNoSwitchoverAndIsFencedByAWriteOfTheSource) {
+  OpenHandover();
+  WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
+  options.has_waiting_write = true;
+  ASSERT_TRUE(Attach(std::move(options)));
+  options = MakeResumingOptions("source", 1);
+  options.migration_step = MigrationStep::kPreCopy;
+  ASSERT_TRUE(Attach(std::move(options)));
+  EXPECT_FALSE(GetRecord().destination.value().HasSwitchedOver());
+  AppendEntry();
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
+}
+
+TEST_F(OwnershipPolicyTest, PlainReaderNeitherWritesBesideTheDestinationNorFencesIt) {
   ASSERT_TRUE(Release("source", 1));
   OpenHandover();
   ASSERT_TRUE(Register(2));
-  EXPECT_TRUE(Attach(MakeOptions("source", 0)));
+  EXPECT_FALSE(Attach(MakeOptions("source", 0), /*has_attached=*/true));
+  layout_.settings.handover.reset();
+  WriterOptions options = MakeOptions("source", 0);
+  options.is_read_only = true;
+  EXPECT_FALSE(Attach(std::move(options), /*has_attached=*/true));
+  EXPECT_TRUE(Attach(MakeResumingOptions("destination", 2)));
+}
+
+TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSessionContinues) {
+  ASSERT_TRUE(Release("source", 1));
+  OpenHandover();
+  WriterOptions plain_options = MakeOptions("source", 0);
+  ASSERT_TRUE(Attach(MakeOptions("source", 0)));
+  const SessionState plain_session{state_.last_session_id, /*has_attached=*/true};
+  ASSERT_TRUE(Register(2));
+  EXPECT_TRUE(DecideOwnership(plain_options, plain_session, state_));
+  EXPECT_EQ(GetRefusal(MakeOptions("source", 0)), ErrorCode::kConflict);
   layout_.settings.handover.reset();
   EXPECT_THAT(Attach(MakeOptions("source", 0)).error().message, HasSubstr("(VM process 2)"));
   EXPECT_TRUE(Attach(MakeOptions("source", 0), /*has_attached=*/true));
