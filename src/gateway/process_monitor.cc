@@ -1,5 +1,6 @@
 #include "gateway/process_monitor.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <poll.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -21,6 +23,17 @@ namespace walbd {
 namespace {
 
 constexpr int64_t kPidFileSystemMagic = 0x50494446;  // PID_FS_MAGIC of Linux 6.9.
+// How long after its start a QEMU with `-incoming defer` may add its guest's disks by the monitor.
+constexpr uint64_t kDeferredSetupSeconds = 60;
+
+// Reports `errno`. A lack of resources says nothing about the process, and has its own code.
+std::unexpected<Error> MakeProcessError(uint32_t process_id) {
+  const bool lacks_resources = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+  std::unexpected<Error> error =
+      MakeSystemError(errno, fmt::format("cannot open process {}", process_id));
+  if (lacks_resources) error.error().code = ErrorCode::kUnavailable;
+  return error;
+}
 
 FileDescriptor OpenProcess(uint32_t process_id) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process_id, 0)));
@@ -44,8 +57,12 @@ uint64_t ReadToken(const FileDescriptor& process, uint32_t process_id) {
 }
 
 // Returns the command line of a QEMU system emulator, and nothing for another or a hidden process.
-std::vector<std::string> ReadEmulatorArguments(uint32_t process_id) {
+Result<std::vector<std::string>> ReadEmulatorArguments(uint32_t process_id) {
   std::ifstream file(fmt::format("/proc/{}/cmdline", process_id));
+  if (!file) {
+    std::unexpected<Error> error = MakeProcessError(process_id);
+    if (error.error().code == ErrorCode::kUnavailable) return error;
+  }
   std::vector<std::string> arguments;
   for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
   if (arguments.empty()) return {};
@@ -53,6 +70,30 @@ std::vector<std::string> ReadEmulatorArguments(uint32_t process_id) {
   const bool is_emulator =
       program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
   return is_emulator ? arguments : std::vector<std::string>();
+}
+
+// Whether `argument` is a socket's path or an NBD disk that has `volume_name` as a whole word.
+bool NamesVolume(std::string_view argument, std::string_view volume_name) {
+  if (!argument.contains("nbd") && !argument.contains(".sock")) return false;
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
+  };
+  for (size_t index = argument.find(volume_name); index != std::string_view::npos;
+       index = argument.find(volume_name, index + 1)) {
+    const std::string_view rest = argument.substr(index + volume_name.size());
+    if ((index == 0 || !is_name_character(argument[index - 1])) &&
+        (rest.empty() || !is_name_character(rest.front()) || rest.starts_with(".sock"))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool IsInDeferredSetup(uint32_t process_id) {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  const uint64_t start_seconds = ReadStartTicks(process_id) / ::sysconf(_SC_CLK_TCK);
+  return std::cmp_less(now.tv_sec, start_seconds + kDeferredSetupSeconds);
 }
 
 struct ExitWatch final : Watch {
@@ -79,21 +120,32 @@ class LinuxProcessMonitor final : public ProcessMonitor {
                        "and the gateway must run in its PID namespace or in an enclosing one");
     }
     const FileDescriptor process = OpenProcess(process_id);
-    if (!process.IsValid()) {
-      return MakeSystemError(errno, fmt::format("cannot open process {}", process_id));
-    }
+    if (!process.IsValid()) return MakeProcessError(process_id);
     return MakeIdentity(process, process_id);
   }
 
-  bool IsEmulator(uint32_t process_id) const override {
-    return !ReadEmulatorArguments(process_id).empty();
+  Result<bool> IsEmulator(uint32_t process_id) const override {
+    const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
+    if (!arguments) return std::unexpected(arguments.error());
+    return !arguments->empty();
   }
 
-  bool MayBeMigrationDestination(uint32_t process_id) const override {
-    const std::vector<std::string> arguments = ReadEmulatorArguments(process_id);
-    return arguments.empty() || std::ranges::any_of(arguments, [](const std::string& argument) {
-             return argument == "-incoming" || argument == "--incoming";
-           });
+  // `-incoming` stays for the life of the process, so it does not cover a disk that is added later.
+  Result<DiskOrigin> GetDiskOrigin(uint32_t process_id,
+                                   std::string_view volume_name) const override {
+    const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
+    if (!arguments) return std::unexpected(arguments.error());
+    if (arguments->empty()) return DiskOrigin::kUnknown;
+    const auto incoming = std::ranges::find_if(*arguments, [](const std::string& argument) {
+      return argument == "-incoming" || argument == "--incoming";
+    });
+    if (incoming == arguments->end() || incoming + 1 == arguments->end()) return DiskOrigin::kNew;
+    const auto is_disk = [&](const std::string& argument) {
+      return &argument != &incoming[1] && NamesVolume(argument, volume_name);
+    };
+    if (std::ranges::any_of(*arguments, is_disk)) return DiskOrigin::kIncoming;
+    return incoming[1] == "defer" && IsInDeferredSetup(process_id) ? DiskOrigin::kUnknown
+                                                                   : DiskOrigin::kNew;
   }
 
   // Tokens have no order: the kernel allocates inode numbers from one range per CPU.

@@ -3,12 +3,20 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string_view>
 
 #include "base/result.h"
 #include "io/uring_loop.h"
 #include "protocol/attachment.h"
 
 namespace walbd {
+
+// What a process's command line shows about one of its disks.
+enum class DiskOrigin : uint8_t {
+  kNew,       // A QEMU that has booted with the disk or has hot-plugged it.
+  kIncoming,  // A QEMU with `-incoming`, whose guest arrives with the disk.
+  kUnknown,
+};
 
 // Tells the processes of this host apart, and when they exit (journal/vm-identity.md).
 class ProcessMonitor {
@@ -18,12 +26,14 @@ class ProcessMonitor {
 
   virtual ~ProcessMonitor() = default;
 
-  // `process_id` is a Unix socket's peer. The token is 0 if the kernel does not reveal one.
+  // `process_id` is a Unix socket's peer. The token is 0 if the kernel does not reveal one. This
+  // and the next two fail with kUnavailable if the gateway lacks the descriptors or the memory to
+  // tell.
   virtual Result<VmIdentity> Identify(uint32_t process_id) const = 0;
   // Whether the process is known to be a QEMU system emulator.
-  virtual bool IsEmulator(uint32_t process_id) const = 0;
-  // False only if the process is known to be a QEMU that was started without `-incoming`.
-  virtual bool MayBeMigrationDestination(uint32_t process_id) const = 0;
+  virtual Result<bool> IsEmulator(uint32_t process_id) const = 0;
+  virtual Result<DiskOrigin> GetDiskOrigin(uint32_t process_id,
+                                           std::string_view volume_name) const = 0;
   // Whether `vm`, which Identify returned, is known to have started before this process.
   virtual bool IsOlderThanGateway(const VmIdentity& vm) const = 0;
   // Thread-safe. True only with proof: the process is gone, or its host has rebooted. There is none

@@ -17,12 +17,22 @@ VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client) {
   }
   const SwitchoverRule rule =
       client.is_vhost_user ? SwitchoverRule::kRequiredIfConnected : SwitchoverRule::kRequired;
+  if (disk.is_unrecorded_destination && !disk.is_recorded) {
+    return {.requires_handover = true,
+            .handover_generation = disk.handover_generation,
+            .switchover_rule = rule};
+  }
   if (disk.has_attached) return {.resumes_attachment = true, .switchover_rule = rule};
   // A device whose queues have not started may yet receive a migration.
   const bool may_be_migrated = client.is_vhost_user && !client.has_started_queues;
-  return {.requires_handover = disk.was_migrated || may_be_migrated,
-          .handover_generation = disk.handover_generation,
-          .switchover_rule = rule};
+  const bool is_nbd_guest_incoming =
+      !client.is_vhost_user && disk.is_incoming && !disk.is_replugged;
+  return {
+      .requires_handover = disk.was_migrated || may_be_migrated || is_nbd_guest_incoming,
+      // The source of an NBD guest may be a plain client, as on a remote gateway.
+      .takes_free_volume = disk.was_migrated || may_be_migrated || disk.handover_generation == 0,
+      .handover_generation = disk.handover_generation,
+      .switchover_rule = rule};
 }
 
 bool IsNumberedDisk(const ExportClient& client, const ExportName& name) {
@@ -41,6 +51,8 @@ bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName&
 
 VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id) {
   VmDisk new_disk{disk.vm, disk.volume_name, volume_id, disk.is_read_only};
+  new_disk.is_incoming = disk.is_incoming;
+  new_disk.is_replugged = disk.has_attached || disk.is_replugged;
   new_disk.outdated_export_names = disk.outdated_export_names;
   new_disk.outdated_export_names.insert(disk.export_names.begin(), disk.export_names.end());
   if (!disk.export_names.empty()) {

@@ -32,6 +32,9 @@ void VisitRequiredFields(auto& disk, auto visit) {
 // These are omitted while they have their default values.
 void VisitOptionalFields(auto& disk, auto visit) {
   visit("last_writer_session_id", disk.last_writer_session_id);
+  visit("incoming", disk.is_incoming);
+  visit("replugged", disk.is_replugged);
+  visit("unrecorded_destination", disk.is_unrecorded_destination);
   visit("released", disk.is_released);
   visit("known_writer_session_id", disk.known_writer_session_id);
   visit("handover_generation", disk.handover_generation);

@@ -22,6 +22,10 @@ struct VmDisk {
   uint64_t volume_id = 0;
   bool is_read_only = false;
   bool was_migrated = false;  // The guest had completed requests before its first open here.
+  bool is_incoming = false;   // See DiskOrigin::kIncoming.
+  bool is_replugged = false;  // It has replaced an attached disk, so its guest has no caches of it.
+  // It has attached under `handover_generation` while the volume had no record to register it in.
+  bool is_unrecorded_destination = false;
   bool has_attached = false;  // This gateway has opened the volume for the VM.
   bool is_recorded = false;   // The replicas' record has named the VM.
   // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.

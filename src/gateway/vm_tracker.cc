@@ -81,6 +81,9 @@ VmTracker::~VmTracker() = default;
 Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
   Result<ExportName> name = ExportName::Parse(client.export_name);
   const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  if (client.is_vhost_user && !vm && vm.error().code == ErrorCode::kUnavailable) {
+    co_return std::unexpected(vm.error());
+  }
   if (!name || !vm) co_return co_await router_.GetInfo(std::move(client));
   std::shared_ptr<Entry> entry = FindEntry(*vm, *name);
   if (entry) {
@@ -94,7 +97,10 @@ Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
   const Result<VolumeLayout> layout =
       co_await router_.LookUpLayout(*name, /*may_be_cached=*/!is_new_device);
   if (!layout) co_return std::unexpected(layout.error());
-  if (is_new_device) co_await ListAtHandshake(*vm, *layout);
+  if (is_new_device) {
+    const Status listed = co_await ListAtHandshake(*vm, *layout);
+    if (!listed) co_return std::unexpected(listed.error());
+  }
   ExportInfo info = DescribeExport(*layout, name->IsReadOnly());
   entry = FindEntry(*vm, *name);
   if (entry && !entry->disk.has_attached && !name->IsReadOnly()) {
@@ -105,8 +111,10 @@ Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client) {
   Result<ExportName> name = ExportName::Parse(client.export_name);
-  if (name && IsVm(client, *name)) return OpenForVm(std::move(client), std::move(*name));
-  return router_.Open(std::move(client));
+  const Result<bool> is_vm = name ? IsVm(client, *name) : false;
+  if (!is_vm) co_return std::unexpected(is_vm.error());
+  if (*is_vm) co_return co_await OpenForVm(std::move(client), std::move(*name));
+  co_return co_await router_.Open(std::move(client));
 }
 
 bool VmTracker::HasAttachment(const ExportClient& client) const {
@@ -132,10 +140,13 @@ Task<> VmTracker::WaitForEndingAttachments(Duration timeout) {
   Save();
 }
 
-bool VmTracker::IsVm(const ExportClient& client, const ExportName& name) const {
+Result<bool> VmTracker::IsVm(const ExportClient& client, const ExportName& name) const {
   if (name.access == ExportAccess::kLive) return false;
-  return client.is_vhost_user || name.volume_id != 0 || processes_.IsEmulator(client.process_id) ||
-         FindEntry(client) != nullptr;
+  if (client.is_vhost_user || name.volume_id != 0) return true;
+  const Result<VmIdentity> vm = processes_.Identify(client.process_id);
+  if (!vm && vm.error().code == ErrorCode::kUnavailable) return std::unexpected(vm.error());
+  if (vm && FindEntry(*vm, name)) return true;
+  return processes_.IsEmulator(client.process_id);
 }
 
 std::shared_ptr<VmTracker::Entry> VmTracker::FindEntry(const VmIdentity& vm,
@@ -209,7 +220,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   if (!entry) {
     // Another connection of the VM may have listed the disk meanwhile.
     if (FindEntry(*vm, name)) co_return co_await OpenForVm(std::move(client), std::move(name));
-    entry = AddEntry(MakeDisk(*vm, *layout, name.IsReadOnly()));
+    Result<VmDisk> disk = MakeDisk(*vm, *layout, name.IsReadOnly());
+    if (!disk) co_return std::unexpected(std::move(disk.error()));
+    entry = AddEntry(std::move(*disk));
     // An earlier gateway may have served the VM, and failed to save that in the list.
     if (processes_.IsOlderThanGateway(*vm)) {
       using enum Entry::Interruption;
@@ -289,6 +302,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (!client.is_vhost_user) disk.export_names.insert(client.export_name);
   disk.known_writer_session_id.reset();
   if (info.is_attachment_recorded) disk.known_writer_session_id = info.last_writer_session_id;
+  if (!disk.has_attached) {
+    disk.is_unrecorded_destination =
+        disk.handover_generation != 0 && info.has_open_handover && info.last_writer_session_id == 0;
+  }
   disk.has_attached = true;
   disk.is_released = false;
   co_await WaitUntilSaved();
@@ -302,25 +319,28 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   co_return handle;
 }
 
-VmDisk VmTracker::MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
-                           bool is_read_only) const {
+Result<VmDisk> VmTracker::MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
+                                   bool is_read_only) const {
   VmDisk disk{vm, layout.name, layout.volume_id, is_read_only};
-  if (processes_.MayBeMigrationDestination(vm.process_id)) {
-    disk.handover_generation = GetHandoverGeneration(layout);
-  }
+  const Result<DiskOrigin> origin = processes_.GetDiskOrigin(vm.process_id, layout.name);
+  if (!origin) return std::unexpected(origin.error());
+  if (*origin != DiskOrigin::kNew) disk.handover_generation = GetHandoverGeneration(layout);
+  disk.is_incoming = *origin == DiskOrigin::kIncoming;
   return disk;
 }
 
-Task<> VmTracker::ListAtHandshake(VmIdentity vm, VolumeLayout layout) {
-  VmDisk disk = MakeDisk(vm, layout, /*is_read_only=*/false);
+Task<Status> VmTracker::ListAtHandshake(VmIdentity vm, VolumeLayout layout) {
+  Result<VmDisk> disk = MakeDisk(vm, layout, /*is_read_only=*/false);
+  if (!disk) co_return std::unexpected(std::move(disk.error()));
   // After a takeover, an attach at the handshake would only be refused and reported.
-  if (disk.handover_generation != 0 && options_.read_ownership) {
+  if (disk->handover_generation != 0 && options_.read_ownership) {
     const std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
-    if (record && record->HasCompletedHandover(layout.settings)) disk.handover_generation = 0;
+    if (record && record->HasCompletedHandover(layout.settings)) disk->handover_generation = 0;
   }
-  if (FindEntry(vm, {layout.name})) co_return;
-  AddEntry(std::move(disk));
+  if (FindEntry(vm, {layout.name})) co_return Status();
+  AddEntry(std::move(*disk));
   co_await WaitUntilSaved();
+  co_return Status();
 }
 
 Status VmTracker::CheckListed(const VmDisk& disk, const ExportClient& client,
@@ -395,8 +415,12 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   }
   RemoveEntry(*entry);
   if (entry->has_exited) co_return;
-  if (entry->interruption == Entry::Interruption::kNone && disk.outdated_export_names.empty())
+  // Unlisted, a later NBD disk of the same volume would count as the incoming one.
+  const bool was_incoming = disk.is_incoming && !disk.export_names.empty() && !disk.is_read_only;
+  if (entry->interruption == Entry::Interruption::kNone && disk.outdated_export_names.empty() &&
+      !was_incoming) {
     co_return;
+  }
   VmDisk released_disk = disk;
   released_disk.is_released = disk.has_attached;
   released_disk.is_recorded = false;

@@ -21,8 +21,8 @@ namespace walbd {
 // Invariants (P7):
 //   - A VmDisk is saved before its attach, and again with `has_attached` before its first request.
 //   - While a disk is listed, its VM reaches no other volume by that name.
-//   - A vhost-user guest that another process has served attaches only under the handover that was
-//     open when its device first connected.
+//   - A vhost-user guest that another process has served, and an incoming NBD disk, attach only
+//     under the handover that was open when they first connected.
 //   - An attachment ends only when its VM has no connection to the volume, and has provably exited
 //     or has unplugged the disk.
 //   - If the VM may still have a disconnected disk after an unplug, it stays listed. That disk
@@ -60,7 +60,7 @@ class VmTracker final : public ExportProvider {
   struct Entry;
   class Use;
 
-  bool IsVm(const ExportClient& client, const ExportName& name) const;
+  Result<bool> IsVm(const ExportClient& client, const ExportName& name) const;
   // Both return null if the disk is not listed, and ignore the volume id in the export name.
   std::shared_ptr<Entry> FindEntry(const VmIdentity& vm, const ExportName& name) const;
   std::shared_ptr<Entry> FindEntry(const ExportClient& client) const;
@@ -72,10 +72,11 @@ class VmTracker final : public ExportProvider {
                                                      VolumeLayout layout, ExportClient client,
                                                      ExportName name);
   // Returns the entry of a disk that connects for the first time.
-  VmDisk MakeDisk(const VmIdentity& vm, const VolumeLayout& layout, bool is_read_only) const;
+  Result<VmDisk> MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
+                          bool is_read_only) const;
   // Lists a vhost-user device before it can receive a migration, so that no later handover admits
   // its guest.
-  Task<> ListAtHandshake(VmIdentity vm, VolumeLayout layout);
+  Task<Status> ListAtHandshake(VmIdentity vm, VolumeLayout layout);
   // Fails if only the unsaved list would keep the new VM from another volume of the same name,
   // or would show that a numbered export name has been used.
   Status CheckListed(const VmDisk& disk, const ExportClient& client, const ExportName& name) const;

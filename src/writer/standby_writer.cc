@@ -190,15 +190,11 @@ class StandbyWriter final : public Writer {
     const Result<OwnershipRecord> record = DecideRegistration();
     if (!record) return Stop(record.error());
     if (options_.has_waiting_write && StopIfWriteWasAbandoned()) return;
-    const bool takes_free_volume = options_.requires_handover || options_.handover_generation == 0;
     if (IsRecordedVm(options_, *record)) {
       is_vm_recorded_ = true;
       LeaveStandby(/*takes_volume=*/false);
-    } else if (options_.has_waiting_write && (!record->attachment || IsSourceStopped())) {
+    } else if (ShouldTakeVolume(*record)) {
       LeaveStandby();
-    } else if (options_.vm && takes_free_volume && record->epoch != 0 && !record->attachment &&
-               !record->has_unrecorded_client) {
-      LeaveStandby();  // No source runs, and the guest would miss the writes of a plain client.
     } else if (options_.vm && record->destination != ownership_.destination) {
       if (options_.has_waiting_write && is_vm_recorded_ && MaySourceBeDisconnected()) return;
       loop_.CountEvent("writer.destination_registered");
@@ -207,6 +203,13 @@ class StandbyWriter final : public Writer {
       is_vm_recorded_ = options_.vm && record->destination;
       ReportAttached();
     }
+  }
+
+  bool ShouldTakeVolume(const OwnershipRecord& record) const {
+    if (options_.has_waiting_write) return !record.attachment || IsSourceStopped();
+    // No source runs, and the guest would miss the writes of a plain client.
+    return options_.takes_free_volume && record.epoch != 0 && !record.attachment &&
+           !record.has_unrecorded_client;
   }
 
   // Whether `switchover_rule` lets a write take the volume from the source's VM.

@@ -16,8 +16,7 @@ namespace walbd {
 //                       a source that is a VM: see SwitchoverRule.
 //   the handover ends   the session attaches as any other client does
 //
-// With `requires_handover`, or for a VM that is no migration's destination, the session takes a
-// volume that no VM has at once.
+// With `takes_free_volume`, the session takes a volume that no VM has at once.
 //
 // A write that was submitted under a handover takes effect only if the session takes the volume
 // under that handover, and while the connection of the write is open: a client that has closed it

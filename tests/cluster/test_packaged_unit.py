@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from pathlib import Path
 
 import pytest
 
@@ -65,6 +66,16 @@ def test_gateway_runs_from_before_libvirt_starts_until_after_it_stops(hypervisor
         hypervisor.run("systemctl", "start", target)
     assert sorted((hypervisor.root / "events").read_text().splitlines()) == [
         "start libvirt-guests", "start libvirtd", "stop libvirt-guests", "stop libvirtd"]
+
+
+def test_package_upgrade_replaces_the_loaded_unit(hypervisor):
+    hypervisor.override_gateway_unit("old", "[Service]\nProtectProc=invisible")
+    hypervisor.boot()
+    hypervisor.run("systemctl", "start", GATEWAY_UNIT)
+    hypervisor.override_gateway_unit("old", "")
+    script = (Path(__file__).parents[2] / "debian/walbd.postinst").read_text()
+    hypervisor.run("sh", "-c", script, "postinst", "configure", "0.1.0")
+    assert hypervisor.get_gateway_property("ProtectProc") == "default"
 
 
 def test_scope_of_a_virtual_machine_stops_before_the_gateway(new_cluster, hypervisor):

@@ -435,6 +435,37 @@ def test_vm_migrates_without_a_handover_until_the_switch(upgrade, hosts):
         vm = destination
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needs a handover by then")
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+def test_migration_without_a_handover_spans_the_switch(cluster, upgrade, hosts):
+    upgrade.restart_new(*GATEWAYS, *NODES, CONTROLLERS[0])
+    source = hosts.start_vm()
+    source.write(0, "a")
+    destination, uri = hosts.start_destination("gateway1")
+    upgrade.restart_new(CONTROLLERS[1])
+    upgrade.wait_for_switch(list(NODES))
+    source.migrate_to(destination, uri)
+    source.kill()
+    request = destination.submit_write(0, "b")
+    cluster.wait_until(lambda: request in destination.list_completions()
+                       or hosts.volume.get_info()["waiting_vms"], "the write completes or waits")
+    assert not hosts.volume.get_info()["waiting_vms"]
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_destination_that_is_disconnected_at_the_switch_keeps_its_handover(upgrade, hosts):
+    upgrade.restart_new(*GATEWAYS, *NODES, CONTROLLERS[0])
+    source = hosts.start_vm()
+    source.write(0, "a")
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    upgrade.restart_new("gateway1", CONTROLLERS[1])
+    upgrade.wait_for_switch(list(NODES))
+    source.migrate_to(destination, uri)
+    source.kill()
+    destination.write(0, "b")
+
+
 @pytest.mark.parametrize("front_end", ["nbd"])
 def test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another(upgrade, hosts):
     upgrade.restart_new(*GATEWAYS)

@@ -7,7 +7,7 @@ import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, NODES
-from harness.scripted_vm import BLOCKED_SECONDS
+from harness.scripted_vm import BLOCKED_SECONDS, get_start_error
 from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -445,9 +445,11 @@ def test_vm_that_was_started_by_mistake_gets_the_volume_by_a_takeover_but_no_han
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-def test_saved_nbd_vm_is_restored_without_a_command(hosts, directory):
+def test_saved_nbd_vm_is_not_restored_without_a_handover(hosts, directory):
     save_vm(hosts, hosts.start_owner(), directory)
-    assert restore_vm(hosts, directory).read(0) == "a"
+    hosts.write_from_other_vm("b")
+    assert "handover start" in get_start_error(
+        [*hosts.get_arguments(), "-incoming", f"exec:cat {directory}/state"])
 
 
 @pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])

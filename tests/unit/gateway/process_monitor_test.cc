@@ -54,7 +54,7 @@ TEST_F(ProcessMonitorTest, AgeDoesNotDependOnTheToken) {
 
 TEST_F(ProcessMonitorTest, PeerWithoutAProcessIdIsNotIdentified) {
   EXPECT_EQ(monitor->Identify(0).error().code, ErrorCode::kPermissionDenied);
-  EXPECT_FALSE(monitor->IsEmulator(0));
+  EXPECT_FALSE(monitor->IsEmulator(0).value());
 }
 
 }  // namespace

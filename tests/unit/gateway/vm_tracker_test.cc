@@ -18,8 +18,11 @@ class FakeProcessMonitor final : public ProcessMonitor {
   Result<VmIdentity> Identify(uint32_t process_id) const override {
     return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
   }
-  bool IsEmulator(uint32_t /*process_id*/) const override { return true; }
-  bool MayBeMigrationDestination(uint32_t /*process_id*/) const override { return true; }
+  Result<bool> IsEmulator(uint32_t /*process_id*/) const override { return true; }
+  Result<DiskOrigin> GetDiskOrigin(uint32_t /*process_id*/,
+                                   std::string_view /*volume_name*/) const override {
+    return DiskOrigin::kUnknown;
+  }
   bool IsOlderThanGateway(const VmIdentity& /*vm*/) const override { return is_older_than_gateway; }
   bool HasExited(const VmIdentity& vm) const override {
     return !tokens.contains(vm.process_id) || !MayBeSameProcess(vm, *Identify(vm.process_id));
@@ -159,7 +162,10 @@ TEST_F(VmTrackerTest, GuestThatReconnectsWhileItsAttachmentEndsIsRefusedLater) {
 
 TEST_F(VmTrackerTest, ListKeepsItsOptionalFields) {
   const std::vector<VmDisk> disks = {{.volume_name = "without"},
-                                     {.last_writer_session_id = 0,
+                                     {.is_incoming = true,
+                                      .is_replugged = true,
+                                      .is_unrecorded_destination = true,
+                                      .last_writer_session_id = 0,
                                       .is_released = true,
                                       .known_writer_session_id = 0,
                                       .handover_generation = 7,
