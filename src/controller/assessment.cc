@@ -84,6 +84,8 @@ void AssessHealth(VolumeStatus& volume) {
     problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
   } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord)) {
     problems.emplace_back(DescribeMissingQuorum(volume));
+  } else if (IsDeletionPrepared(volume)) {
+    problems.emplace_back("a controller must undo its interrupted deletion");
   }
   const bool is_unavailable = !problems.empty();
   const bool is_moving = volume.record.move.has_value();
@@ -205,6 +207,13 @@ std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
     }
   }
   return members;
+}
+
+bool IsDeletionPrepared(const VolumeStatus& volume) {
+  return std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
+    return CanVote(member) &&
+           member.replica->deletion_generation >= volume.record.layout.generation;
+  });
 }
 
 bool AreVotersServing(const VolumeStatus& volume) {

@@ -48,6 +48,8 @@ const MemberStatus* FindMemberWithUnrecordedLayout(const VolumeStatus& volume);
 std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
                                                const Topology& topology);
 
+// Whether a member refuses writers with the record's layout, after a PrepareDeletionRequest.
+bool IsDeletionPrepared(const VolumeStatus& volume);
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));

@@ -83,7 +83,8 @@ Task<> DropDeletedVolumes(Catalog& catalog, std::vector<VolumeStatus>& volumes) 
   size_t reread_count = 0;
   for (VolumeStatus& volume : volumes) {
     if (std::ranges::count(volume.members, MemberCondition::kMissing, &MemberStatus::condition) ==
-        0) {
+            0 &&
+        !IsDeletionPrepared(volume)) {
       continue;
     }
     if (++reread_count > kMaxRereadRecords) break;

@@ -7,6 +7,7 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "controller/record_check.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
 #include "io/concurrency.h"
@@ -16,6 +17,10 @@ namespace {
 
 constexpr size_t kMaxConcurrency = 16;
 constexpr Duration kTombstoneLookupInterval = 60s;
+
+bool IsTransitional(const VolumeRecord& record) {
+  return record.state == VolumeState::kCreating || record.state == VolumeState::kDeleting;
+}
 
 // A resyncing replica holds no usable copy, and its space may be needed for the next learner.
 bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& volume) {
@@ -57,12 +62,15 @@ void GarbageCollector::FindOrphans(const Survey& survey, Garbage& garbage) {
       const auto entry = records.find(replica.volume_id);
       if (entry == records.end()) {
         if (next_lookup_times_.contains(replica.volume_id)) continue;
-        Orphan orphan{location.record.store, kUnconditionalDeletion};
-        orphan.request.replica_id = replica.replica_id;
-        garbage.unknown_volumes[replica.volume_id].push_back(std::move(orphan));
+        UnknownVolume& volume = garbage.unknown_volumes[replica.volume_id];
+        volume.orphans.push_back({location.record.store, {replica.replica_id}});
+        volume.generation = std::max(volume.generation, replica.generation);
         continue;
       }
       const VolumeRecord& record = *entry->second;
+      if (IsTransitional(record) && IsAheadOfRecord(replica, record)) {
+        garbage.abandoned_records[replica.volume_id] = record;  // It is from a backup.
+      }
       if (record.layout.FindMember(replica.replica_id) != nullptr) continue;
       const VolumeStatus volume = AssessVolume(record, topology, survey);
       if (IsUnrecordedLearner(replica, volume)) garbage.outdated_records.push_back(record);
@@ -78,10 +86,12 @@ void GarbageCollector::FindAbandonedRecords(Garbage& garbage) {
   const TimePoint now = cluster_.stores.GetLoop().GetTime();
   std::map<Revision, TimePoint> first_seen_times;
   for (const auto& [name, record] : cache_.GetVolumes()) {
-    if (record.state != VolumeState::kCreating && record.state != VolumeState::kDeleting) continue;
+    if (!IsTransitional(record)) continue;
     const TimePoint first_seen = first_seen_times_.try_emplace(record.revision, now).first->second;
     first_seen_times[record.revision] = first_seen;
-    if (now - first_seen >= abandonment_timeout_) garbage.abandoned_records.push_back(record);
+    if (now - first_seen >= abandonment_timeout_) {
+      garbage.abandoned_records[record.layout.volume_id] = record;
+    }
   }
   first_seen_times_ = std::move(first_seen_times);
 }
@@ -91,14 +101,14 @@ Task<> GarbageCollector::RunPass(Garbage garbage) {
   EventLoop& loop = cluster_.stores.GetLoop();
   std::deque<Task<>> tasks;
   for (Orphan& orphan : garbage.removed_members) tasks.push_back(DeleteOrphan(std::move(orphan)));
-  for (VolumeRecord& record : garbage.abandoned_records) {
+  for (auto& [volume_id, record] : garbage.abandoned_records) {
     tasks.push_back(CleanUpRecord(std::move(record)));
   }
   for (VolumeRecord& record : garbage.outdated_records) {
     tasks.push_back(IncrementGeneration(std::move(record)));
   }
-  for (auto& [volume_id, orphans] : garbage.unknown_volumes) {
-    tasks.push_back(DeleteIfTombstoned(volume_id, std::move(orphans)));
+  for (auto& [volume_id, volume] : garbage.unknown_volumes) {
+    tasks.push_back(DeleteIfTombstoned(volume_id, std::move(volume)));
   }
   const IndexedTask take_task = [&](size_t index) { return std::move(tasks[index]); };
   co_await RunConcurrently(loop, tasks.size(), kMaxConcurrency, take_task);
@@ -120,21 +130,36 @@ Task<> GarbageCollector::IncrementGeneration(VolumeRecord record) {
   if (updated) cluster_.stores.GetLoop().CountEvent("controller.unrecorded_learner_found");
 }
 
-Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, std::vector<Orphan> orphans) {
+Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume volume) {
   Catalog catalog(cluster_.metadata);
-  const Result<bool> has_tombstone = co_await catalog.HasTombstone(volume_id);
-  if (!has_tombstone) co_return;
-  if (*has_tombstone) {
-    for (const Orphan& orphan : orphans) co_await DeleteOrphan(orphan);
+  const Result<std::optional<Tombstone>> result = co_await catalog.FindTombstone(volume_id);
+  if (!result) co_return;
+  const std::optional<Tombstone>& tombstone = *result;
+  if (tombstone && volume.generation <= tombstone->max_generation) {
+    for (Orphan& orphan : volume.orphans) {
+      orphan.request.generation = tombstone->max_generation;
+      orphan.request.force = true;
+      co_await DeleteOrphan(orphan);
+    }
     co_return;
   }
   EventLoop& loop = cluster_.stores.GetLoop();
+  if (tombstone) {
+    // It would tell the volume's clients that the volume is gone.
+    const Status removed = co_await catalog.RemoveTombstone(volume_id, *tombstone);
+    if (!removed) co_return;
+    loop.CountEvent("controller.outdated_tombstone_removed");
+    spdlog::warn(
+        "volume id {:016x} was deleted by an outdated record, and its replicas of "
+        "generation {} are kept; run `walbd catalog rebuild`",
+        volume_id, volume.generation);
+  }
   loop.CountEvent("controller.unknown_volume_kept");
   next_lookup_times_[volume_id] = loop.GetTime() + kTombstoneLookupInterval;
 }
 
 Task<> GarbageCollector::CleanUpRecord(VolumeRecord record) {
-  // The cache may be behind, and FinishDeletion deletes replicas before it compares the revision.
+  // The cache may be behind, and a deletion changes replicas before it compares the revision.
   Catalog catalog(cluster_.metadata);
   const Result<VolumeRecord> current_record = co_await catalog.GetVolume(record.layout.name);
   if (!current_record || current_record->revision != record.revision) co_return;
@@ -142,7 +167,7 @@ Task<> GarbageCollector::CleanUpRecord(VolumeRecord record) {
   if (record.state == VolumeState::kCreating) {
     status = co_await ResolveAbandonedCreation(cluster_, record);
   } else {
-    status = co_await FinishDeletion(cluster_, cache_.GetTopology(), record, false);
+    status = co_await ResolveAbandonedDeletion(cluster_, record);
   }
   if (!status) co_return;
   cluster_.stores.GetLoop().CountEvent("controller.abandoned_record_removed");

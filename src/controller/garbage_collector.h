@@ -15,9 +15,10 @@ namespace walbd {
 
 // Deletes replicas that belong to no layout, and cleans up after interrupted creations and
 // deletions. A replica is deleted on positive evidence only:
-//   - its volume id has a tombstone, or
+//   - its volume id has a tombstone, and no replica has a later generation than that, or
 //   - its volume's record does not list it, and that layout is committed and has three current
-//     replicas. The store refuses if the replica knows a newer layout than that record.
+//     replicas.
+// The store refuses if the replica knows a newer layout than that tombstone or record.
 class GarbageCollector {
  public:
   // `cache` outlives it.
@@ -36,11 +37,16 @@ class GarbageCollector {
     DeleteReplicaRequest request;
   };
 
+  struct UnknownVolume {
+    std::vector<Orphan> orphans;
+    uint64_t generation = 0;  // The highest of its replicas.
+  };
+
   struct Garbage {
     std::vector<Orphan> removed_members;
-    std::map<uint64_t, std::vector<Orphan>> unknown_volumes;  // By volume id.
+    std::map<uint64_t, UnknownVolume> unknown_volumes;  // By volume id.
     std::vector<VolumeRecord> outdated_records;  // Each lacks a learner of its next generation.
-    std::vector<VolumeRecord> abandoned_records;
+    std::map<uint64_t, VolumeRecord> abandoned_records;  // By volume id.
   };
 
   void FindOrphans(const Survey& survey, Garbage& garbage);
@@ -48,7 +54,7 @@ class GarbageCollector {
   Task<> RunPass(Garbage garbage);
   Task<> DeleteOrphan(Orphan orphan);
   Task<> IncrementGeneration(VolumeRecord record);
-  Task<> DeleteIfTombstoned(uint64_t volume_id, std::vector<Orphan> orphans);
+  Task<> DeleteIfTombstoned(uint64_t volume_id, UnknownVolume volume);
   Task<> CleanUpRecord(VolumeRecord record);
 
   ClusterAccess cluster_;

@@ -54,6 +54,9 @@ std::optional<VolumeLayout> ResolveLayoutConflict(const VolumeStatus& volume,
   successor.AdvanceMembership();
   successor.members = safe_layout->members;
   successor.size_bytes = std::ranges::max(layouts, {}, &VolumeLayout::size_bytes).size_bytes;
+  // An import that any layout shows as complete is complete.
+  successor.settings.is_importing = std::ranges::all_of(
+      layouts, [](const VolumeLayout& layout) { return layout.settings.is_importing; });
   // Only a layout that a quorum has accepted can have been confirmed to an operator, or have let a
   // VM take the volume.
   if (IsLayoutAccepted(volume, *safe_layout)) {

@@ -36,6 +36,11 @@ Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
   return CallMembers(client, std::move(members), SetLayoutRequest{.layout = std::move(layout)});
 }
 
+Task<MemberResults> PrepareDeletions(StoreClient& client, std::vector<Member> members,
+                                     PrepareDeletionRequest request) {
+  return CallMembers(client, std::move(members), request);
+}
+
 Task<MemberResults> DeleteReplicas(StoreClient& client, std::vector<Member> members,
                                    DeleteReplicaRequest request) {
   return CallMembers(client, std::move(members), request);

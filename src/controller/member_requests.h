@@ -34,15 +34,13 @@ Task<MemberResults> CreateReplicas(StoreClient& client, std::vector<Member> memb
 Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
                                VolumeLayout layout);
 // `request` supplies everything but the replica id.
+Task<MemberResults> PrepareDeletions(StoreClient& client, std::vector<Member> members,
+                                     PrepareDeletionRequest request);
 Task<MemberResults> DeleteReplicas(StoreClient& client, std::vector<Member> members,
                                    DeleteReplicaRequest request);
 
 // Fails with kCorruption unless `member` returns a valid layout of volume `volume_id`.
 Task<Result<VolumeLayout>> FetchLayout(StoreClient& client, Member member, uint64_t volume_id);
-
-// The request for a replica of a volume that has a tombstone.
-inline constexpr DeleteReplicaRequest kUnconditionalDeletion{.generation = UINT64_MAX,
-                                                             .force = true};
 
 Status GetFirstError(const MemberResults& results);
 

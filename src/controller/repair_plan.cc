@@ -184,6 +184,9 @@ RepairPlan PlanLayoutChange(const VolumeStatus& volume, const ClusterState& clus
   if (!IsRecordAccepted(volume)) {
     return {.is_replacing = volume.members.size() > kReplicaCount && HasQuorum(volume, CanVote)};
   }
+  if (IsDeletionPrepared(volume)) {
+    return {.action = RepairAction::kUndoDeletion, .members = volume.record.layout.members};
+  }
   if (CanSettleGrants(volume)) return {.action = RepairAction::kSettleGrants};
   RepairPlan plan = PlanAddressUpdate(volume, cluster.topology);
   if (plan.action == RepairAction::kNone) plan = PlanMembershipStep(volume, cluster);

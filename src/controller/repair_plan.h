@@ -37,6 +37,7 @@ enum class RepairAction : uint8_t {
   kAddLearner,       // To replace `member`.
   kSettleGrants,     // See controller/grant_settlement.h.
   // These replace the layout's members with `members`.
+  kUndoDeletion,  // etcd has lost a deletion, whose first phase lasts until the next generation.
   kUpdateAddresses,
   kDropLearner,
   kEnterJoint,

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "controller/member_requests.h"
 
@@ -146,6 +147,14 @@ std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
     }
   }
   return replicas;
+}
+
+std::vector<std::string> ListSilentNodes(const Topology& topology, const Survey& survey) {
+  std::set<std::string> node_names;
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    if (survey.FindReply(store_id) == nullptr) node_names.insert(location.node_name);
+  }
+  return {node_names.begin(), node_names.end()};
 }
 
 SurveyRequests RequestAllReplicas(const Topology& topology) {

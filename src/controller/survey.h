@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -34,6 +35,9 @@ struct NewestReplica {
 // Returns, by volume id, a replica with the highest layout generation on a store of `topology`.
 std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
                                                      const Survey& survey);
+
+// Returns the nodes, sorted, with a store that has failed or is not among `survey`'s answers.
+std::vector<std::string> ListSilentNodes(const Topology& topology, const Survey& survey);
 
 // The Request functions ask for all replicas of all stores, for no replica of any store (that is,
 // for statistics only), and for the members of one volume.

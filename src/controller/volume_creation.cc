@@ -12,6 +12,7 @@
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
 #include "controller/placement.h"
+#include "controller/record_check.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
 
@@ -148,29 +149,24 @@ Task<Status> AbortCreation(ClusterAccess cluster, VolumeRecord record) {
   Catalog catalog(cluster.metadata);
   const Status removed = co_await catalog.RemoveVolume(record);
   if (removed) {
-    co_await DeleteReplicas(cluster.stores, record.layout.members, kUnconditionalDeletion);
+    const DeleteReplicaRequest request{.generation = record.layout.generation, .force = true};
+    co_await DeleteReplicas(cluster.stores, record.layout.members, request);
   }
   co_return removed;
 }
 
 Task<Status> ResolveAbandonedCreation(ClusterAccess cluster, VolumeRecord record) {
-  const Result<VolumeInspection> inspection = co_await InspectRecord(cluster, record);
-  if (!inspection) co_return std::unexpected(inspection.error());
-  const auto was_used = [](const MemberStatus& member) {
-    return member.replica && (member.replica->promised_epoch > 0 || member.replica->generation > 1);
-  };
-  if (std::ranges::any_of(inspection->status.members, was_used)) {
-    record.state = VolumeState::kActive;
-    const Result<VolumeRecord> active_record = co_await CommitVolumeRecord(cluster, record);
-    if (!active_record) co_return std::unexpected(active_record.error());
-    spdlog::warn("volume {}: etcd had an outdated record; its creation was complete",
-                 record.layout.name);
-    co_return Status{};
-  }
-  if (HasQuorum(inspection->status, IsUnreachable)) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "cannot tell whether an earlier creation of volume {} completed: {}",
-                        record.layout.name, inspection->status.problem);
+  const Result<std::optional<CheckedRecord>> result = co_await CheckRecord(cluster, record);
+  if (!result) co_return std::unexpected(result.error());
+  const std::optional<CheckedRecord>& checked = *result;
+  if (!checked) co_return Status{};
+  const VolumeStatus& volume = checked->inspection.status;
+  if (HasQuorum(volume, IsUnreachable) || !checked->uncertainty.empty()) {
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "cannot tell whether an earlier creation of volume {0} completed: {1}; if it "
+        "did not, run `walbd volume delete {0} --ignore-unreachable`",
+        record.layout.name, checked->uncertainty.empty() ? volume.problem : checked->uncertainty);
   }
   co_return co_await AbortCreation(cluster, std::move(record));
 }

@@ -12,7 +12,7 @@ Task<Status> AbortCreation(ClusterAccess cluster, VolumeRecord record);
 // Ends a creation that has stopped making progress. A record that etcd restored from a backup may
 // be in state kCreating although the volume has been used since, so this activates a volume whose
 // replicas show any use, and aborts the creation otherwise. Fails with kUnavailable if too few
-// replicas answer to tell, and with kConflict if the record has changed.
+// stores answer to tell, and with kConflict if the record has changed.
 Task<Status> ResolveAbandonedCreation(ClusterAccess cluster, VolumeRecord record);
 
 }  // namespace walbd

@@ -1,14 +1,18 @@
-// The state kDeleting stops new attachments. A gateway that read the record earlier may still be
-// attaching, so the replicas have the last word: each refuses deletion while a client owns it, or
-// while its ownership record names a VM.
+// A deletion has two phases. The state kDeleting stops new attachments. A gateway that read the
+// record earlier may still be attaching, so the replicas then promise to refuse writers, which each
+// declines while a client owns it or its ownership record names a VM. Up to here a new generation
+// undoes everything. Once no quorum is left for a writer, the tombstone commits the deletion, and
+// only then is a replica deleted.
 
 #include "controller/volume_deletion.h"
 
 #include <algorithm>
+#include <set>
 
 #include "controller/assessment.h"
 #include "controller/attachment_admin.h"
 #include "controller/member_requests.h"
+#include "controller/record_check.h"
 #include "controller/volume_creation.h"
 
 namespace walbd {
@@ -17,13 +21,26 @@ namespace {
 constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
 constexpr Duration kDetachPollInterval = 50ms;
 
-Task<Status> CancelDeletion(ClusterAccess cluster, VolumeRecord record) {
+std::unexpected<Error> MakeChangedError(const std::string& name) {
+  return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation", name);
+}
+
+// A record in state kRecovering is unchanged. The controller undoes the first phase once it is
+// active.
+Task<Status> CancelDeletion(ClusterAccess cluster, const VolumeInspection& inspection) {
   cluster.stores.GetLoop().CountEvent("controller.deletion_canceled");
-  record.state = VolumeState::kActive;
-  record.layout.AdvanceMembership();  // Replicas then refuse the deletions still in flight.
-  const Result<VolumeRecord> restored = co_await CommitVolumeRecord(cluster, record);
-  if (!restored) co_return std::unexpected(restored.error());
-  co_await SendLayout(cluster.stores, record.layout.members, restored->layout);
+  VolumeRecord record = inspection.status.record;
+  if (record.state == VolumeState::kDeleting) {
+    record.state = VolumeState::kActive;
+    // Replicas then refuse the requests still in flight. A conflict of layouts must be resolved
+    // instead, which also gives the next generation.
+    if (FindMemberWithUnrecordedLayout(inspection.status) == nullptr)
+      record.layout.AdvanceMembership();
+    const Result<VolumeRecord> restored = co_await CommitVolumeRecord(cluster, record);
+    if (!restored) co_return std::unexpected(restored.error());
+    std::vector<Member> members = inspection.topology.ResolveAddresses(record.layout).members;
+    co_await SendLayout(cluster.stores, std::move(members), restored->layout);
+  }
   co_return MakeError(ErrorCode::kConflict, "volume {} was attached during its deletion",
                       record.layout.name);
 }
@@ -47,15 +64,17 @@ Status CheckDetached(const VolumeStatus& volume, bool ignore_unreachable) {
   return {};
 }
 
-Status CheckDeletable(const VolumeStatus& volume, const DeleteOptions& options) {
+Status CheckDeletable(const CheckedRecord& checked, const DeleteOptions& options) {
+  const VolumeStatus& volume = checked.inspection.status;
   Status status = options.is_forced ? Status() : CheckDetached(volume, options.ignores_unreachable);
+  if (!status || options.ignores_unreachable) return status;
   // Without a quorum, a member that is unreachable or on a failed store may know of the client.
   const bool is_known =
       HasQuorum(volume, CanVote) ||
       (FindMember(volume, IsUnreachable) == nullptr && !HasMemberOnFailedStore(volume));
-  if (!status || options.ignores_unreachable || is_known) return status;
+  if (is_known && checked.uncertainty.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}",
-                   volume.record.layout.name, volume.problem);
+                   volume.record.layout.name, is_known ? checked.uncertainty : volume.problem);
 }
 
 Status CheckIdentity(const VolumeLayout& layout, const DeleteOptions& options) {
@@ -69,83 +88,167 @@ Status CheckIdentity(const VolumeLayout& layout, const DeleteOptions& options) {
                    layout.name);
 }
 
-// Waits until the volume may be deleted. Sets `options.volume_id` if it is absent.
-Task<Result<VolumeInspection>> InspectDeletableVolume(ClusterAccess cluster, std::string name,
-                                                      DeleteOptions& options) {
+// Waits until the volume may be deleted. Sets `options.volume_id` if it is absent. Returns nullopt
+// like CheckRecord.
+Task<Result<std::optional<CheckedRecord>>> InspectDeletableVolume(ClusterAccess cluster,
+                                                                  std::string name,
+                                                                  DeleteOptions& options) {
   EventLoop& loop = cluster.stores.GetLoop();
+  Catalog catalog(cluster.metadata);
   const TimePoint deadline = loop.GetTime() + options.detach_timeout;
   while (true) {
-    Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
-    if (!inspection) co_return inspection;
-    const VolumeStatus& volume = inspection->status;
-    if (!options.volume_id) options.volume_id = volume.record.layout.volume_id;
-    Status status = CheckIdentity(volume.record.layout, options);
+    const Result<VolumeRecord> record = co_await catalog.GetVolume(name);
+    if (!record) co_return std::unexpected(record.error());
+    if (!options.volume_id) options.volume_id = record->layout.volume_id;
+    Status status = CheckIdentity(record->layout, options);
     if (!status) co_return std::unexpected(status.error());
-    if (volume.record.state == VolumeState::kDeleting) co_return inspection;
-    status = CheckDeletable(volume, options);
-    if (status) co_return inspection;
+    Result<std::optional<CheckedRecord>> result = co_await CheckRecord(cluster, *record);
+    if (!result) co_return result;
+    const std::optional<CheckedRecord>& checked = *result;
+    if (!checked) co_return result;
+    const VolumeStatus& volume = checked->inspection.status;
+    if (options.requires_incomplete_import && FindMemberWithUnrecordedLayout(volume) != nullptr) {
+      co_return MakeError(ErrorCode::kConflict,
+                          "cannot tell whether the import of volume {} has completed, until a "
+                          "controller has updated its record",
+                          name);
+    }
+    if (record->state == VolumeState::kDeleting) co_return result;
+    status = CheckDeletable(*checked, options);
+    if (status) co_return result;
     if (!DescribeOwner(volume) || loop.GetTime() >= deadline)
       co_return std::unexpected(status.error());
     co_await Sleep(loop, kDetachPollInterval);
   }
 }
 
-}  // namespace
+// Returns the members on stores that are registered and have not failed, at their current
+// addresses.
+std::vector<Member> ListWorkingMembers(const VolumeInspection& inspection) {
+  std::vector<Member> members;
+  for (const MemberStatus& status : inspection.status.members) {
+    if (status.condition != MemberCondition::kStoreLost &&
+        status.condition != MemberCondition::kStoreFailed) {
+      members.push_back(inspection.topology.ResolveAddress(status.member));
+    }
+  }
+  return members;
+}
 
-Task<Status> FinishDeletion(ClusterAccess cluster, const Topology& topology, VolumeRecord record,
-                            bool ignore_unreachable, DeleteReplicaRequest request) {
-  WALBD_CHECK(record.state == VolumeState::kDeleting);
-  const VolumeLayout layout = topology.ResolveAddresses(record.layout);
-  std::vector<Member> members = layout.members;
-  std::erase_if(members, [&](const Member& member) {
-    const StoreLocation* location = topology.FindStore(member.store.store_id);
-    return location == nullptr || !location->record.failure.empty();
-  });
-  request.generation = layout.generation;
-  const MemberResults results = co_await DeleteReplicas(cluster.stores, members, request);
-  std::vector<Member> remaining_members;
-  bool is_attached = false;
+// Before kIntegrityFormatVersion, a replica can exclude writers only by its deletion.
+Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster, std::vector<Member> members,
+                                           DeleteReplicaRequest request) {
+  Catalog catalog(cluster.metadata);
+  const Result<bool> can_prepare = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
+  if (!can_prepare) co_return std::unexpected(can_prepare.error());
+  if (!*can_prepare) co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
+  const PrepareDeletionRequest preparation{request};
+  co_return co_await PrepareDeletions(cluster.stores, std::move(members), preparation);
+}
+
+// Runs both phases. The record is in state kDeleting or kRecovering. Returns false if it must be
+// read again.
+Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
+                                  DeleteOptions options) {
+  const VolumeStatus& volume = checked.inspection.status;
+  const VolumeLayout& layout = volume.record.layout;
+  const auto make_pending_error = [&](const std::string& reason) {
+    return MakeError(ErrorCode::kUnavailable, "volume {} {} be deleted when its stores answer: {}",
+                     layout.name, volume.record.state == VolumeState::kDeleting ? "will" : "can",
+                     reason);
+  };
+  if (!checked.uncertainty.empty() && !options.ignores_unreachable) {
+    co_return make_pending_error(checked.uncertainty);
+  }
+  const std::vector<Member> members = ListWorkingMembers(checked.inspection);
+  DeleteReplicaRequest request{
+      .generation = layout.generation,
+      .force = options.is_forced,
+      .ownership_epoch = volume.ownership.FindHolder() == nullptr ? volume.ownership.epoch : 0};
+  const Result<MemberResults> results = co_await ExcludeWriters(cluster, members, request);
+  if (!results) co_return std::unexpected(results.error());
+  std::set<uint64_t> remaining_replica_ids;
+  std::vector<Member> responsive_members;
+  bool is_refused = false;
   for (size_t index = 0; index < members.size(); ++index) {
-    if (results[index]) continue;
-    remaining_members.push_back(members[index]);
-    is_attached = is_attached || results[index].error().code == ErrorCode::kConflict;
+    const Result<DoneReply>& result = (*results)[index];
+    const bool is_conflict = !result && result.error().code == ErrorCode::kConflict;
+    if (!result) remaining_replica_ids.insert(members[index].replica_id);
+    if (result || is_conflict) responsive_members.push_back(members[index]);
+    is_refused = is_refused || is_conflict;
   }
   const bool has_quorum = layout.HasQuorum([&](size_t index) {
-    return std::ranges::count(remaining_members, layout.members[index]) > 0;
+    return remaining_replica_ids.contains(layout.members[index].replica_id);
   });
-  if (has_quorum && is_attached) co_return co_await CancelDeletion(cluster, std::move(record));
-  if (has_quorum && !ignore_unreachable) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "volume {} will be deleted when its stores answer: {}", layout.name,
-                        GetFirstError(results).error().message);
+  if (is_refused) {
+    // The reason is a client, or a later layout on a member that did not answer the first check.
+    const Result<std::optional<CheckedRecord>> result =
+        co_await CheckRecord(cluster, volume.record);
+    if (result && !*result) co_return false;
+    if (has_quorum) {
+      const Status canceled = co_await CancelDeletion(cluster, checked.inspection);
+      co_return std::unexpected(canceled.error());
+    }
   }
+  if (has_quorum && !options.ignores_unreachable) {
+    co_return make_pending_error(GetFirstError(*results).error().message);
+  }
+  // A silent member may have a successor of a confirmed layout, which never took effect.
+  const uint64_t later_generation_count = checked.is_confirmed ? 1 : 0;
   Catalog catalog(cluster.metadata);
-  co_return co_await catalog.RemoveVolume(std::move(record));
+  const Status removed = co_await catalog.RemoveVolume(volume.record, later_generation_count);
+  if (!removed) co_return std::unexpected(removed.error());
+  request.force = true;
+  co_await DeleteReplicas(cluster.stores, std::move(responsive_members), request);
+  co_return true;
+}
+
+// Returns false if the record must be read again.
+Task<Result<bool>> AttemptDeletion(ClusterAccess cluster, std::string name,
+                                   DeleteOptions& options) {
+  Result<std::optional<CheckedRecord>> result =
+      co_await InspectDeletableVolume(cluster, name, options);
+  if (!result) co_return std::unexpected(result.error());
+  std::optional<CheckedRecord>& checked = *result;
+  if (!checked) co_return false;
+  VolumeRecord& record = checked->inspection.status.record;
+  if (record.state == VolumeState::kCreating) {
+    const Status aborted = co_await AbortCreation(cluster, record);
+    if (!aborted) co_return std::unexpected(aborted.error());
+    co_return true;
+  }
+  // The state kRecovering already stops attachments, and must outlast a canceled deletion.
+  if (record.state == VolumeState::kActive) {
+    record.state = VolumeState::kDeleting;
+    const Result<VolumeRecord> committed = co_await CommitVolumeRecord(cluster, record);
+    if (!committed && committed.error().code == ErrorCode::kConflict) co_return false;
+    if (!committed) co_return std::unexpected(committed.error());
+    record = *committed;
+  }
+  co_return co_await FinishDeletion(cluster, std::move(*checked), options);
+}
+
+}  // namespace
+
+Task<Status> ResolveAbandonedDeletion(ClusterAccess cluster, VolumeRecord record) {
+  WALBD_CHECK(record.state == VolumeState::kDeleting);
+  Result<std::optional<CheckedRecord>> result = co_await CheckRecord(cluster, record);
+  if (!result) co_return std::unexpected(result.error());
+  std::optional<CheckedRecord>& checked = *result;
+  if (!checked) co_return MakeChangedError(record.layout.name);
+  const DeleteOptions options;
+  const Result<bool> is_deleted = co_await FinishDeletion(cluster, std::move(*checked), options);
+  if (!is_deleted) co_return std::unexpected(is_deleted.error());
+  co_return *is_deleted ? Status() : MakeChangedError(record.layout.name);
 }
 
 Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions options) {
-  for (int attempt = 1;; ++attempt) {
-    const Result<VolumeInspection> inspection =
-        co_await InspectDeletableVolume(cluster, name, options);
-    if (!inspection) co_return std::unexpected(inspection.error());
-    Result<VolumeRecord> record = inspection->status.record;
-    if (record->state == VolumeState::kCreating) co_return co_await AbortCreation(cluster, *record);
-    if (record->state != VolumeState::kDeleting) {
-      record->state = VolumeState::kDeleting;
-      record = co_await CommitVolumeRecord(cluster, *record);
-    }
-    if (record) {
-      const OwnershipRecord& ownership = inspection->status.ownership;
-      const DeleteReplicaRequest request{
-          .force = options.is_forced,
-          .ownership_epoch = ownership.FindHolder() == nullptr ? ownership.epoch : 0};
-      co_return co_await FinishDeletion(cluster, inspection->topology, *record,
-                                        options.ignores_unreachable, request);
-    }
-    if (record.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {
-      co_return std::unexpected(record.error());
-    }
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    const Result<bool> is_deleted = co_await AttemptDeletion(cluster, name, options);
+    if (!is_deleted) co_return std::unexpected(is_deleted.error());
+    if (*is_deleted) co_return Status{};
   }
+  co_return MakeChangedError(name);
 }
 
 }  // namespace walbd

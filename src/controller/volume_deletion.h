@@ -1,16 +1,13 @@
 #pragma once
 
 #include "controller/admin.h"
-#include "controller/topology.h"
 #include "metadata/records.h"
 
 namespace walbd {
 
-// Deletes the replicas of a volume in state kDeleting, and removes its record once those that may
-// remain cannot form a quorum. If a client attached it first, the volume becomes active again and
-// the result is kConflict. `topology` is read only until the task first suspends.
-// `request` supplies `force` and `ownership_epoch`.
-Task<Status> FinishDeletion(ClusterAccess cluster, const Topology& topology, VolumeRecord record,
-                            bool ignore_unreachable, DeleteReplicaRequest request = {});
+// Ends the deletion of a volume in state kDeleting that has stopped making progress. If a client
+// has the volume, or the stores show that the record is outdated, the volume becomes active again
+// and the result is kConflict. Fails with kUnavailable if too few stores answer.
+Task<Status> ResolveAbandonedDeletion(ClusterAccess cluster, VolumeRecord record);
 
 }  // namespace walbd

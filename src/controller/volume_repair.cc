@@ -9,6 +9,7 @@
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/move_planner.h"
+#include "controller/record_check.h"
 
 namespace walbd {
 namespace {
@@ -45,6 +46,7 @@ bool MayReuseBlocks(const VolumeStatus& volume, const MemberStatus& replaced) {
 // Returns the event that counts a change of members. It also names the change in the log.
 std::string_view GetEventName(RepairAction action) {
   if (action == RepairAction::kUpdateAddresses) return "controller.addresses_updated";
+  if (action == RepairAction::kUndoDeletion) return "controller.deletion_undone";
   if (action == RepairAction::kDropLearner) return "controller.learner_dropped";
   if (action == RepairAction::kEnterJoint) return "controller.joint_entered";
   if (action == RepairAction::kReverseJoint) return "controller.joint_reversed";
@@ -262,19 +264,14 @@ Task<Status> VolumeRepair::AddLearner(Member replaced, PlacementPurpose purpose,
 // Usually the cache is merely behind, and the compare-and-swap fails.
 Task<Status> VolumeRepair::AdoptLayout(Member source) {
   source = context_.cache.GetTopology().ResolveAddress(source);
-  const Result<VolumeLayout> layout =
-      co_await FetchLayout(context_.cluster.stores, source, record_.layout.volume_id);
-  if (!layout) co_return std::unexpected(layout.error());
-  if (layout->name != record_.layout.name || layout->generation <= record_.layout.generation) {
-    co_return MakeError(ErrorCode::kCorruption,
-                        "the store at {} returned no newer layout of volume {}",
-                        source.store.address, record_.layout.name);
-  }
-  const Status adopted = co_await CommitLayout(*layout, std::nullopt);
+  const Result<VolumeRecord> newer =
+      co_await FetchNewerRecord(context_.cluster.stores, record_, source);
+  if (!newer) co_return std::unexpected(newer.error());
+  const Status adopted = co_await CommitLayout(newer->layout, std::nullopt);
   if (!adopted) co_return adopted;
   loop_.CountEvent("controller.layout_adopted");
   spdlog::warn("volume {}: etcd had an outdated record; restored generation {} from a replica",
-               layout->name, layout->generation);
+               record_.layout.name, record_.layout.generation);
   co_return Status{};
 }
 

@@ -1,5 +1,6 @@
 #include "metadata/catalog.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -72,6 +73,17 @@ std::unexpected<Error> DescribeFailedUpdate(const std::string& name, const Error
   return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation", name);
 }
 
+// The value is "NAME GENERATION" or "NAME". A malformed generation permits no deletion.
+Tombstone DecodeTombstone(const KeyValue& entry) {
+  Tombstone tombstone{.revision = entry.revision};
+  const size_t index = entry.value.find(' ');
+  if (index != std::string::npos &&
+      !absl::SimpleAtoi(entry.value.substr(index + 1), &tombstone.max_generation)) {
+    tombstone.max_generation = 0;
+  }
+  return tombstone;
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id, uint32_t format_version) {
@@ -100,6 +112,13 @@ Task<Result<uint32_t>> Catalog::GetFormatVersion() {
   const Result<ClusterRecord> record = co_await GetCluster();
   if (!record) co_return std::unexpected(record.error());
   co_return record->format_version;
+}
+
+Task<Result<bool>> Catalog::HasFormatVersion(uint32_t version) {
+  const Result<uint32_t> current_version = co_await GetFormatVersion();
+  if (current_version) co_return *current_version >= version;
+  if (current_version.error().code == ErrorCode::kNotFound) co_return false;
+  co_return std::unexpected(current_version.error());
 }
 
 Task<Status> Catalog::RequireFormatVersion(uint32_t version, std::string feature) {
@@ -191,12 +210,13 @@ Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
   co_return record;
 }
 
-Task<Status> Catalog::RemoveVolume(VolumeRecord record) {
+Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generation_count) {
   const std::string key = keys::GetVolumeKey(record.layout.name);
   Transaction transaction;
   transaction.comparisons.push_back({key, record.revision});
-  transaction.mutations.push_back(
-      {keys::GetTombstoneKey(record.layout.volume_id), record.layout.name});
+  transaction.mutations.push_back({keys::GetTombstoneKey(record.layout.volume_id),
+                                   fmt::format("{} {}", record.layout.name,
+                                               record.layout.generation + later_generation_count)});
   transaction.mutations.push_back({key, std::nullopt});
   const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
   if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
@@ -204,9 +224,39 @@ Task<Status> Catalog::RemoveVolume(VolumeRecord record) {
 }
 
 Task<Result<bool>> Catalog::HasTombstone(uint64_t volume_id) {
+  const Result<std::optional<Tombstone>> tombstone = co_await FindTombstone(volume_id);
+  if (!tombstone) co_return std::unexpected(tombstone.error());
+  co_return tombstone->has_value();
+}
+
+Task<Result<std::optional<Tombstone>>> Catalog::FindTombstone(uint64_t volume_id) {
   const Result<KeyValue> entry = co_await store_.Get(keys::GetTombstoneKey(volume_id));
   if (!entry) co_return std::unexpected(entry.error());
-  co_return entry->revision != 0;
+  if (entry->revision == 0) co_return std::nullopt;
+  co_return DecodeTombstone(*entry);
+}
+
+Task<Result<std::map<uint64_t, Tombstone>>> Catalog::ListTombstones() {
+  const Result<RangePage> page = co_await store_.ReadPrefix(keys::kTombstonePrefix);
+  if (!page) co_return std::unexpected(page.error());
+  std::map<uint64_t, Tombstone> tombstones;
+  for (const KeyValue& entry : page->entries) {
+    uint64_t volume_id = 0;
+    if (absl::SimpleHexAtoi(entry.key.substr(entry.key.rfind('/') + 1), &volume_id)) {
+      tombstones[volume_id] = DecodeTombstone(entry);
+    }
+  }
+  co_return tombstones;
+}
+
+Task<Status> Catalog::RemoveTombstone(uint64_t volume_id, Tombstone tombstone) {
+  const std::string key = keys::GetTombstoneKey(volume_id);
+  Transaction transaction;
+  transaction.comparisons.push_back({key, tombstone.revision});
+  transaction.mutations.push_back({key, std::nullopt});
+  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (!revision) co_return std::unexpected(revision.error());
+  co_return Status{};
 }
 
 Task<Result<std::optional<StoreProgress>>> Catalog::GetPublishedProgress(uint64_t store_id) {

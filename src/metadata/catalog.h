@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,14 @@ struct Registered {
   bool is_live = false;
 };
 
+// The proof that a volume was deleted.
+struct Tombstone {
+  // A replica with a later layout shows that the volume was deleted by an outdated record. Releases
+  // 0.1 and 0.2 record no generation.
+  uint64_t max_generation = UINT64_MAX;
+  Revision revision = 0;  // Of its key.
+};
+
 // Typed access to the records. It has no state of its own, and does not wait for etcd:
 // kUnavailable and kTimeout mean that etcd is unreachable. It outlives the tasks that it returns.
 class Catalog {
@@ -31,6 +40,8 @@ class Catalog {
   // Fails with kNotFound before InitializeCluster.
   Task<Result<uint64_t>> GetClusterId();
   Task<Result<uint32_t>> GetFormatVersion();
+  // Whether the cluster has at least that format version. False before InitializeCluster.
+  Task<Result<bool>> HasFormatVersion(uint32_t version);
   // Fails with kUnsupported, below that format version, and a message that names `feature` and what
   // holds the version back.
   Task<Status> RequireFormatVersion(uint32_t version, std::string feature);
@@ -54,12 +65,18 @@ class Catalog {
 
   // Returns `record` with its new revision. Revision 0 creates it.
   Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record);
-  // Deletes the record and gives its volume id a tombstone.
-  Task<Status> RemoveVolume(VolumeRecord record);
+  // Deletes the record and gives its volume id a tombstone. Its `max_generation` is the record's
+  // generation plus `later_generation_count`.
+  Task<Status> RemoveVolume(VolumeRecord record, uint64_t later_generation_count = 0);
 
   // A tombstone is the only proof that a volume's replicas may be deleted. An absent record proves
   // nothing, because etcd may have lost its data.
   Task<Result<bool>> HasTombstone(uint64_t volume_id);
+  Task<Result<std::optional<Tombstone>>> FindTombstone(uint64_t volume_id);
+  // By volume id.
+  Task<Result<std::map<uint64_t, Tombstone>>> ListTombstones();
+  // Fails with kConflict unless the key is still at `tombstone.revision`.
+  Task<Status> RemoveTombstone(uint64_t volume_id, Tombstone tombstone);
 
   // Returns the progress last published for a store by any node, or nothing for a new store.
   Task<Result<std::optional<StoreProgress>>> GetPublishedProgress(uint64_t store_id);

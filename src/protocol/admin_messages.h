@@ -58,6 +58,11 @@ struct DeleteReplicaRequest {
   static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership_epoch); }
 };
 
+// The first phase of a volume's deletion. It is refused like a DeleteReplicaRequest, and otherwise
+// makes the replica refuse, durably, every writer with a layout of `generation` or below. A later
+// layout undoes it. It needs kIntegrityFormatVersion.
+struct PrepareDeletionRequest : DeleteReplicaRequest {};
+
 // Journals `layout` if it is newer, and passes it to the replica's writer: in a GetLayoutReply if
 // the writer's epoch continues, and otherwise in a Rejection.
 struct SetLayoutRequest {
@@ -101,8 +106,11 @@ struct GetStatusReply {
 struct GetStatusRequest {
   using Reply = GetStatusReply;
   std::optional<std::vector<uint64_t>> replica_ids;  // Absent for every replica.
+  // If present, the store may omit the replicas of other volumes. Release 0.2 does not.
+  std::optional<uint64_t> volume_id;
 
   static void VisitFields(auto& self, auto& visit) { visit(self.replica_ids); }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.volume_id); }
 };
 
 struct ListBlocksReply {

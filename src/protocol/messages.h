@@ -32,12 +32,14 @@ struct Heartbeat {
 };
 
 // A message's index in this list is its type on the wire. Add new types at the end.
-using Message = std::variant<
-    Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection, FollowRequest,
-    AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest, DataReply, AllocationReply,
-    DetachRequest, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest,
-    GetLayoutReply, GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
-    ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply, FetchEntriesRequest,
-    FetchEntriesReply, VolumeActivity, GetActivityRequest, StoreActivity, ProgressReceipt>;
+using Message =
+    std::variant<Hello, ErrorReply, Heartbeat, DoneReply, AttachRequest, AttachReply, Rejection,
+                 FollowRequest, AppendRequest, CatchUpRequest, MarkRequest, Progress, ReadRequest,
+                 DataReply, AllocationReply, DetachRequest, CreateReplicaRequest,
+                 DeleteReplicaRequest, SetLayoutRequest, GetLayoutRequest, GetLayoutReply,
+                 GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
+                 ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
+                 FetchEntriesRequest, FetchEntriesReply, VolumeActivity, GetActivityRequest,
+                 StoreActivity, ProgressReceipt, PrepareDeletionRequest>;
 
 }  // namespace walbd

@@ -86,10 +86,11 @@ struct ReplicaStatus {
   uint64_t repaired_block_count = 0;
   // For how long it has repeatedly failed to catch up with its writer. 0 unless it is too slow.
   uint64_t overrun_duration_ms = 0;
-  uint64_t layout_hash = 0;       // Of the layout of `generation`.
-  bool is_layout_durable = true;  // False while the journal write of that layout is in flight.
-  bool is_resyncing = false;      // Marked for resync, even if `state` is kSuspect.
-  OwnershipRecord ownership;      // The last record that the replica has saved.
+  uint64_t layout_hash = 0;          // Of the layout of `generation`.
+  bool is_layout_durable = true;     // False while the journal write of that layout is in flight.
+  bool is_resyncing = false;         // Marked for resync, even if `state` is kSuspect.
+  OwnershipRecord ownership;         // The last record that the replica has saved.
+  uint64_t deletion_generation = 0;  // Of a PrepareDeletionRequest that is in effect, or 0.
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -107,6 +108,7 @@ struct ReplicaStatus {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.is_resyncing);
     visit(2, self.ownership);
+    visit(10, self.deletion_generation);
   }
 };
 

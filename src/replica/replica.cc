@@ -64,7 +64,8 @@ ReplicaStatus Replica::GetStatus() const {
       .layout_hash = layout_hash_,
       .is_layout_durable = durable_generation_ == core_.metadata.layout.generation,
       .is_resyncing = core_.IsResyncing(),
-      .ownership = core_.metadata.ownership};
+      .ownership = core_.metadata.ownership,
+      .deletion_generation = core_.metadata.deletion_generation};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -105,6 +106,9 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
   if (request.layout.generation > metadata.layout.generation &&
       !HasValidSignature(request.layout, core_.context.GetLayoutKey())) {
     return RejectionReason::kInvalidSignature;
+  }
+  if (request.layout.generation <= metadata.deletion_generation) {
+    return RejectionReason::kUnknownReplica;
   }
   if (core_.log.IsSuspect()) return RejectionReason::kSuspect;
   if (claim_ && claim_->session_id != request.session_id && request.mode != AttachMode::kForced &&
@@ -171,6 +175,8 @@ Status Replica::AdoptLayout(const VolumeLayout& layout) {
     if (Status grown = core_.log.Grow(layout.GetBlockCount()); !grown) return grown;
   }
   core_.metadata.layout = layout;
+  if (layout.generation > core_.metadata.deletion_generation)
+    core_.metadata.deletion_generation = 0;
   layout_hash_ = layout.ComputeHash();
   core_.SaveMetadata();
   core_.log.WhenDurable(
@@ -394,6 +400,15 @@ Status Replica::PrepareDeletion(const DeleteReplicaRequest& request) {
                      core_.metadata.layout.name, FormatAttachment(*holder));
   }
   RejectWriter(RejectionReason::kUnknownReplica);
+  return {};
+}
+
+Status Replica::RefuseWriters(const PrepareDeletionRequest& request) {
+  if (Status allowed = PrepareDeletion(request); !allowed) return allowed;
+  ReleaseClaim();
+  uint64_t& generation = core_.metadata.deletion_generation;
+  generation = std::max(generation, request.generation);
+  core_.SaveMetadata();
   return {};
 }
 

@@ -58,6 +58,8 @@ class Replica : private ReplicaLog::Observer {
   Status SetLayout(const SetLayoutRequest& request);
   // Checks that the replica may be deleted, and tells its writer.
   Status PrepareDeletion(const DeleteReplicaRequest& request);
+  // Calls PrepareDeletion, and journals that no writer may attach until a later layout arrives.
+  Status RefuseWriters(const PrepareDeletionRequest& request);
 
  private:
   // The session that owns the replica.

@@ -32,12 +32,17 @@ struct ReplicaMetadata {
   // Its id, if it was built in the log of an earlier replica, whose id the store keeps using.
   std::optional<uint64_t> seeded_replica_id;
   OwnershipRecord ownership;  // From the writer of `matched_epoch`.
+  // Writers with a layout of at most this generation are refused (PrepareDeletionRequest).
+  uint64_t deletion_generation = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
           self.resync, self.seeded_replica_id);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.ownership);
+    visit(10, self.deletion_generation);
+  }
 };
 
 }  // namespace walbd

@@ -198,6 +198,13 @@ void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& clien
   ReplyWhenDurable(**log, client);
 }
 
+void ReplicaSet::Handle(PrepareDeletionRequest& request, const ReplyAddress& client) {
+  Replica* replica = FindReplica(request.replica_id);
+  if (replica == nullptr) return client.Send(DoneReply());
+  const Status status = replica->RefuseWriters(request);
+  status ? ReplyWhenDurable(replica->GetCore().log, client) : client.SendError(status.error());
+}
+
 void ReplicaSet::Handle(DeleteReplicaRequest& request, const ReplyAddress& client) {
   Replica* replica = FindReplica(request.replica_id);
   if (replica == nullptr) return client.Send(DoneReply());
@@ -234,6 +241,8 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
       ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));
   if (request.replica_ids) std::ranges::sort(*request.replica_ids);
   for (const auto& [id, replica] : replicas_) {
+    if (request.volume_id && request.volume_id != replica->GetCore().metadata.layout.volume_id)
+      continue;
     if ((!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) &&
         MayUseReplica(client.link->peer, replica->GetCore())) {
       reply.replicas.push_back(replica->GetStatus());

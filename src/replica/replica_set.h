@@ -33,6 +33,7 @@ class ReplicaSet {
  private:
   void Handle(AttachRequest& request, const ReplyAddress& client);
   void Handle(CreateReplicaRequest& request, const ReplyAddress& client);
+  void Handle(PrepareDeletionRequest& request, const ReplyAddress& client);
   void Handle(DeleteReplicaRequest& request, const ReplyAddress& client);
   void Handle(SetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetLayoutRequest& request, const ReplyAddress& client);

@@ -37,15 +37,21 @@ Message StubStore::Answer(const CreateReplicaRequest& request) {
   return DoneReply{};
 }
 
-Message StubStore::Answer(const DeleteReplicaRequest& request) {
+Message StubStore::Answer(const PrepareDeletionRequest& request) {
   const auto replica = replicas_.find(request.replica_id);
   if (replica == replicas_.end()) return DoneReply{};
-  const ReplicaStatus& status = replica->second.status;
+  ReplicaStatus& status = replica->second.status;
   if (status.generation > request.generation || (status.has_client_owner && !request.force)) {
     return ErrorReply{{ErrorCode::kConflict, "the replica is in use"}};
   }
-  replicas_.erase(replica);
+  status.deletion_generation = request.generation;
   return DoneReply{};
+}
+
+Message StubStore::Answer(const DeleteReplicaRequest& request) {
+  Message reply = Answer(PrepareDeletionRequest{request});
+  if (std::holds_alternative<DoneReply>(reply)) replicas_.erase(request.replica_id);
+  return reply;
 }
 
 Message StubStore::Answer(const SetLayoutRequest& request) {

@@ -50,6 +50,7 @@ class StubStore {
 
   Message Answer(const auto& request);
   Message Answer(const CreateReplicaRequest& request);
+  Message Answer(const PrepareDeletionRequest& request);
   Message Answer(const DeleteReplicaRequest& request);
   Message Answer(const SetLayoutRequest& request);
   Message Answer(const GetLayoutRequest& request);

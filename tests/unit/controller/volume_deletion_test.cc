@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "metadata/keys.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {
@@ -8,6 +9,7 @@ namespace {
 class VolumeDeletionTest : public StubClusterTest {
  protected:
   void SetUp() override {
+    ASSERT_TRUE(Await(catalog_.InitializeCluster(1)));
     AddNodes(3);
     layout_ = Create("vm").value();
   }
@@ -16,6 +18,16 @@ class VolumeDeletionTest : public StubClusterTest {
     for (const Member& member : layout_.members) {
       GetReplica(member).status.has_client_owner = true;
       GetReplica(member).status.owner_name = "gateway7";
+    }
+  }
+
+  template <typename Request>
+  void AttachClientAtRequest() {
+    for (StubStore& store : stores_) {
+      store.SetRequestHook([this](const Message& message) {
+        if (std::holds_alternative<Request>(message)) AttachClient();
+        return Status{};
+      });
     }
   }
 
@@ -37,15 +49,28 @@ TEST_F(VolumeDeletionTest, AttachedVolumeIsRefusedWithItsOwner) {
 }
 
 TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWins) {
-  for (StubStore& store : stores_) {
-    store.SetRequestHook([this](const Message& message) {
-      if (std::holds_alternative<DeleteReplicaRequest>(message)) AttachClient();
-      return Status{};
-    });
-  }
+  AttachClientAtRequest<PrepareDeletionRequest>();
   EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kConflict);
   EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm"))->health, Health::kOk);
   for (const Member& member : layout_.members) EXPECT_EQ(GetReplica(member).status.generation, 2);
+}
+
+TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWinsAtFormatVersion2) {
+  const std::string value = EncodeRecord(ClusterRecord{1, kExtensibleFormatVersion});
+  ASSERT_TRUE(Await(metadata_.Commit({.mutations = {{keys::kCluster, value}}})));
+  AttachClientAtRequest<DeleteReplicaRequest>();
+  EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm"))->health, Health::kOk);
+}
+
+TEST_F(VolumeDeletionTest, CanceledDeletionDoesNotFinishAForcedRecovery) {
+  VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+  record.state = VolumeState::kRecovering;
+  ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
+  AttachClientAtRequest<PrepareDeletionRequest>();
+  EXPECT_FALSE(Await(DeleteVolume(cluster_, "vm")));
+  EXPECT_EQ(Await(catalog_.GetVolume("vm")).value().state, VolumeState::kRecovering);
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm", {.is_forced = true})));
 }
 
 TEST_F(VolumeDeletionTest, UnreachableQuorumIsRefusedUnlessIgnored) {
@@ -80,7 +105,7 @@ TEST_F(VolumeDeletionTest, ControllerDeletesTheReplicaOfAStoreThatWasDown) {
 }
 
 TEST_F(VolumeDeletionTest, ControllerFinishesInterruptedOperationsOnlyAfterTheTimeout) {
-  InterruptAtRequest<DeleteReplicaRequest>(stores_[0], DeleteVolume(cluster_, "vm"));
+  InterruptAtRequest<PrepareDeletionRequest>(stores_[0], DeleteVolume(cluster_, "vm"));
   InterruptAtRequest<CreateReplicaRequest>(stores_[0], CreateVolume(cluster_, {"new", kGiB}));
   const size_t replica_count = CountReplicas();
   StartController({.abandoned_operation_timeout = 60s});

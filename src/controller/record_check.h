@@ -1,0 +1,36 @@
+#pragma once
+
+// Any record in etcd may be from a backup. Whatever removes a volume therefore checks its record
+// against the stores first, and gives the replicas a generation above which they refuse.
+
+#include <optional>
+#include <string>
+
+#include "controller/assessment.h"
+
+namespace walbd {
+
+// Whether `replica` shows that its volume has changed since `record`, unless the record has too.
+bool IsAheadOfRecord(const ReplicaStatus& replica, const VolumeRecord& record);
+
+// Returns `record` with the later layout of the replica `source`. If `catalog rebuild` has renamed
+// that layout, the result is its successor with the record's name.
+Task<Result<VolumeRecord>> FetchNewerRecord(StoreClient& client, VolumeRecord record,
+                                            Member source);
+
+// A record that no store that answers is ahead of.
+struct CheckedRecord {
+  VolumeInspection inspection;
+  // A quorum of its members knows no other layout, so only a forced recovery can have superseded
+  // it.
+  bool is_confirmed = false;
+  // If not empty, it names the silent nodes that could hold a quorum of a later layout.
+  std::string uncertainty;
+};
+
+// Asks the members of `record`, and unless a quorum of them confirms it, every store by volume id.
+// Returns nullopt if the record must be read again: it has changed, or this has rewritten it from a
+// replica that is ahead of it. A record in state kCreating or kDeleting then becomes active.
+Task<Result<std::optional<CheckedRecord>>> CheckRecord(ClusterAccess cluster, VolumeRecord record);
+
+}  // namespace walbd
