@@ -31,7 +31,8 @@ class StoreClientTest : public testing::Test {
  protected:
   void Accept(std::unique_ptr<Stream> stream) {
     RecordingChannel& connection = connections_.emplace_back(store_process_, std::move(stream));
-    connection.on_message = [this, &connection](uint64_t tag, Message& /*message*/) {
+    connection.on_message = [this, &connection](uint64_t tag, Message& message) {
+      if (std::holds_alternative<Hello>(message)) return;  // Its tag is a format version.
       if (tag != 0 && reply_) connection.channel->Send(replies_on_tag_zero_ ? 0 : tag, *reply_);
     };
   }
