@@ -39,6 +39,15 @@ Task<> ControllerAccessAgent::MaintainAccessPolicy() {
   }
 }
 
+Status CheckOwnCertificate() {
+  const std::shared_ptr<tls::Credentials> credentials = tls::GetProcessCredentials();
+  const bool is_revoked = tls::IsRevokedInProcess(credentials->GetIdentity());
+  if (!is_revoked && std::chrono::system_clock::now() <= credentials->GetExpiryTime()) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "the certificate {} {}",
+                   FormatCertificateId(credentials->GetIdentity()),
+                   is_revoked ? "is revoked" : "has expired; run `walbd cluster renew`");
+}
+
 GatewayAccessAgent::GatewayAccessAgent(ClusterClient& client, const GatewayOptions& options)
     : client_(client),
       identity_(tls::GetProcessCredentials()->GetIdentity()),

@@ -29,6 +29,9 @@ class ControllerAccessAgent {
   TaskGroup tasks_;
 };
 
+// Fails if the certificate of this process has expired or is revoked.
+Status CheckOwnCertificate();
+
 // Refuses revoked NBD clients and stores, and reports the certificate that the gateway runs with.
 class GatewayAccessAgent {
  public:

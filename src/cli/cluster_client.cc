@@ -10,6 +10,7 @@
 #include "gateway/nbd/server.h"
 #include "io/address.h"
 #include "io/tls/certificate.h"
+#include "io/tls/revocation.h"
 #include "metadata/access_policy.h"
 #include "metadata/catalog.h"
 #include "metadata/etcd_client.h"
@@ -77,6 +78,10 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
     return std::unexpected(ExplainRefusal(identity, status.error()));
   }
   if (!status) return std::unexpected(status.error());
+  const Result<RecordedCertificates> certificates =
+      (*client)->loop_->RunTask(ReadCertificates(*(*client)->metadata_));
+  if (!certificates) return std::unexpected(certificates.error());
+  tls::RevokeCertificates(certificates->list.GetRevokedIds());
   if (identity.role != Role::kAdmin) return client;
   const Status enrolled = (*client)->loop_->RunTask(EnrollFromFile(*(*client)->metadata_, config));
   if (!enrolled) spdlog::warn("cannot enroll the issued gateways: {}", enrolled.error().message);

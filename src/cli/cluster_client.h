@@ -25,8 +25,9 @@ class ClusterClient {
  public:
   // Contacts nothing. It makes the configured certificate the process's own.
   static Result<std::unique_ptr<ClusterClient>> Create(const Config& config);
-  // Like Create, and checks that etcd answers and holds the configured cluster. An administrator
-  // also enrolls the gateways that were issued while etcd was unreachable.
+  // Like Create, and checks that etcd answers and holds the configured cluster. The process
+  // then refuses revoked certificates. An administrator also enrolls the gateways that were issued
+  // while etcd was unreachable.
   static Result<std::unique_ptr<ClusterClient>> Connect(const Config& config);
 
   UringLoop& GetLoop() const { return *loop_; }

@@ -75,6 +75,7 @@ class ControllerService final : public Service {
       : client_(client), options_(std::move(options)) {}
 
   Task<Status> Start() override {
+    options_.check_certificate = CheckOwnCertificate;
     controller_ = Controller::Start(client_.GetAccess(), options_);
     access_agent_.emplace(client_);
     co_return Status();

@@ -62,6 +62,12 @@ class ElectedController final : public Controller {
   // because a lease without a key identifies a standby of release 0.1 (metadata/format_status.h).
   Task<Result<bool>> Campaign() {
     KeyValueStore& store = cluster_.metadata;
+    if (const Status valid = options_.check_certificate(); !valid) {
+      StopLeading();
+      // If this fails, the lease expires.
+      if (lease_id_ != 0) std::ignore = co_await store.RevokeLease(std::exchange(lease_id_, 0));
+      co_return std::unexpected(valid.error());
+    }
     if (lease_id_ != 0) {
       const Status renewed = co_await store.RenewLease(lease_id_);
       if (!renewed && IsTransient(renewed.error())) co_return std::unexpected(renewed.error());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,9 @@ struct ControllerOptions {
   Duration rebalance_delay = 60s;
   // The least time for which a deleted volume's tombstone is kept.
   Duration tombstone_retention = std::chrono::hours(24);
+  // Fails while the stores would refuse this controller, which must not keep a standby from
+  // leading.
+  std::function<Status()> check_certificate = [] { return Status(); };
 };
 
 // Competes for leadership and, while it leads, returns every volume to three current replicas,

@@ -79,6 +79,20 @@ Status PrintAuditLog(ClusterClient& client, const ClusterArguments& /*arguments*
   return {};
 }
 
+// Returns the cluster directory's configuration, with the credentials of the selected configuration
+// if that is an administrator's of the same cluster.
+Result<Config> LoadConfigForDirectory(const CommandLine& command_line,
+                                      const std::filesystem::path& directory) {
+  Result<Config> config = LoadConfig(directory / kConfigFileName);
+  const Result<Config> selected = command_line.LoadSelectedConfig();
+  if (!config || !selected || selected->cluster_id != config->cluster_id) return config;
+  const auto credentials = tls::Credentials::Load(selected->credentials);
+  if (credentials && (*credentials)->GetRole() == Role::kAdmin) {
+    config->credentials = selected->credentials;
+  }
+  return config;
+}
+
 void AddRevokeCommand(CommandLine& command_line, CLI::App& cluster,
                       const std::shared_ptr<ClusterArguments>& arguments) {
   CLI::App& revoke =
@@ -91,8 +105,9 @@ void AddRevokeCommand(CommandLine& command_line, CLI::App& cluster,
   command_line.AddConfigOption(revoke);
   command_line.SetAction(revoke, [&command_line, arguments]() -> Status {
     const std::filesystem::path& directory = arguments->options.directory;
-    const Result<Config> config = directory.empty() ? command_line.LoadSelectedConfig()
-                                                    : LoadConfig(directory / kConfigFileName);
+    const Result<Config> config = directory.empty()
+                                      ? command_line.LoadSelectedConfig()
+                                      : LoadConfigForDirectory(command_line, directory);
     if (!config) return std::unexpected(config.error());
     const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(*config);
     if (!client) return std::unexpected(client.error());

@@ -71,13 +71,23 @@ Status WriteCredentials(const tls::CertificateAuthority& authority, const tls::S
   return CreatePrivateFile(ca_path, tls::FormatPem(authority.GetCertificate()));
 }
 
+Status ReplacePrivateFile(const fs::path& path, std::string_view content) {
+  const fs::path temporary_path = path.string() + ".new";
+  ::unlink(temporary_path.c_str());
+  Status status = CreatePrivateFile(temporary_path, content);
+  if (status) status = SyncFile(temporary_path);
+  if (status && ::rename(temporary_path.c_str(), path.c_str()) != 0)
+    return MakeFileError("replace", path);
+  return status;
+}
+
 Status RenewCertificate(const tls::CertificateAuthority& authority, const fs::path& path,
                         std::optional<std::chrono::days> validity) {
   const Result<tls::CertificatePointer> previous = tls::ReadCertificate(path);
   if (!previous) return std::unexpected(previous.error());
   const Result<tls::CertificatePointer> renewed =
       authority.Renew(**previous, validity.value_or(tls::GetValidity(**previous)));
-  if (renewed) return WriteTextFile(path, tls::FormatPem(**renewed));
+  if (renewed) return ReplacePrivateFile(path, tls::FormatPem(**renewed));
   return MakeError(renewed.error().code, "cannot renew '{}': {}", path.string(),
                    renewed.error().message);
 }

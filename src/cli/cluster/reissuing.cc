@@ -3,6 +3,7 @@
 #include "cli/cluster/certificate_files.h"
 #include "cli/cluster/enrollment.h"
 #include "cli/volume/grant_commands.h"
+#include "controller/assessment.h"
 #include "controller/grant_settlement.h"
 
 namespace walbd {
@@ -43,7 +44,17 @@ Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string
   const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
   for (const VolumeStatus& volume : cluster->volumes) {
+    const bool is_use_known =
+        HasQuorum(volume, [](const MemberStatus& member) { return member.replica.has_value(); });
     for (const std::string& gateway_name : gateway_names) {
+      const VolumeLayout& recorded = volume.record.layout;
+      if (!is_use_known &&
+          std::ranges::count(recorded.settings.granted_gateways, gateway_name) == 0) {
+        return MakeError(ErrorCode::kUnavailable,
+                         "cannot tell whether {} has volume {} attached, so no certificate was "
+                         "replaced: {}",
+                         gateway_name, recorded.name, volume.problem);
+      }
       if (!IsUsedByGateway(volume, gateway_name)) continue;
       const Result<VolumeLayout> layout =
           GrantVolume(client, volume.record.layout.name, gateway_name);

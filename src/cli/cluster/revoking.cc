@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "cli/audit.h"
 #include "cli/cluster/certificate_files.h"
 #include "cli/cluster/enrollment.h"
 #include "controller/survey.h"
+#include "metadata/access_policy.h"
 #include "metadata/gateway_certificates.h"
 #include "metadata/keys.h"
 
@@ -26,7 +28,12 @@ Result<std::vector<PeerIdentity>> FindCertificates(const ClusterClient& client,
                                                    const std::string& name) {
   const std::filesystem::path directory = client.GetDirectory();
   const PeerIdentity& own = tls::GetProcessCredentials()->GetIdentity();
-  const Result<PeerIdentity> issued = name == own.name ? own : ReadIdentity(directory / name);
+  Result<PeerIdentity> issued = name == own.name ? own : ReadIdentity(directory / name);
+  // The first administrator's certificate is in the cluster directory itself.
+  if (const Result<PeerIdentity> first = ReadIdentity(directory);
+      !issued && first && first->name == name) {
+    issued = first;
+  }
   if (!issued || issued->role == Role::kGateway) {
     if (std::vector<PeerIdentity> found = list.ListIssued(name); !found.empty()) return found;
     return MakeError(ErrorCode::kNotFound,
@@ -47,6 +54,12 @@ Result<std::vector<PeerIdentity>> FindCertificates(const ClusterClient& client,
                      name);
   }
   return std::vector{*issued};
+}
+
+// A node may write the certificate list, to restore it, but not the audit log or etcd's users.
+Status RequireUnrestrictedRole() {
+  if (kUnrestrictedRoles.Contains(tls::GetProcessCredentials()->GetRole())) return {};
+  return MakeError(ErrorCode::kPermissionDenied, "permission denied: this role may not revoke");
 }
 
 Status RecordRevocations(ClusterClient& client, CertificateList list,
@@ -170,6 +183,7 @@ Status AddEtcdAccess(ClusterClient& client, const std::vector<PeerIdentity>& cer
 
 Status RevokeCertificate(ClusterClient& client, const std::string& name) {
   Status status = ValidateName("certificate", name);
+  if (status) status = RequireUnrestrictedRole();
   if (status) status = client.RequireExtensibleFormat("`walbd cluster revoke`");
   if (!status) return status;
   const Result<CertificateList> list = CollectCertificates(client);
@@ -200,12 +214,19 @@ Status RevokeCertificate(ClusterClient& client, const std::string& name) {
 }
 
 Status RemoveAndRevokeGateway(ClusterClient& client, const std::string& name) {
+  if (Status permitted = RequireUnrestrictedRole(); !permitted) return permitted;
   // CollectCertificates finds a legacy certificate by the record that RemoveGateway deletes.
   const Result<CertificateList> list = CollectCertificates(client);
   if (!list) return std::unexpected(list.error());
   Status status = RunAudited(client, "remove gateway " + name, RemoveGateway, name);
-  if (!status) return status;
-  const std::vector<PeerIdentity> certificates = list->ListIssued(name);
+  std::vector<PeerIdentity> certificates = list->ListIssued(name);
+  if (!status) {
+    // An earlier attempt may have ended between the two steps. A certificate of release 0.1 may be
+    // in use under another name.
+    certificates = list->ListUnrevoked(name);
+    std::erase_if(certificates, std::mem_fn(&PeerIdentity::IsLegacyGateway));
+    if (status.error().code != ErrorCode::kNotFound || certificates.empty()) return status;
+  }
   Lines remaining;
   status = RecordRevocations(client, *list, certificates);
   if (status) status = AddEtcdAccess(client, certificates, remaining);

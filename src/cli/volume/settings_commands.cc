@@ -29,14 +29,19 @@ Status PrintLayout(const Result<VolumeLayout>& layout, const SettingsArguments& 
   return {};
 }
 
-// A mistyped destination would lock every real gateway out.
+// A mistyped or revoked destination would lock every real gateway out.
 Status CheckGatewayExists(ClusterClient& client, const std::string& name) {
   if (Status valid = ValidateName("gateway", name); !valid) return valid;
   const Result<KeyValue> entry =
       client.GetLoop().RunTask(client.GetAccess().metadata.Get(keys::kGatewayPrefix + name));
   if (!entry) return std::unexpected(entry.error());
-  if (entry->revision != 0) return {};
-  return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
+  if (entry->revision == 0)
+    return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
+  const Result<GatewayCertificates> certificates =
+      client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
+  if (!certificates) return std::unexpected(certificates.error());
+  if (certificates->GetAccess(name) != GatewayAccess::kRevoked) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "gateway {} is revoked", name);
 }
 
 Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {

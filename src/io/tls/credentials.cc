@@ -1,6 +1,7 @@
 #include "io/tls/credentials.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <utility>
@@ -17,6 +18,14 @@ std::atomic<std::shared_ptr<Credentials>>& GetProcessSlot() {
   // OpenSSL has been initialized by the time it is set, so it is destroyed before OpenSSL is.
   static std::atomic<std::shared_ptr<Credentials>> credentials;
   return credentials;
+}
+
+// Unlike the modification time, it changes with the mode and the owner. It is 0 for a missing file.
+std::chrono::nanoseconds ReadChangeTime(const std::string& path) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return {};
+  return std::chrono::seconds(attributes.st_ctim.tv_sec) +
+         std::chrono::nanoseconds(attributes.st_ctim.tv_nsec);
 }
 
 // Session implements this one cipher suite, and needs a server that has sent no ticket.
@@ -72,10 +81,8 @@ SslPointer Credentials::CreateConnection(void (*set_callbacks)(SSL_CTX&)) {
 }
 
 Credentials::FileTimes Credentials::ReadFileTimes() const {
-  std::error_code ignored;  // A missing file has a time of its own.
-  return {std::filesystem::last_write_time(options_.ca_file, ignored),
-          std::filesystem::last_write_time(options_.certificate_file, ignored),
-          std::filesystem::last_write_time(options_.key_file, ignored)};
+  return {ReadChangeTime(options_.ca_file), ReadChangeTime(options_.certificate_file),
+          ReadChangeTime(options_.key_file)};
 }
 
 Status Credentials::LoadFiles() {

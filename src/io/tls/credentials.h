@@ -2,7 +2,6 @@
 
 #include <array>
 #include <chrono>
-#include <filesystem>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -43,7 +42,7 @@ class Credentials {
   SslPointer CreateConnection(void (*set_callbacks)(SSL_CTX&) = nullptr);
 
  private:
-  using FileTimes = std::array<std::filesystem::file_time_type, 3>;
+  using FileTimes = std::array<std::chrono::nanoseconds, 3>;
 
   explicit Credentials(CredentialOptions options) : options_(std::move(options)) {}
 

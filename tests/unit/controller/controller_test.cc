@@ -49,6 +49,26 @@ TEST_F(ControllerTest, StandbyLeadsAfterAPartitionAndAfterAResignation) {
   EXPECT_TRUE(controller_->IsLeader());
 }
 
+TEST_F(ControllerTest, LeaderYieldsWhileItsCertificateIsInvalid) {
+  Status certificate_status;
+  StartController({.name = "first", .check_certificate = [&] { return certificate_status; }});
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(controller_->IsLeader());
+  MemoryKeyValueStore other_metadata(loop_, server_);
+  const auto standby =
+      Controller::Start({other_metadata, client_, layout_key_}, {.name = "second"});
+  certificate_status = MakeError(ErrorCode::kPermissionDenied, "expired");
+  simulation_.RunFor(3s);
+  EXPECT_FALSE(controller_->IsLeader());
+  EXPECT_TRUE(standby->IsLeader());
+
+  certificate_status = {};
+  EXPECT_TRUE(Await(standby->Stop()));
+  simulation_.RunFor(3s);
+  EXPECT_TRUE(controller_->IsLeader());
+  controller_.reset();
+}
+
 // In a real etcd, each count costs one request for each running process.
 class LeaseCountingStore final : public MemoryKeyValueStore {
  public:
