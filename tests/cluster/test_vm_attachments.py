@@ -174,13 +174,7 @@ def test_dropped_connection_ends_no_attachment(hosts, qemu_version):
 
 @only_on("vhost-user")
 def test_paused_vm_that_was_taken_for_unplugged_does_not_return_after_another(hosts):
-    vm = hosts.start_owner()
-    vm.execute("stop")
-    vm.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{hosts.volume.name}"}])
-    with vm.suspend_process():
-        time.sleep(BLOCKED_SECONDS)
-        if hosts.volume.get_info()["owner"]:
-            pytest.skip("QEMU reconnected before it was suspended")
+    with hosts.start_disconnected_owner() as vm:
         hosts.start_owner("gateway1").kill()
         hosts.wait_until_free()
     hosts.cluster.wait_until(lambda: any(

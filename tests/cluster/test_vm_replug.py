@@ -178,13 +178,7 @@ def test_vhost_user_device_is_plugged_again_after_another_writer(hosts, qemu_ver
 @pytest.mark.parametrize("front_end", ["vhost-user"])
 @pytest.mark.parametrize("has_other_writer", [False, True])
 def test_presumed_unplug_lets_a_paused_vm_return_only_if_nothing_wrote(hosts, has_other_writer):
-    vm = hosts.start_owner()
-    vm.execute("stop")
-    vm.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{hosts.volume.name}"}])
-    with vm.suspend_process():
-        time.sleep(BLOCKED_SECONDS)
-        if hosts.volume.get_info()["owner"]:
-            pytest.skip("QEMU reconnected before it was suspended")
+    with hosts.start_disconnected_owner() as vm:
         if has_other_writer:
             hosts.start_owner("gateway1")
             hosts.run_volume("takeover", "--to", "gateway0", "--yes")

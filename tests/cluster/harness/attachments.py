@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import re
 from pathlib import Path
-from typing import Iterable
+from typing import Iterable, Iterator
 
 import nbd
 
@@ -46,6 +46,27 @@ class VmHosts:
         vm.write(0, "a")
         self.wait_for_attachment(gateway, vm)
         return vm
+
+    @contextlib.contextmanager
+    def start_disconnected_owner(self) -> Iterator[ScriptedVm]:
+        """Yields a paused vhost-user VM that has written block 0, closed its socket and lost its
+        attachment. Its process is suspended until the block ends, and then reconnects."""
+        arguments = self.get_arguments()
+        socket_path = re.findall(r",path=([^,]+)", " ".join(arguments))[0]
+        link = self._directory / "vhost-link"
+        link.symlink_to(socket_path)
+        vm = ScriptedVm(self._directory,
+                        [argument.replace(socket_path, str(link)) for argument in arguments])
+        self._vms.callback(vm.kill)
+        vm.write(0, "a")
+        self.wait_for_attachment("gateway0", vm)
+        vm.execute("stop")
+        link.unlink()  # QEMU cannot reconnect before it is suspended.
+        vm.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{self.volume.name}"}])
+        with vm.suspend_process():
+            self.wait_until_free()
+            link.symlink_to(socket_path)
+            yield vm
 
     def write_from_other_vm(self, character: str, gateway: str = "gateway0") -> None:
         """Waits until the volume is free, and runs a VM that writes block 0 and exits."""
