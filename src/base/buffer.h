@@ -51,6 +51,16 @@ class Buffer {
   // True if no other slice refers to the allocation, so that it may be overwritten.
   bool IsUnique() const { return storage_ != nullptr && storage_->reference_count == 1; }
 
+  // The bytes that this slice keeps allocated.
+  size_t GetAllocatedSize() const { return storage_ != nullptr ? storage_->capacity : 0; }
+  // Whether the allocation is at most a quarter larger than this slice.
+  bool IsCompact() const { return GetAllocatedSize() <= size_ + size_ / 4; }
+  // Moves the bytes to an allocation of their own unless IsCompact. A holder that may keep a slice
+  // for long calls it, so that a limit on the slices' sizes also limits memory.
+  void Compact() {
+    if (!IsCompact()) *this = CopyFrom(span());
+  }
+
   // Returns a slice that does not keep the bytes allocated. Another thread can copy and destroy it
   // without taking the reference count's cache line.
   Buffer Borrow() const {

@@ -21,14 +21,15 @@ Export::Views::Views(EventLoop& loop, Writer& writer)
   read_only.ApplySettings({.is_read_only = true});
 }
 
-Export::Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
-               SessionClients clients, Callbacks callbacks)
+Export::Export(EventLoop& loop, const WriterFactory& create_writer, MemoryBudget& memory_budget,
+               VolumeLayout layout, SessionClients clients, Callbacks callbacks)
     : loop_(loop),
       create_writer_(create_writer),
       layout_(std::move(layout)),
       clients_(clients),
       callbacks_(std::move(callbacks)),
       meter_(loop, [this](VolumeActivity& activity) { ReportActivity(activity); }),
+      memory_(memory_budget),
       attach_timer_(loop, [this] { CreateWriter(); }),
       update_timer_(loop, [this] { Update(); }),
       drain_timer_(loop, [this] {
@@ -86,7 +87,8 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   Volume& volume = is_read_only ? views_->read_only : views_->restricted;
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
   connections_.push_back(
-      {create_connection({loop_, volume, *this, meter_}, std::move(stream)), is_read_only});
+      {create_connection({loop_, volume, *this, meter_, memory_}, std::move(stream)),
+       is_read_only});
   connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();

@@ -70,9 +70,10 @@ class Export : private ExportConnection::Owner {
   // its own: by the invariant, the replacements buffer no requests until those have drained.
   static constexpr size_t kMaxConnectionCount = 256;
 
-  // `create_writer` outlives the export. The caller adds a handle or ends the attachment next.
-  Export(EventLoop& loop, const WriterFactory& create_writer, VolumeLayout layout,
-         SessionClients clients, Callbacks callbacks);
+  // `create_writer` and `memory_budget` outlive the export. The caller adds a handle or ends the
+  // attachment next.
+  Export(EventLoop& loop, const WriterFactory& create_writer, MemoryBudget& memory_budget,
+         VolumeLayout layout, SessionClients clients, Callbacks callbacks);
 
   // `conditions` applies to the writers that the export creates from now on.
   void SetVmConditions(VmConditions conditions) { vm_conditions_ = conditions; }
@@ -159,6 +160,7 @@ class Export : private ExportConnection::Owner {
   bool is_ending_record_ = false;
   absl::btree_map<uint64_t, Handle> handles_;
   ActivityMeter meter_;
+  MemoryAccount memory_;
   std::vector<Connection> connections_;
   std::unique_ptr<Writer> writer_;  // Destroyed before the connections. Null between attempts.
   std::optional<Views> views_;      // Present while the writer is attached.

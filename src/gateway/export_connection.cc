@@ -11,14 +11,29 @@ constexpr Duration kSlowRequestReportInterval = 10s;
 // By ExportConnection::RequestKind.
 constexpr std::array kKindNames = {"", "read", "write", "zeroing", "block status"};
 
+// Callbacks, log entries and message headers.
+constexpr uint64_t kRequestOverheadBytes = kKiB;
+
+// The writer holds a whole block for a partial first or last one.
+uint64_t GetMemoryCost(uint64_t offset, uint32_t payload_size) {
+  const bool is_aligned = offset % kBlockSize == 0 && payload_size % kBlockSize == 0;
+  return kRequestOverheadBytes + payload_size + (is_aligned ? 0 : 2 * kBlockSize);
+}
+
 }  // namespace
 
 ExportConnection::ExportConnection(const Context& context)
     : context_(context), slow_request_timer_(context.loop, [this] { ReportSlowRequest(); }) {}
 
+ExportConnection::~ExportConnection() {
+  context_.memory.Release(reserved_bytes_ + GetChargedBytes());
+}
+
 void ExportConnection::Close() {
   if (std::exchange(is_closed_, true)) return;
   CloseTransport();
+  ReleaseReservation();
+  SetUnsentBytes(0);
   context_.owner.OnConnectionStateChanged();
 }
 
@@ -26,6 +41,32 @@ bool ExportConnection::HasOutstandingWrite() const {
   return std::ranges::any_of(requests_, [](const Request& request) {
     return request.kind == RequestKind::kWrite || request.kind == RequestKind::kZeroing;
   });
+}
+
+std::optional<uint32_t> ExportConnection::ReserveMemory(uint64_t offset, uint32_t payload_size,
+                                                        bool may_split) {
+  ReleaseReservation();
+  const auto get_part_size = [&](uint32_t max_size) -> uint32_t {
+    return may_split && payload_size > max_size ? max_size - offset % kBlockSize : payload_size;
+  };
+  uint32_t size = payload_size;
+  if (!context_.memory.TryCharge(GetMemoryCost(offset, size))) {
+    GetLoop().CountEvent("gateway.memory_budget_exhausted");
+    if (GetChargedBytes() > 0) return std::nullopt;
+    size = get_part_size(kMaxPartSize);
+    if (!context_.memory.TryCharge(GetMemoryCost(offset, size))) {
+      size = get_part_size(kMinPartSize);
+      context_.memory.Charge(GetMemoryCost(offset, size));
+    }
+  }
+  reserved_bytes_ = GetMemoryCost(offset, size);
+  return size;
+}
+
+void ExportConnection::SetUnsentBytes(uint64_t unsent_bytes) {
+  const uint64_t previous_bytes = std::exchange(unsent_bytes_, unsent_bytes);
+  unsent_bytes > previous_bytes ? context_.memory.Charge(unsent_bytes - previous_bytes)
+                                : context_.memory.Release(previous_bytes - unsent_bytes);
 }
 
 size_t ExportConnection::AddRequest(const Request& request) {
@@ -37,6 +78,8 @@ size_t ExportConnection::AddRequest(const Request& request) {
   free_indexes_.pop_back();
   requests_[index] = request;
   requests_[index].start_time = context_.loop.GetTime();
+  requests_[index].charged_bytes = reserved_bytes_;
+  outstanding_charged_bytes_ += std::exchange(reserved_bytes_, 0);
   outstanding_memory_bytes_ += request.memory_bytes;
   context_.meter.OnRequestStarted();
   if (!slow_request_timer_.IsPending()) slow_request_timer_.Start(kSlowRequestThreshold);
@@ -49,6 +92,8 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   requests_[index].kind = RequestKind::kUnused;
   free_indexes_.push_back(index);
   outstanding_memory_bytes_ -= request.memory_bytes;
+  outstanding_charged_bytes_ -= request.charged_bytes;
+  context_.memory.Release(request.charged_bytes);
   const Duration latency = context_.loop.GetTime() - request.start_time;
   ClientTotals& totals = context_.meter.GetIntervalTotals();
   if (request.kind == RequestKind::kWrite) totals.writes.Record(request.size, latency);

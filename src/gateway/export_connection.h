@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "gateway/activity_meter.h"
+#include "gateway/memory_budget.h"
 #include "io/event_loop.h"
 #include "writer/volume.h"
 
@@ -50,6 +52,7 @@ class ExportConnection {
     Volume& volume;
     Owner& owner;
     ActivityMeter& meter;  // It counts reads and writes.
+    MemoryAccount& memory;
   };
 
   static constexpr Duration kSlowRequestThreshold = 1s;
@@ -57,9 +60,14 @@ class ExportConnection {
   // outstanding requests and of unsent replies, and may exceed the limit by one request.
   static constexpr size_t kMaxOutstandingCount = 1024;
   static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
+  // The sizes of the parts of a request that the memory budget has no room for. See ReserveMemory.
+  static constexpr uint32_t kMaxPartSize = kMiB;
+  static constexpr uint32_t kMinPartSize = 64 * kKiB;
 
   explicit ExportConnection(const Context& context);
-  virtual ~ExportConnection() = default;
+  ExportConnection(const ExportConnection&) = delete;
+  ExportConnection& operator=(const ExportConnection&) = delete;
+  virtual ~ExportConnection();
 
   // Begins to read requests. It is called at most once, on an open connection.
   virtual void Start() = 0;
@@ -95,8 +103,9 @@ class ExportConnection {
     uint64_t tag = 0;  // Identifies the request to the client.
     uint64_t offset = 0;
     uint32_t size = 0;
-    uint32_t memory_bytes = 0;  // The payload that the request holds or will return.
-    TimePoint start_time;       // Set by AddRequest.
+    uint32_t memory_bytes = 0;   // The payload that the request holds or will return.
+    TimePoint start_time;        // Set by AddRequest.
+    uint64_t charged_bytes = 0;  // Set by AddRequest.
   };
 
   virtual void CloseTransport() = 0;
@@ -112,7 +121,20 @@ class ExportConnection {
            outstanding_memory_bytes_ + unsent_bytes >= kMaxBufferedBytes;
   }
 
-  // Returns the index to pass to RemoveRequest when the request completes.
+  // Reserves memory for the next request, before its payload is allocated, and returns how many
+  // bytes of the payload may be submitted. Returns nothing if the connection must first reduce
+  // GetChargedBytes. So it never waits for another connection: if it holds no memory it gets at
+  // least a part, which ends at a block boundary, or without `may_split` the whole request.
+  std::optional<uint32_t> ReserveMemory(uint64_t offset, uint32_t payload_size,
+                                        bool may_split = true);
+  // Does nothing if AddRequest has taken the reservation.
+  void ReleaseReservation() { context_.memory.Release(std::exchange(reserved_bytes_, 0)); }
+  // Charges the replies that wait for the client, in place of the previous value.
+  void SetUnsentBytes(uint64_t unsent_bytes);
+  // The memory of the outstanding requests and the unsent replies.
+  uint64_t GetChargedBytes() const { return outstanding_charged_bytes_ + unsent_bytes_; }
+
+  // Takes the reservation. Returns the index to pass to RemoveRequest when the request completes.
   size_t AddRequest(const Request& request);
   Request RemoveRequest(size_t index);
 
@@ -125,6 +147,10 @@ class ExportConnection {
   std::vector<Request> requests_;
   std::vector<size_t> free_indexes_;
   uint64_t outstanding_memory_bytes_ = 0;
+  // These three are charged to `context_.memory`.
+  uint64_t reserved_bytes_ = 0;
+  uint64_t outstanding_charged_bytes_ = 0;
+  uint64_t unsent_bytes_ = 0;
   Timer slow_request_timer_;  // Runs only while the connection is in use.
 };
 

@@ -4,8 +4,8 @@
 
 namespace walbd {
 
-ExportTable::ExportTable(EventLoop& loop, WriterFactory create_writer)
-    : loop_(loop), create_writer_(std::move(create_writer)) {}
+ExportTable::ExportTable(EventLoop& loop, MemoryBudget& memory_budget, WriterFactory create_writer)
+    : loop_(loop), memory_budget_(memory_budget), create_writer_(std::move(create_writer)) {}
 
 Export& ExportTable::Open(OpenRequest request) {
   const SessionKey key{request.layout.volume_id, request.clients};
@@ -22,8 +22,9 @@ Export& ExportTable::Open(OpenRequest request) {
         .on_finished = [this, key] { RemoveExport(key); },
         .on_layout_doubtful = [this, key] { entries_.at(key).on_layout_doubtful(); },
         .on_attachment_recorded = [this, key] { entries_.at(key).on_attachment_recorded(); }};
-    entry.volume_export = std::make_unique<Export>(loop_, create_writer_, std::move(request.layout),
-                                                   key.clients, std::move(callbacks));
+    entry.volume_export =
+        std::make_unique<Export>(loop_, create_writer_, memory_budget_, std::move(request.layout),
+                                 key.clients, std::move(callbacks));
   }
   return *entry.volume_export;
 }

@@ -30,7 +30,8 @@ class ExportTable {
     std::move_only_function<void()> on_attachment_recorded;  // Null keeps the earlier one.
   };
 
-  ExportTable(EventLoop& loop, WriterFactory create_writer);
+  // `memory_budget` outlives the table.
+  ExportTable(EventLoop& loop, MemoryBudget& memory_budget, WriterFactory create_writer);
 
   // Returns the export, which is created if there is none.
   Export& Open(OpenRequest request);
@@ -53,6 +54,7 @@ class ExportTable {
   void RemoveExport(const SessionKey& key);
 
   EventLoop& loop_;
+  MemoryBudget& memory_budget_;
   WriterFactory create_writer_;
   absl::btree_map<SessionKey, Entry> entries_;
   ClientTotals ended_totals_;

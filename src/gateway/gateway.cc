@@ -160,6 +160,7 @@ class ThreadedGateway final : public Gateway {
           LoopWorker::Create(loop, {.cluster_id = cluster_id,
                                     .owner_name = options.name,
                                     .processes = *processes_,
+                                    .memory_budget = memory_budget_,
                                     .connection_per_volume = options.connection_per_volume});
       if (!worker) return std::unexpected(std::move(worker.error()));
       loops.push_back(&(*worker)->GetLoop());
@@ -173,6 +174,7 @@ class ThreadedGateway final : public Gateway {
 
   GatewayRecord record_;
   std::unique_ptr<ProcessMonitor> processes_;
+  MemoryBudget memory_budget_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopPool> pool_;
   std::optional<ExportRouter> router_;

@@ -16,7 +16,7 @@ LoopWorker::LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop,
                        const Options& options)
     : router_loop_(router_loop),
       loop_(std::move(loop)),
-      table_(*loop_, [this, options](WriterOptions writer_options) {
+      table_(*loop_, options.memory_budget, [this, options](WriterOptions writer_options) {
         writer_options.owner_name = options.owner_name;
         writer_options.is_vm_gone = std::bind_front(&ProcessMonitor::HasExited, &options.processes);
         const uint64_t key = options.connection_per_volume ? writer_options.layout.volume_id : 0;

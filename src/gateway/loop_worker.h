@@ -20,6 +20,7 @@ class LoopWorker final : public ExportWorker {
     uint64_t cluster_id = 0;
     std::string owner_name;              // See WriterOptions.
     const ProcessMonitor& processes;     // Outlives the worker.
+    MemoryBudget& memory_budget;         // Outlives the worker.
     bool connection_per_volume = false;  // See GatewayOptions.
   };
 

@@ -13,8 +13,10 @@ constexpr size_t kMinReadAheadSize = 32 * kKiB;
 constexpr size_t kLargeMessageSlack = 4 * kKiB;
 // Bounds the time that one stream takes from an iteration.
 constexpr size_t kMaxReceiveSize = 256 * kKiB;
-// A remainder up to this size is copied, so that a stalled stream does not pin a large allocation.
+// A remainder is copied if it has at most this size, or this fraction of its allocation, so that a
+// stalled stream does not pin a large allocation.
 constexpr size_t kMaxCopiedRemainderSize = 8 * kKiB;
+constexpr size_t kCopiedRemainderDivisor = 32;
 
 }  // namespace
 
@@ -72,7 +74,8 @@ void ReceiveBuffer::Commit(size_t received_size) {
 void ReceiveBuffer::Consume(size_t size) {
   WALBD_CHECK(size <= size_);
   size_ -= size;
-  if (size_ <= kMaxCopiedRemainderSize) {
+  if (size_ <=
+      std::max(kMaxCopiedRemainderSize, storage_.GetAllocatedSize() / kCopiedRemainderDivisor)) {
     Assign(storage_.span().subspan(size, size_));
   } else {
     storage_ = storage_.Slice(size, storage_.size() - size);

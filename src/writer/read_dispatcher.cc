@@ -288,6 +288,8 @@ void ReadDispatcher::Hedge() {
         }
       }
       if (!read.HasAnswer()) Retry(first_read_id_ + index, read);
+      // Without a quorum, the answer waits for its confirmation indefinitely.
+      if (attempt.data && *attempt.data) std::ranges::for_each(**attempt.data, &Buffer::Compact);
       attempt.hedge_time =
           now + std::clamp(now - attempt.start_time, GetHedgeDelay(), kMaxRetryDelay);
     }

@@ -14,6 +14,9 @@ namespace {
 
 // Bounds the work that one entry or one allocation query causes in a store.
 constexpr uint64_t kMaxRangeBlocks = kGiB / kBlockSize;
+// An entry that is kept for a lagging member pins the buffer of its whole write. The entries of a
+// larger write get their own.
+constexpr uint64_t kMaxSharedPayloadSize = 4 * kMiB;
 
 // Runs `done` with the first error, or with success, after every callback that it made has run.
 class StatusJoiner {
@@ -121,6 +124,7 @@ class ByteWriter final : public Writer {
           {first_block + skipped_count, count},
           [pieces, index, piece_done = joiner.MakeCallback()](Result<BufferList> data) mutable {
             if (data) (*pieces)[index] = std::move(*data);
+            if (pieces->size() > 1) std::ranges::for_each((*pieces)[index], &Buffer::Compact);
             piece_done(data ? Status() : std::unexpected(std::move(data.error())));
           });
     }
@@ -128,7 +132,9 @@ class ByteWriter final : public Writer {
 
   void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
     const auto slice = [&](uint64_t start, uint64_t size) {
-      return data.Slice(start - offset, size);
+      Buffer payload = data.Slice(start - offset, size);
+      if (data.size() > kMaxSharedPayloadSize) payload.Compact();
+      return payload;
     };
     const auto make_entry = [&](BlockRange blocks) {
       return MakeWriteEntry(blocks.first,

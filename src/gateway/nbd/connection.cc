@@ -13,6 +13,12 @@ constexpr int64_t kMaxBacklogBytes = 128 * kMiB;
 constexpr Duration kPausedPollInterval = 1s;
 constexpr size_t kMaxExtentCount = 8192;
 constexpr uint32_t kExtentSize = 8;
+static_assert(kMaxExtentCount * kExtentSize <= ExportConnection::kMinPartSize,
+              "a block status request cannot be split");
+
+size_t GetMaxExtentCount(uint16_t flags) {
+  return (flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
+}
 
 bool IsWriteCommand(Command command) {
   return command == Command::kWrite || command == Command::kWriteZeroes ||
@@ -81,18 +87,32 @@ bool Connection::IsDraining() const {
 StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
   bool must_check_peer = possibly_stale_bytes_ > 0;
   size_t position = 0;
-  size_t required_bytes = kRequestHeaderSize;
-  while (state_ == State::kReceiving && data.size() - position >= kRequestHeaderSize) {
+  size_t required_bytes = 1;
+  while (state_ == State::kReceiving) {
+    // A split write consumes its header with its first part. A split read does so with its last, so
+    // that the stream calls again for each part.
+    const bool is_in_payload = split_request_ && split_request_->header.command == Command::kWrite;
+    const size_t header_size = is_in_payload ? 0 : kRequestHeaderSize;
+    if (data.size() - position < header_size) {
+      required_bytes = header_size;
+      break;
+    }
     if (IsAtLimit(stream_->GetQueuedBytes())) {
       PauseReceive(State::kThrottled);
       break;
     }
     const std::optional<Header> header =
-        ParseHeader(data.span().subspan(position, kRequestHeaderSize));
+        split_request_ ? split_request_->GetRemainder()
+                       : ParseHeader(data.span().subspan(position, header_size));
     if (!header) return {};
-    const size_t payload_size = header->command == Command::kWrite ? header->size : 0;
-    if (data.size() - position < kRequestHeaderSize + payload_size) {
-      required_bytes += payload_size;
+    const std::optional<uint32_t> admitted_size = AdmitRequest(*header);
+    if (!admitted_size) {
+      PauseReceive(State::kWaitingForMemory);
+      break;
+    }
+    const size_t payload_size = header->command == Command::kWrite ? *admitted_size : 0;
+    if (data.size() - position < header_size + payload_size) {
+      required_bytes = header_size + payload_size;
       break;
     }
     if (is_probe_needed_ && IsWriteCommand(header->command)) {
@@ -104,14 +124,17 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
       CloseIfPeerClosed();
       if (IsClosed()) return {};
     }
-    HandleRequest(*header, data.Slice(position + kRequestHeaderSize, payload_size));
-    position += kRequestHeaderSize + payload_size;
+    SubmitPart(*header, *admitted_size, data.Slice(position + header_size, payload_size));
+    if (header->command != Command::kRead || *admitted_size == GetPayloadSize(*header)) {
+      position += header_size + payload_size;
+    }
   }
   if (possibly_stale_bytes_ > 0) possibly_stale_bytes_ -= static_cast<int64_t>(position);
   return {position, required_bytes};
 }
 
 void Connection::OnSendQueueEmpty() {
+  SetUnsentBytes(0);
   if (state_ == State::kProbingPeer) state_ = State::kThrottled;
   if (state_ != State::kReceiving) pause_timer_.StartOrKeepEarlier(Duration::zero());
 }
@@ -142,6 +165,56 @@ std::optional<Connection::Header> Connection::ParseHeader(ByteSpan bytes) {
   return std::nullopt;
 }
 
+uint32_t Connection::GetPayloadSize(const Header& header) {
+  if (header.command == Command::kBlockStatus) return GetMaxExtentCount(header.flags) * kExtentSize;
+  const bool has_data = header.command == Command::kRead || header.command == Command::kWrite;
+  return has_data && header.size <= kMaxRequestSize ? header.size : 0;
+}
+
+std::optional<uint32_t> Connection::AdmitRequest(const Header& header) {
+  if (split_request_ && GetOutstandingCount() > 0) return std::nullopt;
+  // A probe may be sent only when the whole write has arrived. See OnConnectionAdded.
+  const bool may_split = !is_probe_needed_ || header.command != Command::kWrite;
+  if (!admitted_size_ || (!may_split && *admitted_size_ < header.size)) {
+    SetUnsentBytes(stream_->GetQueuedBytes());
+    admitted_size_ = ReserveMemory(header.offset, GetPayloadSize(header), may_split);
+  }
+  return admitted_size_;
+}
+
+void Connection::SubmitPart(Header header, uint32_t admitted_size, Buffer payload) {
+  admitted_size_.reset();
+  payload.Compact();
+  if (!split_request_ && admitted_size < GetPayloadSize(header)) {
+    GetLoop().CountEvent("nbd.request_split");
+    split_request_ = {.header = header, .rejection = Validate(header)};
+  }
+  if (split_request_) {
+    split_request_->submitted_size += admitted_size;
+    header.size = admitted_size;
+    split_request_->rejection ? OnPartDone() : HandleRequest(header, std::move(payload));
+    if (GetOutstandingCount() > 0) PauseReceive(State::kWaitingForMemory);
+  } else {
+    HandleRequest(header, std::move(payload));
+  }
+  ReleaseReservation();
+}
+
+void Connection::OnPartDone() {
+  if (!split_request_) return;
+  const auto& [header, submitted_size, rejection] = *split_request_;
+  if (submitted_size < header.size) {
+    if (state_ == State::kProbingPeer) state_ = State::kThrottled;  // No reply may follow yet.
+    return;
+  }
+  if (rejection) {
+    SendError(header.cookie, rejection->error, rejection->message);
+  } else if (header.command == Command::kWrite) {
+    SendSimpleReply(header.cookie, ReplyError::kNone);
+  }
+  split_request_.reset();
+}
+
 void Connection::HandleRequest(const Header& header, Buffer payload) {
   if (const std::optional<Rejection> rejection = Validate(header)) {
     SendError(header.cookie, rejection->error, rejection->message);
@@ -165,8 +238,8 @@ void Connection::HandleRequest(const Header& header, Buffer payload) {
                                   const Status& status) { OnWriteDone(index, status); });
       break;
     case Command::kBlockStatus: {
-      const size_t max_count = (header.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
-      const size_t index = TrackRequest(header, RequestKind::kBlockStatus, max_count * kExtentSize);
+      const size_t max_count = GetMaxExtentCount(header.flags);
+      const size_t index = TrackRequest(header, RequestKind::kBlockStatus, GetPayloadSize(header));
       GetVolume().GetAllocation(header.offset, header.size,
                                 [this, index, max_count](const auto& extents) {
                                   OnAllocationDone(index, max_count, extents);
@@ -235,32 +308,43 @@ std::optional<Connection::Request> Connection::FinishRequest(size_t index) {
 void Connection::OnReadDone(size_t index, Result<BufferList> data) {
   const std::optional<Request> request = FinishRequest(index);
   if (!request) return;
-  if (!data) {
-    SendError(request->tag, ReplyError::kIo, data.error().message);
-    return;
-  }
-  if (features_.has_structured_replies) {
-    SendChunk(request->tag, ChunkType::kOffsetData, request->size, request->offset);
+  const bool is_first_part = !split_request_ || request->offset == split_request_->header.offset;
+  if (data) {
+    const uint32_t total_size = split_request_ ? split_request_->header.size : request->size;
+    if (is_first_part && features_.has_structured_replies) {
+      SendChunk(request->tag, ChunkType::kOffsetData, total_size, request->offset);
+    } else if (is_first_part) {
+      SendSimpleReply(request->tag, ReplyError::kNone);
+    }
+    SendData(std::move(*data), request->size);
+  } else if (is_first_part) {
+    FailRequest(request->tag, {ReplyError::kIo, std::move(data.error().message)});
   } else {
-    SendSimpleReply(request->tag, ReplyError::kNone);
+    spdlog::warn("closing an NBD connection: a read failed after its reply had started: {}",
+                 data.error().message);
+    return Close();
   }
-  size_t total_size = 0;
-  for (Buffer& buffer : *data) {
-    total_size += buffer.size();
-    stream_->Send(std::move(buffer));
-  }
-  WALBD_CHECK(total_size == request->size);
+  OnPartDone();
 }
 
 void Connection::OnWriteDone(size_t index, const Status& status) {
   const std::optional<Request> request = FinishRequest(index);
   if (!request) return;
-  if (status) {
-    SendSimpleReply(request->tag, ReplyError::kNone);
-  } else {
+  if (!status) {
     const bool is_read_only = status.error().code == ErrorCode::kReadOnly;
-    SendError(request->tag, is_read_only ? ReplyError::kPermission : ReplyError::kIo,
-              status.error().message);
+    FailRequest(request->tag,
+                {is_read_only ? ReplyError::kPermission : ReplyError::kIo, status.error().message});
+  } else if (!split_request_) {
+    SendSimpleReply(request->tag, ReplyError::kNone);
+  }
+  OnPartDone();
+}
+
+void Connection::FailRequest(uint64_t cookie, Rejection rejection) {
+  if (split_request_) {
+    split_request_->rejection = std::move(rejection);
+  } else {
+    SendError(cookie, rejection.error, rejection.message);
   }
 }
 
@@ -276,6 +360,21 @@ void Connection::OnAllocationDone(size_t index, size_t max_extent_count,
     SendFields(*stream_, static_cast<uint32_t>(extent.size),
                extent.is_hole ? kStateHole | kStateZero : 0U);
   }
+  SetUnsentBytes(stream_->GetQueuedBytes());
+}
+
+void Connection::SendData(BufferList data, size_t expected_size) {
+  size_t total_size = 0;
+  for (Buffer& buffer : data) {
+    total_size += buffer.size();
+    if (buffer.IsCompact() && buffer.size() >= kBlockSize) {
+      stream_->Send(std::move(buffer));
+    } else {
+      std::copy_n(buffer.data(), buffer.size(), stream_->AllocateSendBytes(buffer.size()));
+    }
+  }
+  WALBD_CHECK(total_size == expected_size);
+  SetUnsentBytes(stream_->GetQueuedBytes());
 }
 
 void Connection::SendSimpleReply(uint64_t cookie, ReplyError error) {
@@ -300,6 +399,7 @@ void Connection::SendError(uint64_t cookie, ReplyError error, std::string_view m
 
 void Connection::PauseReceive(State state) {
   state_ = state;
+  charged_bytes_at_pause_ = GetChargedBytes();
   last_queued_bytes_ = 0;
   stream_->SetReceivePaused(true);
   pause_timer_.Start(Duration::zero());
@@ -316,6 +416,10 @@ void Connection::PollProbe() {
 }
 
 void Connection::OnPauseTimer() {
+  SetUnsentBytes(stream_->GetQueuedBytes());
+  if (state_ == State::kWaitingForMemory && GetChargedBytes() < charged_bytes_at_pause_) {
+    state_ = State::kThrottled;
+  }
   if (state_ == State::kDraining && GetOutstandingCount() == 0) {
     state_ = State::kThrottled;
     GetOwner().OnConnectionStateChanged();

@@ -13,8 +13,8 @@
 
 namespace walbd::nbd {
 
-// The transmission phase of one connection. Payloads pass between the stream and the volume as
-// slices, and a request allocates nothing.
+// The transmission phase of one connection. A small payload is copied between the stream and the
+// volume, because a slice would pin a receive chunk. A large one passes as a slice.
 class Connection final : public ExportConnection, private StreamHandler {
  public:
   // Receiving on `stream` is paused or has not started.
@@ -41,9 +41,23 @@ class Connection final : public ExportConnection, private StreamHandler {
     std::string message;
   };
 
+  // A read or write that goes to the volume one part at a time, because the memory budget has no
+  // room for it. No other request is outstanding meanwhile.
+  struct SplitRequest {
+    Header header;
+    uint32_t submitted_size = 0;
+    std::optional<Rejection> rejection;  // The remaining parts are skipped.
+
+    Header GetRemainder() const {
+      return {header.flags, header.command, header.cookie, header.offset + submitted_size,
+              header.size - submitted_size};
+    }
+  };
+
   enum class State : uint8_t {
     kReceiving,
     kThrottled,          // Paused until IsAtLimit is false.
+    kWaitingForMemory,   // Paused until GetChargedBytes has decreased.
     kProbingPeer,        // Paused until a reply has been sent. See OnConnectionAdded.
     kDraining,           // Paused until no request is outstanding. See OnConnectionAdded.
     kProbingRemotePeer,  // Paused until the stream's probe has finished.
@@ -57,6 +71,14 @@ class Connection final : public ExportConnection, private StreamHandler {
 
   // Closes the connection and returns nothing if the header is malformed.
   std::optional<Header> ParseHeader(ByteSpan bytes);
+  // The bytes that the request holds or will return.
+  static uint32_t GetPayloadSize(const Header& header);
+  // Returns how many bytes of the payload may be submitted, or nothing to wait for memory.
+  std::optional<uint32_t> AdmitRequest(const Header& header);
+  // `admitted_size` is the result of AdmitRequest, and may cover the whole request.
+  void SubmitPart(Header header, uint32_t admitted_size, Buffer payload);
+  // Replies to `split_request_` if its last part has ended.
+  void OnPartDone();
   void HandleRequest(const Header& header, Buffer payload);
   std::optional<Rejection> Validate(const Header& header) const;
   size_t TrackRequest(const Header& header, RequestKind kind, uint32_t memory_bytes);
@@ -64,9 +86,12 @@ class Connection final : public ExportConnection, private StreamHandler {
   std::optional<Request> FinishRequest(size_t index);
   void OnReadDone(size_t index, Result<BufferList> data);
   void OnWriteDone(size_t index, const Status& status);
+  // The reply to a split request waits for its last part.
+  void FailRequest(uint64_t cookie, Rejection rejection);
   void OnAllocationDone(size_t index, size_t max_extent_count,
                         const std::vector<AllocationExtent>& extents);
 
+  void SendData(BufferList data, size_t expected_size);
   void SendSimpleReply(uint64_t cookie, ReplyError error);
   // Queues the header of a reply's only chunk and `fields`. `trailing_size` bytes follow.
   void SendChunk(uint64_t cookie, ChunkType type, uint32_t trailing_size, const auto&... fields);
@@ -83,6 +108,10 @@ class Connection final : public ExportConnection, private StreamHandler {
   // While this is positive, received writes may be the backlog of a connection that its client has
   // closed and replaced.
   int64_t possibly_stale_bytes_ = 0;
+  // Of the next request's payload. It has a reservation, which stays while the payload arrives.
+  std::optional<uint32_t> admitted_size_;
+  std::optional<SplitRequest> split_request_;
+  uint64_t charged_bytes_at_pause_ = 0;
   size_t last_queued_bytes_ = 0;
   Backoff probe_poll_delay_{1ms, 256ms};
   Timer pause_timer_;

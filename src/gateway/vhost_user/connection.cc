@@ -66,7 +66,7 @@ void Connection::CloseTransport() {
 }
 
 bool Connection::HasWork() const {
-  return is_started_ && lease_ && !IsAtLimit() &&
+  return is_started_ && lease_ && MayFetchRequests() &&
          std::ranges::any_of(GetDevice().GetQueues(), CanFetch);
 }
 
@@ -76,7 +76,8 @@ void Connection::DoWork() {
   const std::span<Device::Queue> queues = GetDevice().GetQueues();
   size_t fetched_count = 0;
   size_t empty_count = 0;
-  while (lease_ && !IsAtLimit() && fetched_count < kMaxBatchSize && empty_count < queues.size()) {
+  while (lease_ && MayFetchRequests() && fetched_count < kMaxBatchSize &&
+         empty_count < queues.size()) {
     if (next_queue_index_ >= queues.size()) next_queue_index_ = 0;
     const size_t index = next_queue_index_++;
     if (CanFetch(queues[index])) {
@@ -207,14 +208,27 @@ void Connection::RefuseRequest(const FetchedRequest& fetched, const Error& error
                   error.code == ErrorCode::kUnsupported ? VIRTIO_BLK_S_UNSUPP : VIRTIO_BLK_S_IOERR);
 }
 
+bool Connection::AdmitPart(FetchedRequest& fetched, BlockRequest& part) {
+  if (part.operation == Operation::kNone || part.operation == Operation::kGetId) return true;
+  const uint32_t payload_size = part.operation == Operation::kZero ? 0 : part.size;
+  const std::optional<uint32_t> admitted_size = ReserveMemory(part.offset, payload_size);
+  if (admitted_size && *admitted_size < payload_size) {
+    part.size = *admitted_size;
+    if (!std::exchange(fetched.is_split, true)) ++split_request_count_;
+  }
+  return admitted_size.has_value();
+}
+
 void Connection::SubmitNextPart(FetchedRequest&& fetched) {
-  const BlockRequest part = fetched.request.GetPart(fetched.completed_size);
+  BlockRequest part = fetched.request.GetPart(fetched.completed_size);
+  if (!AdmitPart(fetched, part)) return waiting_requests_.push_back(std::move(fetched));
   Buffer data;
   if (part.operation == Operation::kWrite) {
     data = Buffer::Allocate(part.size);
     if (!fetched.chain.readable.Read(GetDevice().GetMemory(),
                                      sizeof(virtio_blk_outhdr) + fetched.completed_size,
                                      data.span())) {
+      ReleaseReservation();
       RefuseRequest(fetched, {ErrorCode::kInvalidArgument, "its data is no longer guest memory"});
       return;
     }
@@ -271,6 +285,9 @@ void Connection::OnPartDone(size_t index, bool is_successful, const BufferList& 
   } else {
     SubmitNextPart(FetchedRequest(std::move(fetched)));  // The next part may reuse `index`.
   }
+  for (FetchedRequest& waiting : std::exchange(waiting_requests_, {})) {
+    if (!IsClosed()) SubmitNextPart(std::move(waiting));
+  }
 }
 
 bool Connection::ReturnData(FetchedRequest& fetched, const BufferList& data) {
@@ -286,6 +303,7 @@ bool Connection::ReturnData(FetchedRequest& fetched, const BufferList& data) {
 
 void Connection::CompleteRequest(const FetchedRequest& fetched, uint8_t status) {
   if (status != VIRTIO_BLK_S_OK) GetLoop().CountEvent("vhost_user.error_reply");
+  if (fetched.is_split) --split_request_count_;
   const SegmentList& writable = fetched.chain.writable;
   const uint64_t status_offset = writable.GetSize() - 1;
   const bool has_status = writable.Write(GetDevice().GetMemory(), status_offset, GetBytes(status));

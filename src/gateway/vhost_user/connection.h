@@ -49,6 +49,7 @@ class Connection final : public ExportConnection, private PolledSource {
     BlockRequest request;
     uint32_t completed_size = 0;  // Of the parts that the volume has completed.
     uint32_t returned_size = 0;   // Of the data that has been copied to the guest.
+    bool is_split = false;        // The memory budget has reduced the size of a part.
   };
 
   void CloseTransport() override;
@@ -66,8 +67,13 @@ class Connection final : public ExportConnection, private PolledSource {
   void UpdateMigrationStep();
   void ReportMigrationStep(MigrationStep step);
 
+  bool MayFetchRequests() const {
+    return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0;
+  }
   void FetchRequest(size_t queue_index);
   void RefuseRequest(const FetchedRequest& fetched, const Error& error);
+  // Shortens `part` to the memory that it has reserved. Returns false if `fetched` must wait.
+  bool AdmitPart(FetchedRequest& fetched, BlockRequest& part);
   void SubmitNextPart(FetchedRequest&& fetched);
   size_t TrackPart(RequestKind kind, const BlockRequest& part, FetchedRequest&& fetched);
   void OnPartDone(size_t index, bool is_successful, const BufferList& data = {});
@@ -79,6 +85,9 @@ class Connection final : public ExportConnection, private PolledSource {
   std::unique_ptr<DeviceLease> lease_;  // Null once closed.
   std::vector<std::unique_ptr<Watch>> watches_;
   std::vector<FetchedRequest> fetched_requests_;  // By the index from AddRequest.
+  // Either of these delays new requests, which would otherwise overtake resubmitted ones.
+  std::vector<FetchedRequest> waiting_requests_;  // For memory that an outstanding request holds.
+  size_t split_request_count_ = 0;
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
   bool is_in_pre_copy_ = false;

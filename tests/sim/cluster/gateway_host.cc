@@ -19,7 +19,7 @@ constexpr const char* kNbdAddress = "unix:/nbd";
 class GatewayHost::NbdFrontEnd {
  public:
   explicit NbdFrontEnd(GatewayHost& host)
-      : worker_(host.GetProcess(),
+      : worker_(host.GetProcess(), memory_budget_,
                 [&host](WriterOptions options) {
                   options.owner_name = host.GetName();
                   return Writer::Create(host.GetStoreClient(), std::move(options));
@@ -31,6 +31,7 @@ class GatewayHost::NbdFrontEnd {
   }
 
  private:
+  MemoryBudget memory_budget_;
   SimulatedWorker worker_;
   ExportRouter router_;
   nbd::Server server_;

@@ -17,7 +17,8 @@ GatewayFixture::GatewayFixture() {
       MemoryVolume& volume = volumes.at(options.layout.volume_id);
       return std::make_unique<MemoryWriter>(gateway_process, volume, std::move(options));
     };
-    workers.push_back(std::make_unique<SimulatedWorker>(gateway_process, create_writer));
+    workers.push_back(
+        std::make_unique<SimulatedWorker>(gateway_process, memory_budget, create_writer));
     worker_pointers.push_back(workers.back().get());
   }
   router.emplace(gateway_process, key_value_store, worker_pointers);

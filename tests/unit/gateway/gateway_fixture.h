@@ -39,6 +39,7 @@ class GatewayFixture : public testing::Test {
   // Returns a client in the transmission phase, with all features or none.
   std::unique_ptr<TestClient> Attach(const std::string& name = "disk", bool has_features = true);
 
+  MemoryBudget memory_budget;
   sim::Simulation simulation;
   sim::Process& gateway_process = simulation.CreateProcess("host");
   sim::Process& client_process = simulation.CreateProcess("host");

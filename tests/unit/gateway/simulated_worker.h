@@ -12,8 +12,8 @@ namespace walbd {
 // the worker if the simulation continues.
 class SimulatedWorker final : public ExportWorker {
  public:
-  SimulatedWorker(sim::Process& process, WriterFactory create_writer)
-      : process_(process), table_(process, std::move(create_writer)) {}
+  SimulatedWorker(sim::Process& process, MemoryBudget& memory_budget, WriterFactory create_writer)
+      : process_(process), table_(process, memory_budget, std::move(create_writer)) {}
 
   void Post(Callback<ExportTable&> function) override {
     process_.Post([this, function = std::move(function)]() mutable { function(table_); });

@@ -81,9 +81,9 @@ const std::vector<vring_used_elem>& TestGuest::GetCompletions(uint16_t queue_ind
 // Its own worker, on the router's loop.
 class VhostUserFixture::Gateway final : public ExportWorker {
  public:
-  Gateway(UringLoop& loop, KeyValueStore& store, MemoryVolume& disk)
+  Gateway(UringLoop& loop, KeyValueStore& store, MemoryVolume& disk, MemoryBudget& memory_budget)
       : loop_(loop),
-        table_(loop,
+        table_(loop, memory_budget,
                [&loop, &disk](WriterOptions options) {
                  return std::make_unique<MemoryWriter>(loop, disk, std::move(options));
                }),
@@ -129,7 +129,7 @@ VhostUserFixture::~VhostUserFixture() {
 
 void VhostUserFixture::RestartGateway() {
   gateway_.reset();
-  gateway_ = std::make_unique<Gateway>(*loop, key_value_store, disk);
+  gateway_ = std::make_unique<Gateway>(*loop, key_value_store, disk, memory_budget);
 }
 
 void VhostUserFixture::ResizeVolume(uint64_t size_bytes) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/memory_budget.h"
 #include "gateway/vhost_user/client/front_end.h"
 #include "io/uring_loop.h"
 #include "metadata/catalog.h"
@@ -92,6 +93,7 @@ class VhostUserFixture : public testing::Test {
   MemoryKeyValueStore key_value_store{*loop, key_value_server};
   Catalog catalog{key_value_store};
   MemoryVolume disk;
+  MemoryBudget memory_budget;
 
  private:
   class Gateway;

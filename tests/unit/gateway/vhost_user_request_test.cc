@@ -168,6 +168,31 @@ TEST_F(VhostUserRequestTest, LargeRequestIsSubmittedOnePartAtATime) {
   EXPECT_TRUE(std::string(read.data.begin(), read.data.end()) == data);
 }
 
+TEST_F(VhostUserRequestTest, RequestBeyondTheMemoryBudgetWaitsAndIsSplitButNotOvertaken) {
+  MemoryAccount other_session(memory_budget);
+  other_session.Charge(MemoryBudget::kPoolBytes + MemoryBudget::kReserveBytes);
+  ResizeVolume(4 * kMiB);
+  const auto guest = StartGuest();
+  ExpectWorkingDisk(*guest);
+  std::string data(3 * kMiB, 0);
+  std::ranges::generate(data, [&] { return static_cast<char>(loop->GenerateRandom()); });
+  disk.has_quorum = false;
+  guest->Submit(guest->Build(VIRTIO_BLK_T_OUT, 0, kSector));
+  const TestRequest write = guest->Submit(guest->Build(VIRTIO_BLK_T_OUT, 1, data));
+  guest->Submit(guest->Build(VIRTIO_BLK_T_OUT, data.size() / kSectorSize, kSector));
+  RunIterations();
+  EXPECT_EQ(disk.writer->GetPendingCount(), 1);
+  disk.has_quorum = true;
+  RunUntil([&] { return guest->GetCompletions().size() == 5; });
+  EXPECT_EQ(*write.status, VIRTIO_BLK_S_OK);
+  data.replace(data.size() - kSectorSize, kSectorSize, kSector);
+  EXPECT_TRUE(ReadVolume(kSectorSize, data.size()) == data);
+
+  const TestRequest read = guest->Build(VIRTIO_BLK_T_IN, 1, std::string(data.size(), 0));
+  EXPECT_EQ(Execute(*guest, read), VIRTIO_BLK_S_OK);
+  EXPECT_TRUE(std::string(read.data.begin(), read.data.end()) == data);
+}
+
 TEST(BlockRequestTest, PartsShareNoBlock) {
   const BlockRequest request{BlockRequest::Operation::kWrite, kSectorSize, kGiB};
   const BlockRequest first = request.GetPart(0);

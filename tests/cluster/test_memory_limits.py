@@ -1,0 +1,80 @@
+"""Requests that wait take bounded memory. The sanitizers' allocators would exceed these bounds."""
+
+import re
+import resource
+import select
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.raw_nbd import (NBD_CMD_READ, RawNbdClient, connect_to_gateway, encode_request,
+                             encode_write)
+
+
+def get_memory_bytes(cluster, name, field="RssAnon"):
+    status = Path(f"/proc/{cluster.get_pid(name)}/status").read_text()
+    return int(re.search(rf"{field}:\s+(\d+) kB", status)[1]) * 1024
+
+
+def send_until_blocked(clients, data):
+    """Sends `data` to each client's socket until none has accepted a byte for 2 s. Returns the
+    unsent rest for each socket."""
+    unsent = {client.stream: memoryview(data) for client in clients}
+    while streams := select.select([], [stream for stream in unsent if unsent[stream]], [], 2)[1]:
+        for stream in streams:
+            unsent[stream] = unsent[stream][stream.send(unsent[stream]):]
+    return unsent
+
+
+def connect_to_new_volumes(cluster, prefix, count, size, *options):
+    cluster.run("volume", "create", prefix, "--count", count, "--size", size, *options)
+    return [RawNbdClient(connect_to_gateway(cluster), f"{prefix}-{index}")
+            for index in range(count)]
+
+
+@pytest.mark.parametrize("write_size", [MIB, 32 * MIB])
+def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_size):
+    clients = connect_to_new_volumes(cluster, "volume", 24, write_size)
+    limit_bytes = get_memory_bytes(cluster, "gateway0", "VmData") + 512 * MIB
+    resource.prlimit(cluster.get_pid("gateway0"), resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+    cluster.pause("node1", "node2")
+    content = b"a" * write_size
+    write_count = 64 * MIB // write_size
+    unsent = send_until_blocked(clients, encode_write(0, content) * write_count)
+    cluster.check_processes()
+    cluster.resume("node1", "node2")
+    for client in clients[0], clients[-1]:
+        client.stream.sendall(unsent[client.stream])
+        for _ in range(write_count):
+            client.receive_reply()
+        assert client.read(0, write_size) == content
+
+
+@pytest.mark.cluster_options(volatile_cache=False)
+def test_unread_replies_to_small_reads_pin_no_receive_buffers(cluster, volume):
+    client = RawNbdClient(connect_to_gateway(cluster), volume.name)
+    client.write(0, b"a" * 2 * BLOCK_SIZE)
+    initial_bytes = get_memory_bytes(cluster, "gateway0")
+    read_count = 50_000
+    request = encode_request(NBD_CMD_READ, BLOCK_SIZE - 1, 2)
+    client.stream.sendall(request * read_count)
+    assert get_memory_bytes(cluster, "gateway0") - initial_bytes < 96 * MIB
+    assert all(client.receive_reply(2) == b"aa" for _ in range(read_count))
+
+
+def test_rate_limited_writes_pin_no_receive_buffers(new_cluster):
+    cluster = new_cluster
+    cluster.configure()
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["threads"] = 1
+    cluster.start_all()
+    [limited] = connect_to_new_volumes(cluster, "limited", 1, MIB, "--iops", 1)
+    [busy] = connect_to_new_volumes(cluster, "busy", 1, MIB)
+    initial_bytes = get_memory_bytes(cluster, "gateway0")
+    for _ in range(1000):
+        limited.stream.sendall(encode_write(0, bytes(BLOCK_SIZE)))
+        for _ in range(3):  # These fill the rest of the receive chunk.
+            busy.write(0, bytes(64 * 1024))
+    assert get_memory_bytes(cluster, "gateway0") - initial_bytes < 96 * MIB
+    cluster.run("volume", "set", "limited-0", "--iops", 0)
