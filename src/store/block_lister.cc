@@ -28,17 +28,17 @@ Task<Roaring> BlockLister::CollectUnflushedBlocks(uint64_t through_seq, uint64_t
 }
 
 Task<> BlockLister::AddWrittenBlocks(uint32_t logical_index, Roaring& blocks) {
-  const ChecksumTable::Checksums* checksums = nullptr;
-  while (checksums == nullptr) {
-    const MappedExtent* mapped = replica_.extents.Find(logical_index);
-    if (mapped == nullptr) co_return;
-    checksums = core_.checksums.Find(mapped->extent);
-    if (checksums == nullptr) co_await core_.checksums.Load(mapped->extent);
-  }
+  const MappedExtent* mapped = replica_.extents.Find(logical_index);
+  if (mapped != nullptr) co_await core_.checksums.Load(mapped->extent);
+  mapped = replica_.extents.Find(logical_index);
+  if (mapped == nullptr) co_return;
+  // After a read error, a block that may be written is listed. A new extent is known without a
+  // load.
+  const ChecksumTable::Checksums checksums = core_.checksums.GetKnownChecksums(mapped->extent);
   const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
-  const bool has_unflushed_write = replica_.extents.Find(logical_index)->pending_write_count > 0;
+  const bool has_unflushed_write = mapped->pending_write_count > 0;
   const auto is_written = [&](uint32_t index) {
-    if ((*checksums)[index] != kHoleChecksum) return true;
+    if (checksums[index] != kHoleChecksum) return true;
     if (!has_unflushed_write || first_block + index >= replica_.settings.block_count) return false;
     const uint64_t seq = replica_.dirty_map.Find(first_block + index);
     return seq != 0 && replica_.GetEntry(seq).entry.kind == EntryKind::kWrite;

@@ -105,6 +105,10 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
         (is_mirror_unreadable(0) || StartsCheckpoint(records[0], written_position_));
     if (!first && !second && !is_at_root && !is_unreadable &&
         !StartsCheckpoint(records[1], written_position_)) {
+      // In a full ring, the next block is the snapshot at the root.
+      is_end_unreadable_ = written_position_ < stale_end_position_ &&
+                           device_.HasUnreadableBlock(superblock_.GetCheckpointLog(0),
+                                                      written_position_, records[0].size());
       break;
     }
     RecordStreamReader body(first.value_or(second.value_or(ByteSpan())));
@@ -129,6 +133,10 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
   }
   prepared_position_ = written_position_;
   co_return Status();
+}
+
+Task<> CheckpointLog::EraseUnreadableCheckpoint() {
+  if (is_end_unreadable_) co_await EraseStaleCheckpoint(written_position_);
 }
 
 void CheckpointLog::ResumeCompaction() {

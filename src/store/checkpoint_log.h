@@ -25,6 +25,11 @@ class CheckpointLog {
   // Passes each checkpoint to `apply`, in order, with the encoding of its ReplicaCheckpoints, and
   // repairs a mirror that lacks one.
   Task<Status> Recover(std::function<Status(const Checkpoint&, ByteSpan)> apply);
+  // Whether Recover ended before a block of mirror 0 that it could not read.
+  bool IsEndUnreadable() const { return is_end_unreadable_; }
+  // Erases the checkpoint that may be there. A later recovery could otherwise apply it, after the
+  // store has used its extents differently.
+  Task<> EraseUnreadableCheckpoint();
   // Resumes a compaction that a crash interrupted.
   void ResumeCompaction();
 
@@ -62,6 +67,7 @@ class CheckpointLog {
   uint64_t prepared_position_ = 0;
   uint64_t stale_end_position_ = 0;  // Every checkpoint of an earlier boot starts below it.
   uint64_t written_bytes_ = 0;
+  bool is_end_unreadable_ = false;
   RecordBuilder builder_;
   Condition compacted_;
   TaskGroup tasks_;

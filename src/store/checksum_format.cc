@@ -16,8 +16,6 @@ constexpr size_t kSectorBodySize = kSectorSize - sizeof(uint32_t);
 constexpr size_t kSectorChecksums = kExtentBlocks / kSectorCount;
 constexpr size_t kSectorExtents = kGroupExtents / kSectorCount;
 constexpr size_t kMaxSectorEntries = 83;
-// Stands in for the checksums of a damaged sector. Zeros and almost all other data fail it.
-constexpr uint32_t kUnknownChecksum = 1;
 
 std::span<uint8_t> GetSectorBody(const Buffer& page, size_t sector) {
   return page.span().subspan(sector * kSectorSize, kSectorBodySize);
@@ -71,7 +69,7 @@ DeltaPage::ExtentSet DeltaPage::GetLostExtents() const {
 
 void DeltaPage::ApplyTo(uint32_t extent, ExtentChecksums& checksums) const {
   const size_t slot = extent % kGroupExtents;
-  if (GetLostExtents()[slot]) checksums.fill(kUnknownChecksum);
+  if (GetLostExtents()[slot]) checksums.fill(superblock_.GetUnknownChecksum());
   for (const Entry& entry : sectors_[slot / kSectorExtents].entries) {
     if (entry.block / kExtentBlocks == slot % kSectorExtents)
       checksums[entry.block % kExtentBlocks] = entry.checksum;
@@ -150,7 +148,7 @@ bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer
       std::memcpy(output, GetSectorBody(home_page, sector).data(), kSectorBodySize);
     } else {
       is_intact = false;
-      std::fill_n(output, kSectorChecksums, kUnknownChecksum);
+      std::fill_n(output, kSectorChecksums, superblock.GetUnknownChecksum());
     }
   }
   delta.ApplyTo(extent, checksums);

@@ -67,7 +67,7 @@ class DeltaPage {
 Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
                       const ExtentChecksums& checksums);
 
-// Returns false if a sector is damaged. Its blocks then get a checksum that they fail.
+// Returns false if a sector is damaged. Its blocks then get the unknown checksum.
 bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
                      const Buffer& delta_page, ExtentChecksums& checksums);
 

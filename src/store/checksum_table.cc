@@ -1,5 +1,7 @@
 #include "store/checksum_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -15,6 +17,10 @@ constexpr size_t kMaxConcurrentGroups = 8;
 constexpr size_t kGroupsPerSync = 256;
 constexpr uint64_t kWorkPerPage = 64;
 constexpr size_t kPrefetchCount = 64;
+constexpr Duration kReadRetryDelay = 500ms;
+// A page is lost after this long and this many attempts. The store's writes may wait meanwhile.
+constexpr Duration kUnreadablePageTimeout = 30s;
+constexpr uint32_t kMinReadAttemptCount = 3;
 
 void Fill(ExtentChecksums& checksums, const ChecksumUpdate& update) {
   std::fill_n(checksums.begin() + update.index, update.count, update.checksum);
@@ -139,7 +145,7 @@ bool ChecksumTable::IsOverwritten(const Group& group, uint32_t extent) {
 }
 
 // A home page is written only while it is loaded, but the delta page may be written at any time.
-Task<> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
+Task<bool> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
   const Group& group = GetGroup(extent);
   const uint64_t home_offset = superblock_.GetChecksumPageOffset(extent);
   const uint64_t delta_offset = superblock_.GetDeltaPageOffset(extent / kGroupExtents);
@@ -151,47 +157,110 @@ Task<> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
     const uint32_t write_count = group.write_count;
     const Buffer home_page = Buffer::Allocate(kBlockSize);
     const Buffer delta_page = Buffer::Allocate(kBlockSize);
-    OperationCounter reads;
-    device_.Read(home_offset, home_page, reads.Start());
-    device_.Read(delta_offset, delta_page, reads.Start());
-    co_await reads.WaitUntilAtMost(0);
+    Future<UnreadableOffsets> home_read;
+    device_.Read(home_offset, home_page, home_read.MakeCallback());
+    const bool is_delta_readable = co_await device_.ReadAndWait(delta_offset, delta_page);
+    const UnreadableOffsets home_errors = co_await home_read;
     if (group.write_count != write_count) continue;
     loop_.CountEvent("store.checksum_page_loaded");
-    if (!DecodeChecksums(superblock_, extent, home_page, delta_page, checksums))
-      loop_.CountEvent("store.checksum_sector_damaged");
+    const bool is_intact = DecodeChecksums(superblock_, extent, home_page, delta_page, checksums);
+    if (!is_delta_readable || !home_errors.empty()) co_return false;
+    if (!is_intact) loop_.CountEvent("store.checksum_sector_damaged");
     break;
   }
+  co_return true;
 }
 
-Task<> ChecksumTable::Load(uint32_t extent) {
-  if (Find(extent) != nullptr) co_return;
-  auto page = std::make_unique<Page>();
-  co_await ReadChecksums(extent, page->checksums);
-  if (Find(extent) != nullptr) co_return;
-  Group& group = GetGroup(extent);
-  const size_t slot = extent % kGroupExtents;
+void ChecksumTable::ApplyUpdates(uint32_t extent, Checksums& checksums) {
+  const Group& group = GetGroup(extent);
   const auto apply_updates = [&](const std::vector<ChecksumUpdate>& updates) {
     for (const ChecksumUpdate& update : updates) {
-      if (update.extent == extent) Fill(page->checksums, update);
+      if (update.extent == extent) Fill(checksums, update);
     }
   };
   apply_updates(group.compacting_updates);
-  const Page* partial_page = group.pages[slot].get();
+  const Page* partial_page = group.pages[extent % kGroupExtents].get();
   for (size_t index = 0; partial_page != nullptr && index < kExtentBlocks; ++index) {
-    if (partial_page->known_indexes->test(index))
-      page->checksums[index] = partial_page->checksums[index];
+    if (partial_page->known_indexes->test(index)) checksums[index] = partial_page->checksums[index];
   }
   apply_updates(group.updates);
-  group.pages[slot] = std::move(page);
-  group.is_loaded[slot] = true;
+}
+
+ChecksumTable::Checksums ChecksumTable::GetKnownChecksums(uint32_t extent) {
+  if (const Checksums* loaded = Find(extent)) return *loaded;
+  Checksums checksums;
+  checksums.fill(superblock_.GetUnknownChecksum());
+  ApplyUpdates(extent, checksums);
+  return checksums;
+}
+
+Task<bool> ChecksumTable::Load(uint32_t extent, bool accepts_read_error) {
+  if (Find(extent) != nullptr) co_return true;
+  auto page = std::make_unique<Page>();
+  const bool is_readable = co_await ReadChecksums(extent, page->checksums);
+  if (Find(extent) != nullptr) co_return true;
+  ApplyUpdates(extent, page->checksums);
+  const bool has_loss = std::ranges::count(page->checksums, superblock_.GetUnknownChecksum()) > 0;
+  if (has_loss && !is_readable && !accepts_read_error) co_return false;
+  Group& group = GetGroup(extent);
+  group.pages[extent % kGroupExtents] = std::move(page);
+  group.is_loaded[extent % kGroupExtents] = true;
+  if (has_loss) on_loss_(extent);
+  co_return true;
+}
+
+Task<bool> ChecksumTable::WaitAfterReadError(uint32_t& failure_count) {
+  loop_.CountEvent("store.compaction_read_retry");
+  const Buffer block = Buffer::Allocate(kBlockSize);
+  bool is_device_readable = false;
+  for (const uint64_t offset : kSuperblockOffsets)
+    is_device_readable |= co_await device_.ReadAndWait(offset, block);
+  if (!is_device_readable) {
+    failure_count = 0;
+    first_error_time_.reset();
+  } else {
+    const TimePoint start_time = first_error_time_.value_or(loop_.GetTime());
+    first_error_time_ = start_time;
+    if (++failure_count >= kMinReadAttemptCount &&
+        loop_.GetTime() - start_time >= kUnreadablePageTimeout) {
+      loop_.CountEvent("store.checksum_page_lost");
+      spdlog::error("store {:016x} cannot read a checksum page; its blocks will be repaired",
+                    superblock_.store_id);
+      co_return true;
+    }
+  }
+  co_await Sleep(loop_, kReadRetryDelay);
+  co_return false;
+}
+
+Task<Buffer> ChecksumTable::ReadDeltaPageForCompaction(uint32_t group_index) {
+  Buffer page = Buffer::Allocate(kBlockSize);
+  bool is_lost = false;
+  for (uint32_t failure_count = 0; !is_lost;) {
+    const bool is_readable =
+        co_await device_.ReadAndWait(superblock_.GetDeltaPageOffset(group_index), page);
+    if (is_readable) co_return page;
+    is_lost = co_await WaitAfterReadError(failure_count);
+  }
+  for (uint32_t slot = 0; slot < kGroupExtents; ++slot)
+    on_loss_(group_index * kGroupExtents + slot);
+  co_return page;
+}
+
+Task<> ChecksumTable::LoadForCompaction(uint32_t extent) {
+  bool is_lost = false;
+  for (uint32_t failure_count = 0;;) {
+    const bool is_loaded = co_await Load(extent, is_lost);
+    if (is_loaded) co_return;
+    is_lost = co_await WaitAfterReadError(failure_count);
+  }
 }
 
 Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
   const uint32_t first_extent = write.group_index * kGroupExtents;
   Group& group = GetGroup(first_extent);
-  const Buffer old_page =
-      co_await device_.ReadOrZero(superblock_.GetDeltaPageOffset(write.group_index), kBlockSize);
+  const Buffer old_page = co_await ReadDeltaPageForCompaction(write.group_index);
   group.is_dirty = false;
   dirty_groups_.remove(write.group_index);
   --dirty_group_count_;
@@ -206,7 +275,7 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
     if (group.is_removed[extent - first_extent]) continue;
-    co_await Load(extent);
+    co_await LoadForCompaction(extent);
     co_await device_.WriteAndWait(superblock_.GetChecksumPageOffset(extent),
                                   EncodeHomePage(superblock_, extent, *Find(extent)),
                                   Device::Durability::kAfterSync);
@@ -234,6 +303,7 @@ Task<> ChecksumTable::RunForEach(std::vector<GroupWrite>& writes,
 
 Task<> ChecksumTable::Compact(uint64_t& written_bytes) {
   const Roaring group_indexes = dirty_groups_;
+  first_error_time_.reset();
   for (auto next = group_indexes.begin(); next != group_indexes.end();) {
     std::vector<GroupWrite> writes;
     for (; next != group_indexes.end() && writes.size() < kGroupsPerSync; ++next)

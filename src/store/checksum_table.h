@@ -4,6 +4,7 @@
 #include <bitset>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <roaring/roaring.hh>
 #include <vector>
 
@@ -23,6 +24,9 @@ namespace walbd {
 // Each sector is written atomically and has its own CRC. A sector of a delta page loses an entry
 // only after the home page with that entry has been synced, so every mix of old and new sectors is
 // valid.
+//
+// The result of a failed read is not cached. A compaction waits until it can read what it replaces,
+// or until the page has stayed unreadable for long on a device that reads other blocks.
 class ChecksumTable {
  public:
   using Checksums = ExtentChecksums;
@@ -36,8 +40,12 @@ class ChecksumTable {
     if (group == nullptr || !group->is_loaded[extent % kGroupExtents]) return nullptr;
     return &group->pages[extent % kGroupExtents]->checksums;
   }
-  // Find succeeds when it returns.
-  Task<> Load(uint32_t extent);
+  // Returns whether Find now succeeds. It is false after a read error.
+  Task<bool> Load(uint32_t extent) { return Load(extent, /*accepts_read_error=*/false); }
+  // Returns the checksums that memory has for `extent`, and the unknown checksum for the others.
+  Checksums GetKnownChecksums(uint32_t extent);
+  // The handler receives each extent, allocated or not, that may have lost checksums for good.
+  void SetLossHandler(Callback<uint32_t> on_loss) { on_loss_ = std::move(on_loss); }
 
   // Needs no loaded page. The first update of a newly allocated extent covers all of it.
   void Apply(const ChecksumUpdate& update);
@@ -90,8 +98,17 @@ class ChecksumTable {
   static void AbsorbUpdates(Group& group);
   static void RemoveExtents(Group& group, ExtentSet extents);
   static bool IsOverwritten(const Group& group, uint32_t extent);
-  // Reads the durable checksums of `extent`, unless memory has them all.
-  Task<> ReadChecksums(uint32_t extent, Checksums& checksums);
+  // Reads the durable checksums of `extent`, unless memory has them all. Returns false after a read
+  // error.
+  Task<bool> ReadChecksums(uint32_t extent, Checksums& checksums);
+  // Applies what memory has for `extent`, which is not loaded, to its durable `checksums`.
+  void ApplyUpdates(uint32_t extent, Checksums& checksums);
+  Task<bool> Load(uint32_t extent, bool accepts_read_error);
+  // Waits after a compaction has failed to read a page, and returns whether it must give the page
+  // up. `failure_count` starts at 0 for each page.
+  Task<bool> WaitAfterReadError(uint32_t& failure_count);
+  Task<Buffer> ReadDeltaPageForCompaction(uint32_t group_index);
+  Task<> LoadForCompaction(uint32_t extent);
 
   // Sets the new delta page, and writes the home pages of the extents whose entries it drops.
   Task<> WriteHomePages(GroupWrite& write);
@@ -106,6 +123,9 @@ class ChecksumTable {
   uint64_t dirty_group_count_ = 0;
   WorkPacer pacer_;
   Condition delta_page_written_;
+  Callback<uint32_t> on_loss_ = [](uint32_t) {};
+  // Since then, this compaction has had read errors while the device could read other blocks.
+  std::optional<TimePoint> first_error_time_;
 };
 
 }  // namespace walbd

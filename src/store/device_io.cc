@@ -9,6 +9,7 @@ namespace walbd {
 namespace {
 
 constexpr Duration kNoSpaceRetryDelay = 200ms;
+constexpr size_t kMaxConcurrentRewrites = 32;
 
 }  // namespace
 
@@ -42,6 +43,7 @@ Task<Status> SyncDevice(Device& device) {
 
 StoreDevice::StoreDevice(EventLoop& loop, std::unique_ptr<Device> device)
     : loop_(loop),
+      completed_(loop),
       retry_timer_(loop,
                    [this] {
                      if (on_no_space_) on_no_space_();
@@ -52,33 +54,39 @@ StoreDevice::StoreDevice(EventLoop& loop, std::unique_ptr<Device> device)
                      [this] { std::exchange(on_failure_, nullptr)(error_.value_or(Error())); }),
       device_(std::move(device)) {}
 
-void StoreDevice::Read(uint64_t offset, const Buffer& destination, Callback<> done) {
+void StoreDevice::Read(uint64_t offset, const Buffer& destination,
+                       Callback<UnreadableOffsets> done) {
   device_->Read(offset, destination,
                 [this, offset, destination, done = std::move(done)](const Status& status) mutable {
                   if (error_) return;
-                  if (status) return done();
+                  if (status) return done({});
                   if (destination.size() == kBlockSize)
                     return RetryBlockRead(offset, destination, std::move(done));
                   // Halving the range keeps the blocks around a bad sector.
                   const size_t half = destination.size() / kBlockSize / 2 * kBlockSize;
                   Read(offset, destination.Slice(0, half),
-                       [this, offset, destination, half, done = std::move(done)]() mutable {
+                       [this, offset, destination, half,
+                        done = std::move(done)](UnreadableOffsets first) mutable {
                          Read(offset + half, destination.Slice(half, destination.size() - half),
-                              std::move(done));
+                              [first = std::move(first),
+                               done = std::move(done)](const UnreadableOffsets& second) mutable {
+                                first.insert(first.end(), second.begin(), second.end());
+                                done(std::move(first));
+                              });
                        });
                 });
 }
 
-// Zeros in place of a checksum page are cached and written back, so a transient error would last.
-void StoreDevice::RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<> done) {
+void StoreDevice::RetryBlockRead(uint64_t offset, const Buffer& destination,
+                                 Callback<UnreadableOffsets> done) {
   device_->Read(offset, destination,
                 [this, offset, destination, done = std::move(done)](const Status& status) mutable {
                   if (error_) return;
-                  if (status) return done();
+                  if (status) return done({});
                   loop_.CountEvent("store.read_error");
                   unreadable_blocks_.add(offset / kBlockSize);
                   std::ranges::fill(destination.span(), 0);
-                  done();
+                  done({offset});
                 });
 }
 
@@ -98,39 +106,110 @@ void StoreDevice::Write(uint64_t offset, BufferList data, Device::Durability dur
 void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
   if (error_) return;
   const PendingWrite& request = *write;
+  std::optional<uint64_t> flush_id;
+  if (request.durability == Device::Durability::kOnCompletion) {
+    flush_id = StartFlush();
+  } else if (is_rewriting_ && !request.is_rewrite) {
+    return held_writes_.push_back(std::move(write));
+  } else {
+    ++unsynced_in_flight_count_;
+  }
   device_->Write(request.offset, request.data, request.durability,
-                 [this, write = std::move(write)](Status status) mutable {
+                 [this, flush_id, write = std::move(write)](Status status) mutable {
                    if (error_) return;
-                   if (status) return write->done();
-                   if (status.error().code != ErrorCode::kNoSpace)
-                     return Fail(std::move(status.error()));
-                   if (delayed_writes_.empty()) {
-                     loop_.CountEvent("store.no_space_retry");
-                     spdlog::warn("{}; retrying", status.error().message);
-                     retry_timer_.Start(kNoSpaceRetryDelay);
+                   if (flush_id) {
+                     FinishFlush(*flush_id);
+                   } else if (--unsynced_in_flight_count_ == 0 && is_rewriting_) {
+                     completed_.NotifyAll();
                    }
-                   delayed_writes_.push_back(std::move(write));
+                   if (!status && status.error().code == ErrorCode::kNoSpace)
+                     return OnNoSpace(std::move(write), status.error());
+                   if (!status) return Fail(std::move(status.error()));
+                   if (!flush_id && !write->is_rewrite)
+                     unsynced_writes_.AddWrite(write->offset, std::move(write->data));
+                   write->done();
                  });
 }
 
+void StoreDevice::OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& error) {
+  if (delayed_writes_.empty()) {
+    loop_.CountEvent("store.no_space_retry");
+    spdlog::warn("{}; retrying", error.message);
+    retry_timer_.Start(kNoSpaceRetryDelay);
+  }
+  const bool is_flush = write->durability == Device::Durability::kOnCompletion;
+  delayed_writes_.push_back(std::move(write));
+  if (!is_flush || (unsynced_writes_.IsEmpty() && unsynced_in_flight_count_ == 0)) return;
+  ++failed_flush_count_;
+  // The next sync may wait behind this write, while reads already depend on the lost blocks.
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Sync());
+}
+
 Task<> StoreDevice::Discard(uint64_t offset, uint64_t size) {
+  unsynced_writes_.AddDiscard(offset, size);
   Future<Status> discarded;
   device_->Discard(offset, size, discarded.MakeCallback());
   std::ignore = co_await discarded;  // A device that cannot discard only keeps the space.
   if (error_) co_await std::suspend_always();
 }
 
+uint64_t StoreDevice::StartFlush() { return flush_ids_.emplace_back(next_flush_id_++); }
+
+void StoreDevice::FinishFlush(uint64_t flush_id) {
+  flush_ids_.erase(std::ranges::find(flush_ids_, flush_id));
+  completed_.NotifyAll();
+}
+
 Task<> StoreDevice::Sync() {
+  while (true) {
+    while (is_rewriting_) co_await completed_.Wait();
+    if (repaired_flush_count_ != failed_flush_count_) co_await RepeatUnsyncedWrites();
+    const uint64_t repaired_count = repaired_flush_count_;
+    const uint64_t end_index = unsynced_writes_.GetEndIndex();
+    co_await SyncAndWaitForFlushes();
+    if (failed_flush_count_ != repaired_count) continue;
+    unsynced_writes_.RemoveBefore(end_index);
+    co_return;
+  }
+}
+
+Task<> StoreDevice::SyncAndWaitForFlushes() {
+  const uint64_t flush_id = StartFlush();
   Status status = co_await SyncDevice(*device_);
   if (!status) Fail(std::move(status.error()));
+  FinishFlush(flush_id);
+  for (const uint64_t end_id = next_flush_id_; !flush_ids_.empty() && flush_ids_.front() < end_id;)
+    co_await completed_.Wait();
   if (error_) co_await std::suspend_always();
+}
+
+Task<> StoreDevice::RepeatUnsyncedWrites() {
+  loop_.CountEvent("store.unsynced_writes_repeated");
+  is_rewriting_ = true;
+  while (unsynced_in_flight_count_ > 0) co_await completed_.Wait();
+  repaired_flush_count_ = failed_flush_count_;
+  OperationCounter writes;
+  for (const auto& [offset, data] : unsynced_writes_.ListNewestVersions()) {
+    Submit(std::make_unique<PendingWrite>(offset, BufferList{data}, Device::Durability::kAfterSync,
+                                          writes.Start(), /*is_rewrite=*/true));
+    co_await writes.WaitUntilAtMost(kMaxConcurrentRewrites - 1);
+  }
+  co_await writes.WaitUntilAtMost(0);
+  is_rewriting_ = false;
+  completed_.NotifyAll();
+  for (auto& write : std::exchange(held_writes_, {})) Submit(std::move(write));
+}
+
+Task<bool> StoreDevice::ReadAndWait(uint64_t offset, Buffer destination) {
+  Future<UnreadableOffsets> read;
+  Read(offset, destination, read.MakeCallback());
+  const UnreadableOffsets unreadable_offsets = co_await read;
+  co_return unreadable_offsets.empty();
 }
 
 Task<Buffer> StoreDevice::ReadOrZero(uint64_t offset, uint64_t size) {
   Buffer buffer = Buffer::Allocate(size);
-  Future<> read;
-  Read(offset, buffer, read.MakeCallback());
-  co_await read;
+  co_await ReadAndWait(offset, buffer);
   co_return buffer;
 }
 
@@ -152,10 +231,12 @@ void StoreDevice::ReadRing(RingRegion region, uint64_t position, const Buffer& d
                            OperationCounter& reads) {
   const uint64_t start = position % region.size;
   const uint64_t first_size = std::min<uint64_t>(destination.size(), region.size - start);
-  Read(region.offset + start, destination.Slice(0, first_size), reads.Start());
+  const auto start_read = [&](uint64_t offset, const Buffer& part) {
+    Read(offset, part, [done = reads.Start()](const UnreadableOffsets&) mutable { done(); });
+  };
+  start_read(region.offset + start, destination.Slice(0, first_size));
   if (first_size == destination.size()) return;
-  Read(region.offset, destination.Slice(first_size, destination.size() - first_size),
-       reads.Start());
+  start_read(region.offset, destination.Slice(first_size, destination.size() - first_size));
 }
 
 void StoreDevice::WriteRing(RingRegion region, uint64_t position, BufferList data,

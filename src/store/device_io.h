@@ -1,17 +1,21 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <roaring/roaring64map.hh>
+#include <vector>
 
 #include "base/task.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "store/operation_counter.h"
 #include "store/superblock.h"
+#include "store/unsynced_writes.h"
 
 namespace walbd {
 
@@ -22,24 +26,36 @@ Task<Status> WriteDevice(Device& device, uint64_t offset, Buffer data,
                          Device::Durability durability);
 Task<Status> SyncDevice(Device& device);
 
+// The device offsets of blocks that could not be read.
+using UnreadableOffsets = std::vector<uint64_t>;
+
 // The device of an open store. A failed write or sync fails the store: no operation completes
 // afterwards, so nothing can rest on data that may be lost. A write that found the file system full
-// has lost nothing, and is repeated until it succeeds.
+// is repeated until it succeeds.
+//
+// A durable write may flush the device's cache, and a device reports a failed flush to only one
+// operation. So a sync also depends on the result of each flush that overlaps it, and the unsynced
+// writes are repeated after a durable write has failed for lack of space.
 class StoreDevice {
  public:
   StoreDevice(EventLoop& loop, std::unique_ptr<Device> device);
 
-  // Blocks that are still unreadable after a retry are returned as zeros, which fail checksums.
-  void Read(uint64_t offset, const Buffer& destination, Callback<> done);
+  // `done` receives the blocks that are still unreadable after a retry. They are filled with zeros,
+  // which are not data, and which may well match a block's CRC32C.
+  void Read(uint64_t offset, const Buffer& destination, Callback<UnreadableOffsets> done);
   void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
   void Preallocate(uint64_t offset, uint64_t size) { device_->Preallocate(offset, size); }
   Task<> Discard(uint64_t offset, uint64_t size);
   Task<> Sync();
 
+  // Returns false if a block is unreadable.
+  Task<bool> ReadAndWait(uint64_t offset, Buffer destination);
+  // Only for sealed records, whose envelope zeros cannot match.
   Task<Buffer> ReadOrZero(uint64_t offset, uint64_t size);
   Task<> WriteAndWait(uint64_t offset, Buffer data, Device::Durability durability);
   // Writes `record` durably, in turn, at each of `offsets` that holds anything else.
   Task<> UpdateCopies(std::array<uint64_t, 2> offsets, Buffer record);
+  // The caller verifies the blocks with a hash, or calls HasUnreadableBlock.
   void ReadRing(RingRegion region, uint64_t position, const Buffer& destination,
                 OperationCounter& reads);
   // Whether any Read so far has returned zeros for an unreadable block in this range of `region`.
@@ -63,10 +79,18 @@ class StoreDevice {
     BufferList data;
     Device::Durability durability = Device::Durability::kAfterSync;
     Callback<> done;
+    bool is_rewrite = false;
   };
 
-  void RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<> done);
+  void RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<UnreadableOffsets> done);
   void Submit(std::unique_ptr<PendingWrite> write);
+  void OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& error);
+  // Returns the id of a sync or durable write that is about to be submitted.
+  uint64_t StartFlush();
+  void FinishFlush(uint64_t flush_id);
+  // Syncs once, and waits for the flushes that were submitted before that completed.
+  Task<> SyncAndWaitForFlushes();
+  Task<> RepeatUnsyncedWrites();
 
   EventLoop& loop_;
   std::optional<Error> error_;
@@ -74,9 +98,20 @@ class StoreDevice {
   Callback<> on_no_space_;
   std::deque<std::unique_ptr<PendingWrite>> delayed_writes_;
   Roaring64Map unreadable_blocks_;
+  UnsyncedWrites unsynced_writes_;
+  size_t unsynced_in_flight_count_ = 0;
+  absl::InlinedVector<uint64_t, 8> flush_ids_;  // Of those in flight, ascending.
+  uint64_t next_flush_id_ = 0;
+  // Durable writes that failed while there were unsynced ones, and its value at the last rewrite.
+  uint64_t failed_flush_count_ = 0;
+  uint64_t repaired_flush_count_ = 0;
+  bool is_rewriting_ = false;
+  std::deque<std::unique_ptr<PendingWrite>> held_writes_;  // They must land after the rewrite.
+  Condition completed_;
   Timer retry_timer_;
   Timer failure_timer_;
   std::unique_ptr<Device> device_;
+  TaskGroup tasks_;
 };
 
 }  // namespace walbd

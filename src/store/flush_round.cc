@@ -169,7 +169,7 @@ Task<> FlushRound::PlanEntries() {
         // Recovery also knows a newer stable version, so this one is never needed.
         const uint64_t newest_seq = may_be_superseded ? replica.dirty_map.Find(block) : seq;
         if (newest_seq > seq && newest_seq <= replica.stable_seq) continue;
-        PlanWrite(replica, block, entry.checksums[index], entry.payload, index * kBlockSize);
+        PlanEntryBlock(replica, stored, index);
       }
       if (pacer_.CountWork(entry.GetCost())) co_await pacer_.Yield();
     }
@@ -184,8 +184,34 @@ Task<> FlushRound::PlanZeroEntry(ReplicaRecord& replica, BlockRange blocks) {
   }
 }
 
+// A damaged block is not written: before a crash, the flusher may have put the intact one there.
+void FlushRound::PlanEntryBlock(ReplicaRecord& replica, const StoredEntry& stored, size_t index) {
+  const LogEntry& entry = stored.entry;
+  const uint64_t block = entry.blocks.first + index;
+  const size_t offset = index * kBlockSize;
+  const uint32_t hash = stored.hashes[index];
+  if (stored.has_damage &&
+      ComputeBlockChecksum(entry.payload.data() + offset) != entry.checksums[index]) {
+    PlanWrite(replica, block,
+              hash == kUnknownBlockHash ? core_.superblock.GetUnknownChecksum() : hash, nullptr, 0);
+  } else {
+    PlanWrite(replica, block, stores_hashes_ ? hash : entry.checksums[index], &entry.payload,
+              offset);
+  }
+}
+
+void FlushRound::PlanCopiedBlock(ReplicaRecord& replica, uint64_t block, uint32_t checksum,
+                                 const Buffer& source, size_t source_offset) {
+  const uint8_t* bytes = source.data() + source_offset;
+  if (ComputeBlockChecksum(bytes) != checksum)
+    return PlanWrite(replica, block, core_.superblock.GetUnknownChecksum(), nullptr, 0);
+  PlanWrite(replica, block,
+            stores_hashes_ ? ComputeBlockHash(bytes, core_.superblock.salt) : checksum, &source,
+            source_offset);
+}
+
 void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t checksum,
-                           const Buffer& source, size_t source_offset) {
+                           const Buffer* source, size_t source_offset) {
   const auto logical_index = static_cast<uint32_t>(block / kExtentBlocks);
   const auto index = static_cast<uint16_t>(block % kExtentBlocks);
   MappedExtent& mapped = core_.MapExtent(replica, logical_index);
@@ -200,7 +226,7 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
   if (mapped.write_count < kPreallocationWriteCount) ++mapped.write_count;
   updates.push_back({mapped.extent, index, 1, checksum});
   if (!discarded_extents_.isEmpty()) discarded_extents_.remove(mapped.extent);
-  AddBlockWrite(mapped.extent, index, source, source_offset);
+  if (source != nullptr) AddBlockWrite(mapped.extent, index, *source, source_offset);
 }
 
 void FlushRound::AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source,
@@ -275,7 +301,7 @@ void FlushRound::PlanCopies(ReplicaWork& work) {
         } else if (*checksum == kHoleChecksum) {
           PlanDiscard(replica, {block, 1});
         } else {
-          PlanWrite(replica, block, *checksum, copy.data.payload, offset);
+          PlanCopiedBlock(replica, block, *checksum, copy.data.payload, offset);
         }
         if (*checksum != kHoleChecksum) offset += kBlockSize;
       }
@@ -332,9 +358,9 @@ Task<> FlushRound::FreeEmptyExtents(ReplicaRecord& replica) {
     if (pacer_.CountWork(8)) co_await pacer_.Yield();
     const MappedExtent* mapped = replica.extents.Find(logical_index);
     if (mapped == nullptr) continue;
-    co_await core_.checksums.Load(mapped->extent);
+    const bool is_loaded = co_await core_.checksums.Load(mapped->extent);
     const auto is_hole = [](uint32_t checksum) { return checksum == kHoleChecksum; };
-    if (mapped->pending_write_count > 0 ||
+    if (!is_loaded || mapped->pending_write_count > 0 ||
         !std::ranges::all_of(*core_.checksums.Find(mapped->extent), is_hole))
       continue;
     if (mapped->is_checkpointed)

@@ -53,7 +53,11 @@ class FlushRound {
   Task<> PlanZeroEntry(ReplicaRecord& replica, BlockRange blocks);
   Task<> PlanSpill(ReplicaWork& work);
   void PlanCopies(ReplicaWork& work);
-  void PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t checksum, const Buffer& source,
+  void PlanEntryBlock(ReplicaRecord& replica, const StoredEntry& stored, size_t index);
+  void PlanCopiedBlock(ReplicaRecord& replica, uint64_t block, uint32_t checksum,
+                       const Buffer& source, size_t source_offset);
+  // If `source` is null, only the block's checksum changes.
+  void PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t checksum, const Buffer* source,
                  size_t source_offset);
   void PlanDiscard(ReplicaRecord& replica, BlockRange blocks);
   void AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source, size_t source_offset);
@@ -75,6 +79,8 @@ class FlushRound {
   Roaring discarded_extents_;  // Discarded whole, and not written since.
   std::vector<std::shared_ptr<ReplicaRecord>> deleted_replicas_;
   const uint64_t start_position_ = core_.flushed_state.position;
+  // Whether the checksum table gets block hashes in place of CRC32Cs.
+  const bool stores_hashes_ = core_.header.GetFormatVersion() >= kIntegrityFormatVersion;
   uint64_t cost_ = 0;  // Of the entries that are flushed or skipped.
   double reported_fraction_ = 0;
   TimePoint report_time_;

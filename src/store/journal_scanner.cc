@@ -55,6 +55,10 @@ std::optional<ScannedBatch> JournalScanner::DecodeBatch(const SealedHeader& seal
       entry.payload = reader_.GetBytes(batch.header.position + offset, size);
       reader_.PrefetchBlock(batch.header.position + offset + size);
     }
+    for (size_t index = 0; index < entry.checksums.size(); ++index) {
+      if (reader_.IsUnreadable(batch.header.position + offset + index * kBlockSize))
+        InvalidateBlock(entry.payload.data() + index * kBlockSize, entry.checksums[index]);
+    }
     record.stored.has_damage = !VerifyPayload(entry, superblock_.salt, record.stored.hashes);
     batch.has_damaged_payload |= record.stored.has_damage;
     offset += size;

@@ -15,12 +15,15 @@ BlockHashes HashPayload(const Buffer& payload, uint64_t salt) {
 
 bool VerifyPayload(const LogEntry& entry, uint64_t salt, BlockHashes& hashes) {
   const BlockHashes actual_hashes = HashPayload(entry.payload, salt);
-  if (hashes.empty()) hashes = actual_hashes;
+  const bool has_hashes = !hashes.empty();
+  if (!has_hashes) hashes = actual_hashes;
   bool is_intact = true;
   for (size_t index = 0; index < entry.checksums.size(); ++index) {
     uint8_t* block = entry.payload.data() + index * kBlockSize;
     if (actual_hashes[index] != hashes[index]) InvalidateBlock(block, entry.checksums[index]);
-    is_intact = is_intact && ComputeBlockChecksum(block) == entry.checksums[index];
+    if (ComputeBlockChecksum(block) == entry.checksums[index]) continue;
+    is_intact = false;
+    if (!has_hashes) hashes[index] = kUnknownBlockHash;
   }
   return is_intact;
 }

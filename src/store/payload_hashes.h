@@ -5,12 +5,15 @@
 
 #include <cstdint>
 
+#include "base/checksum.h"
 #include "protocol/log_entry.h"
 
 namespace walbd {
 
 // ComputeBlockHash of each block of a payload, under the store's salt.
 using BlockHashes = BlockChecksums;
+// Stands in for the hash of a damaged block that was stored without one. No block has it.
+inline constexpr uint32_t kUnknownBlockHash = kHoleChecksum;
 
 // The extension of an entry's journal record. It needs kExtensibleFormatVersion.
 struct EntryExtension {
@@ -23,7 +26,7 @@ struct EntryExtension {
 BlockHashes HashPayload(const Buffer& payload, uint64_t salt);
 
 // Returns whether the payload of `entry`, which was read from the device, matches its checksums and
-// `hashes`. If `hashes` is empty, it is set from the payload first. A block that fails its hash is
+// `hashes`. If `hashes` is empty, it is set from the intact blocks. A block that fails its hash is
 // changed so that it fails its checksum too.
 bool VerifyPayload(const LogEntry& entry, uint64_t salt, BlockHashes& hashes);
 

@@ -1,6 +1,7 @@
 #include "store/recovery.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <deque>
@@ -43,6 +44,7 @@ class Recovery {
   StoreCore& core_;
   absl::flat_hash_map<uint64_t, ReplicaRecord*> replicas_;    // Those that are not deleted.
   std::vector<std::deque<ChecksumUpdate>> checksum_updates_;  // By partition, each in log order.
+  bool has_unreadable_spill_ = false;
 };
 
 Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas) {
@@ -149,12 +151,18 @@ Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
   const std::vector<uint32_t>& hashes = base.spill.hashes;
   if (size > payloads.size() || (!hashes.empty() && hashes.size() * kBlockSize != size))
     co_return MakeInconsistencyError("the spill", replica.id);
-  OperationCounter reads;
+  absl::flat_hash_set<const uint8_t*> unreadable_blocks;
   for (uint64_t offset = 0; offset < size; offset += kExtentSize) {
-    core_.device.Read(core_.superblock.GetExtentOffset(base.spill.extents[offset / kExtentSize]),
-                      payloads.Slice(offset, std::min(kExtentSize, size - offset)), reads.Start());
+    const uint64_t start =
+        core_.superblock.GetExtentOffset(base.spill.extents[offset / kExtentSize]);
+    Future<UnreadableOffsets> read;
+    core_.device.Read(start, payloads.Slice(offset, std::min(kExtentSize, size - offset)),
+                      read.MakeCallback());
+    const UnreadableOffsets unreadable_offsets = co_await read;
+    for (const uint64_t unreadable_offset : unreadable_offsets)
+      unreadable_blocks.insert(payloads.data() + offset + (unreadable_offset - start));
   }
-  co_await reads.WaitUntilAtMost(0);
+  has_unreadable_spill_ |= !unreadable_blocks.empty();
   uint64_t offset = 0;
   for (const LogEntry& entry : base.spill.entries) {
     core_.loop.CountEvent("store.spill_recovered");
@@ -166,6 +174,10 @@ Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
       stored.hashes.assign(entry_hashes.begin(), entry_hashes.end());
     }
     offset += stored.entry.payload.size();
+    for (size_t index = 0; index < entry.checksums.size(); ++index) {
+      uint8_t* block = stored.entry.payload.data() + index * kBlockSize;
+      if (unreadable_blocks.contains(block)) InvalidateBlock(block, entry.checksums[index]);
+    }
     stored.has_damage = !VerifyPayload(stored.entry, core_.superblock.salt, stored.hashes);
     if (Status added = AddEntry(replica, std::move(stored)); !added) co_return added;
   }
@@ -254,7 +266,9 @@ Task<Result<RecoveryResult>> Recovery::Run() {
   for (const auto& replica : core_.replicas) {
     if (status) status = co_await LoadSpill(*replica);
   }
-  RecoveryResult result{.state = core_.flushed_state};
+  RecoveryResult result{
+      .state = core_.flushed_state,
+      .has_read_error = has_unreadable_spill_ || core_.checkpoints.IsEndUnreadable()};
   JournalState& state = result.state;
   core_.journal.StartRecovery(state);
   core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
@@ -272,6 +286,7 @@ Task<Result<RecoveryResult>> Recovery::Run() {
       const bool is_unreadable =
           state.position < max_position &&
           core_.device.HasUnreadableBlock(core_.superblock.GetJournal(), state.position, size);
+      result.has_read_error |= is_unreadable;
       result.has_lost_batch = is_durable ? !is_linked : is_unreadable;
       if (is_linked)
         core_.loop.CountEvent(is_durable ? "store.damaged_payload" : "store.torn_batch");

@@ -7,6 +7,7 @@ namespace walbd {
 struct RecoveryResult {
   JournalState state;           // At the end of the journal.
   bool has_lost_batch = false;  // The journal may have continued durably beyond that end.
+  bool has_read_error = false;  // The result might differ if every block could be read.
 };
 
 // Rebuilds the store in memory from its checkpoints and journal. It writes only what repeats

@@ -43,9 +43,9 @@ class ReplicaLog {
     virtual ~Copier() = default;
     // True if a write of `block` would be dropped.
     virtual bool IsOverwritten(uint64_t block) const = 0;
-    // `data` describes the blocks of `ranges`, which may be empty, and has no damaged_indexes. Its
-    // checksums are stored as given. A hole discards its block. `done` runs when the writes are
-    // durable and checkpointed. Many calls may be outstanding.
+    // `data` describes the blocks of `ranges`, which may be empty, and has no damaged_indexes. A
+    // block that fails its checksum is stored as damaged. A hole discards its block. `done` runs
+    // when the writes are durable and checkpointed. Many calls may be outstanding.
     virtual void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) = 0;
   };
 

@@ -21,7 +21,10 @@ ReplicaReader::ReplicaReader(StoreCore& core, ReplicaRecord& replica)
       }) {}
 
 std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> ranges,
+                                                    std::span<const uint32_t> unreadable_extents,
                                                     Locations& locations) {
+  ChecksumTable::Checksums known_checksums;
+  uint32_t known_extent = kNoExtent;
   for (const BlockRange& range : ranges) {
     for (uint64_t block = range.first; block < range.GetEnd(); ++block) {
       Location& location = locations.emplace_back();
@@ -36,7 +39,12 @@ std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> 
       if (mapped == nullptr) continue;
       const uint32_t extent = mapped->extent;
       const ChecksumTable::Checksums* checksums = core_.checksums.Find(extent);
-      if (checksums == nullptr) return extent;
+      if (checksums == nullptr) {
+        if (std::ranges::count(unreadable_extents, extent) == 0) return extent;
+        if (std::exchange(known_extent, extent) != extent)
+          known_checksums = core_.checksums.GetKnownChecksums(extent);
+        checksums = &known_checksums;
+      }
       const uint64_t index = block % kExtentBlocks;
       location = {(*checksums)[index], nullptr,
                   core_.superblock.GetExtentOffset(extent) + index * kBlockSize};
@@ -47,17 +55,22 @@ std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> 
 
 void ReplicaReader::Read(std::span<const BlockRange> ranges, Callback<BlockData>&& done) {
   Locations locations;
-  if (const std::optional<uint32_t> extent = LocateBlocks(ranges, locations)) {
-    tasks_.Spawn(LoadPageAndRead(*extent, {ranges.begin(), ranges.end()}, std::move(done)));
+  if (LocateBlocks(ranges, {}, locations)) {
+    tasks_.Spawn(LoadPagesAndRead({ranges.begin(), ranges.end()}, std::move(done)));
   } else {
     StartRead(locations, std::move(done));
   }
 }
 
-Task<> ReplicaReader::LoadPageAndRead(uint32_t extent, std::vector<BlockRange> ranges,
-                                      Callback<BlockData> done) {
-  co_await core_.checksums.Load(extent);
-  Read(ranges, std::move(done));
+Task<> ReplicaReader::LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<BlockData> done) {
+  std::vector<uint32_t> unreadable_extents;
+  while (true) {
+    Locations locations;
+    const std::optional<uint32_t> extent = LocateBlocks(ranges, unreadable_extents, locations);
+    if (!extent) co_return StartRead(locations, std::move(done));
+    const bool is_loaded = co_await core_.checksums.Load(*extent);
+    if (!is_loaded) unreadable_extents.push_back(*extent);
+  }
 }
 
 void ReplicaReader::StartRead(const Locations& locations, Callback<BlockData>&& done) {
@@ -88,11 +101,15 @@ void ReplicaReader::StartRead(const Locations& locations, Callback<BlockData>&& 
     }
     if (read->remaining_count++ == 0) read->on_device_done = core_.block_reads.Start();
     const Buffer run = payload.Slice(run_offset, offset - run_offset);
-    core_.device.Read(location.offset, run, [&core = core_, read] {
-      if (--read->remaining_count > 0) return;
-      read->on_device_done();
-      FinishRead(core, *read);
-    });
+    core_.device.Read(location.offset, run,
+                      [&core = core_, read, start = location.offset,
+                       bytes = run.data()](const UnreadableOffsets& unreadable_offsets) {
+                        for (const uint64_t unreadable_offset : unreadable_offsets)
+                          read->unreadable_blocks.insert(bytes + (unreadable_offset - start));
+                        if (--read->remaining_count > 0) return;
+                        read->on_device_done();
+                        FinishRead(core, *read);
+                      });
   }
   if (read->remaining_count > 0) return;
   memory_reads_.push_back(std::move(read));
@@ -106,7 +123,12 @@ void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
   uint8_t* output = data.payload.data();
   for (uint32_t index = 0; index < data.checksums.size(); ++index) {
     if (data.checksums[index] == kHoleChecksum) continue;
-    if (ComputeBlockChecksum(input) == data.checksums[index]) {
+    // The block region has a hash or, from before kIntegrityFormatVersion, a checksum.
+    const uint32_t stored = data.checksums[index];
+    data.checksums[index] = ComputeBlockChecksum(input);
+    if (!read.unreadable_blocks.contains(input) &&
+        (stored == data.checksums[index] ||
+         stored == ComputeBlockHash(input, core.superblock.salt))) {
       if (output != input) std::copy_n(input, kBlockSize, output);
       output += kBlockSize;
     } else {

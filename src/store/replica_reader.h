@@ -2,6 +2,8 @@
 
 // The read side of ReplicaLog. The contracts are in replica_log.h.
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -26,6 +28,7 @@ class ReplicaReader {
     Callback<BlockData> done;
     size_t remaining_count = 0;  // Device reads.
     Callback<> on_device_done;
+    absl::flat_hash_set<const uint8_t*> unreadable_blocks;  // In the payload.
     std::shared_ptr<ReplicaRecord> replica;
   };
 
@@ -37,11 +40,14 @@ class ReplicaReader {
   };
   using Locations = absl::InlinedVector<Location, 4>;
 
-  // Returns an extent whose checksum page has to be loaded first, if there is one.
-  std::optional<uint32_t> LocateBlocks(std::span<const BlockRange> ranges, Locations& locations);
+  // Returns an extent whose checksum page has to be loaded first, if there is one. The loads of
+  // `unreadable_extents` have failed.
+  std::optional<uint32_t> LocateBlocks(std::span<const BlockRange> ranges,
+                                       std::span<const uint32_t> unreadable_extents,
+                                       Locations& locations);
   void StartRead(const Locations& locations, Callback<BlockData>&& done);
   static void FinishRead(StoreCore& core, PendingRead& read);
-  Task<> LoadPageAndRead(uint32_t extent, std::vector<BlockRange> ranges, Callback<BlockData> done);
+  Task<> LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<BlockData> done);
   Task<> RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
                         Callback<Result<std::vector<LogEntry>>> done);
 

@@ -158,7 +158,7 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   std::vector<std::shared_ptr<CopierState>> copiers;
   std::deque<BlockCopyRequest> copy_requests;
   std::vector<FlushRequest> flush_requests;
-  std::vector<uint64_t> damaged_blocks;  // Found by the flusher, and not yet reported.
+  std::vector<uint64_t> damaged_blocks;  // Found outside Read, and not yet reported.
 
   // At the flusher's position.
   struct Base {

@@ -8,6 +8,7 @@
 
 #include "store/flusher.h"
 #include "store/foreign_signatures.h"
+#include "store/lost_checksum_reporter.h"
 #include "store/recovery.h"
 #include "store/store_core.h"
 #include "store/store_header.h"
@@ -82,6 +83,7 @@ class DiskStore final : public Store {
 
   StoreCore core_;
   StoreHeader& header_ = core_.header;
+  LostChecksumReporter lost_checksum_reporter_{core_};
   Flusher flusher_;
   absl::btree_map<uint64_t, std::unique_ptr<StoredReplica>> logs_;
   uint64_t boot_count_ = 0;
@@ -125,6 +127,11 @@ Task<Status> DiskStore::Boot(StoreOptions options) {
   if (Status loaded = co_await header_.Load(); !loaded) co_return loaded;
   const Result<RecoveryResult> recovered = co_await RecoverStore(core_);
   if (!recovered) co_return std::unexpected(recovered.error());
+  if (recovered->has_read_error && !options.accepts_read_errors) {
+    co_return MakeError(ErrorCode::kCorruption,
+                        "a block of the journal, a spill or the last checkpoint is unreadable");
+  }
+  co_await core_.checkpoints.EraseUnreadableCheckpoint();
   const Status erased = co_await EraseSignaturesInUnusedSpace(core_.device.GetRawDevice(),
                                                               core_.superblock, core_.allocator);
   if (!erased) co_return erased;

@@ -41,6 +41,9 @@ struct StoreOptions {
   double overcommit_ratio = 1.0;
   // A store of a lower format version is raised to this one. A format writes the first version.
   uint32_t min_format_version = kFirstFormatVersion;
+  // Whether recovery may give up for good what it cannot read. If not, Open fails with kCorruption
+  // and loses nothing, so it can be repeated.
+  bool accepts_read_errors = false;
 };
 
 // Returns kNotFound for a blank device or an interrupted format, kUnsupported for a newer format,

@@ -39,6 +39,10 @@ struct Superblock {
   uint32_t extent_count = 0;
   uint32_t format_version = kFirstFormatVersion;  // Of the store. It is the envelope's version.
 
+  // Stands in for the checksum of a block whose own is lost. It is secret, so no guest can choose
+  // data that matches it.
+  uint32_t GetUnknownChecksum() const { return static_cast<uint32_t>(salt >> 32) | 2; }
+
   RingRegion GetJournal() const { return {kHeaderRegionSize, journal_size}; }
   RingRegion GetCheckpointLog(size_t mirror) const {
     return {kHeaderRegionSize + journal_size + mirror * checkpoint_log_size, checkpoint_log_size};

@@ -141,3 +141,28 @@ def test_r15_far_slower_replica_does_not_hold_clients_back(cluster, disks, volum
     disks["node2"].send_command("delay", 0)
     volume.wait_until_healthy()
     volume.check_promises()
+
+
+@pytest.mark.cluster_options(journal_size=SMALL_JOURNAL_SIZE)
+def test_torn_batches_of_blocks_with_equal_crcs(cluster, disks, volume):
+    load = volume.start_load(crc_collisions=True)
+    for _ in range(8):
+        load.wait_for_writes(SMALL_JOURNAL_SIZE)
+        volume.wait_until_healthy()
+        cut_power(cluster, disks, random.sample(NODES, 3), "write", "tear")
+        cluster.start_all()
+    volume.check_promises()
+
+
+def test_transient_read_errors_on_each_disk_lose_nothing(cluster, disks, volume):
+    load = volume.start_load(crc_collisions=True)
+    load.wait_for_writes(JOURNAL_SIZE)
+    for node in NODES:
+        cluster.stop(node)  # It forgets the checksums that it has loaded.
+        cluster.start(node)
+        volume.wait_until_healthy()
+        disks[node].send_command("read-errors", 1)
+        volume.scan()
+        load.wait_for_writes(JOURNAL_SIZE)
+        disks[node].send_command("read-errors", 0)
+    volume.check_promises(disk_was_damaged=True)

@@ -19,6 +19,7 @@ constexpr uint64_t kMaxSeedCount = 100'000'000;
 
 struct Options {
   std::vector<uint64_t> seeds;
+  RunModes modes;
   size_t job_count = GetUsableCoreCount();
   uint64_t cpu_timeout_s = 300;
   int verbosity = 0;
@@ -60,9 +61,9 @@ int RunSeeds(const Options& options) {
     }
   };
   if (options.seeds.size() == 1) {  // In this process, for a debugger.
-    record_result(options.seeds[0], RunSeed(options.seeds[0]));
+    record_result(options.seeds[0], RunSeed(options.seeds[0], options.modes));
   } else {
-    RunSeedsInChildProcesses(options.seeds, options.job_count, options.cpu_timeout_s,
+    RunSeedsInChildProcesses(options.seeds, options.modes, options.job_count, options.cpu_timeout_s,
                              record_result);
   }
   fmt::print("{:<50} {:>12} {:>8}\n", "event", "count", "seeds");
@@ -84,6 +85,10 @@ int main(int argc, char** argv) {
   CLI::App* seeds = app.add_option_group("Seeds")->require_option();
   seeds->add_option("--seed", options.seeds, "Seeds to run")->check(CLI::NonNegativeNumber);
   seeds->add_option("--seeds", ranges, "Inclusive ranges of seeds to run")->type_name("A..B");
+  app.add_flag("--crc-collisions", options.modes.has_crc_collisions,
+               "Write blocks whose CRC32Cs are equal: that of zeros, 0 or 1");
+  app.add_flag("--read-errors", options.modes.has_read_errors,
+               "Also inject transient read errors on any disk");
   app.add_option("-j,--jobs", options.job_count, "Seeds to run at once")
       ->check(CLI::Range(1, 4096));
   app.add_option("--cpu-timeout", options.cpu_timeout_s, "Processor seconds that a seed may use")

@@ -2,6 +2,7 @@
 
 // Blocks with a chosen CRC32C, like the pages of file systems and databases that embed their own.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstring>
@@ -26,6 +27,17 @@ inline void ForceCrc32c(std::span<uint8_t> bytes, uint32_t crc) {
   const size_t offset = bytes.size() - sizeof(uint32_t);
   const uint32_t trailer = state ^ ~ComputeCrc32c(bytes.first(offset));
   std::memcpy(bytes.data() + offset, &trailer, sizeof(trailer));
+}
+
+// Sets the last four bytes of `part` of a block. A block of such parts and zeros has the CRC32C of
+// zeros, or 0 or 1 if the `write_id` of its last part is a multiple of 3.
+inline void ForceBlockCollision(std::span<uint8_t> part, bool is_last_part, uint64_t write_id) {
+  std::array<uint8_t, kBlockSize> block{};
+  const std::span<uint8_t> block_end = std::span(block).last(part.size());
+  if (!is_last_part || write_id % 3 != 0) return ForceCrc32c(part, ComputeCrc32c(block_end));
+  std::ranges::copy(part, block_end.begin());
+  ForceCrc32c(block, write_id % 2);
+  std::ranges::copy(block_end, part.begin());
 }
 
 }  // namespace walbd

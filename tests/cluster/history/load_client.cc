@@ -181,7 +181,8 @@ class LoadClient {
     slot.value = kZeroValue;
     slot.holes.clear();
     if (slot.request.type == RequestType::kWrite) {
-      slot.value = next_write_id_++;
+      slot.value =
+          next_write_id_++ | (options_.workload.has_crc_collisions ? kCrcCollisionFlag : 0);
       const std::span<Sector> payload = transport_->GetBuffer(slot_index);
       for (uint64_t index = 0; index < slot.request.sector_count; ++index) {
         payload[index] = EncodeSector(slot.value, slot.request.first_sector + index);

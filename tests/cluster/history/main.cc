@@ -52,6 +52,8 @@ void AddRecordOptions(CLI::App& command, LoadOptions& options) {
                    "No sub-block requests");
   command.add_flag("--all-commands", options.workload.has_all_commands,
                    "Also discards, allocation queries and large requests");
+  command.add_flag("--crc-collisions", options.workload.has_crc_collisions,
+                   "Write blocks whose CRC32Cs are equal: that of zeros, 0 or 1");
   command.add_option("--timeout", options.timeout_seconds, "Seconds without a reply to reconnect")
       ->check(CLI::PositiveNumber);
   command

@@ -29,6 +29,7 @@ struct WorkloadOptions {
   bool has_whole_blocks_only = false;
   // Adds kDiscard, which must leave zeros, kFindHoles, and requests above kMediumRequestSectors.
   bool has_all_commands = false;
+  bool has_crc_collisions = false;  // See kCrcCollisionFlag.
 };
 
 inline constexpr uint64_t kHotBlockCount = 8;

@@ -13,6 +13,7 @@
 //   discards
 //                                all unsynced data. Later operations succeed.
 //   delay MICROSECONDS           Adds this time to each write and sync. Operations are serial.
+//   read-errors 0|1              Fails every read with EIO, or no longer does. No data changes.
 //   stall OFFSET                 Holds each synchronous write at or beyond OFFSET until the next
 //                                power cut, for at most kMaxStallTime. Other operations go on.
 
@@ -61,6 +62,7 @@ struct FileSystem {
   uint64_t power_cut_count = 0;  // A file handle holds the value from when it was opened.
   std::optional<Fault> pending_fault;
   std::chrono::microseconds delay{0};
+  bool fails_reads = false;
   std::mt19937_64 random{std::random_device()()};
 };
 
@@ -110,6 +112,7 @@ int RunCommand(const char* /*path*/, const char* name, const char* value, size_t
     file_system.delay = std::chrono::microseconds(delay_us);
     return 0;
   }
+  if (command == "read-errors") return words >> file_system.fails_reads ? 0 : -EINVAL;
   if (command == "stall") return words >> file_system.stall_offset.emplace() ? 0 : -EINVAL;
   Fault fault{.is_power_cut = command == "cut"};
   std::string effect = "discard";
@@ -166,7 +169,8 @@ int AllocateRange(const char* path, int mode, off_t offset, off_t size, fuse_fil
 
 int ReadFile(const char* path, char* data, size_t size, off_t offset, fuse_file_info* handle) {
   const VolatileFile* file = FindFile(path, handle);
-  return file == nullptr ? -EIO : GetResult(pread(file->GetDescriptor(), data, size, offset));
+  if (file == nullptr || GetFileSystem().fails_reads) return -EIO;
+  return GetResult(pread(file->GetDescriptor(), data, size, offset));
 }
 
 int WriteFile(const char* path, const char* data, size_t size, off_t offset,

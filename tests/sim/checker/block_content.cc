@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "tests/support/crc_collision.h"
+
 namespace walbd::sim {
 namespace {
 
 constexpr unsigned kBlockIndexBits = 24;
+
+bool has_crc_collisions = false;
 
 void FillCell(uint64_t write_id, uint64_t cell, uint8_t* output) {
   const uint64_t size = CellRange{cell, cell + 1}.GetSize();
@@ -17,6 +21,8 @@ void FillCell(uint64_t write_id, uint64_t cell, uint8_t* output) {
     std::memcpy(output + position, &word, sizeof(word));
   }
   std::memcpy(output + position, &word, size - position);
+  if (has_crc_collisions && write_id != kZeroContent)
+    ForceBlockCollision({output, size}, (cell + 1) % kCellsPerBlock == 0, write_id);
 }
 
 }  // namespace
@@ -40,6 +46,8 @@ uint64_t ReadContentTag(const uint8_t* cell_bytes) {
   std::memcpy(&tag, cell_bytes, sizeof(tag));
   return tag;
 }
+
+void SetCrcCollisions(bool has_collisions) { has_crc_collisions = has_collisions; }
 
 Buffer GenerateContent(uint64_t write_id, CellRange range) {
   Buffer data = Buffer::Allocate(range.GetSize());

@@ -46,6 +46,11 @@ uint64_t GetTaggedWriteId(uint64_t tag);
 uint64_t GetTaggedBlock(uint64_t tag);
 uint64_t ReadContentTag(const uint8_t* cell_bytes);
 
+// While it is set, most blocks have the CRC32C of a block of zeros, and the others 0 or 1,
+// whichever writes their cells come from. It applies to the whole process, and is set between
+// simulations.
+void SetCrcCollisions(bool has_collisions);
+
 Buffer GenerateContent(uint64_t write_id, CellRange range);
 
 // Returns the id of the write that `bytes` come from, kZeroContent, or nullopt if no write puts

@@ -25,7 +25,8 @@ std::optional<RecoveredStore> RecoverStore(const DiskImage& image, uint64_t disk
   Disk disk(simulation, disk_size);
   disk.RestoreSnapshot(image);
   Process& process = simulation.CreateProcess("copy");
-  const auto store = simulation.RunTask(Store::Open(process, disk.Open(process), {}));
+  const auto store =
+      simulation.RunTask(Store::Open(process, disk.Open(process), {.accepts_read_errors = true}));
   if (!store) return std::nullopt;
   RecoveredStore recovered{(*store)->GetIdentity().store_id, (*store)->GetProgress()};
   --recovered.progress.boot_count;
@@ -177,6 +178,10 @@ void DiskDamager::CheckEvent(const std::string& host, std::string_view event_nam
   // A resync passes a block's checksum error on to the target. One that is interrupted leaves
   // blocks that do not match their checksums, until it copies them again.
   if (event_name.starts_with("replica.resync_")) resyncing_hosts_.insert(host);
+  if (read_error_hosts_.contains(host) &&
+      (event_name == "store.checksum_error" || event_name == "node.store_damaged")) {
+    return;
+  }
   const bool is_unexplained =
       event_name == "store.checksum_error"
           ? !has_ever_damaged_blocks_ && !resyncing_hosts_.contains(host)

@@ -40,6 +40,8 @@ class DiskDamager {
   // True during that time, in which the node must keep running.
   bool IsWaitingForPublication() const { return is_waiting_for_publication_; }
 
+  // The node may report failed checksums and a failed recovery from now on, but no lost data.
+  void RecordReadErrors(const NodeHost& node) { read_error_hosts_.insert(node.GetName()); }
   void TakeSnapshot(NodeHost& node);
   void RecordConvergence();
   // A backup of etcd may have more progress than an old disk continued from, if etcd was restored
@@ -66,6 +68,7 @@ class DiskDamager {
   std::set<std::string> damaged_hosts_;    // While `damaged_node_` is set.
   std::set<std::string> resyncing_hosts_;  // Since the last convergence.
   std::set<std::string> ever_damaged_hosts_;
+  std::set<std::string> read_error_hosts_;
   std::map<std::string, Snapshot> snapshots_;
 };
 

@@ -50,6 +50,11 @@ FaultInjector::FaultInjector(Cluster& cluster, DiskDamager& damager)
   }
 }
 
+void FaultInjector::EnableReadErrors() {
+  weighted_faults_.insert(weighted_faults_.end(), DivideRoundingUp(weighted_faults_.size(), 4),
+                          &FaultInjector::FailReads);
+}
+
 void FaultInjector::InjectFault(std::string_view preferred_host) {
   preferred_host_ = random_.GenerateBool() ? preferred_host : "";
   if (random_.GenerateBool(0.3)) damager_.TakeSnapshot(random_.ChooseElement(cluster_.GetNodes()));
@@ -196,6 +201,22 @@ Task<> FaultInjector::FailDiskOperation() {
   co_await WaitForOutageEnd();
   if (node.HasFailed()) node.Kill(ChooseKillMode());
   node.Start();
+}
+
+// After a restart, the errors also meet recovery and the loads of checksums.
+Task<> FaultInjector::FailReads() {
+  NodeHost& node = ChooseNode();
+  spdlog::info("failing the reads of {}", node.GetName());
+  damager_.RecordReadErrors(node);
+  if (random_.GenerateBool() && !damager_.IsWaitingForPublication()) {
+    node.Kill(ChooseKillMode());
+    node.Start();
+    co_await Sleep(cluster_.GetAdmin().GetProcess(),
+                   GenerateLogUniformDuration(random_, 100us, 1s));
+  }
+  node.GetDisk().GetOptions().read_error_probability = random_.GenerateBool() ? 1 : 0.5;
+  co_await WaitForOutageEnd();
+  node.GetDisk().GetOptions().read_error_probability = 0;
 }
 
 Task<> FaultInjector::FillFileSystems() {

@@ -17,6 +17,8 @@ class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, DiskDamager& damager);
 
+  // Makes a fifth of the faults transient read errors.
+  void EnableReadErrors();
   // Half of the faults go to `preferred_host`, if it is a host that they apply to.
   void InjectFault(std::string_view preferred_host);
   // Leaves `minority_gateway` with only one member of `volume`, and other gateways with the rest.
@@ -43,6 +45,7 @@ class FaultInjector {
   Task<> SlowDownDisk();
   Task<> StallDiskOperations();
   Task<> FailDiskOperation();
+  Task<> FailReads();
   Task<> FillFileSystems();
   Task<> StopMetadataServer();
   Task<> DisturbMetadataClient();

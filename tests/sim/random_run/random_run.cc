@@ -22,7 +22,7 @@ namespace {
 
 class RandomRun {
  public:
-  explicit RandomRun(Cluster& cluster)
+  RandomRun(Cluster& cluster, RunModes modes)
       : cluster_(cluster),
         simulation_(cluster.GetSimulation()),
         random_(simulation_.GetRandom()),
@@ -33,6 +33,7 @@ class RandomRun {
         volume_change_probability_(random_.GenerateBool(0.7) ? 0 : 0.2),
         handover_probability_(random_.GenerateBool(0.85) ? 0 : 0.5),
         grant_change_probability_(random_.GenerateBool(0.3) ? 0 : 0.5) {
+    if (modes.has_read_errors) injector_.EnableReadErrors();
     if (random_.GenerateBool(0.35)) vm_operator_.emplace(cluster);
     simulation_.SetEventObserver(
         [this](std::string_view name, uint64_t count) { OnEvent(name, count); });
@@ -362,7 +363,8 @@ class RandomRun {
 
 }  // namespace
 
-RunResult RunSeed(uint64_t seed) {
+RunResult RunSeed(uint64_t seed, RunModes modes) {
+  SetCrcCollisions(modes.has_crc_collisions);
   Random option_random(~seed);
   const ClusterOptions options = GenerateClusterOptions(option_random);
   Cluster cluster(seed, options);
@@ -370,7 +372,7 @@ RunResult RunSeed(uint64_t seed) {
   if (option_random.GenerateBool(0.1)) {
     RunWithDiskCopies(cluster);
   } else {
-    RandomRun(cluster).Run();
+    RandomRun(cluster, modes).Run();
   }
   RunResult result{.violation = cluster.GetChecker().GetViolation().value_or(""),
                    .trace_hash = simulation.GetTraceHash(),

@@ -24,7 +24,13 @@ struct RunResult {
   }
 };
 
+// Additions to what a seed chooses.
+struct RunModes {
+  bool has_crc_collisions = false;  // See SetCrcCollisions.
+  bool has_read_errors = false;     // Any disk fails reads for a while, and keeps its content.
+};
+
 // Builds a random cluster, and alternates between load with faults and a check of convergence.
-RunResult RunSeed(uint64_t seed);
+RunResult RunSeed(uint64_t seed, RunModes modes);
 
 }  // namespace walbd::sim

@@ -33,14 +33,14 @@ struct Child {
   FileDescriptor result_file;  // One encoded RunResult for each seed that has finished.
 };
 
-[[noreturn]] void RunChild(const Child& child, uint64_t cpu_timeout_s) {
+[[noreturn]] void RunChild(const Child& child, RunModes modes, uint64_t cpu_timeout_s) {
   WALBD_CHECK(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0);
   mallopt(M_TRIM_THRESHOLD, kGiB);
   mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
   for (const uint64_t seed : child.seeds) {
     const itimerval timeout{.it_value = {.tv_sec = static_cast<time_t>(cpu_timeout_s)}};
     WALBD_CHECK(setitimer(ITIMER_PROF, &timeout, nullptr) == 0);
-    const std::vector<uint8_t> bytes = Encode(RunSeed(seed));
+    const std::vector<uint8_t> bytes = Encode(RunSeed(seed, modes));
     WALBD_CHECK(write(child.result_file.Get(), bytes.data(), bytes.size()) ==
                 static_cast<ssize_t>(bytes.size()));
   }
@@ -74,7 +74,7 @@ size_t GetUsableCoreCount() {
   return CPU_COUNT(&cores);
 }
 
-void RunSeedsInChildProcesses(std::span<const uint64_t> seeds, size_t job_count,
+void RunSeedsInChildProcesses(std::span<const uint64_t> seeds, RunModes modes, size_t job_count,
                               uint64_t cpu_timeout_s,
                               const std::function<void(uint64_t, const RunResult&)>& on_result) {
   std::deque<uint64_t> waiting_seeds(seeds.begin(), seeds.end());
@@ -89,7 +89,7 @@ void RunSeedsInChildProcesses(std::span<const uint64_t> seeds, size_t job_count,
       std::fflush(nullptr);
       const pid_t pid = fork();
       WALBD_CHECK(pid >= 0);
-      if (pid == 0) RunChild(child, cpu_timeout_s);
+      if (pid == 0) RunChild(child, modes, cpu_timeout_s);
       children.emplace(pid, std::move(child));
       continue;
     }

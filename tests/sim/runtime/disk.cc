@@ -20,6 +20,7 @@ struct Operation {
   BufferList buffers;
   Callback<Status> done;
   bool is_durable = false;
+  std::optional<ErrorCode> flush_error;
   uint64_t last_write_id = 0;  // For a sync: the writes that it covers.
   absl::InlinedVector<uint8_t*, 4> blocks;
   // For a read: a mask, per block, of the sectors that it copied before a write replaced them.
@@ -125,6 +126,10 @@ class Disk::SimulatedDevice final : public Device {
         operation.blocks.push_back(buffer.data() + position);
       }
     }
+    if (operation.is_durable && is_attached_ && disk_.next_flush_error_) {
+      operation.flush_error = std::exchange(disk_.next_flush_error_, std::nullopt);
+      disk_.image_.DropUnsyncedVersions(random_);
+    }
     const auto position = operations_.insert(operations_.end(), std::move(operation));
     if (!is_attached_) return;
     ++disk_.operation_count_;
@@ -183,6 +188,11 @@ class Disk::SimulatedDevice final : public Device {
   }
 
   Status ApplyRead(const Operation& read) {
+    const double error_probability = disk_.options_.read_error_probability;
+    if (error_probability > 0 && random_.GenerateBool(error_probability)) {
+      disk_.simulation_.CountEvent("disk.failed_read");
+      return MakeError(ErrorCode::kIo, "injected read failure");
+    }
     for (auto& [index, count] : disk_.read_failure_counts_) {
       if (count == 0 || index < read.begin_index || index >= read.end_index) continue;
       --count;
@@ -225,6 +235,7 @@ class Disk::SimulatedDevice final : public Device {
   }
 
   Status ApplyWrite(const Operation& write) {
+    if (write.flush_error) return MakeError(*write.flush_error, "injected flush failure");
     if (std::exchange(disk_.fails_next_write_, false)) {
       disk_.simulation_.CountEvent("disk.failed_write");
       ApplyWritePartially(write, disk_.image_);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "io/device.h"
@@ -21,6 +22,8 @@ struct DiskOptions {
   double long_delay_probability = 0.002;
   Duration max_long_delay = 20ms;
   uint64_t bytes_per_second = 2 * kGiB;
+  // With this probability a read fails with kIo, and leaves the content intact.
+  double read_error_probability = 0;
   // If set, it is called as each operation starts, and returns a delay to add to it. A test uses it
   // to observe operations or to slow some down. Offset and size are 0 for a sync.
   std::function<Duration(DiskOperation operation, uint64_t offset, uint64_t size)> get_extra_delay;
@@ -57,6 +60,9 @@ class Disk {
   void FailNextSync() { fails_next_sync_ = true; }
   // The next write fails with kIo and leaves any subset of its sectors, unsynced.
   void FailNextWrite() { fails_next_write_ = true; }
+  // The next durable write drops unsynced data as it starts, like a failed flush of a write cache.
+  // Only that write reports the failure, with `code`.
+  void FailNextFlush(ErrorCode code) { next_flush_error_ = code; }
   // Undoes a FailNextSync or FailNextWrite that has not taken effect.
   void CancelFailures() { fails_next_sync_ = fails_next_write_ = false; }
   // While full, a write that includes a never written or discarded block fails with kNoSpace.
@@ -92,6 +98,7 @@ class Disk {
   absl::btree_map<uint64_t, uint32_t> read_failure_counts_;  // By block index.
   bool fails_next_sync_ = false;
   bool fails_next_write_ = false;
+  std::optional<ErrorCode> next_flush_error_;
   bool is_file_system_full_ = false;
 };
 

@@ -19,12 +19,15 @@ namespace {
 
 constexpr uint64_t kCpuTimeoutSeconds = 600;
 
-std::map<uint64_t, RunResult> RunSeeds(const std::vector<uint64_t>& seeds) {
+std::map<uint64_t, RunResult> RunSeeds(const std::vector<uint64_t>& seeds, RunModes modes = {}) {
   spdlog::set_level(spdlog::level::critical);
   std::map<uint64_t, RunResult> results;
-  RunSeedsInChildProcesses(seeds, GetUsableCoreCount(), kCpuTimeoutSeconds,
-                           [&results](uint64_t seed, const RunResult& result) {
-                             EXPECT_EQ(result.violation, "") << "walbd_sim --seed " << seed;
+  RunSeedsInChildProcesses(seeds, modes, GetUsableCoreCount(), kCpuTimeoutSeconds,
+                           [&](uint64_t seed, const RunResult& result) {
+                             EXPECT_EQ(result.violation, "")
+                                 << "walbd_sim --seed " << seed
+                                 << (modes.has_crc_collisions ? " --crc-collisions" : "")
+                                 << (modes.has_read_errors ? " --read-errors" : "");
                              results[seed] = result;
                            });
   return results;
@@ -124,6 +127,17 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
   }
   if (kIsSanitized) return;
   EXPECT_THAT(event_names, ::testing::IsSupersetOf(kRequiredEvents));
+}
+
+TEST(RandomRunTest, SeedsWithCrcCollisionsPass) {
+  const std::vector<uint64_t> seeds = ListSeeds(kIsSanitized ? 10 : 200);
+  EXPECT_EQ(RunSeeds(seeds, {.has_crc_collisions = true}).size(), seeds.size());
+}
+
+TEST(RandomRunTest, SeedsWithCrcCollisionsAndReadErrorsPass) {
+  const std::vector<uint64_t> seeds = ListSeeds(kIsSanitized ? 10 : 200);
+  EXPECT_EQ(RunSeeds(seeds, {.has_crc_collisions = true, .has_read_errors = true}).size(),
+            seeds.size());
 }
 
 TEST(RandomRunTest, SeedsThatHaveFailedPass) {

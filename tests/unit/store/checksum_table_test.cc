@@ -126,7 +126,8 @@ TEST_F(ChecksumTableTest, S9DamagedDeltaSectorAffectsFourExtentsAndMakesNoHoles)
   simulation_.RunTask(Compact());
   disk_.FlipBit(superblock_.GetDeltaPageOffset(0) + 100);
   Restart();
-  for (uint32_t extent = 0; extent < 4; ++extent) expected_[extent].fill(1);
+  for (uint32_t extent = 0; extent < 4; ++extent)
+    expected_[extent].fill(superblock_.GetUnknownChecksum());
   Apply({2, 8, 1, 80});
   simulation_.RunTask(Compact());
   Restart();

@@ -79,5 +79,57 @@ TEST(CrcCollisionTest, StalePayloadOfASpillIsDamage) {
   EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 2}), ElementsAre(kDamagedTag, kNewTag + 1));
 }
 
+TEST(CrcCollisionTest, MisdirectedWriteInTheBlockRegionIsDamage) {
+  StoreHarness harness;
+  ReplicaLog& log = harness.CreateReplica(1, 1024);
+  harness.AppendStable(log, MakeWrite({0, 2}, kNewTag));
+  harness.Flush(log);
+  harness.Copy(*log.CreateCopier(), {2, 2}, kNewTag + 2);
+  harness.WaitUntilDrained();
+  for (const Tag tag : {kNewTag, kNewTag + 2})
+    WriteBlock(harness, harness.FindBlock(harness.GetBlockRegion(), tag), kOldTag);
+  harness.Restart();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 4}),
+              ElementsAre(kDamagedTag, kNewTag + 1, kDamagedTag, kNewTag + 3));
+}
+
+TEST(CrcCollisionTest, BlocksFromBeforeTheFormatSwitchStayReadable) {
+  StoreHarness harness({.format_version = kExtensibleFormatVersion});
+  harness.AppendStable(harness.CreateReplica(1, 1024), MakeWrite({0, 2}, kLowCrcTag));
+  harness.WaitUntilDrained();
+  harness.store_options.min_format_version = kFormatVersion;
+  harness.Restart();
+  harness.AppendStable(harness.GetReplica(1), MakeWrite({2, 1}, kLowCrcTag + 2));
+  harness.WaitUntilDrained();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 3}),
+              ElementsAre(kLowCrcTag, kLowCrcTag + 1, kLowCrcTag + 2));
+}
+
+TEST(CrcCollisionTest, DamagedChecksumSectorDoesNotExposeAnExtentsEarlierContent) {
+  StoreHarness harness;
+  harness.AppendStable(harness.CreateReplica(1, 1024), MakeWrite({0, 1}, 10));
+  {
+    const WriteLoad load(harness, harness.CreateReplica(2, 4096));
+    harness.WaitUntil([&] { return harness.simulation.GetEventCount("store.compaction") > 0; });
+  }
+  harness.Kill();
+  for (uint64_t block = 1; block <= 2; ++block)
+    WriteBlock(harness, harness.superblock.GetExtentOffset(0) + (block * kBlockSize),
+               kLowCrcTag + block);
+  harness.disk.FlipBit(harness.superblock.GetChecksumPageOffset(0));
+  harness.Restart();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {1, 2}), ElementsAre(kDamagedTag, kDamagedTag));
+}
+
+TEST(CrcCollisionTest, BlockThatIsCopiedAsDamagedStaysDamagedIfItsWriteIsLost) {
+  StoreHarness harness;
+  ReplicaLog& log = harness.CreateReplica(1, 1024);
+  const std::unique_ptr<ReplicaLog::Copier> copier = log.CreateCopier();
+  copier->Write({{0, 1}}, {.checksums = {1}, .payload = Buffer::AllocateZeroed(kBlockSize)}, [] {});
+  harness.Copy(*copier, {1, 1}, 11);
+  WriteBlock(harness, harness.superblock.GetExtentOffset(0), kLowCrcTag);
+  EXPECT_THAT(harness.Read(log, {0, 2}), ElementsAre(kDamagedTag, 11));
+}
+
 }  // namespace
 }  // namespace walbd

@@ -11,15 +11,6 @@ using sim::DiskOperation;
 using testing::Each;
 using testing::ElementsAre;
 
-class DamageRecorder final : public ReplicaLog::Observer {
- public:
-  void OnDurable() override {}
-  void OnAdmissionReady() override {}
-  void OnBlockDamaged(uint64_t block) override { damaged_blocks.push_back(block); }
-
-  std::vector<uint64_t> damaged_blocks;
-};
-
 // A store with one replica whose blocks 0 to 3 were written, one batch each, with tags 10 to 13.
 class DeviceFaultTest : public testing::Test {
  protected:

@@ -101,6 +101,15 @@ class StoreHarness {
   }
 };
 
+class DamageRecorder final : public ReplicaLog::Observer {
+ public:
+  void OnDurable() override {}
+  void OnAdmissionReady() override {}
+  void OnBlockDamaged(uint64_t block) override { damaged_blocks.push_back(block); }
+
+  std::vector<uint64_t> damaged_blocks;
+};
+
 struct LoadOptions {
   uint32_t queue_depth = 16;
   uint32_t entry_blocks = 1;

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "tests/support/crc_collision.h"
+
 namespace walbd::history {
 namespace {
 
@@ -12,6 +16,20 @@ TEST(SectorPatternTest, DecodesWriteIdAndZeros) {
 
 TEST(SectorPatternTest, RejectsSectorAtAnotherIndex) {
   EXPECT_EQ(DecodeSector(EncodeSector(77, 5), 6), kInvalidValue);
+}
+
+TEST(SectorPatternTest, CollidingBlocksHaveTheCrcOfZerosOrZeroOrOne) {
+  std::set<uint32_t> crcs;
+  for (uint64_t first_id = kCrcCollisionFlag + 1; first_id <= kCrcCollisionFlag + 12; ++first_id) {
+    uint32_t crc = 0;
+    for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
+      const Sector sector = EncodeSector(first_id + index, index);
+      EXPECT_EQ(DecodeSector(sector, index), first_id + index);
+      crc = ComputeCrc32c({reinterpret_cast<const uint8_t*>(sector.data()), kSectorSize}, crc);
+    }
+    crcs.insert(crc);
+  }
+  EXPECT_EQ(crcs, (std::set<uint32_t>{0, 1, GetZeroBlockCrc32c()}));
 }
 
 TEST(SectorPatternTest, RejectsEveryBitFlip) {

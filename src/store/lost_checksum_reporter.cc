@@ -1,0 +1,49 @@
+#include "store/lost_checksum_reporter.h"
+
+#include <utility>
+
+namespace walbd {
+
+LostChecksumReporter::LostChecksumReporter(StoreCore& core)
+    : core_(core), pacer_(core.loop, core.statistics) {
+  core_.checksums.SetLossHandler([this](uint32_t extent) {
+    pending_extents_.add(extent);
+    if (tasks_.GetTaskCount() == 0) tasks_.Spawn(ReportExtents());
+  });
+}
+
+// No index maps an extent to its owner, so each pass searches for all pending extents.
+Task<> LostChecksumReporter::ReportExtents() {
+  while (!pending_extents_.isEmpty()) {
+    co_await pacer_.Yield();
+    const Roaring lost_extents = std::exchange(pending_extents_, Roaring());
+    const auto replicas = core_.replicas;
+    for (const auto& replica : replicas) {
+      const ExtentMap& extents = replica->extents;
+      for (auto index = extents.FindNextIndex(0); index && !replica->is_deleted;
+           index = extents.FindNextIndex(*index + 1)) {
+        if (lost_extents.contains(extents.Find(*index)->extent))
+          co_await ReportExtent(*replica, *index);
+        if (pacer_.CountWork(1)) co_await pacer_.Yield();
+      }
+    }
+  }
+}
+
+Task<> LostChecksumReporter::ReportExtent(ReplicaRecord& replica, uint32_t logical_index) {
+  const uint32_t extent = replica.extents.Find(logical_index)->extent;
+  co_await core_.checksums.Load(extent);
+  pending_extents_.remove(extent);  // The load has added it again.
+  const MappedExtent* mapped = replica.extents.Find(logical_index);
+  if (replica.is_deleted || mapped == nullptr || mapped->extent != extent) co_return;
+  const ChecksumTable::Checksums checksums = core_.checksums.GetKnownChecksums(extent);
+  const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
+  for (uint32_t index = 0;
+       index < kExtentBlocks && first_block + index < replica.settings.block_count; ++index) {
+    if (checksums[index] == core_.superblock.GetUnknownChecksum())
+      replica.damaged_blocks.push_back(first_block + index);
+  }
+  replica.ReportDamagedBlocks();
+}
+
+}  // namespace walbd
