@@ -134,8 +134,11 @@ Status NodeCoordinator::CheckStoresAreUsable() const {
 void NodeCoordinator::UpdateAgent() {
   NodeRecord record = {.name = record_.name, .rack = record_.rack};
   for (const StoreReport& report : reports_) record.stores.push_back(report.record);
-  const bool has_same_stores = std::ranges::equal(record.stores, record_.stores, {},
-                                                  &StoreRecord::store, &StoreRecord::store);
+  // A store that opens after a failure is registered anew, with its capacity and boot count.
+  const auto is_same_store = [](const StoreRecord& current, const StoreRecord& earlier) {
+    return current.store == earlier.store && (earlier.failure.empty() || !current.failure.empty());
+  };
+  const bool has_same_stores = std::ranges::equal(record.stores, record_.stores, is_same_store);
   if (has_same_stores) {
     for (size_t index = 0; index < reports_.size(); ++index) {
       const StoreRecord& store = record.stores[index];

@@ -22,6 +22,10 @@ constexpr Duration kReleasePollInterval = 10ms;
 constexpr Backoff kReopenBackoff(500ms, 15s);
 // How often a start is repeated after an I/O error, which may be transient.
 constexpr int kMaxIoRetryCount = 3;
+// How long a block that recovery needs stays unreadable before it is given up: with a quorum
+// elsewhere for every volume of the store, and without.
+constexpr Duration kMinUnreadableTime = 20s;
+constexpr Duration kMaxUnreadableTime = 2min;
 
 bool HasErrorCode(const Status& status, ErrorCode code) {
   return !status && status.error().code == code;
@@ -85,7 +89,7 @@ Task<> StoreHost::OpenOrRebuild() {
     co_await Sleep(loop_, kReopenBackoff.GetDelay());
     status = co_await ReopenStore(/*forces_format=*/false);
   }
-  if (HasErrorCode(status, ErrorCode::kCorruption)) {
+  if (HasErrorCode(status, ErrorCode::kCorruption) || HasUnreadableBlock(status)) {
     loop_.CountEvent("node.store_damaged");
     SetFailure(StorePhase::kDamaged, status.error());
     if (report_.record.store.store_id == 0) co_return;  // It may be a copy of another node's disk.
@@ -115,9 +119,19 @@ Task<> StoreHost::OpenOrRebuild() {
 // once more is formatted.
 Task<Status> StoreHost::ReopenOrFormatDamagedStore() {
   const uint64_t store_id = report_.record.store.store_id;
+  const TimePoint start_time = loop_.GetTime();
   for (Backoff backoff = kReopenBackoff;; backoff.Increase()) {
     co_await Sleep(loop_, backoff.GetDelay());
     const Status opened = co_await ReopenStore(/*forces_format=*/false);
+    if (HasUnreadableBlock(opened)) {
+      const Status redundant = co_await CheckStoreIsRedundant(peers_, metadata_, store_id);
+      if (loop_.GetTime() - start_time >= (redundant ? kMinUnreadableTime : kMaxUnreadableTime) &&
+          !std::exchange(options_.store.accepts_read_errors, true)) {
+        spdlog::error("store {:016x} gives up the blocks that it cannot read", store_id);
+        backoff.Reset();
+      }
+      continue;
+    }
     if (HasErrorCode(opened, ErrorCode::kIo) || HasErrorCode(opened, ErrorCode::kConflict))
       continue;
     if (!HasErrorCode(opened, ErrorCode::kCorruption)) co_return opened;
@@ -132,6 +146,11 @@ Task<Status> StoreHost::ReopenOrFormatDamagedStore() {
   }
   loop_.CountEvent("node.damaged_store_formatted");
   co_return co_await ReopenStore(/*forces_format=*/true);
+}
+
+// A failed claim may have the same code, but clears the store id.
+bool StoreHost::HasUnreadableBlock(const Status& opened) const {
+  return HasErrorCode(opened, ErrorCode::kUnavailable) && report_.record.store.store_id != 0;
 }
 
 Task<Status> StoreHost::ReopenStore(bool forces_format) {

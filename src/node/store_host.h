@@ -83,6 +83,7 @@ class StoreHost {
   Task<> Identify();
   Task<> OpenOrRebuild();
   Task<Status> ReopenOrFormatDamagedStore();
+  bool HasUnreadableBlock(const Status& opened) const;
   Task<Status> ReopenStore(bool forces_format);
   Task<Status> OpenDevice(bool forces_format);
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);

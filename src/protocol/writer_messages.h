@@ -191,6 +191,11 @@ struct Progress {
 
 enum class ReadKind : uint8_t { kData, kAllocation, kLast = kAllocation };
 
+// An allocation query counts as a read of this many blocks, which is the memory of its largest
+// reply.
+inline constexpr uint32_t kAllocationReadCost =
+    kMaxBlockListRanges * sizeof(BlockRange) / kBlockSize;
+
 // The replica has acknowledged `commit_seq`. It answers with DataReply or AllocationReply, either
 // of which also confirms the epoch.
 struct ReadRequest {

@@ -317,11 +317,11 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
     return;
   }
   if (!is_data) {
-    ++reading_block_count_;
+    reading_block_count_ += kAllocationReadCost;
     log.ListAllocatedBlocks(
         blocks.first, blocks.GetEnd(),
         GuardCallback([this, writer, read_id = request.read_id](BlockList list) {
-          --reading_block_count_;
+          reading_block_count_ -= kAllocationReadCost;
           writer.Send(AllocationReply{read_id, std::move(list)});
         }));
     return;

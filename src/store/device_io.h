@@ -60,6 +60,7 @@ class StoreDevice {
                 OperationCounter& reads);
   // Whether any Read so far has returned zeros for an unreadable block in this range of `region`.
   bool HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const;
+  bool HasReadErrors() const { return !unreadable_blocks_.isEmpty(); }
   // The write is durable when it completes.
   void WriteRing(RingRegion region, uint64_t position, BufferList data, Callback<> done);
 

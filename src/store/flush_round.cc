@@ -46,6 +46,7 @@ class FlushRound::Prefetcher {
 
 void FlushRound::AddBatch(const Batch& batch) {
   AdvanceJournalState(batch, core_.flushed_state);
+  entry_count_ += batch.entry_count;
   for (const Batch::Touch& touch : batch.touches) AddReplica(*touch.replica);
   for (const auto& [replica, record] : batch.controls) {
     if (record.kind == RecordKind::kDelete) {
@@ -104,6 +105,7 @@ Task<> FlushRound::Run() {
   }
   co_await WriteBlocks();
   co_await ApplyChecksums();
+  core_.retention.AddRound(core_.flushed_state.position, entry_count_);
   co_await RetireEntries();
   result_.changed_replicas.reserve(work_.size());
   for (ReplicaWork& work : work_) {
@@ -112,8 +114,10 @@ Task<> FlushRound::Run() {
     result_.changed_replicas.push_back(work.replica);
   }
   const uint64_t sweep_size = core_.superblock.journal_size / kSweepsPerJournal;
-  if (start_position_ / sweep_size != core_.flushed_state.position / sweep_size)
+  if (start_position_ / sweep_size != core_.flushed_state.position / sweep_size ||
+      GetRetainedPosition() > core_.journal.GetIntactPosition()) {
     co_await FreeIdleEntries();
+  }
   ReportProgress(1);
   co_await checkpointer_.Add(std::move(result_));
 }
@@ -339,15 +343,19 @@ Task<> FlushRound::RetireEntries() {
       if (pacer_.CountWork(replica.RetireEntry())) co_await pacer_.Yield();
     }
     replica.ReportDamagedBlocks();
-    while (replica.TryFreeEntry(core_.journal.GetIntactPosition())) {
+    while (replica.TryFreeEntry(GetRetainedPosition())) {
       if (pacer_.CountWork(1)) co_await pacer_.Yield();
     }
   }
 }
 
+uint64_t FlushRound::GetRetainedPosition() const {
+  return std::max(core_.journal.GetIntactPosition(), core_.retention.GetStartPosition());
+}
+
 Task<> FlushRound::FreeIdleEntries() {
   for (const auto& replica : core_.replicas) {
-    while (replica->TryFreeEntry(core_.journal.GetIntactPosition())) {
+    while (replica->TryFreeEntry(GetRetainedPosition())) {
       if (pacer_.CountWork(1)) co_await pacer_.Yield();
     }
   }

@@ -66,6 +66,8 @@ class FlushRound {
   Task<> RetireEntries();
   Task<> FreeEmptyExtents(ReplicaRecord& replica);
   Task<> FreeIdleEntries();
+  // The flushed entries before this journal position are freed.
+  uint64_t GetRetainedPosition() const;
   void AddCallback(Callback<> done) { result_.callbacks.push_back(std::move(done)); }
   void CollectCallbacks(ReplicaWork& work);
   // Tells the throttle that `fraction` of the round is complete.
@@ -81,6 +83,7 @@ class FlushRound {
   const uint64_t start_position_ = core_.flushed_state.position;
   // Whether the checksum table gets block hashes in place of CRC32Cs.
   const bool stores_hashes_ = core_.header.GetFormatVersion() >= kIntegrityFormatVersion;
+  uint64_t entry_count_ = 0;
   uint64_t cost_ = 0;  // Of the entries that are flushed or skipped.
   double reported_fraction_ = 0;
   TimePoint report_time_;

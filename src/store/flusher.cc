@@ -23,6 +23,15 @@ constexpr uint64_t kMaxRoundSize = 64 * kMiB;
 // How long an unstable entry may hold up the flusher while the journal has space.
 constexpr Duration kSpillDelay = 300ms;
 constexpr size_t kMaxPendingCheckpoints = 2;
+// The pending checkpoints and the next snapshot share half of the checkpoint log.
+constexpr uint64_t kMinRoundsPerCheckpointLog = 32;
+
+// A small discard adds two checksum updates and a changed range, and a block adds one update.
+uint64_t EstimateCheckpointSize(const Batch& batch) {
+  const uint64_t update_count = 2 * uint64_t{batch.entry_count} + batch.payload_size / kBlockSize;
+  return update_count * GetEncodedSize(ChecksumUpdate()) +
+         batch.entry_count * GetEncodedSize(BlockRange());
+}
 
 // Whether the first copy request of `replica` waits for batches that the flusher has yet to take.
 bool IsCopyBehindJournal(const ReplicaRecord& replica) {
@@ -100,6 +109,7 @@ void Flusher::StartRoundIfDue() {
     const uint64_t size = core_.journal.GetDurablePosition() - batch->position;
     const bool is_large =
         size >= std::min(kLargeRoundSize, journal_size / kMinRoundsPerJournal) ||
+        core_.journal.GetEntryCount() >= core_.journal.GetMaxEntryCount() / 2 ||
         (size >= std::max(kMinRoundSize, last_replica_count_ * kMinRoundSizePerReplica) &&
          age >= kFlushDelayPerCheckpointTime * checkpointer_.GetLastDuration());
     is_due |= may_spill || (!is_unstable && (is_large || age >= kMaxFlushDelay));
@@ -115,12 +125,17 @@ Task<> Flusher::RunRound(TimePoint start_time, bool may_spill) {
   round_start_time_ = start_time;
   FlushRound round(core_, checkpointer_, flusher_count_, start_time);
   const uint64_t start_position = core_.flushed_state.position;
-  // A round's checksum updates also have to fit the checkpoint log.
   const uint64_t max_size =
       std::min(kMaxRoundSize, core_.superblock.journal_size / kMinRoundsPerJournal);
+  const uint64_t max_checkpoint_size =
+      core_.superblock.checkpoint_log_size / kMinRoundsPerCheckpointLog;
+  uint64_t checkpoint_size = 0;
   while (const Batch* batch = core_.journal.PeekBatch()) {
-    if (batch->position - start_position >= max_size || (!may_spill && HasUnstableEntry(*batch)))
+    if (batch->position - start_position >= max_size || checkpoint_size >= max_checkpoint_size ||
+        (!may_spill && HasUnstableEntry(*batch))) {
       break;
+    }
+    checkpoint_size += EstimateCheckpointSize(*batch);
     const size_t touch_count = batch->touches.size();
     round.AddBatch(core_.journal.TakeBatch());
     if (core_.flush_pacer.CountWork(1 + touch_count / 4)) co_await core_.flush_pacer.Yield();

@@ -11,6 +11,7 @@ namespace {
 // Records that arrive meanwhile share the next write.
 constexpr size_t kMaxBatchesInFlight = 4;
 constexpr Duration kCommitDelay = 10ms;
+constexpr uint64_t kMinEntryLimit = 65536;
 
 size_t GetRecordsOffset() { return sizeof(Envelope) + GetEncodedSize(BatchHeader()); }
 
@@ -31,14 +32,18 @@ void Journal::StartRecovery(const JournalState& state) {
   previous_checksum_ = state.previous_checksum;
 }
 
-Batch& Journal::AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size) {
+Batch& Journal::AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size,
+                                  uint32_t entry_count) {
+  entry_count_ += entry_count;
   durable_position_ = submitted_position_ = header.position + size;
   previous_checksum_ = checksum;
   durable_count_ = submitted_count_ = batches_.size() + 1;
   return batches_.emplace_back(Batch{.position = header.position,
                                      .end_position = durable_position_,
                                      .boot_count = header.boot_count,
-                                     .checksum = checksum});
+                                     .checksum = checksum,
+                                     .payload_size = header.payload_size,
+                                     .entry_count = entry_count});
 }
 
 void Journal::Touch(Batch& batch, ReplicaRecord& replica) {
@@ -56,6 +61,10 @@ uint64_t Journal::GetHead() const {
 
 uint64_t Journal::GetIntactPosition() const {
   return submitted_position_ - std::min(submitted_position_, superblock_.journal_size);
+}
+
+uint64_t Journal::GetMaxEntryCount() const {
+  return std::max(kMinEntryLimit, superblock_.journal_size / kBlockSize);
 }
 
 Batch& Journal::GetOpenBatch(size_t record_size, size_t payload_size) {
@@ -91,6 +100,8 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry, uint32
   Batch& batch =
       GetOpenBatch(GetStreamRecordSize(RecordKind::kEntry, replica_id, entry, extension), size);
   AppendRecord(batch, RecordKind::kEntry, replica_id, entry, extension);
+  ++batch.entry_count;
+  ++entry_count_;
   batch.has_unhashed_payload |= extension.hashes.size() < hashes.size();
   StoredEntry stored{.entry = entry,
                      .hashes = std::move(hashes),
@@ -242,6 +253,7 @@ Batch Journal::TakeBatch() {
   batches_.pop_front();
   --durable_count_;
   --submitted_count_;
+  entry_count_ -= batch.entry_count;
   return batch;
 }
 

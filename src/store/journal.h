@@ -40,6 +40,7 @@ struct Batch {
   size_t body_size = 0;
   BufferList payloads;
   uint32_t payload_size = 0;
+  uint32_t entry_count = 0;
 };
 
 // Group-commits records to the circular journal. Positions only grow:
@@ -56,7 +57,8 @@ class Journal {
 
   // Recovery passes the checkpoint's state, then each batch that it reads.
   void StartRecovery(const JournalState& state);
-  Batch& AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size);
+  Batch& AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size,
+                           uint32_t entry_count);
   static void Touch(Batch& batch, ReplicaRecord& replica);
   void SetBootCount(uint64_t boot_count) { boot_count_ = boot_count; }
 
@@ -84,6 +86,11 @@ class Journal {
   // The oldest durable batch that the flusher has not taken, or null.
   const Batch* PeekBatch() const { return durable_count_ > 0 ? &batches_.front() : nullptr; }
   Batch TakeBatch();
+  // The entries in the batches that the flusher has not taken.
+  uint64_t GetEntryCount() const { return entry_count_; }
+  // Bounds those, and separately the flushed entries that are retained. Writes fill the journal
+  // first. A discard takes a hundredth of that space, but as much memory.
+  uint64_t GetMaxEntryCount() const;
 
   uint64_t GetBatchCount() const { return batch_count_; }
   uint64_t GetWrittenBytes() const { return written_bytes_; }
@@ -106,6 +113,7 @@ class Journal {
   std::deque<Batch> batches_;  // Durable, then submitted, then waiting. The last may take records.
   size_t durable_count_ = 0;
   size_t submitted_count_ = 0;
+  uint64_t entry_count_ = 0;
   uint64_t tail_ = 0;
   uint64_t durable_position_ = 0;
   uint64_t submitted_position_ = 0;

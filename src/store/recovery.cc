@@ -196,7 +196,11 @@ Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
 }
 
 Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
-  Batch& batch = core_.journal.AddRecoveredBatch(scanned.header, scanned.checksum, scanned.size);
+  const auto entry_count =
+      std::ranges::count(scanned.records, RecordKind::kEntry,
+                         [](const ScannedBatch::Record& record) { return record.control.kind; });
+  Batch& batch =
+      core_.journal.AddRecoveredBatch(scanned.header, scanned.checksum, scanned.size, entry_count);
   for (const ScannedBatch::Record& record : scanned.records) {
     if (record.control.kind != RecordKind::kEntry) continue;
     if (const auto replica = replicas_.find(record.control.replica_id); replica != replicas_.end())
@@ -288,7 +292,7 @@ Task<Result<RecoveryResult>> Recovery::Run() {
           core_.device.HasUnreadableBlock(core_.superblock.GetJournal(), state.position, size);
       result.has_read_error |= is_unreadable;
       result.has_lost_batch = is_durable ? !is_linked : is_unreadable;
-      if (is_linked)
+      if (is_linked && !is_unreadable)
         core_.loop.CountEvent(is_durable ? "store.damaged_payload" : "store.torn_batch");
       if (!is_durable || !is_linked) break;
     }

@@ -83,8 +83,8 @@ class ReplicaLog {
   virtual void Commit(uint64_t seq) = 0;
   // States that no peer needs the entries up to `seq`. When a later entry is flushed, its blocks
   // are recorded durably for ListChangedBlocks, and it stays readable until the journal overwrites
-  // it or the store restarts. `seq` may decrease, may exceed the last seq, and is 0 after a
-  // restart.
+  // it, too many entries follow it, or the store restarts. `seq` may decrease, may exceed the last
+  // seq, and is 0 after a restart.
   virtual void Release(uint64_t seq) = 0;
   // Drops the entries above `last_seq`, which is at least the commit seq.
   virtual void Truncate(uint64_t last_seq) = 0;

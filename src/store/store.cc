@@ -126,11 +126,13 @@ Task<Status> DiskStore::Boot(StoreOptions options) {
   co_await core_.device.Sync();
   if (Status loaded = co_await header_.Load(); !loaded) co_return loaded;
   const Result<RecoveryResult> recovered = co_await RecoverStore(core_);
-  if (!recovered) co_return std::unexpected(recovered.error());
-  if (recovered->has_read_error && !options.accepts_read_errors) {
-    co_return MakeError(ErrorCode::kCorruption,
-                        "a block of the journal, a spill or the last checkpoint is unreadable");
+  const bool has_read_error = recovered ? recovered->has_read_error : core_.device.HasReadErrors();
+  if (has_read_error && !options.accepts_read_errors) {
+    co_return MakeError(
+        ErrorCode::kUnavailable,
+        "a block of the journal, of a spill or of the checkpoint log is unreadable");
   }
+  if (!recovered) co_return std::unexpected(recovered.error());
   co_await core_.checkpoints.EraseUnreadableCheckpoint();
   const Status erased = co_await EraseSignaturesInUnusedSpace(core_.device.GetRawDevice(),
                                                               core_.superblock, core_.allocator);

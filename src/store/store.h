@@ -41,7 +41,7 @@ struct StoreOptions {
   double overcommit_ratio = 1.0;
   // A store of a lower format version is raised to this one. A format writes the first version.
   uint32_t min_format_version = kFirstFormatVersion;
-  // Whether recovery may give up for good what it cannot read. If not, Open fails with kCorruption
+  // Whether recovery may give up for good what it cannot read. If not, Open fails with kUnavailable
   // and loses nothing, so it can be repeated.
   bool accepts_read_errors = false;
 };

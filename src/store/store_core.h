@@ -11,6 +11,7 @@
 #include "store/extent_allocator.h"
 #include "store/journal.h"
 #include "store/replica_record.h"
+#include "store/retention_window.h"
 #include "store/store_header.h"
 #include "store/throttle.h"
 #include "store/work_pacer.h"
@@ -56,6 +57,7 @@ struct StoreCore {
   CheckpointLog checkpoints;
   Journal journal;
   Throttle throttle;
+  RetentionWindow retention{journal.GetMaxEntryCount()};
   ExtentAllocator allocator;  // Recovery sets it.
   double overcommit_ratio = 1;
   uint64_t spill_extent_count = 0;

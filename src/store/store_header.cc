@@ -19,15 +19,16 @@ static_assert(GetMaxPropertySize(StoreProperty::kHolder) +
                   GetMaxPropertySize(StoreProperty::kRevocations) + kBlockSize <=
               kMaxPropertiesSize);
 
-// Returns nothing if the copy is unreadable, torn, damaged, or left from an earlier format.
-Task<std::optional<Properties>> ReadCopy(Device& device, uint64_t offset, uint64_t expected_salt) {
+// Returns nothing if the copy is torn, damaged, or left from an earlier format.
+Task<Result<std::optional<Properties>>> ReadCopy(Device& device, uint64_t offset,
+                                                 uint64_t expected_salt) {
   const Result<Buffer> block = co_await ReadDevice(device, offset, kBlockSize);
-  if (!block) co_return std::nullopt;
+  if (!block) co_return std::unexpected(block.error());
   const std::optional<Envelope> envelope =
       PeekEnvelope(block->span(), kPropertiesMagic, kMaxPropertiesSize);
   if (!envelope) co_return std::nullopt;
   const Result<Buffer> record = co_await ReadDevice(device, offset, envelope->GetPaddedSize());
-  if (!record) co_return std::nullopt;
+  if (!record) co_return std::unexpected(record.error());
   const std::optional<ByteSpan> body = UnsealRecord(record->span(), kPropertiesMagic);
   uint64_t salt = 0;
   Properties properties;
@@ -38,13 +39,16 @@ Task<std::optional<Properties>> ReadCopy(Device& device, uint64_t offset, uint64
 // The first copy is written first, so it is never the older one.
 Task<Result<Properties>> ReadProperties(Device& device, Superblock superblock) {
   if (superblock.format_version < kExtensibleFormatVersion) co_return Properties();
+  Error error{ErrorCode::kCorruption, "both copies of the store's properties are damaged"};
   // Each copy is read twice, because the store retries every failed read once.
   for (size_t attempt = 0; attempt < 2 * kPropertiesOffsets.size(); ++attempt) {
     const uint64_t offset = kPropertiesOffsets[attempt / 2];
-    std::optional<Properties> properties = co_await ReadCopy(device, offset, superblock.salt);
-    if (properties) co_return std::move(*properties);
+    Result<std::optional<Properties>> copy = co_await ReadCopy(device, offset, superblock.salt);
+    if (!copy) error = copy.error();
+    if (std::optional<Properties> properties = copy.value_or(std::nullopt))
+      co_return std::move(*properties);
   }
-  co_return MakeError(ErrorCode::kCorruption, "both copies of the store's properties are damaged");
+  co_return std::unexpected(std::move(error));
 }
 
 ByteSpan FindProperty(const Properties& properties, StoreProperty key) {

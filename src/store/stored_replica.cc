@@ -65,6 +65,10 @@ bool StoredReplica::TryAdmit(const LogEntry& entry) {
   if (record_.unstable_cost + cost > kMaxUnstableBlocks) {
     core_.loop.CountEvent("store.unstable_limit");
     core_.journal.AddPendingCommits();
+  } else if (entry.kind == EntryKind::kZero &&
+             core_.journal.GetEntryCount() >= core_.journal.GetMaxEntryCount()) {
+    core_.loop.CountEvent("store.entry_limit");
+    core_.journal.AddPendingCommits();
   } else if (entry.kind == EntryKind::kWrite && !core_.CanMapExtents(record_, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
   } else {

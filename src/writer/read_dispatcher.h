@@ -61,7 +61,9 @@ class ReadDispatcher {
 
     bool IsDone() const { return !on_data && !on_allocation; }
     bool HasAnswer() const { return attempt.data || attempt.allocation; }
-    uint32_t GetCost() const { return kind == ReadKind::kData ? blocks.count : 1; }
+    uint32_t GetCost() const {
+      return kind == ReadKind::kData ? blocks.count : kAllocationReadCost;
+    }
   };
 
   struct MemberLoad {

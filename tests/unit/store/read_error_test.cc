@@ -166,6 +166,12 @@ TEST_F(ReadErrorTest, RecoveryLosesNothingOfASpillThatIsBrieflyUnreadable) {
   EXPECT_THAT(ReadBlocks(), ElementsAre(20, 11));
 }
 
+TEST_F(ReadErrorTest, UnreadablePropertiesAreNotReportedAsCorruption) {
+  for (const uint64_t offset : {kSuperblockOffsets[1], kRootOffsets[1]})
+    harness.disk.MarkUnreadable(offset + kBlockSize);
+  EXPECT_EQ(harness.Open().error().code, ErrorCode::kIo);
+}
+
 TEST_F(ReadErrorTest, UnreadablePayloadIsNotFlushedOverItsIntactCopy) {
   harness.SetDelay(sim::DiskOperation::kWrite, harness.superblock.GetCheckpointLog(0), 10s);
   harness.AppendStable(GetLog(), MakeWrite({0, 1}, 20));
@@ -179,7 +185,7 @@ TEST_F(ReadErrorTest, UnreadablePayloadIsNotFlushedOverItsIntactCopy) {
   harness.store_options.accepts_read_errors = true;
   harness.Restart();
   harness.Flush(GetLog());
-  EXPECT_EQ(harness.simulation.GetEventCount("store.damaged_payload"), 1U);
+  EXPECT_GT(harness.simulation.GetEventCount("store.read_error"), 0U);
   EXPECT_THAT(ReadBlocks(), ElementsAre(20, 21));
 }
 
