@@ -1,4 +1,5 @@
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -89,19 +90,28 @@ Status RunRebuild(const Config& config, const RebuildArguments& arguments) {
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
   if (!client) return std::unexpected(client.error());
   if (Status restored = (*client)->Run(RestoreFormatVersion); !restored) return restored;
-  const Result<std::vector<UnrecordedVolume>> volumes =
-      (*client)->Run(RebuildCatalog, arguments.options);
-  if (!volumes) return std::unexpected(volumes.error());
+  const RebuildOptions& options = arguments.options;
+  const Result<RebuildReport> report = (*client)->Run(RebuildCatalog, options);
+  if (!report) return std::unexpected(report.error());
   if (arguments.prints_json) {
-    PrintJson(FormatVolumesAsJson(*volumes));
+    PrintJson(FormatVolumesAsJson(report->volumes));
   } else {
-    PrintVolumes(*volumes, arguments.options);
+    PrintVolumes(report->volumes, options);
   }
-  const auto skipped_count = std::ranges::count_if(*volumes, [](const UnrecordedVolume& volume) {
-    return volume.outcome != RebuildOutcome::kRestored;
-  });
-  if (skipped_count == 0) return {};
-  return MakeError(ErrorCode::kUnavailable, "{} volumes were skipped", skipped_count);
+  std::vector<std::string> failures;
+  const auto skipped_count = std::ranges::count_if(
+      report->volumes,
+      [](const UnrecordedVolume& volume) { return volume.outcome != RebuildOutcome::kRestored; });
+  if (skipped_count > 0) failures.push_back(fmt::format("{} volumes were skipped", skipped_count));
+  if (!report->silent_node_names.empty() && !options.ignores_absent_stores &&
+      options.volume_ids.empty()) {
+    failures.push_back(fmt::format(
+        "stores of {} do not answer, and may hold volumes without a record; start them, or pass "
+        "--ignore-absent-stores if they are gone",
+        fmt::join(report->silent_node_names, ", ")));
+  }
+  if (failures.empty()) return {};
+  return MakeError(ErrorCode::kUnavailable, "{}", fmt::join(failures, "; "));
 }
 
 }  // namespace

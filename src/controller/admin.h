@@ -28,7 +28,7 @@ struct ClusterAccess {
 };
 
 // Catalog::UpdateVolume with a signed layout. Every volume record is written this way, and only the
-// returned layout may be sent to replicas.
+// returned layout may be sent to replicas. Fails with kInvalidArgument if they would refuse it.
 Task<Result<VolumeRecord>> CommitVolumeRecord(ClusterAccess cluster, VolumeRecord record);
 
 struct VolumeSpec {

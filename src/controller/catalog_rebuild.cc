@@ -10,7 +10,6 @@
 #include "controller/member_requests.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
-#include "metadata/keys.h"
 
 namespace walbd {
 namespace {
@@ -27,7 +26,7 @@ class CatalogRebuilder {
   CatalogRebuilder(ClusterAccess cluster, RebuildOptions options)
       : cluster_(cluster), catalog_(cluster.metadata), options_(std::move(options)) {}
 
-  Task<Result<std::vector<UnrecordedVolume>>> Run() {
+  Task<Result<RebuildReport>> Run() {
     const Result<std::vector<NewestReplica>> sources = co_await FindUnrecordedVolumes();
     if (!sources) co_return std::unexpected(sources.error());
     volumes_.resize(sources->size());
@@ -44,7 +43,7 @@ class CatalogRebuilder {
       co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency,
                                restore);
     }
-    co_return std::move(volumes_);
+    co_return RebuildReport{std::move(volumes_), ListSilentNodes(topology_, survey_)};
   }
 
  private:
@@ -61,9 +60,9 @@ class CatalogRebuilder {
     survey_ = co_await SurveyStores(cluster_.stores, topology_, std::move(requests));
     const Result<std::vector<VolumeRecord>> records = co_await catalog_.ListVolumes();
     if (!records) co_return std::unexpected(records.error());
-    const Result<RangePage> tombstones =
-        co_await cluster_.metadata.ReadPrefix(keys::kTombstonePrefix);
+    Result<std::map<uint64_t, Tombstone>> tombstones = co_await catalog_.ListTombstones();
     if (!tombstones) co_return std::unexpected(tombstones.error());
+    tombstones_ = std::move(*tombstones);
 
     std::map<uint64_t, NewestReplica> replicas = FindNewestReplicas(topology_, survey_);
     for (const VolumeRecord& record : *records) {
@@ -71,8 +70,9 @@ class CatalogRebuilder {
       taken_names_.insert(record.layout.name);
     }
     std::erase_if(replicas, [&](const auto& entry) {
-      return std::ranges::binary_search(tombstones->entries, keys::GetTombstoneKey(entry.first), {},
-                                        &KeyValue::key);
+      const auto tombstone = tombstones_.find(entry.first);
+      return tombstone != tombstones_.end() &&
+             entry.second.status->generation <= tombstone->second.max_generation;
     });
     for (const uint64_t volume_id : options_.volume_ids) {
       if (replicas.contains(volume_id)) continue;
@@ -106,7 +106,13 @@ class CatalogRebuilder {
     }
     // A quorum that knows no newer or conflicting layout proves that none has been committed.
     const bool has_quorum = HasQuorum(status, CanVoteUnderRecord);
-    if (has_quorum && has_absent_store) volume.layout.AdvanceMembership(kGenerationGap);
+    if (has_quorum && has_absent_store) {
+      volume.layout.AdvanceMembership(kGenerationGap);
+      std::vector<Member>& recipients = layout_recipients_[volume.layout.volume_id];
+      for (const MemberStatus& member : status.members) {
+        if (CanVote(member)) recipients.push_back(topology_.ResolveAddress(member.member));
+      }
+    }
     if (!options_.volume_ids.empty()) co_return;
     const bool may_have_quorum = HasQuorum(status, [](const MemberStatus& member) {
       return member.condition != MemberCondition::kMissing &&
@@ -146,10 +152,25 @@ class CatalogRebuilder {
 
   Task<> Restore(UnrecordedVolume& volume) {
     if (volume.outcome != RebuildOutcome::kRestored) co_return;
+    const uint64_t volume_id = volume.layout.volume_id;
+    if (tombstones_.contains(volume_id)) {
+      const Status removed =
+          co_await catalog_.RemoveTombstone(volume_id, tombstones_.at(volume_id));
+      if (!removed) co_return RecordFailure(volume, removed.error().message);
+    }
     VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
     const Result<VolumeRecord> created = co_await CommitVolumeRecord(cluster_, std::move(record));
     if (!created) co_return RecordFailure(volume, created.error().message);
     cluster_.stores.GetLoop().CountEvent("controller.record_rebuilt");
+    if (!layout_recipients_.contains(volume_id)) co_return;
+    // Until the quorum has it, a layout from the absent store could still take effect.
+    const MemberResults results =
+        co_await SendLayout(cluster_.stores, layout_recipients_.at(volume_id), created->layout);
+    if (const Status sent = GetFirstError(results); !sent) {
+      RecordFailure(volume,
+                    "it has a record now, but a controller must still deliver its layout: " +
+                        sent.error().message);
+    }
   }
 
   ClusterAccess cluster_;
@@ -157,6 +178,9 @@ class CatalogRebuilder {
   const RebuildOptions options_;
   Topology topology_;
   Survey survey_;
+  std::map<uint64_t, Tombstone> tombstones_;
+  // By volume id: the members that answer, if the record skips generations.
+  std::map<uint64_t, std::vector<Member>> layout_recipients_;
   std::set<std::string> taken_names_;
   std::vector<UnrecordedVolume> volumes_;
 };
@@ -169,8 +193,7 @@ std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
   return kNames.at(std::to_underlying(outcome));
 }
 
-Task<Result<std::vector<UnrecordedVolume>>> RebuildCatalog(ClusterAccess cluster,
-                                                           RebuildOptions options) {
+Task<Result<RebuildReport>> RebuildCatalog(ClusterAccess cluster, RebuildOptions options) {
   BatchingStore batching_store(cluster.metadata);
   CatalogRebuilder rebuilder({batching_store, cluster.stores, cluster.layout_key},
                              std::move(options));

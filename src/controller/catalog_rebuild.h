@@ -2,7 +2,7 @@
 
 // Restores volume records from the layouts that the replicas have journaled, after etcd has lost
 // its data or was restored from a backup. It only ever creates records: it changes none that
-// exists, and deletes nothing. The comments at the top of admin.h apply.
+// exists, and deletes no replica. The comments at the top of admin.h apply.
 
 #include <cstdint>
 #include <string>
@@ -26,7 +26,7 @@ enum class RebuildOutcome : uint8_t {
 
 std::string_view GetRebuildOutcomeName(RebuildOutcome outcome);
 
-// A volume that has replicas, but neither a record nor a tombstone.
+// A volume that has replicas, but neither a record nor a tombstone that covers them.
 struct UnrecordedVolume {
   VolumeLayout layout;  // The newest. Only the id is set if it could not be read.
   size_t replica_count = 0;
@@ -45,8 +45,12 @@ struct RebuildOptions {
   std::vector<uint64_t> volume_ids;
 };
 
-// Returns the unrecorded volumes in ascending order of name.
-Task<Result<std::vector<UnrecordedVolume>>> RebuildCatalog(ClusterAccess cluster,
-                                                           RebuildOptions options);
+struct RebuildReport {
+  std::vector<UnrecordedVolume> volumes;  // In ascending order of name.
+  // Nodes with a registered store that did not answer. It may hold volumes that were not seen.
+  std::vector<std::string> silent_node_names;
+};
+
+Task<Result<RebuildReport>> RebuildCatalog(ClusterAccess cluster, RebuildOptions options);
 
 }  // namespace walbd

@@ -5,6 +5,7 @@
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
+#include "controller/unrecorded_replicas.h"
 #include "io/concurrency.h"
 #include "metadata/gateway_name.h"
 
@@ -195,6 +196,10 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
     status.warnings.emplace_back("no controller is running, so no replica will be replaced");
   }
   AddNodes(*nodes, topology, survey, status);
+  auto unrecorded = co_await FindUnrecordedReplicas(cluster.metadata, *records, topology, survey);
+  if (!unrecorded) co_return std::unexpected(unrecorded.error());
+  status.unrecorded_replicas = std::move(*unrecorded);
+  if (!status.unrecorded_replicas.empty()) status.health = Health::kDegraded;
   status.volumes.reserve(records->size());
   for (const VolumeRecord& record : *records) {
     if (IsListed(record)) status.volumes.push_back(AssessVolume(record, topology, survey));

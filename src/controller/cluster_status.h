@@ -75,8 +75,15 @@ struct NodeStatus {
   NodeMode mode;
 };
 
+// See controller/unrecorded_replicas.h.
+struct UnrecordedReplica {
+  uint64_t volume_id = 0;
+  uint64_t generation = 0;
+  Member member;  // Its role is unknown.
+};
+
 struct ClusterStatus {
-  Health health = Health::kOk;  // The worst of the volumes.
+  Health health = Health::kOk;  // The worst of the volumes. An unrecorded replica degrades it.
   // Stores that do not answer or have failed, and a missing controller. They change `health` only
   // through their effect on volumes.
   std::vector<std::string> warnings;
@@ -85,6 +92,7 @@ struct ClusterStatus {
   std::vector<Registered<GatewayRecord>> gateways;
   std::vector<VolumeStatus> volumes;  // By name. It omits those being created or deleted.
   ReplacementDelays replacement_delays;
+  std::vector<UnrecordedReplica> unrecorded_replicas;  // By volume id.
 };
 
 }  // namespace walbd

@@ -36,6 +36,12 @@ Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
   return CallMembers(client, std::move(members), SetLayoutRequest{.layout = std::move(layout)});
 }
 
+Task<MemberResults> ReleaseNextSize(StoreClient& client, std::vector<Member> members,
+                                    VolumeLayout layout) {
+  return CallMembers(client, std::move(members),
+                     SetLayoutRequest{.layout = std::move(layout), .next_size_bytes = 0});
+}
+
 Task<MemberResults> PrepareDeletions(StoreClient& client, std::vector<Member> members,
                                      PrepareDeletionRequest request) {
   return CallMembers(client, std::move(members), request);

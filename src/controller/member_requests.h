@@ -33,6 +33,9 @@ Task<MemberResults> CreateReplicas(StoreClient& client, std::vector<Member> memb
                                    bool may_reuse_blocks = false);
 Task<MemberResults> SendLayout(StoreClient& client, std::vector<Member> members,
                                VolumeLayout layout);
+// Ends the reservations of SetLayoutRequest::next_size_bytes for the successor of `layout`.
+Task<MemberResults> ReleaseNextSize(StoreClient& client, std::vector<Member> members,
+                                    VolumeLayout layout);
 // `request` supplies everything but the replica id.
 Task<MemberResults> PrepareDeletions(StoreClient& client, std::vector<Member> members,
                                      PrepareDeletionRequest request);

@@ -7,6 +7,7 @@
 
 #include "controller/assessment.h"
 #include "controller/move_planner.h"
+#include "controller/unrecorded_replicas.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"
 
@@ -15,6 +16,10 @@ namespace {
 
 using Nodes = std::vector<Registered<NodeRecord>>;
 using KeyGetter = std::string (*)(std::string_view node_name);
+
+constexpr std::string_view kUnrecordedReason =
+    "etcd has no record of it, or an outdated one; run `walbd catalog rebuild`, with a controller "
+    "running";
 
 bool Contains(const NodeNames& node_names, const std::string& node_name) {
   return std::ranges::find(node_names, node_name) != node_names.end();
@@ -214,6 +219,12 @@ Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames no
       progress.blocker = fmt::format("volume {}: {}", volume.record.layout.name, reason);
     }
   }
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
+  if (!unrecorded_names.empty()) {
+    progress.remaining_replica_count += unrecorded_names.size();
+    progress.blocker = fmt::format("volume {}: {}", unrecorded_names.front(), kUnrecordedReason);
+  }
   if (progress.remaining_replica_count == 0) co_return progress;
   if (!status->controller_name) {
     progress.blocker = "no controller is running";
@@ -230,6 +241,13 @@ Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names) {
   for (const NodeStatus& node : status->nodes) {
     if (!Contains(node_names, node.name)) continue;
     if (Status removable = CheckRemovable(node, status->volumes); !removable) co_return removable;
+  }
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
+  if (!unrecorded_names.empty()) {
+    co_return MakeError(ErrorCode::kConflict, "cannot remove {} with a replica of volume {}: {}",
+                        absl::StrJoin(node_names, ", "), unrecorded_names.front(),
+                        kUnrecordedReason);
   }
   for (const std::string& name : node_names) {
     Transaction transaction;
@@ -266,7 +284,13 @@ Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
   const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
   if (!status) co_return std::unexpected(status.error());
   const NodeNames maintained_names = ListNodesInMaintenance(*status);
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
   std::vector<StopBlocker> blockers;
+  blockers.reserve(unrecorded_names.size());
+  for (const std::string& name : unrecorded_names) {
+    blockers.push_back({name, std::string(kUnrecordedReason)});
+  }
   for (const VolumeStatus& volume : status->volumes) {
     NodeNames stopped_names;
     std::vector<std::string> reasons;

@@ -34,8 +34,8 @@ struct DrainProgress {
 // Fails with kConflict if one of the nodes is not draining.
 Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names);
 
-// Deletes the records of nodes. Fails with kConflict while a layout lists one of their stores, or
-// while one of them runs. A node that is started again joins as a new one.
+// Deletes the records of nodes. Fails with kConflict while a layout, in etcd or on a store, lists
+// one of their stores, or while one of them runs. A node that is started again joins as a new one.
 Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names);
 
 // The maintenance ends after `duration`, a whole number of seconds. Starting it again extends it.
@@ -49,6 +49,7 @@ struct StopBlocker {
 
 // Returns the volumes with a voter on one of the nodes that would be left without a quorum of
 // current, undamaged replicas if all of the nodes stopped. Nodes in maintenance count as stopped.
+// It also returns their volumes that lack a current record.
 Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
                                                         NodeNames node_names);
 

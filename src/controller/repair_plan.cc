@@ -199,6 +199,13 @@ RepairPlan PlanAction(const VolumeStatus& volume, const ClusterState& cluster) {
                                                      : RepairAction::kAdoptLayout,
             .member = source->member};
   }
+  // The successor has the same members, so it need not wait until a quorum has accepted the record.
+  const MemberStatus* larger = FindMember(volume, [&](const MemberStatus& member) {
+    return CanVote(member) && member.replica->size_bytes > volume.record.layout.size_bytes;
+  });
+  if (larger != nullptr && HasQuorum(volume, CanVote)) {
+    return {.action = RepairAction::kAdoptSize, .member = larger->member};
+  }
   RepairPlan plan = PlanLayoutChange(volume, cluster);
   // A lost voter may wait long for a store, and must not hold back a layout meanwhile.
   if (plan.action != RepairAction::kNone && plan.action != RepairAction::kAddLearner) return plan;

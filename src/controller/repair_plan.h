@@ -33,6 +33,7 @@ enum class RepairAction : uint8_t {
   kNone,
   kAdoptLayout,      // `member` has a newer layout than the record: etcd was restored.
   kResolveConflict,  // `member` has another layout of the record's generation.
+  kAdoptSize,        // `member` has an earlier layout with a larger size, and refuses the record's.
   kSendLayout,       // `members` have an older layout than the record.
   kAddLearner,       // To replace `member`.
   kSettleGrants,     // See controller/grant_settlement.h.

@@ -11,6 +11,7 @@ namespace walbd {
 namespace {
 
 constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
+constexpr size_t kMaxGrantCount = 32;
 
 // Returns the recorded layout, and its members with their current addresses in `resolved_members`.
 Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
@@ -21,8 +22,15 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     if (!inspection) co_return std::unexpected(inspection.error());
     VolumeRecord record = inspection->status.record;
     SettleGrants(inspection->status, record.layout.settings);
+    const size_t grant_count = record.layout.settings.granted_gateways.size();
     const Status edited = edit(inspection->status, record.layout.settings);
     if (!edited) co_return std::unexpected(edited.error());
+    if (record.layout.settings.granted_gateways.size() > std::max(grant_count, kMaxGrantCount)) {
+      co_return MakeError(ErrorCode::kNoSpace,
+                          "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
+                          "volume detach {0} --from GATEWAY`",
+                          name, grant_count);
+    }
     resolved_members = inspection->topology.ResolveAddresses(record.layout).members;
     if (record == inspection->status.record && !writes_if_unchanged) co_return record.layout;
     Catalog catalog(cluster.metadata);

@@ -10,6 +10,7 @@
 #include "controller/member_requests.h"
 #include "controller/move_planner.h"
 #include "controller/record_check.h"
+#include "controller/volume_resize.h"
 
 namespace walbd {
 namespace {
@@ -161,6 +162,7 @@ void VolumeRepair::UpdateWriter(bool needs_writer) {
 Task<Status> VolumeRepair::TakeStep(RepairPlan plan, const VolumeStatus& volume) {
   if (plan.action == RepairAction::kNone) co_return Status{};
   if (plan.action == RepairAction::kAdoptLayout) co_return co_await AdoptLayout(plan.member);
+  if (plan.action == RepairAction::kAdoptSize) co_return co_await AdoptSize(plan.member, volume);
   if (plan.action == RepairAction::kResolveConflict) co_return co_await ResolveConflict(volume);
   if (plan.action == RepairAction::kAddLearner)
     co_return co_await AddLearner(plan.member, plan.purpose, volume);
@@ -272,6 +274,31 @@ Task<Status> VolumeRepair::AdoptLayout(Member source) {
   loop_.CountEvent("controller.layout_adopted");
   spdlog::warn("volume {}: etcd had an outdated record; restored generation {} from a replica",
                record_.layout.name, record_.layout.generation);
+  co_return Status{};
+}
+
+Task<Status> VolumeRepair::AdoptSize(Member source, const VolumeStatus& volume) {
+  VolumeLayout layout = record_.layout;
+  layout.size_bytes =
+      std::ranges::find(volume.members, source, &MemberStatus::member)->replica->size_bytes;
+  layout.AdvanceMembership();
+  if (Status valid = layout.Validate(); !valid) co_return valid;
+  // A quorum with the smaller size shows that no write beyond it was acknowledged.
+  if (IsRecordAccepted(volume)) {
+    const Status reserved = co_await ReserveSize(context_.cluster, context_.cache.GetTopology(),
+                                                 volume, layout.size_bytes);
+    if (!reserved && reserved.error().code != ErrorCode::kNoSpace) co_return reserved;
+    if (!reserved) {
+      full_replica_ids_.insert(source.replica_id);
+      co_return Status{};
+    }
+  }
+  const Status adopted = co_await CommitLayout(std::move(layout), record_.move);
+  if (!adopted) co_return adopted;
+  loop_.CountEvent("controller.size_adopted");
+  spdlog::warn("volume {}: etcd had lost a resize; restored the size of {} bytes from a replica",
+               record_.layout.name, record_.layout.size_bytes);
+  co_await DistributeLayout(volume);
   co_return Status{};
 }
 

@@ -56,6 +56,7 @@ class VolumeRepair {
   Result<Member> PlaceLearner(uint64_t replaced_replica_id, PlacementPurpose purpose,
                               bool may_reuse_blocks);
   Task<Status> AddLearner(Member replaced, PlacementPurpose purpose, const VolumeStatus& volume);
+  Task<Status> AdoptSize(Member source, const VolumeStatus& volume);
   Task<Status> ResolveConflict(const VolumeStatus& volume);
   Task<Status> CommitSettledGrants(const VolumeStatus& volume);
   Task<Status> CommitLayout(VolumeLayout layout, std::optional<ReplicaMove> move);
@@ -71,7 +72,8 @@ class VolumeRepair {
   RepairSlots::Claim claim_;
   Replacement replacement_;  // Empty after the first step.
   // Members whose store lacks the space for the record's size, because a resize raced with another
-  // reservation. They refuse every writer, so they are replaced.
+  // reservation, or that have a larger size than the others can take. They refuse every writer, so
+  // they are replaced.
   std::set<uint64_t> full_replica_ids_;
   std::unique_ptr<Writer> writer_;
 };

@@ -1,8 +1,11 @@
+#include "controller/volume_resize.h"
+
+#include <algorithm>
 #include <map>
 
-#include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/current_record.h"
+#include "controller/member_requests.h"
 
 namespace walbd {
 namespace {
@@ -10,7 +13,9 @@ namespace {
 // A store rounds both its limit and each reservation to whole extents.
 constexpr uint64_t kRoundingMargin = 8 * kMiB;
 
-Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
+// A store of an earlier release ignores ReserveSize, so this is its only check.
+Status CheckSpace(const VolumeInspection& inspection, uint64_t size_bytes) {
+  const uint64_t old_size_bytes = inspection.status.record.layout.size_bytes;
   const std::string& name = inspection.status.record.layout.name;
   std::map<uint64_t, uint64_t> added_bytes_by_store;
   for (const MemberStatus& member : inspection.status.members) {
@@ -26,6 +31,10 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t added_bytes) {
     const uint64_t reserved_bytes =
         inspection.survey.FindReply(store_id)->statistics.reserved_bytes;
     const uint64_t free_bytes = reservable_bytes - std::min(reserved_bytes, reservable_bytes);
+    // An interrupted resize may have reserved some of it.
+    const uint64_t own_bytes = std::max(old_size_bytes, member.replica->reserved_size_bytes);
+    if (size_bytes <= own_bytes) continue;
+    const uint64_t added_bytes = size_bytes - own_bytes;
     added_bytes_by_store[store_id] += added_bytes + kRoundingMargin;
     if (added_bytes_by_store[store_id] > free_bytes) {
       return MakeError(ErrorCode::kNoSpace,
@@ -43,6 +52,36 @@ bool HasSizeOf(const VolumeLayout& current, const VolumeLayout& changed) {
 
 }  // namespace
 
+Task<Status> ReserveSize(ClusterAccess cluster, const Topology& topology, VolumeStatus volume,
+                         uint64_t size_bytes) {
+  std::vector<MemberStatus>& members = volume.members;
+  std::erase_if(members, [&](const MemberStatus& member) {
+    return !CanVote(member) || member.replica->size_bytes >= size_bytes;
+  });
+  for (MemberStatus& member : members) member.member = topology.ResolveAddress(member.member);
+  // In one order, so that two requests that compete for the same stores do not both fail.
+  std::ranges::sort(members, {},
+                    [](const MemberStatus& member) { return member.member.store.store_id; });
+  Catalog catalog(cluster.metadata);
+  const Result<bool> has_extensions = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
+  if (!has_extensions) co_return std::unexpected(has_extensions.error());
+  if (!*has_extensions) co_return Status{};
+  SetLayoutRequest request{.layout = volume.record.layout, .next_size_bytes = size_bytes};
+  std::vector<Member> asked_members;
+  for (const MemberStatus& member : members) {
+    asked_members.push_back(member.member);
+    request.replica_id = member.member.replica_id;
+    const Result<DoneReply> reply =
+        co_await CallIdempotent(cluster.stores, member.member.store, request, kMutationTimeout);
+    if (reply) continue;
+    co_await ReleaseNextSize(cluster.stores, std::move(asked_members), request.layout);
+    co_return MakeError(reply.error().code, "cannot grow volume {} to {} MiB on {}: {}",
+                        request.layout.name, DivideRoundingUp(size_bytes, kMiB), member.node_name,
+                        reply.error().message);
+  }
+  co_return Status{};
+}
+
 Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
                                         uint64_t size_bytes) {
   const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
@@ -57,7 +96,11 @@ Task<Result<VolumeLayout>> ResizeVolume(ClusterAccess cluster, std::string name,
                         size_bytes);
   }
   if (size_bytes > old_size_bytes) {
-    const Status has_space = CheckSpace(*inspection, size_bytes - old_size_bytes);
+    Status has_space = CheckSpace(*inspection, size_bytes);
+    if (has_space) {
+      has_space =
+          co_await ReserveSize(cluster, inspection->topology, inspection->status, size_bytes);
+    }
     if (!has_space) co_return std::unexpected(has_space.error());
     layout.AdvanceMembership();
     const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);

@@ -64,7 +64,8 @@ struct DeleteReplicaRequest {
 struct PrepareDeletionRequest : DeleteReplicaRequest {};
 
 // Journals `layout` if it is newer, and passes it to the replica's writer: in a GetLayoutReply if
-// the writer's epoch continues, and otherwise in a Rejection.
+// the writer's epoch continues, and otherwise in a Rejection. A newer layout with a smaller size is
+// refused with kConflict.
 struct SetLayoutRequest {
   using Reply = DoneReply;
   uint64_t replica_id = 0;
@@ -72,10 +73,14 @@ struct SetLayoutRequest {
   // For the survivor of a forced recovery. It applies if `layout` is newer. A replica that is
   // marked for resync refuses the request with kConflict.
   bool clear_suspect = false;
+  // A size to reserve for the successor of `layout`, until a later layout or a restart. Zero ends
+  // that reservation. It fails with kNoSpace. Release 0.2 ignores it.
+  std::optional<uint64_t> next_size_bytes;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.replica_id, self.layout, self.clear_suspect);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(10, self.next_size_bytes); }
 };
 
 struct GetLayoutReply {

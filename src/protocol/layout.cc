@@ -5,6 +5,11 @@
 #include "protocol/log_entry.h"
 
 namespace walbd {
+namespace {
+
+constexpr size_t kMaxEncodedSize = 8 * kKiB;
+
+}  // namespace
 
 const Member* VolumeLayout::FindMember(uint64_t replica_id) const {
   const auto member = std::ranges::find(members, replica_id, &Member::replica_id);
@@ -48,6 +53,11 @@ Status VolumeLayout::Validate() const {
     }
   }
   return {};
+}
+
+Status VolumeLayout::ValidateForReplica() const {
+  if (GetEncodedSize(*this) <= kMaxEncodedSize) return Validate();
+  return MakeError(ErrorCode::kInvalidArgument, "the layout exceeds {} bytes", kMaxEncodedSize);
 }
 
 }  // namespace walbd

@@ -77,6 +77,8 @@ struct VolumeLayout {
 
   // Requires three voters in each set, distinct replica ids and a legal size.
   Status Validate() const;
+  // Also requires that it fits in a replica's metadata.
+  Status ValidateForReplica() const;
 
   // Returns the highest value that a quorum of each set has reached. `get_value` takes an index
   // into `members`.

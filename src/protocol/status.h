@@ -91,6 +91,9 @@ struct ReplicaStatus {
   bool is_resyncing = false;         // Marked for resync, even if `state` is kSuspect.
   OwnershipRecord ownership;         // The last record that the replica has saved.
   uint64_t deletion_generation = 0;  // Of a PrepareDeletionRequest that is in effect, or 0.
+  // Of its layout, and with SetLayoutRequest::next_size_bytes. Release 0.2 reports neither.
+  uint64_t size_bytes = 0;
+  uint64_t reserved_size_bytes = 0;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -109,6 +112,8 @@ struct ReplicaStatus {
     visit(1, self.is_resyncing);
     visit(2, self.ownership);
     visit(10, self.deletion_generation);
+    visit(11, self.size_bytes);
+    visit(12, self.reserved_size_bytes);
   }
 };
 

@@ -65,7 +65,9 @@ ReplicaStatus Replica::GetStatus() const {
       .is_layout_durable = durable_generation_ == core_.metadata.layout.generation,
       .is_resyncing = core_.IsResyncing(),
       .ownership = core_.metadata.ownership,
-      .deletion_generation = core_.metadata.deletion_generation};
+      .deletion_generation = core_.metadata.deletion_generation,
+      .size_bytes = core_.metadata.layout.size_bytes,
+      .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -171,9 +173,13 @@ void Replica::ReleaseClaim() {
 
 Status Replica::AdoptLayout(const VolumeLayout& layout) {
   if (layout.generation <= core_.metadata.layout.generation) return {};
-  if (layout.GetBlockCount() > core_.log.GetBlockCount()) {
-    if (Status grown = core_.log.Grow(layout.GetBlockCount()); !grown) return grown;
+  if (layout.size_bytes < core_.metadata.layout.size_bytes) {
+    return MakeError(ErrorCode::kConflict, "replica {:016x} has {} bytes and cannot shrink to {}",
+                     core_.GetReplicaId(), core_.metadata.layout.size_bytes, layout.size_bytes);
   }
+  Status reserved = core_.log.Grow(layout.GetBlockCount());
+  if (reserved) reserved = core_.log.ReserveBlocks(0);
+  if (!reserved) return reserved;
   core_.metadata.layout = layout;
   if (layout.generation > core_.metadata.deletion_generation)
     core_.metadata.deletion_generation = 0;
@@ -382,6 +388,16 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
   }
   RestartWriter(RejectionReason::kStaleLayout);
   return {};
+}
+
+Status Replica::ReserveNextSize(uint64_t generation, uint64_t size_bytes) {
+  const uint64_t block_count = DivideRoundingUp(size_bytes, kBlockSize);
+  // The request may be late, or compete with a larger one.
+  if (generation != core_.metadata.layout.generation ||
+      (block_count != 0 && block_count <= core_.log.GetReservedBlockCount())) {
+    return {};
+  }
+  return core_.log.ReserveBlocks(block_count);
 }
 
 Status Replica::PrepareDeletion(const DeleteReplicaRequest& request) {

@@ -56,6 +56,8 @@ class Replica : private ReplicaLog::Observer {
 
   // Journals the request's layout if it is newer.
   Status SetLayout(const SetLayoutRequest& request);
+  // See SetLayoutRequest::next_size_bytes. `generation` is that of the request's layout.
+  Status ReserveNextSize(uint64_t generation, uint64_t size_bytes);
   // Checks that the replica may be deleted, and tells its writer.
   Status PrepareDeletion(const DeleteReplicaRequest& request);
   // Calls PrepareDeletion, and journals that no writer may attach until a later layout arrives.

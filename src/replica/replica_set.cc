@@ -13,14 +13,7 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxEncodedLayoutSize = 8 * kKiB;
 constexpr size_t kMaxOwnerNameSize = 512;
-
-Status ValidateLayout(const VolumeLayout& layout) {
-  if (GetEncodedSize(layout) <= kMaxEncodedLayoutSize) return layout.Validate();
-  return MakeError(ErrorCode::kInvalidArgument, "the layout exceeds {} bytes",
-                   kMaxEncodedLayoutSize);
-}
 
 void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
   log.WhenDurable([client] { client.Send(DoneReply()); });
@@ -130,7 +123,7 @@ Replica* ReplicaSet::RequireReplica(uint64_t replica_id, const ReplyAddress& cli
 void ReplicaSet::Handle(AttachRequest& request, const ReplyAddress& client) {
   Replica* replica = FindReplica(request.replica_id);
   const auto claimed = client.link->claimed_replicas.find(client.tag);
-  if (!ValidateLayout(request.layout) || request.epoch >= kMaxLogCounter ||
+  if (!request.layout.ValidateForReplica() || request.epoch >= kMaxLogCounter ||
       request.owner_name.size() > kMaxOwnerNameSize ||
       (claimed != client.link->claimed_replicas.end() && claimed->second != replica)) {
     client.Fail({ErrorCode::kCorruption, "malformed attach request"});
@@ -178,7 +171,8 @@ void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
 }
 
 void ReplicaSet::Handle(CreateReplicaRequest& request, const ReplyAddress& client) {
-  if (Status valid = ValidateLayout(request.layout); !valid) return client.SendError(valid.error());
+  if (Status valid = request.layout.ValidateForReplica(); !valid)
+    return client.SendError(valid.error());
   if (request.layout.FindMember(request.replica_id) == nullptr) {
     return client.SendError({ErrorCode::kInvalidArgument, "the layout does not list the replica"});
   }
@@ -220,8 +214,11 @@ void ReplicaSet::Handle(DeleteReplicaRequest& request, const ReplyAddress& clien
 void ReplicaSet::Handle(SetLayoutRequest& request, const ReplyAddress& client) {
   Replica* replica = RequireReplica(request.replica_id, client);
   if (replica == nullptr) return;
-  Status status = ValidateLayout(request.layout);
+  Status status = request.layout.ValidateForReplica();
   if (status) status = replica->SetLayout(request);
+  if (status && request.next_size_bytes) {
+    status = replica->ReserveNextSize(request.layout.generation, *request.next_size_bytes);
+  }
   confined_links_.ReleaseUngrantedClaim(*replica);
   status ? ReplyWhenDurable(replica->GetCore().log, client) : client.SendError(status.error());
 }

@@ -96,6 +96,10 @@ class ReplicaLog {
   virtual Status CheckFullReservation() const = 0;
   // Fails with kNoSpace if the new size cannot be reserved.
   virtual Status Grow(uint64_t block_count) = 0;
+  // Reserves `block_count` for a later Grow, until the next call or restart. Fails like Grow.
+  virtual Status ReserveBlocks(uint64_t block_count) = 0;
+  // At least GetBlockCount.
+  virtual uint64_t GetReservedBlockCount() const = 0;
   // Runs `done` when every earlier mutation is durable. Callbacks run in call order.
   virtual void WhenDurable(Callback<> done) = 0;
 

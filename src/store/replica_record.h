@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <list>
@@ -78,6 +79,9 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   ReplicaRecord(uint64_t replica_id, DirtyMap::Table& table) : id(replica_id), dirty_map(table) {}
 
   uint64_t GetLastSeq() const { return freed_seq + entries.size(); }
+  uint64_t GetReservedBlockCount() const {
+    return std::max(settings.block_count, next_block_count);
+  }
   LogPosition GetLastPosition() const {
     return {.epoch = epochs.empty() ? 0 : epochs.back().epoch, .seq = GetLastSeq()};
   }
@@ -138,6 +142,7 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
 
   // At the head.
   ReplicaSettings settings;
+  uint64_t next_block_count = 0;  // Of ReplicaLog::ReserveBlocks. It is not durable.
   EpochHistory epochs;
   std::deque<StoredEntry> entries;  // After freed_seq.
   // What each truncation dropped, until the flusher passes its record. Recovery from an earlier

@@ -50,7 +50,7 @@ uint64_t StoreCore::GetReservedExtentCount() const {
     // A suspect replica takes no more writes, and its replacement may need the space.
     extent_count += replica->settings.is_suspect
                         ? replica->extents.GetCount() + kSpillExtentCount
-                        : CountReservedExtents(replica->settings.block_count);
+                        : CountReservedExtents(replica->GetReservedBlockCount());
   }
   return extent_count;
 }

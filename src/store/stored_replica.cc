@@ -98,12 +98,20 @@ Status StoredReplica::CheckFullReservation() const {
                                 record_.extents.GetCount());
 }
 
+Status StoredReplica::ReserveBlocks(uint64_t block_count) {
+  if (block_count > GetReservedBlockCount()) {
+    if (Status valid = ValidateBlockCount(block_count); !valid) return valid;
+    const uint64_t extent_count =
+        CountReservedExtents(block_count) - CountReservedExtents(GetReservedBlockCount());
+    if (Status reserved = core_.CheckReservation(extent_count); !reserved) return reserved;
+  }
+  record_.next_block_count = block_count;
+  return {};
+}
+
 Status StoredReplica::Grow(uint64_t block_count) {
   if (block_count <= GetBlockCount()) return {};
-  if (Status valid = ValidateBlockCount(block_count); !valid) return valid;
-  const uint64_t extent_count =
-      CountReservedExtents(block_count) - CountReservedExtents(GetBlockCount());
-  if (Status reserved = core_.CheckReservation(extent_count); !reserved) return reserved;
+  if (Status reserved = ReserveBlocks(block_count); !reserved) return reserved;
   Mutate({.kind = RecordKind::kGrow, .value = block_count});
   return {};
 }

@@ -53,6 +53,8 @@ class StoredReplica final : public ReplicaLog {
   }
   Status CheckFullReservation() const override;
   Status Grow(uint64_t block_count) override;
+  Status ReserveBlocks(uint64_t block_count) override;
+  uint64_t GetReservedBlockCount() const override { return record_.GetReservedBlockCount(); }
   void WhenDurable(Callback<> done) override;
   void Flush(Callback<> done) override;
   void ResetLog(uint64_t base_seq, EpochHistory epochs, ByteSpan metadata) override;

@@ -172,3 +172,11 @@ def test_bad_requests_are_refused_with_their_cause(cluster):
         (("volume", "create", "large", "--size", "2G"), 1, "the cluster is full"),
     ]:
         assert cause in run_refused(cluster, *arguments, exit_code=exit_code).stderr, arguments
+
+
+def test_rebuild_fails_while_stores_do_not_answer(cluster):
+    cluster.stop("node1", "node2")
+    result = cluster.run("catalog", "rebuild", check=False)
+    assert result.returncode == 1
+    assert "stores of node1, node2 do not answer" in result.stderr
+    cluster.run("catalog", "rebuild", "--ignore-absent-stores")

@@ -95,6 +95,12 @@ class Diagnoser {
   }
 
   Diagnosis Finish() && {
+    if (!cluster_.unrecorded_replicas.empty()) {
+      diagnosis_.problems.push_back(
+          {fmt::format("Replicas whose volume has no record in etcd, or an outdated one: {}",
+                       cluster_.unrecorded_replicas.size()),
+           "Run `walbd catalog rebuild`. A controller rewrites the outdated records."});
+    }
     for (size_t index = 0; index < occurrences_.size(); ++index) {
       if (occurrences_[index].count > 0) AddProblem(index);
     }

@@ -19,7 +19,6 @@ namespace walbd {
 namespace {
 
 // Keeps an encoded layout within 8 KiB, also after a handover has added one more grant.
-constexpr size_t kMaxGrantCount = 32;
 
 struct GrantArguments {
   std::string name;
@@ -111,12 +110,8 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
     std::optional<Handover>& handover =
         settings.handover ? settings.handover : settings.unsettled_handover;
     if (handover && handover->destination_name == gateway_name) handover->adds_grant = false;
-    const size_t grant_count = settings.granted_gateways.size();
-    if (!AddGrant(settings, gateway_name) || grant_count < kMaxGrantCount) return {};
-    return MakeError(ErrorCode::kNoSpace,
-                     "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
-                     "volume detach {0} --from GATEWAY`",
-                     volume_name, grant_count);
+    AddGrant(settings, gateway_name);
+    return {};
   };
   return RunAudited(client, fmt::format("grant volume {} to gateway {}", volume_name, gateway_name),
                     UpdateSettings, volume_name, edit);

@@ -290,7 +290,7 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
   scenario.RunFor(5s);
   const auto volumes = simulation.RunTask(
       RebuildCatalog(scenario.GetAdminAccess(), {.ignores_absent_stores = true}));
-  if (volumes.value().at(0).outcome != RebuildOutcome::kRestored) {
+  if (volumes.value().volumes.at(0).outcome != RebuildOutcome::kRestored) {
     for (const size_t index : {kA, kD}) get_node(index).Start();
     scenario.RunFor(5s);
     ASSERT_TRUE(simulation.RunTask(RebuildCatalog(scenario.GetAdminAccess(), {})));

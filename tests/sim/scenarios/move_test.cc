@@ -139,8 +139,8 @@ TEST_P(MoveTest, CatalogIsRebuiltAtEachStepOfAMove) {
     scenario.RunFor(15s);
     const auto volumes =
         scenario.GetSimulation().RunTask(RebuildCatalog(scenario.GetAdminAccess(), {}));
-    ASSERT_THAT(volumes.value(), testing::SizeIs(2));
-    for (const UnrecordedVolume& volume : *volumes)
+    ASSERT_THAT(volumes.value().volumes, testing::SizeIs(2));
+    for (const UnrecordedVolume& volume : volumes->volumes)
       EXPECT_EQ(volume.outcome, RebuildOutcome::kRestored);
     CheckHealthBecomesOk(scenario);
     EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);

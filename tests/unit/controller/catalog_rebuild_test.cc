@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/node_admin.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {
@@ -21,7 +22,7 @@ class CatalogRebuildTest : public StubClusterTest {
   }
 
   std::vector<RebuildOutcome> Rebuild(RebuildOptions options = {}) {
-    const auto volumes = Await(RebuildCatalog(cluster_, std::move(options))).value();
+    const auto volumes = Await(RebuildCatalog(cluster_, std::move(options))).value().volumes;
     std::vector<RebuildOutcome> outcomes(volumes.size());
     std::ranges::transform(volumes, outcomes.begin(), &UnrecordedVolume::outcome);
     return outcomes;
@@ -93,6 +94,36 @@ TEST_F(CatalogRebuildTest, AbsentStoreNeedsTheOptionAndAQuorumAndSkipsGeneration
   EXPECT_THAT(Rebuild(), ElementsAre(kStoreAbsent));
   EXPECT_THAT(Rebuild({.ignores_absent_stores = true}), ElementsAre(kRestored));
   EXPECT_GT(LookUp("vm")->generation, 100);
+  for (const size_t index : {1, 2}) {
+    EXPECT_EQ(stores_[index].GetReplicas().begin()->second.layout, LookUp("vm").value());
+  }
+}
+
+TEST_F(CatalogRebuildTest, NodesAndStatusAccountForAVolumeWithoutARecord) {
+  ASSERT_TRUE(Create("vm"));
+  AddNodes(1);
+  LoseMetadata();
+  const NodeNames holder{"node0"};
+  const NodeNames other{"node3"};
+  EXPECT_EQ(Await(GetClusterStatus(cluster_)).value().health, Health::kDegraded);
+  EXPECT_THAT(Await(FindStopBlockers(cluster_, holder)).value(),
+              ElementsAre(testing::Field(&StopBlocker::volume_name, "vm")));
+  EXPECT_THAT(Await(FindStopBlockers(cluster_, other)).value(), IsEmpty());
+  ASSERT_TRUE(Await(StartDrain(cluster_, holder, /*is_forced=*/false)));
+  EXPECT_EQ(Await(GetDrainProgress(cluster_, holder)).value().remaining_replica_count, 1);
+
+  stores_.pop_front();
+  simulation_.RunFor(2 * kLeaseTimeToLive);
+  EXPECT_EQ(Await(GetDrainProgress(cluster_, holder)).value().remaining_replica_count, 1);
+  const Status removed = Await(RemoveNodes(cluster_, holder));
+  ASSERT_FALSE(removed);
+  EXPECT_THAT(removed.error().message, testing::HasSubstr("catalog rebuild"));
+}
+
+TEST_F(CatalogRebuildTest, ReplicaOfADeletedVolumeIsNoProblem) {
+  DeleteLeavingReplicas(Create("vm").value(), 1);
+  EXPECT_EQ(Await(GetClusterStatus(cluster_)).value().health, Health::kOk);
+  EXPECT_THAT(Await(FindStopBlockers(cluster_, {"node0"})).value(), IsEmpty());
 }
 
 TEST_F(CatalogRebuildTest, TombstoneIsTrimmedOnlyWhenOldAndWhenEveryStoreDeniesAReplica) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/catalog_rebuild.h"
+#include "controller/node_admin.h"
 #include "controller/settings_update.h"
 #include "metadata/keys.h"
 #include "tests/unit/controller/stub_cluster.h"
@@ -175,6 +176,23 @@ TEST_F(OutdatedRecordTest, RenamedLayoutIsAdoptedUnderTheNameOfTheRecord) {
   simulation_.RunFor(5s);
   ExpectActiveVolume(moved);
   EXPECT_EQ(GetReplica(moved.members[0]).layout.name, "vm");
+}
+
+TEST_F(OutdatedRecordTest, RebuildRestoresAVolumeThatIsAheadOfItsTombstone) {
+  const VolumeLayout moved = MoveReplicas();
+  ASSERT_TRUE(Await(catalog_.RemoveVolume(GetRecord())));
+  ASSERT_TRUE(Await(RebuildCatalog(cluster_, {})));
+  ExpectActiveVolume(moved);
+  EXPECT_FALSE(Await(catalog_.HasTombstone(backup_.volume_id)).value());
+}
+
+TEST_F(OutdatedRecordTest, NodesThatOnlyALaterLayoutListsAreNotSafeToStop) {
+  MoveReplicas();
+  for (const VolumeState state : {VolumeState::kCreating, VolumeState::kActive}) {
+    RestoreRecord(state);
+    EXPECT_EQ(Await(FindStopBlockers(cluster_, {"node3", "node4"})).value().size(), 1);
+    EXPECT_NE(Await(GetClusterStatus(cluster_)).value().health, Health::kOk);
+  }
 }
 
 }  // namespace
