@@ -25,6 +25,9 @@ std::string DescribeOutcome(const UnrecordedVolume& volume) {
     case RebuildOutcome::kNoQuorum:
       return "too few replicas are left, as after a deletion; pass its id to restore it for "
              "`volume force-recover` or `volume delete`";
+    case RebuildOutcome::kReplicaDeleted:
+      return "a store no longer has its replica, as after a deletion with --ignore-unreachable; "
+             "pass its id to restore it";
     case RebuildOutcome::kNameConflict:
       return "another volume has its name; pass its id to restore it";
     default:

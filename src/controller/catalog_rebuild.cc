@@ -21,6 +21,11 @@ void RecordFailure(UnrecordedVolume& volume, std::string message) {
   volume.error = std::move(message);
 }
 
+bool IsDeletedVoter(const MemberStatus& member) {
+  return member.condition == MemberCondition::kMissing &&
+         member.member.role != MemberRole::kLearner;
+}
+
 class CatalogRebuilder {
  public:
   CatalogRebuilder(ClusterAccess cluster, RebuildOptions options)
@@ -122,6 +127,8 @@ class CatalogRebuilder {
       volume.outcome = RebuildOutcome::kNoQuorum;
     } else if (has_absent_store && !(has_quorum && options_.ignores_absent_stores)) {
       volume.outcome = RebuildOutcome::kStoreAbsent;
+    } else if (FindMember(status, IsDeletedVoter) != nullptr) {
+      volume.outcome = RebuildOutcome::kReplicaDeleted;
     }
   }
 
@@ -132,7 +139,9 @@ class CatalogRebuilder {
       if (volume.outcome != RebuildOutcome::kNoQuorum) names.insert(volume.layout.name);
     }
     for (UnrecordedVolume& volume : volumes_) {
-      if (volume.outcome == RebuildOutcome::kRestored && names.count(volume.layout.name) > 1) {
+      if ((volume.outcome == RebuildOutcome::kRestored ||
+           volume.outcome == RebuildOutcome::kReplicaDeleted) &&
+          names.count(volume.layout.name) > 1) {
         volume.outcome = RebuildOutcome::kNameConflict;
       }
     }
@@ -188,8 +197,8 @@ class CatalogRebuilder {
 }  // namespace
 
 std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
-  constexpr std::array<std::string_view, 5> kNames{"restored", "store_absent", "no_quorum",
-                                                   "name_conflict", "failed"};
+  constexpr std::array<std::string_view, 6> kNames{
+      "restored", "store_absent", "no_quorum", "name_conflict", "failed", "replica_deleted"};
   return kNames.at(std::to_underlying(outcome));
 }
 

@@ -22,6 +22,8 @@ enum class RebuildOutcome : uint8_t {
   // Another volume has the name, in etcd or on the stores. One of them was probably deleted.
   kNameConflict,
   kFailed,
+  // A voter's store answers and lacks it, as after a deletion while the other two were down.
+  kReplicaDeleted,
 };
 
 std::string_view GetRebuildOutcomeName(RebuildOutcome outcome);

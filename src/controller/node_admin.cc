@@ -153,6 +153,56 @@ std::string DescribeUnreliableMember(const MemberStatus& member,
   return fmt::format("{} is in maintenance", member.node_name);
 }
 
+// A learner may become a voter between the check and the stop. Returns why that would leave two
+// voters stopped, or an empty string.
+std::string DescribeEndangeredLearner(const VolumeStatus& volume, const NodeNames& node_names,
+                                      const NodeNames& maintained_names) {
+  const auto may_stop = [&](const MemberStatus& member) {
+    return Contains(node_names, member.node_name) || Contains(maintained_names, member.node_name);
+  };
+  const MemberStatus* learner = FindMember(volume, [&](const MemberStatus& member) {
+    return member.member.role == MemberRole::kLearner && CanVote(member) && may_stop(member);
+  });
+  if (learner == nullptr) return "";
+  const uint64_t moved_id = volume.record.move.value_or(ReplicaMove()).replica_id;
+  const MemberStatus* voter = FindMember(volume, [&](const MemberStatus& member) {
+    return &member != learner && member.member.replica_id != moved_id && !IsLost(member) &&
+           may_stop(member) &&
+           (Contains(node_names, member.node_name) || Contains(node_names, learner->node_name));
+  });
+  if (voter == nullptr) return "";
+  return fmt::format("it has a replica on {}, and is getting one on {}", voter->node_name,
+                     learner->node_name);
+}
+
+// Counts the members on `node_names` of the volumes that are being created.
+Task<Result<size_t>> CountCreatedReplicas(ClusterAccess cluster, NodeNames node_names) {
+  Catalog catalog(cluster.metadata);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  size_t replica_count = 0;
+  for (const VolumeRecord& record : *records) {
+    if (record.state != VolumeState::kCreating) continue;
+    for (const Member& member : record.layout.members) {
+      const StoreLocation* location = topology->FindStore(member.store.store_id);
+      if (location != nullptr && Contains(node_names, location->node_name)) ++replica_count;
+    }
+  }
+  co_return replica_count;
+}
+
+// Includes former members, which the controller deletes once their volume is healthy.
+size_t CountStoredReplicas(const ClusterStatus& status, const NodeNames& node_names) {
+  size_t replica_count = 0;
+  for (const NodeStatus& node : status.nodes) {
+    if (!Contains(node_names, node.name)) continue;
+    for (const StoreStatus& store : node.stores) replica_count += store.replica_count;
+  }
+  return replica_count;
+}
+
 }  // namespace
 
 Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names, std::string rack) {
@@ -191,6 +241,9 @@ Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names) {
 }
 
 Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names) {
+  // First, because the status has a volume only once its creation has ended.
+  const Result<size_t> created_count = co_await CountCreatedReplicas(cluster, node_names);
+  if (!created_count) co_return std::unexpected(created_count.error());
   const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
   if (!status) co_return std::unexpected(status.error());
   for (const NodeStatus& node : status->nodes) {
@@ -225,6 +278,17 @@ Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames no
     progress.remaining_replica_count += unrecorded_names.size();
     progress.blocker = fmt::format("volume {}: {}", unrecorded_names.front(), kUnrecordedReason);
   }
+  progress.remaining_replica_count += *created_count;
+  const size_t stored_count = CountStoredReplicas(*status, node_names);
+  const auto unhealthy = std::ranges::find_if(
+      status->volumes, [](const VolumeStatus& volume) { return volume.health != Health::kOk; });
+  if (progress.remaining_replica_count == 0 && stored_count > 0 &&
+      unhealthy != status->volumes.end()) {
+    progress.blocker =
+        fmt::format("a replaced replica is kept until its volume is healthy; volume {}: {}",
+                    unhealthy->record.layout.name, unhealthy->problem);
+  }
+  progress.remaining_replica_count = std::max(progress.remaining_replica_count, stored_count);
   if (progress.remaining_replica_count == 0) co_return progress;
   if (!status->controller_name) {
     progress.blocker = "no controller is running";
@@ -307,7 +371,11 @@ Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
       if (!reason.empty()) reasons.push_back(std::move(reason));
     }
     const auto includes_member = [&](size_t index) -> bool { return is_reliable[index]; };
-    if (stopped_names.empty() || volume.record.layout.HasQuorum(includes_member)) continue;
+    if (stopped_names.empty() || volume.record.layout.HasQuorum(includes_member)) {
+      std::string reason = DescribeEndangeredLearner(volume, node_names, maintained_names);
+      if (!reason.empty()) blockers.push_back({volume.record.layout.name, std::move(reason)});
+      continue;
+    }
     if (stopped_names.size() > 1) {
       reasons.push_back("it has replicas on " + absl::StrJoin(stopped_names, " and "));
     }

@@ -25,7 +25,7 @@ Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_for
 Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names);
 
 struct DrainProgress {
-  size_t remaining_replica_count = 0;  // That layouts list on the nodes.
+  size_t remaining_replica_count = 0;  // That the nodes hold, or layouts list on them.
   size_t moving_replica_count = 0;     // Those of them whose volume has a fourth member.
   uint64_t remaining_copy_bytes = 0;   // Of the latter.
   std::string blocker;  // Why one of the others cannot move now. Empty if none is known.

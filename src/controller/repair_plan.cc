@@ -136,6 +136,11 @@ RepairPlan PlanLearnerStep(const VolumeStatus& volume, const MemberStatus& learn
   }
   // With one voter down, the joint layout would need all three other members.
   if (CanServe(*voter) && !AreVotersServing(volume)) return {};
+  // An operator may have been told that the present voters allow stopping such a node.
+  const auto is_in_maintenance = [&](const MemberStatus& member) {
+    return &member != voter && cluster.GetNodeMode(member).is_in_maintenance;
+  };
+  if (CanServe(*voter) && FindMember(volume, is_in_maintenance) != nullptr) return {};
   return ChangeRoles(RepairAction::kEnterJoint, volume, learner, MemberRole::kJoining, voter,
                      MemberRole::kLeaving);
 }

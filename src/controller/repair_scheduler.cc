@@ -183,6 +183,8 @@ void RepairScheduler::QueueWork(const Survey& survey) {
       // A repair that has failed may be waiting for the space that rebalancing frees.
       is_rebuilding = is_rebuilding || (IsRebuild(volume, plan) && !failures_.contains(name));
       is_movable = IsMovable(volume, plan) && !running_volume_names_.contains(name);
+    } else if (record.state == VolumeState::kRecovering) {
+      health.AddVolume(AssessVolume(record, topology, survey));
     }
     planner.AddVolume(record, is_movable);
   }

@@ -15,6 +15,7 @@
 #include "controller/record_check.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
+#include "metadata/node_modes.h"
 
 namespace walbd {
 namespace {
@@ -90,13 +91,42 @@ Task<Status> WaitUntilNameIsFree(ClusterAccess cluster, std::string name) {
   }
 }
 
+// The placement may be older than a drain. A drain that starts after this sees the record.
+Task<Status> CheckNotDraining(KeyValueStore& metadata, const Topology& topology, Placer& placer,
+                              const std::vector<Member>& members) {
+  std::vector<Result<KeyValue>> entries(members.size());
+  const auto get_node_name = [&](size_t index) -> const std::string& {
+    return topology.FindStore(members[index].store.store_id)->node_name;
+  };
+  const IndexedTask read_key = [&](size_t index) {
+    return AssignResult(metadata.Get(GetDrainingKey(get_node_name(index))), entries[index]);
+  };
+  co_await RunConcurrently(metadata.GetLoop(), members.size(), members.size(), read_key);
+  Status status;
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (!entries[index]) co_return std::unexpected(entries[index].error());
+    if (entries[index]->revision == 0) continue;
+    for (const auto& [store_id, location] : topology.GetStores()) {
+      if (location.node_name == get_node_name(index)) placer.ExcludeStore(store_id);
+    }
+    status = MakeError(ErrorCode::kUnavailable, "node {} has begun to drain", get_node_name(index));
+  }
+  co_return status;
+}
+
 // Returns the active record's layout. Sets `may_retry` if the attempt has left nothing behind.
-Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, Placer& placer,
-                                           VolumeRecord proposal, bool& may_retry) {
+Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, const Topology& topology,
+                                           Placer& placer, VolumeRecord proposal, bool& may_retry) {
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, std::move(proposal));
   may_retry = !record && record.error().code == ErrorCode::kConflict;
   if (!record) co_return std::unexpected(record.error());
   const std::vector<Member>& members = record->layout.members;
+  const Status is_placed = co_await CheckNotDraining(cluster.metadata, topology, placer, members);
+  if (!is_placed) {
+    const Status aborted = co_await AbortCreation(cluster, *record);
+    may_retry = aborted.has_value();
+    co_return std::unexpected(is_placed.error());
+  }
   const MemberResults results =
       co_await CreateReplicas(cluster.stores, members, record->layout, /*needs_resync=*/false);
   if (const Status created = GetFirstError(results); !created) {
@@ -114,8 +144,8 @@ Task<Result<VolumeLayout>> AttemptCreation(ClusterAccess cluster, Placer& placer
   co_return std::move(active_record->layout);
 }
 
-Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, Placer& placer,
-                                              const VolumeSpec& spec) {
+Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, const Topology& topology,
+                                              Placer& placer, const VolumeSpec& spec) {
   if (Status valid = spec.Validate(); !valid) co_return std::unexpected(valid.error());
   EventLoop& loop = cluster.stores.GetLoop();
   Result<VolumeLayout> layout;
@@ -129,7 +159,7 @@ Task<Result<VolumeLayout>> CreatePlacedVolume(ClusterAccess cluster, Placer& pla
     if (!members) co_return std::unexpected(members.error());
     VolumeRecord proposal;
     proposal.layout = {GenerateId(loop), 1, spec.name, spec.size_bytes, *members, spec.settings};
-    layout = co_await AttemptCreation(cluster, placer, std::move(proposal), may_retry);
+    layout = co_await AttemptCreation(cluster, topology, placer, std::move(proposal), may_retry);
     if (!layout) placer.ReleaseReplicas(*members, spec.size_bytes);
   }
   co_return layout;
@@ -183,7 +213,8 @@ Task<std::vector<Result<VolumeLayout>>> CreateVolumes(ClusterAccess cluster,
   BatchingStore batching_store(cluster.metadata);
   const ClusterAccess batching_cluster{batching_store, cluster.stores, cluster.layout_key};
   const IndexedTask create_volume = [&](size_t index) {
-    return AssignResult(CreatePlacedVolume(batching_cluster, placer, specs[index]), results[index]);
+    return AssignResult(CreatePlacedVolume(batching_cluster, *topology, placer, specs[index]),
+                        results[index]);
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), specs.size(), kMaxConcurrentCreations,
                            create_volume);

@@ -180,3 +180,19 @@ def test_rebuild_fails_while_stores_do_not_answer(cluster):
     assert result.returncode == 1
     assert "stores of node1, node2 do not answer" in result.stderr
     cluster.run("catalog", "rebuild", "--ignore-absent-stores")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="Only etcd knew of a deletion that reached no store.")
+def test_volume_deleted_without_any_store_stays_deleted_after_a_loss_of_etcd(cluster):
+    nodes = ("node0", "node1", "node2")
+    cluster.run("volume", "create", "volume0", "--size", "64M")
+    cluster.stop("controller0", *nodes)
+    cluster.run("volume", "delete", "volume0", "--yes", "--ignore-unreachable")
+    cluster.kill("etcd0")
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    cluster.start("etcd0")
+    cluster.run("catalog", "rebuild", "--dry-run", check=False)
+    cluster.start(*nodes)
+    cluster.run("catalog", "rebuild", check=False)
+    assert cluster.get_status()["volumes"] == []

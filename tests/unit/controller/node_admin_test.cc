@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "metadata/node_modes.h"
 #include "metadata/node_name.h"
 #include "tests/unit/controller/stub_cluster.h"
 
@@ -202,6 +203,80 @@ TEST_F(NodeAdminTest, QueuedMoveIsNotAppliedToAnotherVolumeOfItsName) {
   ASSERT_TRUE(Await(DeleteVolume(cluster_, moving_name)));  // It frees the slots.
   simulation_.RunFor(5s);
   EXPECT_EQ(Await(catalog_.LookUpVolume(queued_name)).value(), successor);
+}
+
+TEST_F(NodeAdminTest, MoveNeitherCompletesInAMaintenanceNorHidesItsLearnerFromAStop) {
+  AddNodes(3);
+  ASSERT_TRUE(Create("vm"));
+  AddNodes(1);
+  ASSERT_TRUE(Drain({"node2"}));
+  StartController();
+  simulation_.RunFor(5s);
+  EXPECT_EQ(FindBlockers({"node0", "node3"}).size(), 1);
+  EXPECT_TRUE(FindBlockers({"node2", "node3"}).empty());
+  ASSERT_TRUE(Await(StartMaintenance(cluster_, {"node0"}, 60s)));
+  EXPECT_TRUE(FindBlockers({"node0"}).empty());
+  EXPECT_EQ(FindBlockers({"node3"}).size(), 1);
+
+  const VolumeLayout moving = ListReplacements().at(0);
+  for (const Member& member : moving.members) {
+    GetReplica(member).status.state = ReplicaState::kIdle;
+    GetReplica(member).status.committed_generation = moving.generation;
+  }
+  simulation_.RunFor(30s);
+  EXPECT_EQ(simulation_.GetEventCount("controller.joint_entered"), 0);
+  simulation_.RunFor(60s);
+  EXPECT_EQ(simulation_.GetEventCount("controller.joint_entered"), 1);
+}
+
+TEST_F(NodeAdminTest, DrainWaitsForAFormerMemberAndNamesTheCause) {
+  AddNodes(3);
+  const VolumeLayout layout = Create("vm").value();
+  AddNodes(1);
+  StubStore::Replica former = GetReplica(layout.members[0]);
+  former.status.replica_id = 99;
+  stores_[3].GetReplicas()[99] = former;
+  stores_[0].Stop();
+  StartController();
+  ASSERT_TRUE(Drain({"node3"}));
+  simulation_.RunFor(5s);
+  const DrainProgress progress = Await(GetDrainProgress(cluster_, {"node3"})).value();
+  EXPECT_EQ(progress.remaining_replica_count, 1);
+  EXPECT_THAT(progress.blocker, HasSubstr("volume vm: the replica on node0 is unreachable"));
+}
+
+TEST_F(NodeAdminTest, DrainCountsAVolumeThatIsBeingCreated) {
+  AddNodes(3);
+  InterruptAtRequest<CreateReplicaRequest>(stores_[0], CreateVolume(cluster_, {"vm", kGiB}));
+  ASSERT_TRUE(Drain({"node0"}));
+  EXPECT_EQ(Await(GetDrainProgress(cluster_, {"node0"})).value().remaining_replica_count, 1);
+}
+
+TEST_F(NodeAdminTest, CreationAvoidsANodeThatBeginsToDrainDuringItsSurvey) {
+  AddNodes(4);
+  TaskGroup tasks;
+  Result<Revision> drained;
+  stores_[0].SetRequestHook([&](const Message& message) {
+    if (std::holds_alternative<GetStatusRequest>(message)) {
+      tasks.Spawn(AssignResult(
+          store_metadata_.Commit({.mutations = {{GetDrainingKey("node0"), ""}}}), drained));
+    }
+    return Status();
+  });
+  EXPECT_EQ(CreateMany(20).size(), 20);
+  EXPECT_TRUE(stores_[0].GetReplicas().empty());
+}
+
+TEST_F(NodeAdminTest, ControllerCountsAVolumeInAForcedRecoveryAsUnavailable) {
+  AddNodes(3);
+  ASSERT_TRUE(Create("vm"));
+  VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+  record.state = VolumeState::kRecovering;
+  ASSERT_TRUE(Await(catalog_.UpdateVolume(record)));
+  StartController();
+  simulation_.RunFor(5s);
+  const LeaderSummary summary = controller_->GetSummary().value_or(LeaderSummary());
+  EXPECT_EQ(summary.health.CountVolumes(Health::kUnavailable), 1);
 }
 
 }  // namespace

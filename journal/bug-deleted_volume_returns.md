@@ -1,0 +1,23 @@
+# A deleted volume came back after etcd had lost its tombstone
+
+Status: partly fixed
+
+**Found by** a model that read the code, and in a soak test with restores of etcd.
+
+**Symptom.** `catalog rebuild` restored a volume that `delete --ignore-unreachable` had deleted while two of its nodes were down. After a restore of
+etcd, a volume that was deleted since the backup is listed again.
+
+**Cause.** The tombstone in etcd is the only record of a deletion.
+
+**Fix.** The store that took part is a witness: it answers, and lacks a voter of the newest layout. `catalog rebuild` now skips such a volume as
+`replica_deleted`, until the operator passes its id.
+
+**What remains.**
+
+- A deletion that reached no store left no trace outside etcd. After the loss, the disks are those of a volume that was never deleted, which must be restored.
+- A restored record lists the volume again: as unavailable if its replicas are gone, and usable if two were down at the deletion. Missing replicas do not prove a deletion, because
+  an old disk image lacks them too, so nothing is removed on that evidence. Stores that keep a list of deleted volume ids would fix this case. That was not tried.
+
+**Cost.** A volume with a replica on an old disk image from before its creation is also restored only by its id.
+
+**Tests.** `CatalogRebuildTest.VolumeThatWasDeletedOnOneStoreIsRestoredOnlyByItsId`. `test_volume_deleted_without_any_store_stays_deleted_after_a_loss_of_etcd` is expected to fail.
