@@ -7,7 +7,7 @@ running VM's disk. With a plain reader, `handover end` fenced the VM.
 
 The VM was only the recorded destination until its first write, and plain clients on other gateways ignored that record.
 
-- A VM that is no migration's destination takes a volume without an attachment at once.
+- A VM that is no migration's destination fences a connected plain client when it registers.
 - Beside a recorded destination, only a plain session that was there before it continues. A reader does not become a writer, and does not
   count as the source when the handover ends.
 

@@ -60,6 +60,14 @@ Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& dest
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout.name, handover->destination_name);
   }
+  // That VM would keep the next destination out, and get the volume when the source exits.
+  if (const auto& destination = volume.ownership.destination; destination && !handover) {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {0} still has {1} as the destination of an ended handover; stop that "
+                     "VM or its source, or run `walbd volume detach {0} --from {2} --force`",
+                     layout.name, FormatAttachment(destination->attachment),
+                     destination->attachment.gateway_name);
+  }
   return {};
 }
 

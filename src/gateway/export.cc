@@ -164,7 +164,7 @@ void Export::CreateWriter() {
   options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
   options.resumes_attachment = vm_conditions_.resumes_attachment;
   options.requires_handover = vm_conditions_.requires_handover;
-  options.takes_free_volume = vm_conditions_.takes_free_volume;
+  options.excludes_plain_source = vm_conditions_.excludes_plain_source;
   options.handover_generation = vm_conditions_.handover_generation;
   options.known_writer_session_id = vm_conditions_.known_writer_session_id;
   options.switchover_rule = vm_conditions_.switchover_rule;

@@ -32,7 +32,7 @@ struct SessionClients {
 struct VmConditions {
   bool resumes_attachment = false;
   bool requires_handover = false;
-  bool takes_free_volume = false;
+  bool excludes_plain_source = false;
   std::optional<uint64_t> handover_generation;
   std::optional<uint64_t> known_writer_session_id;
   SwitchoverRule switchover_rule = SwitchoverRule::kNone;

@@ -27,12 +27,12 @@ VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client) {
   const bool may_be_migrated = client.is_vhost_user && !client.has_started_queues;
   const bool is_nbd_guest_incoming =
       !client.is_vhost_user && disk.is_incoming && !disk.is_replugged;
-  return {
-      .requires_handover = disk.was_migrated || may_be_migrated || is_nbd_guest_incoming,
-      // The source of an NBD guest may be a plain client, as on a remote gateway.
-      .takes_free_volume = disk.was_migrated || may_be_migrated || disk.handover_generation == 0,
-      .handover_generation = disk.handover_generation,
-      .switchover_rule = rule};
+  return {.requires_handover = disk.was_migrated || may_be_migrated || is_nbd_guest_incoming,
+          // The source of an NBD guest may be a plain client, as on a remote gateway.
+          .excludes_plain_source =
+              disk.was_migrated || may_be_migrated || disk.handover_generation == 0,
+          .handover_generation = disk.handover_generation,
+          .switchover_rule = rule};
 }
 
 bool IsNumberedDisk(const ExportClient& client, const ExportName& name) {

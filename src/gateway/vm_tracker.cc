@@ -264,6 +264,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   }
   const bool is_reader = disk.is_read_only || disk.last_writer_session_id ||
                          (layout.settings.is_read_only && !disk.has_attached);
+  if (Status alone = is_reader ? Status() : CheckNoReadOnlyDestination(disk, layout); !alone) {
+    co_return std::unexpected(std::move(alone.error()));
+  }
   ExportRouter::OpenRequest request{.layout = std::move(layout),
                                     .session = {.is_read_only = is_reader},
                                     .is_read_only = is_reader};
@@ -360,6 +363,20 @@ Status VmTracker::CheckListed(const VmDisk& disk, const ExportClient& client,
       "the gateway cannot save its list of VMs: {}; fix that, or start the VM with the "
       "output of `walbd volume attach-args {}`",
       save_error_, disk.volume_name);
+}
+
+Status VmTracker::CheckNoReadOnlyDestination(const VmDisk& disk, const VolumeLayout& layout) const {
+  const uint64_t generation = GetHandoverGeneration(layout);
+  if (generation == 0 || disk.has_attached) return {};
+  const auto reader = std::ranges::find_if(entries_, [&](const std::shared_ptr<Entry>& entry) {
+    const VmDisk& other = entry->disk;
+    return other.volume_id == disk.volume_id && other.last_writer_session_id &&
+           other.handover_generation == generation && entry->use_count > 0;
+  });
+  if (reader == entries_.end()) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "volume {} is being handed over to read-only VM process {}; stop that VM first",
+                   disk.volume_name, (*reader)->disk.vm.process_id);
 }
 
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {

@@ -80,6 +80,8 @@ class VmTracker final : public ExportProvider {
   // Fails if only the unsaved list would keep the new VM from another volume of the same name,
   // or would show that a numbered export name has been used.
   Status CheckListed(const VmDisk& disk, const ExportClient& client, const ExportName& name) const;
+  // Fails if a connected read-only VM is the destination of the open handover. The record omits it.
+  Status CheckNoReadOnlyDestination(const VmDisk& disk, const VolumeLayout& layout) const;
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.

@@ -218,7 +218,8 @@ class Decider {
     const bool is_source = session_.has_attached &&
                            (options_.is_read_only || record_.last_writer_session_id == session_.id);
     if (record_.destination && !is_source) return RefuseFor(record_.destination->attachment);
-    return record_.HasCompletedHandover(settings_) ? RefuseForHandover() : Status();
+    const bool is_excluded = !has_record_ || !IsAtDestination();
+    return is_excluded && record_.HasCompletedHandover(settings_) ? RefuseForHandover() : Status();
   }
 
   Status AdmitVm(const Attachment& self) {
@@ -274,6 +275,9 @@ class Decider {
     if (record_.attachment && record_.destination &&
         record_.destination->handover_generation != handover_generation) {
       return RefuseFor(*record_.attachment);
+    }
+    if (options_.excludes_plain_source && !record_.attachment && !record_.has_unrecorded_client) {
+      decision_.state.last_session_id = session_.id;  // As in Revoke.
     }
     if (!record_.destination) record_.destination = {self};
     record_.destination->handover_generation = handover_generation;

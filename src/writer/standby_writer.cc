@@ -170,6 +170,9 @@ class StandbyWriter final : public Writer {
   // Returns the record that a registration would write, or why the session may not stay.
   Result<OwnershipRecord> DecideRegistration() {
     if (ownership_.epoch == 0) return ownership_;
+    if (Status same = CheckNoNewWriter(ownership_.last_writer_session_id); !same) {
+      return std::unexpected(std::move(same.error()));
+    }
     WriterOptions options =
         DeriveOptions(options_, AttachMode::kClient, AttachPurpose::kRegisterDestination);
     const Result<OwnershipDecision> decision = DecideOwnership(options, {}, {.record = ownership_});
@@ -193,7 +196,9 @@ class StandbyWriter final : public Writer {
     if (IsRecordedVm(options_, *record)) {
       is_vm_recorded_ = true;
       LeaveStandby(/*takes_volume=*/false);
-    } else if (ShouldTakeVolume(*record)) {
+    } else if (options_.is_read_only && record->HasCompletedHandover(options_.layout.settings)) {
+      LeaveStandby(/*takes_volume=*/false);  // There is no source, and a claim excludes writers.
+    } else if (options_.has_waiting_write && (!record->attachment || IsSourceStopped())) {
       LeaveStandby();
     } else if (options_.vm && record->destination != ownership_.destination) {
       if (options_.has_waiting_write && is_vm_recorded_ && MaySourceBeDisconnected()) return;
@@ -205,11 +210,12 @@ class StandbyWriter final : public Writer {
     }
   }
 
-  bool ShouldTakeVolume(const OwnershipRecord& record) const {
-    if (options_.has_waiting_write) return !record.attachment || IsSourceStopped();
-    // No source runs, and the guest would miss the writes of a plain client.
-    return options_.takes_free_volume && record.epoch != 0 && !record.attachment &&
-           !record.has_unrecorded_client;
+  // A read-only session has no claim in standby, so it can only notice a writer afterwards.
+  Status CheckNoNewWriter(uint64_t writer_session_id) {
+    if (!first_writer_session_id_) first_writer_session_id_ = writer_session_id;
+    if (!options_.is_read_only || writer_session_id == first_writer_session_id_) return {};
+    return MakeError(ErrorCode::kConflict, "volume {} has had a writer since this reader opened it",
+                     options_.layout.name);
   }
 
   // Whether `switchover_rule` lets a write take the volume from the source's VM.
@@ -337,6 +343,9 @@ class StandbyWriter final : public Writer {
       RestartPolling();
       return RestartReads();
     }
+    if (Status same = CheckNoNewWriter(writer_->GetLastWriterSessionId()); !same) {
+      return Stop(std::move(same.error()));
+    }
     if (!is_standby_ && HasExpiredWrites()) return LeaveStandby();
     if (!is_standby_ && options_.start_client_probes) options_.start_client_probes();
     FinishAttach();
@@ -386,6 +395,7 @@ class StandbyWriter final : public Writer {
   OwnershipRecord ownership_;        // The newest that a sample has shown.
   bool has_sample_ = false;          // A quorum has answered since the start or the registration.
   bool is_vm_recorded_ = false;      // As the owner or as the destination.
+  std::optional<uint64_t> first_writer_session_id_;
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
   bool is_writer_attached_ = false;

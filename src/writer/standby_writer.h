@@ -16,7 +16,8 @@ namespace walbd {
 //                       a source that is a VM: see SwitchoverRule.
 //   the handover ends   the session attaches as any other client does
 //
-// With `takes_free_volume`, the session takes a volume that no VM has at once.
+// A read-only session stops when another writer attaches, and is in standby only until the handover
+// is complete.
 //
 // A write that was submitted under a handover takes effect only if the session takes the volume
 // under that handover, and while the connection of the write is open: a client that has closed it

@@ -217,6 +217,7 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .vm = outer.vm,
                         .resumes_attachment = outer.resumes_attachment,
                         .requires_handover = outer.requires_handover,
+                        .excludes_plain_source = outer.excludes_plain_source,
                         .handover_generation = outer.handover_generation,
                         .known_writer_session_id = outer.known_writer_session_id,
                         .has_waiting_write = outer.has_waiting_write,

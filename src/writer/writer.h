@@ -43,9 +43,8 @@ struct WriterOptions {
   // `vm` may be a migrated or restored guest, whose caches may be outdated. It attaches only as the
   // destination of a handover that is not complete, and never by a takeover.
   bool requires_handover = false;
-  // At a handover's destination, a plain client cannot be the source of `vm`, and is fenced at
-  // once.
-  bool takes_free_volume = false;
+  // A plain client cannot be the source of `vm`, so the registration as a destination fences one.
+  bool excludes_plain_source = false;
   // If present, the only handover that `vm` may be the destination of, or 0 for none.
   std::optional<uint64_t> handover_generation;
   // `vm` has missed no write while this is the record's `last_writer_session_id`. Until that

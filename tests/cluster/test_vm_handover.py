@@ -343,11 +343,44 @@ def test_restore_under_a_handover_fences_a_connected_plain_client(hosts, directo
     handle.connect_uri(hosts.get_uri("--gateway", "gateway0"))
     hosts.run_volume("handover", "start", "--to", "gateway1")
     restored = restore_vm(hosts, directory, "gateway1")
-    hosts.wait_for_attachment("gateway1", restored)
+    hosts.cluster.wait_until(lambda: hosts.volume.get_info()["destination"], "it is recorded")
     with pytest.raises(nbd.Error):
         handle.pwrite(b"b" * BLOCK_SIZE, 0)
     restored.execute("cont")
     assert restored.read(0) == "a"
+
+
+def test_failed_restore_is_retried_under_the_same_handover(cluster, hosts, directory):
+    save_vm(hosts, hosts.start_owner(), directory)
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    failed_vm, _ = hosts.start_destination("gateway1")
+    cluster.wait_until(lambda: any(hosts.volume.get_info()[key] for key in
+                                   ("attachment", "destination")), "it is recorded")
+    failed_vm.kill()
+    restored = restore_vm(hosts, directory, "gateway1")
+    request = restored.submit_read(0)
+    assert restored.wait_for(request) == "a"
+    hosts.run_volume("handover", "end")
+    hosts.wait_for_attachment("gateway1", restored)
+
+
+def test_handover_does_not_start_beside_the_destination_of_a_dead_host(cluster, hosts):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    start_recorded_destination(cluster, hosts)
+    cluster.kill("gateway1")
+    hosts.run_volume("handover", "end")
+    result = cluster.run("volume", "handover", "start", hosts.volume.name, "--to", "gateway0",
+                         check=False)
+    assert result.returncode != 0
+    cluster.run(*re.search(r"`walbd (volume detach .*)`", result.stderr)[1].split())
+    hosts.run_volume("handover", "start", "--to", "gateway0")
+    destination, uri = hosts.start_destination("gateway0")
+    assert source.read(0) == "a"
+    source.migrate_to(destination, uri)
+    source.kill()
+    destination.write(0, "b")
+    cluster.start("gateway1")
 
 
 @on_vhost_user

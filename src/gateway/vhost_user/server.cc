@@ -81,9 +81,11 @@ class Server::Session {
     }
   }
 
-  // Returns false, and closes the connection, if the front end waits for a missing volume.
+  // Returns false, and closes the connection, if the front end waits for a reply that needs a
+  // missing or forbidden volume. QEMU would otherwise stop its guest and its monitor for good.
   bool PrepareRetry(const Error& error) {
-    if (error.code == ErrorCode::kNotFound && device_->HasWaitingMessage()) {
+    if ((error.code == ErrorCode::kNotFound || error.code == ErrorCode::kPermissionDenied) &&
+        device_->HasWaitingMessage()) {
       Fail(error);
       return false;
     }
