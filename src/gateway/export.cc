@@ -97,6 +97,7 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
 void Export::UpdateLayout(const VolumeLayout& layout) {
   if (!layout.Supersedes(layout_)) return;
   layout_ = layout;
+  if (views_) views_->restricted.ApplySettings(layout_.settings);  // Before the next write.
   if (writer_) writer_->UpdateLayout(layout);
   update_timer_.Defer();
 }

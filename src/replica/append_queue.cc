@@ -33,6 +33,7 @@ Status AppendQueue::Push(LogEntry&& entry, bool is_payload_verified) {
     return MakeError(ErrorCode::kCorruption, "the sender exceeded its window");
   }
   queued_cost_ += entry.GetCost();
+  entry.payload.Compact();  // It waits for as long as the store is full.
   entries_.push_back(std::move(entry));
   return {};
 }

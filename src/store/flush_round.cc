@@ -145,8 +145,11 @@ void FlushRound::SelectEntries(ReplicaWork& work) const {
     work.unstable_entries.push_back(stored.entry);
     std::ranges::copy(stored.hashes, std::back_inserter(work.unstable_hashes));
   };
-  for (uint64_t seq = work.flush_through_seq + 1; seq <= last_seq; ++seq)
-    add_unstable_entry(replica.GetEntry(seq));
+  for (uint64_t seq = work.flush_through_seq + 1; seq <= last_seq; ++seq) {
+    StoredEntry& stored = replica.GetEntry(seq);
+    stored.entry.payload.Compact();  // It stays in memory for as long as the volume has no quorum.
+    add_unstable_entry(stored);
+  }
   // A later truncation dropped lower seqs.
   for (const auto& tail : replica.truncated_tails | std::views::reverse) {
     for (const StoredEntry& stored : tail) {

@@ -55,6 +55,8 @@ class Attacher {
   void Restart();
   // Releases the replicas for good. Neither on_attached nor on_stopped runs afterwards.
   void Close();
+  // Like Close, but on_stopped then runs with `error`.
+  void Stop(Error error);
   // A member's attach state changed.
   void ScheduleEvaluation() { evaluation_timer_.Defer(); }
   // A member's log grew while the phase was kStarting.
@@ -78,7 +80,6 @@ class Attacher {
   void SendRequests(Phase phase, uint64_t epoch);
   void BackOff();
   void StopForcing();
-  void Stop(Error error);
   bool LacksCommittedEntries(const AttachReply& promise) const;
   bool IsSuperseded(const EpochRecord& last_epoch) const;
   // Returns true if `decision` needs an attach. Otherwise stops the session: with the decision's

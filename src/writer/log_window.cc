@@ -6,12 +6,13 @@
 
 namespace walbd {
 
-void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done) {
+void LogWindow::Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch) {
   Slot& slot = slots_.emplace_back();
   slot.cost_before = total_cost_;
   total_cost_ += entry.GetCost();
   slot.request.entry = std::move(entry);
   slot.done = std::move(done);
+  slot.is_patch = is_patch;
 }
 
 void LogWindow::NumberNext(uint64_t epoch, TimePoint now) {
@@ -63,6 +64,21 @@ bool LogWindow::HasOverlappingPendingEntries() const {
     return left.Contains(right.first);
   };
   return std::ranges::adjacent_find(ranges, is_overlap) != ranges.end();
+}
+
+bool LogWindow::HasOverlappingPendingPatch() const {
+  return std::ranges::any_of(GetPendingSlots(), [this](const Slot& patch) {
+    return patch.is_patch && std::ranges::any_of(GetPendingSlots(), [&patch](const Slot& other) {
+             return &other != &patch &&
+                    other.request.entry.blocks.Contains(patch.request.entry.blocks.first);
+           });
+  });
+}
+
+bool LogWindow::HasPendingWrites() const {
+  return CountUnnumbered() > 0 || std::ranges::any_of(GetPendingSlots(), [](const Slot& slot) {
+           return slot.request.entry.kind != EntryKind::kEpochStart;
+         });
 }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {

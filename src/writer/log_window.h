@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <ranges>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -38,8 +39,9 @@ class LogWindow {
   // The cost of the first unnumbered entry, which must exist.
   uint64_t GetNextCost() const { return GetCost(last_seq_, last_seq_ + 1); }
 
-  // Queues an unnumbered write or zero entry. `done` may be empty.
-  void Push(LogEntry&& entry, Callback<Status>&& done);
+  // Queues an unnumbered write or zero entry. `done` may be empty. An entry `is_patch` if it writes
+  // a whole block for a client's write of a part of it.
+  void Push(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false);
   void NumberNext(uint64_t epoch, TimePoint now);
   // Runs the callbacks of the entries up to `seq`.
   void CompleteThrough(uint64_t seq, TimePoint now);
@@ -53,6 +55,10 @@ class LogWindow {
   std::optional<Buffer> FindBlock(uint64_t block) const;
   // Whether two of the entries that wait for a quorum cover one block.
   bool HasOverlappingPendingEntries() const;
+  // The same, and one of the two is a patch.
+  bool HasOverlappingPendingPatch() const;
+  // Whether a write or zero entry is not completed, numbered or not.
+  bool HasPendingWrites() const;
 
  private:
   struct Slot {
@@ -60,8 +66,13 @@ class LogWindow {
     Callback<Status> done;
     uint64_t cost_before = 0;  // Of all entries that were pushed earlier.
     TimePoint time;            // When it was numbered, and later when it completed.
+    bool is_patch = false;
   };
 
+  auto GetPendingSlots() const {
+    return std::ranges::subrange(slots_.begin() + (completed_seq_ + 1 - first_seq_),
+                                 slots_.begin() + (last_seq_ + 1 - first_seq_));
+  }
   Slot& GetSlot(uint64_t seq) {
     WALBD_CHECK(seq - first_seq_ < slots_.size());
     return slots_[seq - first_seq_];

@@ -75,7 +75,8 @@ void PartialWriter::ApplyPatches(uint64_t block, const Buffer& content,
   for (const Patch& patch : patches) {
     std::copy_n(patch.data.data(), patch.data.size(), patched.data() + patch.offset);
   }
-  replicator_.Append(MakeWriteEntry(block, patched), JoinCallbacks(std::move(patches)));
+  replicator_.Append(MakeWriteEntry(block, patched), JoinCallbacks(std::move(patches)),
+                     /*is_patch=*/true);
   blocks_[block] = {.content = patched};
   std::erase(cached_blocks_, block);
   cached_blocks_.push_back(block);

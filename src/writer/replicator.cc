@@ -33,7 +33,7 @@ Replicator::Replicator(StoreClient& client, WriterOptions options)
       deferral_(loop_, options_.layout, members_, window_, [this] { SendEntries(); }),
       reads_(loop_, options_.layout, members_, marks_, deferral_),
       attacher_(loop_, options_, members_, *this),
-      send_timer_(loop_, [this] { SendEntries(); }),
+      send_timer_(loop_, [this] { OnSendTimer(); }),
       marks_timer_(loop_, [this] { SendStaleMarks(); }) {
   WALBD_CHECK(options_.layout.Validate().has_value());
   CreateSessions();
@@ -151,25 +151,40 @@ void Replicator::OnAttachEvent(MemberSession& member) {
   send_timer_.Defer();
 }
 
+// An import writes a volume that becomes read-only with its end.
+bool Replicator::IsReadOnly() const {
+  return options_.layout.settings.is_read_only && !options_.layout.settings.is_importing;
+}
+
+Error Replicator::MakeReadOnlyError() const {
+  return {ErrorCode::kConflict,
+          fmt::format("volume {} became read-only with writes in flight", options_.layout.name)};
+}
+
 // A resend could show a handover's destination a version of a block for the second time, after
-// another one (journal/handover.md).
+// another one (journal/handover.md). If one of them is a patch, even the first resend could revert
+// bytes that only one client request has written.
 Status Replicator::CheckResend(bool follows_other_writer) {
+  if (IsReadOnly() && window_.HasPendingWrites()) return std::unexpected(MakeReadOnlyError());
   if (window_.GetCompletedSeq() >= window_.GetLastResentSeq()) is_resend_exposed_ = false;
   if (!follows_other_writer) return {};
-  if (!is_resend_exposed_) {
-    is_resend_exposed_ =
-        options_.layout.settings.handover && window_.HasOverlappingPendingEntries();
+  // A handover may have started and ended since the last epoch.
+  const bool may_have_been_read =
+      options_.layout.settings.handover || options_.layout.generation != epoch_generation_;
+  if (!is_resend_exposed_ && !(may_have_been_read && window_.HasOverlappingPendingPatch())) {
+    is_resend_exposed_ = may_have_been_read && window_.HasOverlappingPendingEntries();
     return {};
   }
   loop_.CountEvent("writer.resend_abandoned");
-  return MakeError(
-      ErrorCode::kConflict,
-      "volume {} lost its quorum twice during a handover, with overlapping writes in flight",
-      options_.layout.name);
+  return MakeError(ErrorCode::kConflict,
+                   "volume {} lost its quorum with several writes of one block in flight, which a "
+                   "handover's destination may have read",
+                   options_.layout.name);
 }
 
 void Replicator::OnLogAdopted(const EpochHistory& epochs) {
   const EpochRecord& epoch = epochs.back();
+  epoch_generation_ = epoch.generation;
   window_.StartEpoch({.position = {.epoch = epoch.epoch, .seq = epoch.first_seq},
                       .kind = EntryKind::kEpochStart,
                       .session_id = epoch.session_id,
@@ -216,10 +231,18 @@ void Replicator::AdvanceCommit() {
   window_.CompleteThrough(quorum_seq, loop_.GetTime());
 }
 
+// The gateway refuses writes once it knows the setting. These had passed that check before.
+void Replicator::OnSendTimer() {
+  if (IsReadOnly() && attacher_.HasLog() && window_.CountUnnumbered() > 0) {
+    return attacher_.Stop(MakeReadOnlyError());
+  }
+  SendEntries();
+}
+
 void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
-  if (attacher_.GetPhase() == Phase::kActive) NumberEntries();
+  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly()) NumberEntries();
   deferral_.Update();
   for (const auto& member : members_) {
     if (deferral_.IsDeferred(*member)) continue;

@@ -37,9 +37,10 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   uint64_t CountLaggingEntries() const;
   void ReportActivity(const VolumeActivity& activity);
 
-  // `entry` is a write or zero entry without a position. `done` may be empty.
-  void Append(LogEntry&& entry, Callback<Status>&& done) {
-    window_.Push(std::move(entry), std::move(done));
+  // `entry` is a write or zero entry without a position. See LogWindow::Push. The session stops
+  // if the volume is read-only before the entry is sent.
+  void Append(LogEntry&& entry, Callback<Status>&& done, bool is_patch = false) {
+    window_.Push(std::move(entry), std::move(done), is_patch);
     send_timer_.Defer();
   }
   // Returns the content of `block` after every Append so far, if that is known without a read.
@@ -61,7 +62,10 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   const LogWindow& GetWindow() const override { return window_; }
 
   void CreateSessions();
+  bool IsReadOnly() const;
+  Error MakeReadOnlyError() const;
   void AdvanceCommit();
+  void OnSendTimer();
   void SendEntries();
   void NumberEntries();
   bool IsBehindQuorum(const MemberSession& member) const;
@@ -78,6 +82,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   LogMarks marks_;
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
+  uint64_t epoch_generation_ = 0;            // Of the layout that the last epoch started under.
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;

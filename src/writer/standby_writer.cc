@@ -164,14 +164,28 @@ class StandbyWriter final : public Writer {
       source_absence_time_ = loop_.GetTime();
     }
     update_timer_.Defer();
+    if (!first_writer_session_id_ && ownership_.epoch != 0) {
+      first_writer_session_id_ = ownership_.last_writer_session_id;
+    }
     return DecideRegistration().has_value();
+  }
+
+  // A standby has no claim that would keep a writer from a read-only session's volume.
+  Status CheckNoNewWriter(uint64_t last_writer_session_id) const {
+    if (!options_.is_read_only ||
+        first_writer_session_id_.value_or(last_writer_session_id) == last_writer_session_id) {
+      return {};
+    }
+    return MakeError(ErrorCode::kConflict,
+                     "a writer has attached volume {} beside this read-only session",
+                     options_.layout.name);
   }
 
   // Returns the record that a registration would write, or why the session may not stay.
   Result<OwnershipRecord> DecideRegistration() {
     if (ownership_.epoch == 0) return ownership_;
-    if (Status same = CheckNoNewWriter(ownership_.last_writer_session_id); !same) {
-      return std::unexpected(std::move(same.error()));
+    if (Status unchanged = CheckNoNewWriter(ownership_.last_writer_session_id); !unchanged) {
+      return std::unexpected(std::move(unchanged.error()));
     }
     WriterOptions options =
         DeriveOptions(options_, AttachMode::kClient, AttachPurpose::kRegisterDestination);
@@ -197,7 +211,7 @@ class StandbyWriter final : public Writer {
       is_vm_recorded_ = true;
       LeaveStandby(/*takes_volume=*/false);
     } else if (options_.is_read_only && record->HasCompletedHandover(options_.layout.settings)) {
-      LeaveStandby(/*takes_volume=*/false);  // There is no source, and a claim excludes writers.
+      LeaveStandby(/*takes_volume=*/false);  // No source is left, and its claim excludes writers.
     } else if (options_.has_waiting_write && (!record->attachment || IsSourceStopped())) {
       LeaveStandby();
     } else if (options_.vm && record->destination != ownership_.destination) {
@@ -208,14 +222,6 @@ class StandbyWriter final : public Writer {
       is_vm_recorded_ = options_.vm && record->destination;
       ReportAttached();
     }
-  }
-
-  // A read-only session has no claim in standby, so it can only notice a writer afterwards.
-  Status CheckNoNewWriter(uint64_t writer_session_id) {
-    if (!first_writer_session_id_) first_writer_session_id_ = writer_session_id;
-    if (!options_.is_read_only || writer_session_id == first_writer_session_id_) return {};
-    return MakeError(ErrorCode::kConflict, "volume {} has had a writer since this reader opened it",
-                     options_.layout.name);
   }
 
   // Whether `switchover_rule` lets a write take the volume from the source's VM.
@@ -263,6 +269,11 @@ class StandbyWriter final : public Writer {
       const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
       if (ApplySample(sample) && sample.barrier_seq) {
         Result<Buffer> data = co_await ReadAfterBarrier(client_, sample, offset, size);
+        // A writer may have attached since the sample.
+        if (options_.is_read_only) {
+          const QuorumSample next_sample = co_await SampleQuorum(client_, options_.layout);
+          if (!ApplySample(next_sample)) continue;
+        }
         if (data || data.error().code == ErrorCode::kCorruption) {
           loop_.CountEvent("writer.read_beside_owner");
           CompleteRead(read_id, data ? Result<BufferList>(BufferList{std::move(*data)})
@@ -343,8 +354,8 @@ class StandbyWriter final : public Writer {
       RestartPolling();
       return RestartReads();
     }
-    if (Status same = CheckNoNewWriter(writer_->GetLastWriterSessionId()); !same) {
-      return Stop(std::move(same.error()));
+    if (Status unchanged = CheckNoNewWriter(writer_->GetLastWriterSessionId()); !unchanged) {
+      return Stop(std::move(unchanged.error()));
     }
     if (!is_standby_ && HasExpiredWrites()) return LeaveStandby();
     if (!is_standby_ && options_.start_client_probes) options_.start_client_probes();
@@ -395,9 +406,10 @@ class StandbyWriter final : public Writer {
   OwnershipRecord ownership_;        // The newest that a sample has shown.
   bool has_sample_ = false;          // A quorum has answered since the start or the registration.
   bool is_vm_recorded_ = false;      // As the owner or as the destination.
-  std::optional<uint64_t> first_writer_session_id_;
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
+  // The `last_writer_session_id` of the first record that a sample has shown.
+  std::optional<uint64_t> first_writer_session_id_;
   bool is_writer_attached_ = false;
   bool is_registering_ = false;
   Callback<> on_released_;

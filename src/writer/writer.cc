@@ -1,6 +1,8 @@
 #include "writer/writer.h"
 
 #include <algorithm>
+#include <list>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -104,30 +106,16 @@ class ByteWriter final : public Writer {
 
   void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
     CheckRange(offset, size);
-    const uint64_t first_block = offset / kBlockSize;
-    const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
-    if (size == block_count * kBlockSize && block_count <= kMaxReadBlocks) {
-      replicator_.GetReads().ReadData({first_block, static_cast<uint32_t>(block_count)},
-                                      std::move(done));
-      return;
+    std::optional<StatusJoiner> joiner;
+    for (CompoundWrite& write : compound_writes_) {
+      if (write.offset >= offset + size || write.end_offset <= offset) continue;
+      if (!joiner) {
+        joiner.emplace([this, offset, size, done = std::exchange(done, nullptr)](
+                           const Status&) mutable { StartRead(offset, size, std::move(done)); });
+      }
+      write.waiting_reads.push_back(joiner->MakeCallback());
     }
-    const auto pieces =
-        std::make_shared<std::vector<BufferList>>(DivideRoundingUp(block_count, kMaxReadBlocks));
-    StatusJoiner joiner([pieces, offset, size, done = std::move(done)](Status status) mutable {
-      status ? done(SliceBuffers(*pieces, offset % kBlockSize, size))
-             : done(std::unexpected(std::move(status.error())));
-    });
-    for (size_t index = 0; index < pieces->size(); ++index) {
-      const uint64_t skipped_count = index * kMaxReadBlocks;
-      const auto count = std::min<uint32_t>(kMaxReadBlocks, block_count - skipped_count);
-      replicator_.GetReads().ReadData(
-          {first_block + skipped_count, count},
-          [pieces, index, piece_done = joiner.MakeCallback()](Result<BufferList> data) mutable {
-            if (data) (*pieces)[index] = std::move(*data);
-            if (pieces->size() > 1) std::ranges::for_each((*pieces)[index], &Buffer::Compact);
-            piece_done(data ? Status() : std::unexpected(std::move(data.error())));
-          });
-    }
+    if (!joiner) StartRead(offset, size, std::move(done));
   }
 
   void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
@@ -167,6 +155,53 @@ class ByteWriter final : public Writer {
   }
 
  private:
+  // A write of a partial block and of another block. The other block may commit long before the
+  // reply, while the partial one waits for a read. If a client read it and overwrote it meanwhile,
+  // a resubmission after a restart would revert that. So reads of the range wait for the reply.
+  struct CompoundWrite {
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
+    std::vector<Callback<Status>> waiting_reads;
+  };
+
+  // Returns the callback that replaces `done`.
+  Callback<Status> TrackCompoundWrite(uint64_t offset, uint64_t end_offset, Callback<Status> done) {
+    const auto position = compound_writes_.insert(compound_writes_.end(), {offset, end_offset});
+    return [this, position, done = std::move(done)](Status status) mutable {
+      std::vector<Callback<Status>> waiting_reads = std::move(position->waiting_reads);
+      compound_writes_.erase(position);
+      done(std::move(status));
+      for (Callback<Status>& start_read : waiting_reads) start_read({});
+    };
+  }
+
+  void StartRead(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
+    const uint64_t first_block = offset / kBlockSize;
+    const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
+    if (size == block_count * kBlockSize && block_count <= kMaxReadBlocks) {
+      replicator_.GetReads().ReadData({first_block, static_cast<uint32_t>(block_count)},
+                                      std::move(done));
+      return;
+    }
+    const auto pieces =
+        std::make_shared<std::vector<BufferList>>(DivideRoundingUp(block_count, kMaxReadBlocks));
+    StatusJoiner joiner([pieces, offset, size, done = std::move(done)](Status status) mutable {
+      status ? done(SliceBuffers(*pieces, offset % kBlockSize, size))
+             : done(std::unexpected(std::move(status.error())));
+    });
+    for (size_t index = 0; index < pieces->size(); ++index) {
+      const uint64_t skipped_count = index * kMaxReadBlocks;
+      const auto count = std::min<uint32_t>(kMaxReadBlocks, block_count - skipped_count);
+      replicator_.GetReads().ReadData(
+          {first_block + skipped_count, count},
+          [pieces, index, piece_done = joiner.MakeCallback()](Result<BufferList> data) mutable {
+            if (data) (*pieces)[index] = std::move(*data);
+            if (pieces->size() > 1) std::ranges::for_each((*pieces)[index], &Buffer::Compact);
+            piece_done(data ? Status() : std::unexpected(std::move(data.error())));
+          });
+    }
+  }
+
   void CheckRange(uint64_t offset, uint64_t size) const {
     WALBD_CHECK(size > 0 && offset <= GetSize() && size <= GetSize() - offset);
   }
@@ -180,6 +215,9 @@ class ByteWriter final : public Writer {
     const uint64_t head_end = std::min(RoundUp(offset, kBlockSize), end_offset);
     const uint64_t tail_offset = std::max(end_offset / kBlockSize * kBlockSize, head_end);
     if (offset < head_end || tail_offset < end_offset) {
+      if (offset / kBlockSize != (end_offset - 1) / kBlockSize) {
+        done = TrackCompoundWrite(offset, end_offset, std::move(done));
+      }
       StatusJoiner joiner(std::move(done));
       done = head_end < tail_offset ? joiner.MakeCallback() : nullptr;
       for (const auto& [start, end] :
@@ -201,6 +239,7 @@ class ByteWriter final : public Writer {
   StoreClient& client_;
   Replicator replicator_;
   PartialWriter partial_writer_;
+  std::list<CompoundWrite> compound_writes_;
   std::unique_ptr<Writer> release_writer_;
 };
 

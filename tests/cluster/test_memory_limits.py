@@ -1,5 +1,7 @@
 """Requests that wait take bounded memory. The sanitizers' allocators would exceed these bounds."""
 
+import itertools
+import json
 import re
 import resource
 import select
@@ -78,3 +80,29 @@ def test_rate_limited_writes_pin_no_receive_buffers(new_cluster):
             busy.write(0, bytes(64 * 1024))
     assert get_memory_bytes(cluster, "gateway0") - initial_bytes < 96 * MIB
     cluster.run("volume", "set", "limited-0", "--iops", 0)
+
+
+@pytest.mark.cluster_options(nodes=5, volatile_cache=False)
+def test_writes_without_a_quorum_pin_no_buffers_of_a_node(new_cluster, cluster_options):
+    """Both volumes share one connection to the surviving node, and so its buffers."""
+    cluster = new_cluster
+    cluster.configure(**cluster_options)
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["threads"] = 1
+    cluster.start_all()
+    clients = connect_to_new_volumes(cluster, "volume", 10, MIB)
+    nodes = [{replica["node"] for replica in json.loads(
+        cluster.run("volume", "info", f"volume-{index}", "--json").stdout)["replicas"]}
+        for index in range(len(clients))]
+    blocked, busy, survivor = next(
+        (blocked, busy, survivor) for blocked, busy in itertools.permutations(range(len(nodes)), 2)
+        for survivor in nodes[blocked] & nodes[busy] if nodes[blocked] != nodes[busy])
+    cluster.kill(*nodes[blocked] - {survivor})
+    initial_bytes = get_memory_bytes(cluster, survivor)
+    for index in range(900):
+        clients[blocked].stream.sendall(encode_write(index % 256 * BLOCK_SIZE, bytes(BLOCK_SIZE)))
+        for _ in range(4):  # These fill the rest of the node's chunk.
+            clients[busy].write(0, b"a" * 64 * 1024)
+    cluster.wait_until(lambda: get_memory_bytes(cluster, survivor) - initial_bytes < 96 * MIB,
+                       f"{survivor} has freed the buffers of the flushed writes")
+    cluster.start(*nodes[blocked] - {survivor})
