@@ -109,14 +109,27 @@ struct RecoveryPlan {
   std::vector<StoreAddress> new_stores;
   std::vector<Member> incomplete_replicas;  // They are deleted to make room.
   std::string description;                  // For the operator: what is kept and what may be lost.
+  // Why a client may still be using the replicas that are discarded. Empty if none can be.
+  std::string unfenced_client_reason;
 };
 
-// Changes nothing. The survivor is a member with a complete copy, or else a former member with one.
+struct RecoveryOptions {
+  // The operator states that the volume's client is stopped, also on a host that is unreachable.
+  bool is_client_stopped = false;
+  // It orders the recovery after every layout that the discarded replicas may have.
+  std::chrono::milliseconds unix_time{};
+};
+
+// Fails with kUnavailable if `plan` could leave the volume with two writers.
+Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& options);
+
+// Changes nothing. The survivor is the member or former member with the best complete copy.
 // Fails with kConflict if the volume is not unavailable, and with kUnavailable if none answers.
 Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name);
 // Makes the survivor and two new replicas the volume's voters. The volume serves again once the
 // controller or a client has attached it and one new replica has been copied. Fails with kConflict
 // if the record has changed since the plan. After any other failure, plan and run it again.
-Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan);
+Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan,
+                                         RecoveryOptions options = {});
 
 }  // namespace walbd

@@ -2,33 +2,21 @@
 // exist. Otherwise the controller or a writer could deliver that layout first, and the survivor
 // would ignore the request that clears its suspect mark.
 
+#include <absl/strings/str_join.h>
+
 #include <tuple>
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
+#include "controller/newer_layouts.h"
 #include "controller/placement.h"
 #include "metadata/keys.h"
+#include "protocol/recovery_epoch.h"
 
 namespace walbd {
 namespace {
-
-// Returns the record, with the layout of a replica if etcd has lost that one.
-Task<Result<VolumeRecord>> UpdateFromReplicas(StoreClient& client, VolumeRecord record,
-                                              const Topology& topology, const Survey& survey) {
-  const std::map<uint64_t, NewestReplica> replicas = FindNewestReplicas(topology, survey);
-  const auto newest = replicas.find(record.layout.volume_id);
-  if (newest == replicas.end() || newest->second.status->generation <= record.layout.generation) {
-    co_return record;
-  }
-  const Member source{newest->second.status->replica_id, newest->second.store};
-  Result<VolumeLayout> layout = co_await FetchLayout(client, source, record.layout.volume_id);
-  if (!layout) co_return std::unexpected(layout.error());
-  layout->name = record.layout.name;
-  record.layout = std::move(*layout);
-  co_return record;
-}
 
 // Returns the replicas of the volume that the stores have and its layout does not list.
 std::vector<MemberStatus> ListFormerMembers(const VolumeLayout& layout, const Topology& topology,
@@ -46,17 +34,58 @@ std::vector<MemberStatus> ListFormerMembers(const VolumeLayout& layout, const To
   return former_members;
 }
 
+// Returns the record, with the layout of a replica if etcd has lost that one.
+Task<Result<VolumeRecord>> UpdateFromReplicas(StoreClient& client, VolumeRecord record,
+                                              const Topology& topology, const Survey& survey) {
+  const VolumeStatus volume = AssessVolume(record, topology, survey);
+  std::vector<MemberStatus> replicas = ListFormerMembers(record.layout, topology, survey);
+  replicas.insert(replicas.end(), volume.members.begin(), volume.members.end());
+  std::erase_if(replicas, [&](const MemberStatus& member) {
+    return !member.replica || !HasNewerLayout(*member.replica, volume);
+  });
+  if (replicas.empty()) co_return record;
+  const auto get_generation = [](const MemberStatus& member) { return member.replica->generation; };
+  const Member source =
+      topology.ResolveAddress(std::ranges::max(replicas, {}, get_generation).member);
+  Result<VolumeLayout> layout = co_await FetchLayout(client, source, record.layout.volume_id);
+  if (!layout) co_return std::unexpected(layout.error());
+  layout->name = record.layout.name;
+  record.layout = std::move(*layout);
+  co_return record;
+}
+
 // Returns the complete copy with the highest log, or null.
-const MemberStatus* FindSurvivor(const std::vector<MemberStatus>& candidates) {
+const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates) {
   const auto get_rank = [](const MemberStatus& member) {
-    return std::tuple(member.replica->last_position, CanServe(member));
+    return std::tuple(member.replica->last_position, CanServe(member),
+                      UINT64_MAX - member.replica->damaged_block_count);
   };
-  const MemberStatus* survivor = nullptr;
+  const MemberStatus* best = nullptr;
   for (const MemberStatus& member : candidates) {
     if (!member.replica || !HasCompleteCopy(*member.replica)) continue;
-    if (survivor == nullptr || get_rank(member) > get_rank(*survivor)) survivor = &member;
+    if (best == nullptr || get_rank(member) > get_rank(*best)) best = &member;
   }
-  return survivor;
+  return best;
+}
+
+// A former member competes with the members until they have committed under a later layout than its
+// own. From then on the logs need not be comparable: a recovery by release 0.1 reuses epochs.
+const MemberStatus* FindSurvivor(const VolumeStatus& volume,
+                                 const std::vector<MemberStatus>& former_members) {
+  const MemberStatus* member = FindBestCopy(volume.members);
+  const MemberStatus* former = FindBestCopy(former_members);
+  if (member == nullptr || former == nullptr) return member != nullptr ? member : former;
+  const bool is_former_better =
+      former->replica->last_position > member->replica->last_position &&
+      former->replica->generation >= member->replica->committed_generation;
+  return is_former_better ? former : member;
+}
+
+// Whether a writer has reached one of the new replicas of an interrupted recovery.
+bool MayHaveNewWrites(const VolumeStatus& volume) {
+  return std::ranges::count_if(volume.members, [](const MemberStatus& member) {
+           return member.replica && member.replica->promised_epoch != 0;
+         }) > 1;
 }
 
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
@@ -95,7 +124,39 @@ Task<Status> CheckReportIsConclusive(KeyValueStore& metadata, const MemberStatus
                       node->release, survivor.node_name);
 }
 
-std::string DescribePlan(const VolumeStatus& volume, const MemberStatus& survivor) {
+// Nothing can fence a quorum that does not answer. Returns why a client may still reach it, or an
+// empty string. A node that refuses connections is not running, and a gateway that reaches etcd
+// reads the new record as soon as it lacks a quorum.
+Task<Result<std::string>> FindUnfencedClientReason(Catalog& catalog, const VolumeStatus& volume,
+                                                   const Survey& survey) {
+  if (!HasQuorum(volume, IsUnreachable)) co_return std::string();
+  std::vector<std::string> names;
+  for (const MemberStatus& member : volume.members) {
+    if (!IsUnreachable(member)) continue;
+    const Error& error = survey.replies.at(member.member.store.store_id).error();
+    if (error.code != ErrorCode::kUnavailable || !error.message.contains("refused")) {
+      names.push_back("node " + member.node_name);
+    }
+  }
+  const Result<std::vector<Registered<GatewayRecord>>> gateways = co_await catalog.ListGateways();
+  if (!gateways) co_return std::unexpected(gateways.error());
+  for (const auto& [gateway, is_live] : *gateways) {
+    if (!is_live) names.push_back("gateway " + gateway.name);
+  }
+  if (names.empty()) co_return std::string();
+  co_return fmt::format("these processes do not answer, and may still be running: {}",
+                        absl::StrJoin(names, ", "));
+}
+
+std::string DescribeLog(const MemberStatus& member) {
+  if (!member.replica || !HasCompleteCopy(*member.replica)) return "";
+  const LogPosition position = member.replica->last_position;
+  return fmt::format(" (its log ends at epoch {}, seq {})", position.epoch, position.seq);
+}
+
+std::string DescribePlan(const VolumeStatus& volume,
+                         const std::vector<MemberStatus>& former_members,
+                         const MemberStatus& survivor) {
   const VolumeLayout& layout = volume.record.layout;
   const LogPosition position = survivor.replica->last_position;
   std::string text = fmt::format(
@@ -105,15 +166,27 @@ std::string DescribePlan(const VolumeStatus& volume, const MemberStatus& survivo
   if (layout.FindMember(survivor.member.replica_id) == nullptr) {
     text +=
         "That replica is no longer a member, so it may be far behind. No member that answers "
-        "has a complete copy.\n";
+        "has a complete copy with as high a log.\n";
   }
   if (survivor.condition == MemberCondition::kSuspect) {
     text +=
         "That replica is suspect: its disk was rolled back or damaged, so it may be far behind.\n";
   }
+  if (const uint64_t count = survivor.replica->damaged_block_count; count > 0) {
+    text += fmt::format(
+        "That replica has {} damaged blocks. They are lost too: reading one fails until it is "
+        "overwritten, even if a discarded replica has it intact.\n",
+        count);
+  }
   text += "These replicas are discarded, even if they return with newer data:\n";
   for (const MemberStatus& member : volume.members) {
-    if (&member != &survivor) text += fmt::format("  {}\n", DescribeMember(member));
+    if (&member != &survivor) {
+      text += fmt::format("  {}{}\n", DescribeMember(member), DescribeLog(member));
+    }
+  }
+  for (const MemberStatus& member : former_members) {
+    if (&member == &survivor) continue;
+    text += fmt::format("  the former member on {}{}\n", member.node_name, DescribeLog(member));
   }
   if (HasMemberOnFailedStore(volume)) {
     text.insert(0, "Restart the node of the failed store first: that may restore every write.\n");
@@ -150,8 +223,26 @@ Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey
   return {};
 }
 
+// The discarded replicas may have skipped generations too, in a `catalog rebuild` or a recovery
+// that etcd has lost, and only the clock is known to be ahead of those. Release 0.2 cannot derive
+// an epoch from so high a generation.
+Task<Result<uint64_t>> GetGenerationStep(Catalog& catalog, uint64_t generation,
+                                         std::chrono::milliseconds unix_time) {
+  const Result<bool> uses_clock = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
+  if (!uses_clock) co_return std::unexpected(uses_clock.error());
+  if (!*uses_clock) co_return kGenerationGap;
+  const auto clock_generation =
+      static_cast<uint64_t>(std::clamp<int64_t>(unix_time.count(), 0, kMaxClockGeneration));
+  co_return std::max(generation + kGenerationGap, clock_generation) - generation;
+}
+
 // Returns the record in state kRecovering, once its members have its layout.
-Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan plan) {
+Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan plan,
+                                          std::chrono::milliseconds unix_time) {
+  Catalog catalog(cluster.metadata);
+  const Result<uint64_t> generation_step =
+      co_await GetGenerationStep(catalog, plan.record.layout.generation, unix_time);
+  if (!generation_step) co_return std::unexpected(generation_step.error());
   EventLoop& loop = cluster.stores.GetLoop();
   std::vector<Member> new_members;
   new_members.reserve(plan.new_stores.size());
@@ -161,7 +252,7 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
   const DeleteReplicaRequest deletion{.generation = plan.record.layout.generation, .force = true};
   plan.record.layout.members = new_members;
   plan.record.layout.members.insert(plan.record.layout.members.begin(), plan.survivor);
-  plan.record.layout.AdvanceMembership(kGenerationGap);
+  plan.record.layout.AdvanceMembership(*generation_step);
   plan.record.state = VolumeState::kRecovering;
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, plan.record);
   if (!record) co_return record;
@@ -204,19 +295,18 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
                         name);
   }
   RecoveryPlan plan{.record = *record};
+  const std::vector<MemberStatus> former_members =
+      ListFormerMembers(record->layout, *topology, survey);
+  const MemberStatus* survivor = FindSurvivor(volume, former_members);
   // Clients may have written since the interruption, so another choice of a survivor could lose
   // more.
-  if (recovers_by_itself) {
+  if (recovers_by_itself &&
+      (MayHaveNewWrites(volume) || survivor == FindBestCopy(volume.members))) {
     plan.description = fmt::format(
         "The interrupted recovery of volume {} has a quorum. Finishing it loses nothing more.\n",
         name);
     co_return plan;
   }
-  const std::vector<MemberStatus> former_members =
-      ListFormerMembers(record->layout, *topology, survey);
-  // Logs from before and after an earlier forced recovery are not comparable.
-  const MemberStatus* survivor = FindSurvivor(volume.members);
-  if (survivor == nullptr) survivor = FindSurvivor(former_members);
   if (survivor == nullptr) {
     co_return MakeError(ErrorCode::kUnavailable, "no complete copy of volume {} answers: {}", name,
                         volume.problem);
@@ -225,14 +315,27 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   if (!is_conclusive) co_return std::unexpected(is_conclusive.error());
   plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
   plan.survivor_position = survivor->replica->last_position;
-  plan.description = DescribePlan(volume, *survivor);
+  plan.description = DescribePlan(volume, former_members, *survivor);
+  Result<std::string> reason = co_await FindUnfencedClientReason(catalog, volume, survey);
+  if (!reason) co_return std::unexpected(reason.error());
+  plan.unfenced_client_reason = std::move(*reason);
   const Status placed =
       PlaceNewReplicas(cluster.stores.GetLoop(), *topology, std::move(survey), plan);
   if (!placed) co_return std::unexpected(placed.error());
   co_return plan;
 }
 
-Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan) {
+Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& options) {
+  if (plan.unfenced_client_reason.empty() || options.is_client_stopped) return {};
+  return MakeError(
+      ErrorCode::kUnavailable,
+      "a client could keep writing to the discarded replicas of volume {}, because {}. "
+      "Stop the volume's client or power off its host, then pass --client-stopped",
+      plan.record.layout.name, plan.unfenced_client_reason);
+}
+
+Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan,
+                                         RecoveryOptions options) {
   // The operator may have taken minutes to confirm, and the quorum may have returned meanwhile.
   Result<RecoveryPlan> fresh_plan = co_await PlanForcedRecovery(cluster, plan.record.layout.name);
   if (!fresh_plan) co_return std::unexpected(fresh_plan.error());
@@ -242,8 +345,12 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
                         "the replicas of volume {} have changed; run force-recover again",
                         plan.record.layout.name);
   }
+  const Status is_stopped = CheckClientIsStopped(*fresh_plan, options);
+  if (!is_stopped) co_return std::unexpected(is_stopped.error());
   Result<VolumeRecord> record = plan.record;
-  if (!plan.new_stores.empty()) record = co_await ReplaceMembers(cluster, std::move(*fresh_plan));
+  if (!plan.new_stores.empty()) {
+    record = co_await ReplaceMembers(cluster, std::move(*fresh_plan), options.unix_time);
+  }
   if (!record) co_return std::unexpected(record.error());
   record->state = VolumeState::kActive;
   record = co_await CommitVolumeRecord(cluster, *record);

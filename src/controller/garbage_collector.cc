@@ -7,6 +7,7 @@
 
 #include "controller/assessment.h"
 #include "controller/member_requests.h"
+#include "controller/newer_layouts.h"
 #include "controller/record_check.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
@@ -34,6 +35,14 @@ bool IsUnrecordedLearner(const ReplicaStatus& replica, const VolumeStatus& volum
   return volume.health == Health::kOk &&
          replica.generation == volume.record.layout.generation + 1 &&
          replica.committed_generation < replica.generation && IsRecordAccepted(volume) &&
+         FindMemberWithUnrecordedLayout(volume) == nullptr;
+}
+
+// A forced recovery before format version 3 can leave the replicas that it discarded a higher
+// generation than its own.
+bool IsDiscardedAboveRecord(const ReplicaStatus& replica, const VolumeStatus& volume) {
+  return volume.health == Health::kOk && replica.generation > volume.record.layout.generation &&
+         HasCompleteCopy(replica) && !HasNewerLayout(replica, volume) && IsRecordAccepted(volume) &&
          FindMemberWithUnrecordedLayout(volume) == nullptr;
 }
 
@@ -74,6 +83,9 @@ void GarbageCollector::FindOrphans(const Survey& survey, Garbage& garbage) {
       if (record.layout.FindMember(replica.replica_id) != nullptr) continue;
       const VolumeStatus volume = AssessVolume(record, topology, survey);
       if (IsUnrecordedLearner(replica, volume)) garbage.outdated_records.push_back(record);
+      if (IsDiscardedAboveRecord(replica, volume)) {
+        garbage.outdated_records.emplace_back(record).layout.generation = replica.generation;
+      }
       if (CanDeleteRemovedMember(replica, volume)) {
         garbage.removed_members.push_back(
             {location.record.store, {replica.replica_id, record.layout.generation, true}});

@@ -167,12 +167,14 @@ void RepairScheduler::QueueWork(const Survey& survey) {
   queue_.clear();
   HealthSummary& health = summary_.emplace(LeaderSummary{.survey_time = loop_.GetTime()}).health;
   bool is_rebuilding = false;
+  std::vector<const VolumeRecord*> active_records;
   std::vector<const VolumeRecord*> unrepairable_records;
   for (const auto& [name, record] : cache_.GetVolumes()) {
     bool is_movable = false;
     if (record.state == VolumeState::kActive) {
       const VolumeStatus volume = AssessVolume(record, topology, survey);
       health.AddVolume(volume);
+      active_records.push_back(&record);
       const RepairPlan plan =
           PlanRepair(volume, topology, outages_, slow_nodes_, context_.is_rebuilding);
       if (plan.HasWork()) {
@@ -188,7 +190,7 @@ void RepairScheduler::QueueWork(const Survey& survey) {
     }
     planner.AddVolume(record, is_movable);
   }
-  QueueLayoutAdoptions(unrepairable_records, survey);
+  StartLayoutAdoptions(FindNewerLayouts(active_records, unrepairable_records, topology, survey));
   context_.is_rebuilding = is_rebuilding;
   if (is_rebuilding) DelayRebalancing();
   QueueMoves(planner);
@@ -215,19 +217,26 @@ void RepairScheduler::QueueRepair(const VolumeStatus& volume, const RepairPlan& 
   Enqueue(std::move(repair));
 }
 
-// After etcd was restored from a backup, a record may list only members that have been replaced.
-void RepairScheduler::QueueLayoutAdoptions(const std::vector<const VolumeRecord*>& records,
-                                           const Survey& survey) {
-  if (records.empty()) return;
-  const auto newest_replicas = FindNewestReplicas(cache_.GetTopology(), survey);
-  for (const VolumeRecord* record : records) {
-    const auto newest = newest_replicas.find(record->layout.volume_id);
-    if (newest == newest_replicas.end()) continue;
-    const auto& [store, replica] = newest->second;
-    if (replica->generation <= record->layout.generation) continue;
-    Enqueue(
-        {.volume_name = record->layout.name, .layout_source = Member{replica->replica_id, store}});
+// After etcd was restored from a backup, a record may list only members that have been replaced or
+// discarded. An adoption does not wait for a running repair, which would copy the discarded ones.
+void RepairScheduler::StartLayoutAdoptions(const std::vector<NewerLayout>& layouts) {
+  for (const NewerLayout& newer : layouts) {
+    if (adopting_volume_ids_.size() < kMaxRunningRepairs &&
+        adopting_volume_ids_.insert(newer.record->layout.volume_id).second) {
+      tasks_.Spawn(AdoptLayout(*newer.record, newer.source));
+    }
   }
+}
+
+// The next survey finds the layout again if this fails.
+Task<> RepairScheduler::AdoptLayout(VolumeRecord record, Member source) {
+  VolumeRepair repair(context_, record, repair_slots_, {}, {});
+  const Status adopted = co_await repair.AdoptLayout(std::move(source));
+  adopting_volume_ids_.erase(record.layout.volume_id);
+  SurveyFrequently();
+  if (adopted || adopted.error().code == ErrorCode::kConflict) co_return;
+  spdlog::warn("cannot rewrite the outdated record of volume {} yet: {}", record.layout.name,
+               adopted.error().message);
 }
 
 void RepairScheduler::QueueMoves(MovePlanner& planner) {
@@ -329,9 +338,7 @@ Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued) {
   running_volume_names_.insert(queued.volume_name);
   VolumeRepair repair(context_, std::move(record), queued.is_move ? move_slots_ : repair_slots_,
                       queued.node_names, queued.replacement);
-  Task<Status> work =
-      queued.layout_source ? repair.AdoptLayout(*queued.layout_source) : repair.Run();
-  const Status status = co_await std::move(work);
+  const Status status = co_await repair.Run();
   running_volume_names_.erase(queued.volume_name);
   if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
   if (status) {

@@ -10,6 +10,7 @@
 #include "controller/controller.h"
 #include "controller/garbage_collector.h"
 #include "controller/move_planner.h"
+#include "controller/newer_layouts.h"
 #include "controller/replacement_delays.h"
 #include "controller/volume_repair.h"
 
@@ -42,8 +43,6 @@ class RepairScheduler {
     // Present if the first step adds a learner. Its store is chosen when the repair starts.
     std::optional<PlacementRequest> placement;
     Replacement replacement;
-    // Present if the only step is to adopt the layout of this replica, which is not a member.
-    std::optional<Member> layout_source;
   };
 
   struct Failure {
@@ -61,7 +60,8 @@ class RepairScheduler {
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
   void QueueWork(const Survey& survey);
   void QueueRepair(const VolumeStatus& volume, const RepairPlan& plan);
-  void QueueLayoutAdoptions(const std::vector<const VolumeRecord*>& records, const Survey& survey);
+  void StartLayoutAdoptions(const std::vector<NewerLayout>& layouts);
+  Task<> AdoptLayout(VolumeRecord record, Member source);
   void QueueMoves(MovePlanner& planner);
   void QueueMove(const PlannedMove& planned);
   void Enqueue(QueuedRepair repair);
@@ -93,6 +93,7 @@ class RepairScheduler {
   GarbageCollector garbage_collector_;
   std::vector<QueuedRepair> queue_;  // Each volume at most once, and none that is running.
   std::set<std::string> running_volume_names_;
+  std::set<uint64_t> adopting_volume_ids_;
   std::map<std::string, Failure> failures_;       // Of the volumes that still have work.
   std::map<std::string, Failure> past_failures_;  // `failures_` from before the last survey.
   std::optional<LeaderSummary> summary_;

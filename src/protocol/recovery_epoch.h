@@ -11,9 +11,14 @@ namespace walbd {
 
 inline constexpr uint64_t kEpochsPerGeneration = 1'000'000;
 
-// A forced recovery raises `generation` by kGenerationGap, and so this epoch by a billion.
+// The generation of a forced recovery follows the Unix time in milliseconds up to this value, which
+// is in the year 2109. The epochs of kMaxEpochGeneration are still below kMaxLogCounter.
+inline constexpr uint64_t kMaxClockGeneration = 4'400'000'000'000;
+inline constexpr uint64_t kMaxEpochGeneration = 4'500'000'000'000;
+
+// A forced recovery raises `generation` by at least kGenerationGap, and so this epoch by a billion.
 inline uint64_t GetEpochAfterForcedRecovery(uint64_t generation) {
-  return std::min<uint64_t>(generation, UINT32_MAX) * kEpochsPerGeneration;
+  return std::min(generation, kMaxEpochGeneration) * kEpochsPerGeneration;
 }
 
 inline bool HasForcedRecoveryBetween(uint64_t earlier_epoch, uint64_t later_epoch) {

@@ -36,6 +36,7 @@ struct VolumeArguments {
   bool is_confirmed = false;
   bool ignores_unreachable = false;
   bool is_forced = false;
+  bool is_client_stopped = false;
 };
 
 Status CreateManyVolumes(ClusterClient& client, const VolumeArguments& arguments,
@@ -229,12 +230,16 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
   if (!plan) return std::unexpected(plan.error());
   fmt::print(arguments.prints_json ? stderr : stdout, "{}\n", plan->description);
   std::fflush(stdout);
+  RecoveryOptions options{.is_client_stopped = arguments.is_client_stopped};
+  if (Status stopped = CheckClientIsStopped(*plan, options); !stopped) return stopped;
   Status status = Confirm(arguments.is_confirmed,
                           fmt::format("recover volume '{}' with this loss", arguments.name));
   if (!status) return status;
   const std::string action = fmt::format("force-recover volume {} from its replica at {}",
                                          arguments.name, plan->survivor.store.address);
-  return PrintChangedLayout(RunAudited(client, action, ForceRecovery, *plan), arguments,
+  options.unix_time = std::chrono::floor<std::chrono::milliseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+  return PrintChangedLayout(RunAudited(client, action, ForceRecovery, *plan, options), arguments,
                             "Started recovery of");
 }
 
@@ -292,6 +297,8 @@ void AddVolumeCommands(CommandLine& command_line) {
                   "Delete even if it is attached. Its client loses the disk");
   remove.add_flag("--ignore-unreachable", arguments->ignores_unreachable,
                   "Delete even if too few replicas answer to show that it is not attached");
+  recover.add_flag("--client-stopped", arguments->is_client_stopped,
+                   "State that the volume's client is stopped, or that its host is powered off");
   uri.add_option("--gateway", arguments->gateway_name,
                  "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(uri, arguments->access);

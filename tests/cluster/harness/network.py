@@ -69,12 +69,13 @@ class Network:
     def get_address(self, name: str) -> str:
         return self._hosts[name].address
 
-    def drop_packets(self, sources: Iterable[str], destinations: Iterable[str]) -> None:
-        """Silently drops the packets of one direction."""
+    def drop_packets(self, sources: Iterable[str], destinations: Iterable[str],
+                     verdict: str = "drop") -> None:
+        """Drops the packets of one direction, silently with the default nftables `verdict`."""
         addresses = ", ".join(self._hosts[source].address for source in sources)
         for destination in destinations:
             self._hosts[destination].run_nft(
-                f"add rule ip faults input ip saddr {{ {addresses} }} drop")
+                f"add rule ip faults input ip saddr {{ {addresses} }} {verdict}")
 
     def drop_connection(self, source_port: int, destination: str) -> None:
         """Silently drops the TCP packets that reach `destination` from `source_port`."""

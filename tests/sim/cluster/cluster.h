@@ -56,6 +56,12 @@ class Cluster {
     return {admin_.GetMetadata(), admin_.GetStoreClient(), kLayoutKey};
   }
 
+  // The operator's clock. A simulation starts in the year 2027.
+  std::chrono::milliseconds GetUnixTime() const {
+    return 1'800'000'000s +
+           std::chrono::floor<std::chrono::milliseconds>(simulation_.GetTime().time_since_epoch());
+  }
+
   // The volumes that clients may attach.
   std::vector<CheckedVolume*>& GetVolumes() { return active_volumes_; }
   // Creates a volume with a new name and adds it to GetVolumes.

@@ -165,7 +165,9 @@ class QuorumLoss {
 
   Result<VolumeLayout> ExecutePlan(const RecoveryPlan& plan) {
     spdlog::info("forcing a recovery: {}", plan.description);
-    Task<Result<VolumeLayout>> recovery = ForceRecovery(cluster_.GetAdminAccess(), plan);
+    // The gateways are paused, and are killed before a node that is down returns.
+    const RecoveryOptions options{.is_client_stopped = true, .unix_time = cluster_.GetUnixTime()};
+    Task<Result<VolumeLayout>> recovery = ForceRecovery(cluster_.GetAdminAccess(), plan, options);
     if (random_.GenerateBool(0.6)) return simulation_.RunTask(std::move(recovery));
     Result<VolumeLayout> layout = MakeError(ErrorCode::kTimeout, "the command was interrupted");
     TaskGroup command;
@@ -206,14 +208,15 @@ class QuorumLoss {
       return checker.Fail(fmt::format("the survivor of {} has no complete copy", volume.name));
     }
     const auto get_rank = [&](const ReplicaImage& image) {
-      return std::pair(layout.FindMember(image.replica_id) != nullptr, image.last_position);
+      return std::pair(image.last_position, layout.FindMember(image.replica_id) != nullptr);
     };
     for (const auto& [replica_id, image] : images) {
       if (get_rank(image) <= get_rank(survivor->second)) continue;
       checker.Fail(
           fmt::format("{} has a better survivor, replica {:016x}", volume.name, replica_id));
     }
-    if (!get_rank(survivor->second).first) simulation_.CountEvent("client.former_member_recovered");
+    if (!get_rank(survivor->second).second)
+      simulation_.CountEvent("client.former_member_recovered");
     checker.Expect(volume.history.RollBackTo(survivor->second.content), volume.name);
     volume.attachments.RollBackTo(FindNewestWriteId(survivor->second.content));
     last_survivor_node_ = &*std::ranges::find(cluster_.GetNodes(), plan.survivor.store.address,

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/layout_conflict.h"
 #include "io/concurrency.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
@@ -26,9 +27,14 @@ Result<RecoveryPlan> PlanRecovery(Scenario& scenario) {
       PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
 }
 
-VolumeLayout Recover(Scenario& scenario) {
+Result<VolumeLayout> Recover(Scenario& scenario, const RecoveryOptions& options) {
   const RecoveryPlan plan = PlanRecovery(scenario).value();
-  return scenario.GetSimulation().RunTask(ForceRecovery(scenario.GetAdminAccess(), plan)).value();
+  return scenario.GetSimulation().RunTask(ForceRecovery(scenario.GetAdminAccess(), plan, options));
+}
+
+VolumeLayout Recover(Scenario& scenario) {
+  return Recover(scenario, {.is_client_stopped = true, .unix_time = scenario.GetUnixTime()})
+      .value();
 }
 
 void WipeDisks(Scenario& scenario, std::initializer_list<size_t> node_indexes) {
@@ -180,8 +186,154 @@ TEST_P(ForcedRecoveryTest, ResyncThatWaitsForALostNodeCanBeGivenUp) {
   lagging_node.Start();
   scenario.RunFor(60s);
   ASSERT_EQ(scenario.FetchClusterStatus().value().health, Health::kUnavailable);
+  EXPECT_THAT(PlanRecovery(scenario).value().description,
+              testing::ContainsRegex("That replica has [0-9]+ damaged blocks. They are lost"));
   Recover(scenario);
   scenario.WriteBlocks(scenario.Attach(kFirstGateway), 0, kJournalBlocks);
+}
+
+// The nodes of the first volume's members, in the order of its layout.
+std::vector<NodeHost*> ListMemberNodes(Scenario& scenario) {
+  std::vector<NodeHost*> nodes;
+  for (const Member& member : scenario.GetLayout(scenario.GetVolume()).members) {
+    nodes.push_back(&scenario.GetMemberNode(member));
+  }
+  return nodes;
+}
+
+// The first command fails before the survivor has the layout, or is interrupted just before it
+// activates the volume. No client has used the recovery in either case.
+TEST_P(ForcedRecoveryTest, UnfinishedRecoveryYieldsToAHigherLogThatReturns) {
+  for (const bool has_new_replicas : {false, true}) {
+    Scenario scenario(GetParam(), {.node_count = 5});
+    const std::vector<NodeHost*> nodes = ListMemberNodes(scenario);
+    scenario.WriteAndDetach();
+    nodes[0]->Kill();
+    const uint64_t write_id = scenario.WriteAndDetach();
+    scenario.GetControllers().front().Kill();
+    nodes[1]->Kill();
+    nodes[2]->Kill();
+    nodes[0]->Start();
+    const RecoveryPlan plan = PlanRecovery(scenario).value();
+    TaskGroup command;
+    Result<VolumeLayout> layout;
+    command.Spawn(AssignResult(
+        ForceRecovery(scenario.GetAdminAccess(), plan, {.is_client_stopped = true}), layout));
+    scenario.WaitUntil("the record is changed",
+                       [&] { return scenario.GetEventCount("controller.forced_recovery") > 0; });
+    const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+    if (!has_new_replicas) nodes[0]->Kill();
+    scenario.RunFor(30s);
+    ASSERT_EQ(layout.has_value(), has_new_replicas);
+    scenario.GetMetadataServer().Restore(backup);
+    scenario.ClearFaults();
+    EXPECT_THAT(PlanRecovery(scenario).value().description,
+                testing::HasSubstr("the former member on"));
+    Recover(scenario);
+    EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+  }
+}
+
+// Recovers from the first member while the other two are down, and writes. It then restores etcd
+// from before the recovery, with the survivor and the controller down, and starts the other two.
+// Returns the recovery's generation and the id of the write.
+std::pair<uint64_t, uint64_t> RestoreBackupFromBeforeRecovery(Scenario& scenario) {
+  const std::vector<NodeHost*> nodes = ListMemberNodes(scenario);
+  scenario.WriteAndDetach();
+  const MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+  nodes[1]->Kill();
+  nodes[2]->Kill();
+  const uint64_t generation = Recover(scenario).generation;
+  const uint64_t write_id = scenario.WriteAndDetach();
+  nodes[0]->Kill();
+  scenario.GetControllers().front().Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  nodes[1]->Start();
+  nodes[2]->Start();
+  scenario.RunFor(kConnectionTimeout);
+  return {generation, write_id};
+}
+
+TEST_P(ForcedRecoveryTest, RestoredRecordIsRewrittenAlthoughItsDiscardedMembersHaveAQuorum) {
+  Scenario scenario(GetParam(), {.node_count = 5});
+  const auto [generation, write_id] = RestoreBackupFromBeforeRecovery(scenario);
+  scenario.GetControllers().front().Start();
+  scenario.RunFor(30s);
+  EXPECT_GE(scenario.GetLayout(scenario.GetVolume()).generation, generation);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+}
+
+// Two members skip generations, as in `catalog rebuild --ignore-absent-stores`. etcd loses that,
+// and the volume is recovered from the third while they are down. Returns a backup from before the
+// loss.
+MemoryKeyValueServer::Snapshot DiscardHigherGeneration(Scenario& scenario, bool uses_clock) {
+  const std::vector<NodeHost*> nodes = ListMemberNodes(scenario);
+  scenario.WriteAndDetach();
+  const MemoryKeyValueServer::Snapshot old_backup = scenario.GetMetadataServer().TakeSnapshot();
+  nodes[0]->Kill();
+  Simulation& simulation = scenario.GetSimulation();
+  Catalog catalog(scenario.GetAdminAccess().metadata);
+  VolumeRecord record = simulation.RunTask(catalog.GetVolume(scenario.GetVolume().name)).value();
+  record.layout.AdvanceMembership(2 * kGenerationGap);
+  EXPECT_TRUE(simulation.RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
+  scenario.RunFor(kConnectionTimeout);
+  MemoryKeyValueServer::Snapshot backup = scenario.GetMetadataServer().TakeSnapshot();
+  nodes[1]->Kill();
+  nodes[2]->Kill();
+  scenario.GetMetadataServer().Restore(old_backup);
+  nodes[0]->Start();
+  EXPECT_TRUE(Recover(scenario, {.is_client_stopped = true,
+                                 .unix_time = uses_clock ? scenario.GetUnixTime() : 0ms}));
+  return backup;
+}
+
+// Without the clock, the generations are those that release 0.2 has left.
+TEST_P(ForcedRecoveryTest, DiscardedLayoutOfAHigherGenerationIsNotAdopted) {
+  for (const bool uses_clock : {false, true}) {
+    Scenario scenario(GetParam(), {.node_count = 5});
+    DiscardHigherGeneration(scenario, uses_clock);
+    const uint64_t write_id = scenario.WriteAndDetach();
+    const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+    const std::vector<NodeHost*> nodes = ListMemberNodes(scenario);
+    nodes[1]->Kill();
+    nodes[2]->Kill();
+    for (NodeHost& node : scenario.GetNodes()) {
+      if (std::ranges::count(nodes, &node) == 0) node.Start();
+    }
+    scenario.RunFor(kConnectionTimeout);
+    EXPECT_EQ(PlanRecovery(scenario).value().survivor, layout.members.front());
+    scenario.ClearFaults();
+    EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+  }
+}
+
+TEST_P(ForcedRecoveryTest, RecoverySupersedesARestoredRecordThatSkippedGenerations) {
+  Scenario scenario(GetParam(), {.node_count = 5});
+  const MemoryKeyValueServer::Snapshot backup =
+      DiscardHigherGeneration(scenario, /*uses_clock=*/true);
+  const uint64_t write_id = scenario.WriteAndDetach();
+  scenario.GetMetadataServer().Restore(backup);
+  scenario.ClearFaults();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+}
+
+TEST_P(ForcedRecoveryTest, QuorumBehindAPartitionIsDiscardedOnlyIfTheClientIsStopped) {
+  Scenario scenario(GetParam(), {.node_count = 5});
+  const std::vector<NodeHost*> nodes = ListMemberNodes(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  for (const NodeHost* node : {nodes[1], nodes[2]}) {
+    scenario.GetNetwork().Partition(scenario.GetAdmin().GetName(), node->GetName());
+  }
+  scenario.GetNetwork().Partition(scenario.GetGateway(kFirstGateway).GetName(),
+                                  nodes[0]->GetName());
+  const Result<VolumeLayout> layout = Recover(scenario, {});
+  ASSERT_FALSE(layout);
+  EXPECT_THAT(layout.error().message, testing::HasSubstr("--client-stopped"));
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.ClearFaults();
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
 }  // namespace

@@ -1,0 +1,23 @@
+# Discarded replicas served again after a restore of etcd
+
+Status: partly fixed
+
+**Found by** a model that checked client histories.
+
+**Symptom.** etcd was restored from before a `force-recover`, and the two discarded replicas returned. Reads gave the old content for good,
+although the controller reached two recovered replicas.
+
+**Cause.** The controller looked for newer layouts outside the record's members only if the volume was unavailable. The discarded
+replicas made it merely degraded.
+
+**Fix.** Every survey looks for them (`controller/newer_layouts.h`). A layout that a writer has used is adopted whatever the volume's
+health, and without waiting for a running repair.
+
+**What remains.** Until a controller has reached one recovered replica, a client can attach to the discarded ones, and its writes are lost at the
+adoption. The restored record and both replicas are then exactly what they were before the recovery, which never reached them. To refuse, an attach would need the
+third replica or every other store, so no volume would serve with one node down.
+
+**Cost.** One pass over the replicas in each survey.
+
+**Tests.** `ForcedRecoveryTest.RestoredRecordIsRewrittenAlthoughItsDiscardedMembersHaveAQuorum` and
+`test_restore_of_etcd_from_before_the_recovery`, whose case without a controller is expected to fail.
