@@ -13,19 +13,22 @@ struct ConditionText {
   std::string_view predicate;
 };
 
-constexpr std::array<ConditionText, 8> kConditionTexts{{
+constexpr std::array<ConditionText, 9> kConditionTexts{{
     {"current", "is current"},
     {"behind", "is behind"},
     {"resyncing", "is resyncing"},
     {"unreachable", "is unreachable"},
     {"suspect", "is suspect: its disk was rolled back or damaged"},
+    {"diverged", "has diverged: it has acknowledged writes that the others lack"},
     {"missing", "is missing from its store"},
     {"store_failed", "is on a failed store"},
     {"store_lost", "is lost: its disk was replaced or removed"},
 }};
 
 // A replica that is idle or following is kCurrent until it has been compared with its peers.
-MemberCondition GetCondition(ReplicaState state) {
+MemberCondition GetCondition(const ReplicaStatus& replica) {
+  const ReplicaState state = replica.state;
+  if (replica.is_diverged) return MemberCondition::kDiverged;
   if (state == ReplicaState::kSuspect) return MemberCondition::kSuspect;
   if (state == ReplicaState::kResyncing) return MemberCondition::kResyncing;
   return state == ReplicaState::kReplaying ? MemberCondition::kBehind : MemberCondition::kCurrent;
@@ -125,7 +128,7 @@ MemberStatus ObserveMember(const Member& member, const Topology& topology, const
     status.condition = MemberCondition::kStoreFailed;
   } else if (const ReplicaStatus* replica = survey.FindReplica(store_id, member.replica_id)) {
     status.replica = *replica;
-    status.condition = GetCondition(replica->state);
+    status.condition = GetCondition(*replica);
   } else {
     status.condition = survey.FindReply(store_id) != nullptr ? MemberCondition::kMissing
                                                              : MemberCondition::kUnreachable;

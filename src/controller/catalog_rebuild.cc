@@ -121,7 +121,8 @@ class CatalogRebuilder {
     if (!options_.volume_ids.empty()) co_return;
     const bool may_have_quorum = HasQuorum(status, [](const MemberStatus& member) {
       return member.condition != MemberCondition::kMissing &&
-             member.condition != MemberCondition::kSuspect;
+             member.condition != MemberCondition::kSuspect &&
+             member.condition != MemberCondition::kDiverged;
     });
     if (!may_have_quorum) {
       volume.outcome = RebuildOutcome::kNoQuorum;

@@ -29,6 +29,7 @@ enum class MemberCondition : uint8_t {
   kResyncing,
   kUnreachable,
   kSuspect,
+  kDiverged,     // It has committed entries that conflict with the volume's log.
   kMissing,      // Its store does not have it.
   kStoreFailed,  // Its node reports that the store has failed.
   kStoreLost,    // No node lists its store: the disk was replaced or removed.

@@ -41,8 +41,12 @@ struct ClusterState {
 };
 
 // A learner is cheap to replace, so it is given up sooner than a voter. There is no reason to wait
-// for a draining node.
+// for a draining node. A diverged voter has the only copy of some writes, so only a drain gives it
+// up.
 bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
+  if (member.condition == MemberCondition::kDiverged && member.member.role == MemberRole::kVoter) {
+    return cluster.GetNodeMode(member).is_draining;
+  }
   if (member.condition != MemberCondition::kUnreachable) return IsLost(member);
   const uint64_t store_id = member.member.store.store_id;
   if (member.member.role == MemberRole::kLearner)

@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <vector>
@@ -92,6 +93,20 @@ struct EpochRecord {
 // The epochs of a log in ascending order. It starts at or before the epoch that contains the stable
 // seq, and is empty only for the empty log.
 using EpochHistory = std::vector<EpochRecord>;
+
+// Returns the epochs of an AttachReply or a FollowRequest, preceded by its earlier ones.
+EpochHistory GetFullHistory(const auto& message) {
+  EpochHistory epochs = message.earlier_epochs;
+  epochs.insert(epochs.end(), message.epochs.begin(), message.epochs.end());
+  return epochs;
+}
+
+// Whether a log with `epochs` has an entry of a later epoch at or before the seq of `position`.
+inline bool HasReplacedEntry(const EpochHistory& epochs, LogPosition position) {
+  return std::ranges::any_of(epochs, [position](const EpochRecord& record) {
+    return record.epoch > position.epoch && record.first_seq <= position.seq;
+  });
+}
 
 // The content of a list of blocks.
 struct BlockData {

@@ -94,6 +94,8 @@ struct ReplicaStatus {
   // Of its layout, and with SetLayoutRequest::next_size_bytes. Release 0.2 reports neither.
   uint64_t size_bytes = 0;
   uint64_t reserved_size_bytes = 0;
+  // It has committed entries that conflict with the volume's log. `state` is then kSuspect.
+  bool is_diverged = false;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -114,6 +116,7 @@ struct ReplicaStatus {
     visit(10, self.deletion_generation);
     visit(11, self.size_bytes);
     visit(12, self.reserved_size_bytes);
+    visit(20, self.is_diverged);
   }
 };
 

@@ -51,12 +51,18 @@ struct AttachRequest {
   LogPosition acknowledged;
   uint64_t acknowledged_run_id = 0;  // The `run_id` of the last AttachReply, or 0 if none.
   ProgressReceipt receipt;           // The last one from this replica's store.
+  // The last entry that this writer committed with this replica's acknowledgement. Unlike
+  // `acknowledged`, no later epoch may drop it.
+  LogPosition committed;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.replica_id, self.epoch, self.session_id, self.mode, self.owner_name,
           self.layout, self.acknowledged, self.acknowledged_run_id);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.receipt); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.receipt);
+    visit(2, self.committed);
+  }
 };
 
 // How long a new session waits for the last member's promise if another member is unconfirmed. That
@@ -75,6 +81,7 @@ struct AttachReply {
   uint64_t run_id = 0;              // Nonzero. The store draws it at random each time it starts.
   bool can_save_ownership = false;  // The replica's store has kExtensibleFormatVersion.
   OwnershipRecord ownership;
+  EpochHistory earlier_epochs;  // Those immediately before `epochs`, as far as it remembers them.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
@@ -83,6 +90,7 @@ struct AttachReply {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.can_save_ownership);
     visit(2, self.ownership);
+    visit(3, self.earlier_epochs);
   }
 };
 
@@ -135,11 +143,15 @@ struct FollowRequest {
   uint64_t last_resent_seq = 0;
   // Empty, or its `epoch` is the writer's. The replica saves it before any entry of that epoch.
   OwnershipRecord ownership;
+  EpochHistory earlier_epochs;  // See AttachReply.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.marks, self.epochs, self.last_resent_seq);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.ownership);
+    visit(2, self.earlier_epochs);
+  }
 };
 
 // Entries arrive in order. The replica ignores one that it already fetched from a peer.

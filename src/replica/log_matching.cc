@@ -12,8 +12,8 @@ uint64_t GetEpochEnd(const EpochHistory& epochs, EpochHistory::const_iterator re
 
 }  // namespace
 
-std::optional<uint64_t> FindMatchSeq(const EpochHistory& replica_epochs, uint64_t last_seq,
-                                     uint64_t commit_seq, const EpochHistory& writer_epochs) {
+LogMatch MatchLogs(const EpochHistory& replica_epochs, uint64_t last_seq, uint64_t commit_seq,
+                   const EpochHistory& writer_epochs) {
   uint64_t match_seq = 0;
   for (auto own = replica_epochs.begin(); own != replica_epochs.end(); ++own) {
     const auto shared = std::ranges::find(writer_epochs, *own);
@@ -21,13 +21,13 @@ std::optional<uint64_t> FindMatchSeq(const EpochHistory& replica_epochs, uint64_
     match_seq = std::min(GetEpochEnd(replica_epochs, own, last_seq),
                          GetEpochEnd(writer_epochs, shared, last_seq));
   }
-  if (match_seq >= commit_seq) return match_seq;
+  if (match_seq >= commit_seq) return {LogMatch::Kind::kProven, match_seq};
   const EpochRecord& first_listed = writer_epochs.front();
   if (commit_seq >= first_listed.first_seq ||
       FindEpoch(replica_epochs, commit_seq).epoch >= first_listed.epoch) {
-    return std::nullopt;
+    return {LogMatch::Kind::kConflict};
   }
-  return commit_seq;
+  return {LogMatch::Kind::kUnproven, commit_seq};
 }
 
 EpochRecord FindEpoch(const EpochHistory& epochs, uint64_t seq) {

@@ -35,6 +35,8 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
   if (!context.GetStore().WasClosedCleanly() && core_.metadata.promised_epoch != 0) {
     unconfirmed_grace_ = kUnconfirmedPromiseGrace;
   }
+  // The alert on this event lasts for as long as the replica does.
+  if (IsDiverged()) core_.loop.CountEvent("replica.diverged");
   log.SetObserver(this);
   if (!CanSaveOwnership()) tasks_.Spawn(RestartWriterAfterUpgrade());
 }
@@ -67,7 +69,8 @@ ReplicaStatus Replica::GetStatus() const {
       .ownership = core_.metadata.ownership,
       .deletion_generation = core_.metadata.deletion_generation,
       .size_bytes = core_.metadata.layout.size_bytes,
-      .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize};
+      .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize,
+      .is_diverged = IsDiverged()};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -83,11 +86,15 @@ ReplicaStatus Replica::GetStatus() const {
   return status;
 }
 
-// Under one promised epoch the log only grows, once it is matched.
+// Under one promised epoch the log only grows, once it is matched. A later writer may cut it, but
+// puts no other entry in the place of a committed one.
 bool Replica::IsRolledBack(const AttachRequest& request) const {
-  return !core_.log.IsSuspect() && request.layout.generation >= core_.metadata.layout.generation &&
-         LogPosition{core_.metadata.promised_epoch, core_.log.GetLastPosition().seq} <
-             request.acknowledged;
+  const ReplicaMetadata& metadata = core_.metadata;
+  if (core_.log.IsSuspect() || request.layout.generation < metadata.layout.generation) return false;
+  const uint64_t last_seq = core_.log.GetLastPosition().seq;
+  return LogPosition{metadata.promised_epoch, last_seq} < request.acknowledged ||
+         LogPosition{metadata.matched_epoch, last_seq} < request.committed ||
+         HasReplacedEntry(metadata.matched_epochs, request.committed);
 }
 
 void Replica::MarkSuspect() {
@@ -112,6 +119,7 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
   if (request.layout.generation <= metadata.deletion_generation) {
     return RejectionReason::kUnknownReplica;
   }
+  if (IsDiverged()) return RejectionReason::kDiverged;
   if (core_.log.IsSuspect()) return RejectionReason::kSuspect;
   if (claim_ && claim_->session_id != request.session_id && request.mode != AttachMode::kForced &&
       (claim_->is_client || request.mode == AttachMode::kMaintenance)) {
@@ -241,7 +249,16 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .is_unconfirmed = unconfirmed_grace_ > Duration::zero(),
                           .run_id = core_.context.GetRunId(),
                           .can_save_ownership = CanSaveOwnership(),
-                          .ownership = core_.metadata.ownership});
+                          .ownership = core_.metadata.ownership,
+                          .earlier_epochs = GetEarlierEpochs()});
+}
+
+EpochHistory Replica::GetEarlierEpochs() const {
+  const EpochHistory& saved_epochs = core_.metadata.matched_epochs;
+  if (core_.log.GetEpochs().empty()) return {};
+  const auto first_listed = std::ranges::find(saved_epochs, core_.log.GetEpochs().front());
+  if (first_listed == saved_epochs.end()) return {};
+  return {saved_epochs.begin(), first_listed};
 }
 
 // Messages that were sent before the writer learned of a rejection are dropped.
@@ -269,9 +286,8 @@ void Replica::OnWriterMessage(Message& message) {
 }
 
 void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
-  ReplicaLog& log = core_.log;
   const uint64_t epoch = core_.metadata.promised_epoch;
-  if (request.epochs.empty() || !IsValidHistory(request.epochs) ||
+  if (request.epochs.empty() || !IsValidHistory(GetFullHistory(request)) ||
       request.epochs.back().epoch != epoch) {
     claim.writer.Fail({ErrorCode::kCorruption, "the epoch history does not end with the promise"});
     return;
@@ -282,29 +298,67 @@ void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
     claim.writer.Fail({ErrorCode::kCorruption, "malformed ownership record"});
     return;
   }
-  if (core_.metadata.matched_epoch != epoch) {
-    const uint64_t last_seq = log.GetLastPosition().seq;
-    const std::optional<uint64_t> match_seq =
-        FindMatchSeq(log.GetEpochs(), last_seq, log.GetCommitSeq(), request.epochs);
-    if (!match_seq) {
-      core_.loop.CountEvent("replica.diverged");
-      spdlog::error(
-          "volume {}: the log of epoch {} conflicts with committed seq {} of replica {:016x}",
-          core_.metadata.layout.name, epoch, log.GetCommitSeq(), core_.GetReplicaId());
-      RejectWriter(RejectionReason::kDiverged);
-      return;
-    }
-    if (*match_seq < last_seq) {
-      core_.loop.CountEvent("replica.log_truncated");
-      log.Truncate(*match_seq);
-    }
-    core_.metadata.matched_epoch = epoch;
-    core_.metadata.ownership = request.ownership;
-    core_.SaveMetadata();
-  }
+  if (core_.metadata.matched_epoch != epoch && !MatchLog(claim, request)) return;
   claim.is_established = true;
   follower_.emplace(core_, resyncer_, claim.writer, request);
   core_.changed.NotifyAll();
+}
+
+bool Replica::MatchLog(Claim& claim, const FollowRequest& request) {
+  ReplicaLog& log = core_.log;
+  EpochHistory epochs = GetFullHistory(request);
+  const uint64_t last_seq = log.GetLastPosition().seq;
+  const LogMatch match = MatchLogs(log.GetEpochs(), last_seq, log.GetCommitSeq(), epochs);
+  if (match.kind == LogMatch::Kind::kConflict) {
+    HandleConflict(request);
+    return false;
+  }
+  if (match.seq < last_seq) {
+    core_.loop.CountEvent("replica.log_truncated");
+    log.Truncate(match.seq);
+  }
+  if (match.kind == LogMatch::Kind::kUnproven) {
+    if (!core_.is_resetting) {
+      core_.loop.CountEvent("replica.log_unproven");
+      resyncer_.StartWithoutBase(request.epochs.front());
+    }
+    // The writer asks again, and the restarted log then matches.
+    claim.may_follow = false;
+    claim.writer.SendError({ErrorCode::kUnavailable, "the replica restarts its log for a resync"});
+    return false;
+  }
+  core_.metadata.matched_epoch = request.epochs.back().epoch;
+  core_.metadata.ownership = request.ownership;
+  if (CanSaveOwnership()) {
+    if (epochs.size() > kMaxSavedEpochCount) {
+      epochs.erase(epochs.begin(), epochs.end() - kMaxSavedEpochCount);
+    }
+    core_.metadata.matched_epochs = std::move(epochs);
+  }
+  core_.SaveMetadata();
+  return true;
+}
+
+// The refusal is final once the writer's log has a committed entry of a later epoch. Until then
+// another writer may still adopt a log that has this replica's entries.
+void Replica::HandleConflict(const FollowRequest& request) {
+  ReplicaLog& log = core_.log;
+  core_.loop.CountEvent("replica.diverged");
+  spdlog::error("volume {}: the log of epoch {} conflicts with committed seq {} of replica {:016x}",
+                core_.metadata.layout.name, request.epochs.back().epoch, log.GetCommitSeq(),
+                core_.GetReplicaId());
+  RejectWriter(RejectionReason::kDiverged);
+  // See EpochHistory. Only a volume's first epoch can be listed first without being stable.
+  const uint64_t first_seq = request.epochs.front().first_seq;
+  const uint64_t commit_seq = std::max(request.marks.commit_seq, first_seq > 1 ? first_seq : 0);
+  if (!CanSaveOwnership() || FindEpoch(request.epochs, commit_seq).epoch <=
+                                 FindEpoch(log.GetEpochs(), log.GetCommitSeq()).epoch) {
+    return;
+  }
+  core_.metadata.is_diverged = true;
+  core_.SaveMetadata();
+  log.SetSuspect(true);
+  ReleaseClaim();
 }
 
 void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request) {
@@ -383,6 +437,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     ownership.may_have_lost_writes = ownership.attachment.has_value();
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
+    core_.metadata.is_diverged = false;
     core_.SaveMetadata();
     core_.log.SetSuspect(false);
   }

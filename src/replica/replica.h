@@ -48,6 +48,8 @@ class Replica : private ReplicaLog::Observer {
   // Returns true if `request` shows that the replica has forgotten what it acknowledged.
   bool IsRolledBack(const AttachRequest& request) const;
   void MarkSuspect();
+  // It is suspect too, but is kept until an operator decides.
+  bool IsDiverged() const { return core_.metadata.is_diverged && core_.log.IsSuspect(); }
 
   void OnAttach(const AttachRequest& request, const ReplyAddress& writer);
   // A message on the exchange that holds the claim.
@@ -100,6 +102,10 @@ class Replica : private ReplicaLog::Observer {
   void ReportInvalidSignature(const VolumeLayout& layout);
   void SendPromise(const ReplyAddress& writer, uint64_t request_id);
   void OnFollow(Claim& claim, const FollowRequest& request);
+  // Returns false if the replica cannot follow the writer now, which it has then been told.
+  bool MatchLog(Claim& claim, const FollowRequest& request);
+  void HandleConflict(const FollowRequest& request);
+  EpochHistory GetEarlierEpochs() const;
   void OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request);
 
   ReplicaCore core_;

@@ -22,6 +22,8 @@ struct ResyncRecord {
   }
 };
 
+inline constexpr size_t kMaxSavedEpochCount = 64;
+
 // What a replica keeps in its ReplicaLog's metadata record. It is part of the disk format.
 struct ReplicaMetadata {
   VolumeLayout layout;
@@ -34,6 +36,10 @@ struct ReplicaMetadata {
   OwnershipRecord ownership;  // From the writer of `matched_epoch`.
   // Writers with a layout of at most this generation are refused (PrepareDeletionRequest).
   uint64_t deletion_generation = 0;
+  // The last kMaxSavedEpochCount epochs of that writer's log. The log itself forgets an epoch as
+  // soon as a later one is stable.
+  EpochHistory matched_epochs;
+  bool is_diverged = false;  // See ReplicaStatus.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
@@ -42,6 +48,8 @@ struct ReplicaMetadata {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.ownership);
     visit(10, self.deletion_generation);
+    visit(2, self.matched_epochs);
+    visit(3, self.is_diverged);
   }
 };
 

@@ -12,11 +12,12 @@ namespace walbd {
 namespace {
 
 // One that is no longer a member is a learner that was dropped, perhaps itself seeded. One with a
-// newer layout may be the survivor of a forced recovery.
+// newer layout may be the survivor of a forced recovery. The log of a diverged one would make
+// the learner diverge too.
 bool CanSeed(Replica& replica, const VolumeLayout& layout) {
   const ReplicaCore& core = replica.GetCore();
   return (core.log.IsSuspect() || layout.FindMember(core.GetReplicaId()) == nullptr) &&
-         core.metadata.layout.volume_id == layout.volume_id &&
+         !replica.IsDiverged() && core.metadata.layout.volume_id == layout.volume_id &&
          core.metadata.layout.generation < layout.generation;
 }
 

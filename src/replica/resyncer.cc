@@ -49,6 +49,15 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
   tasks_.Spawn(RestartLog(start_seq, std::move(epochs), source_replica_id));
 }
 
+// The replica then votes with an empty log, like a learner. `epoch` was committed without it, so
+// every quorum has a member with a higher log than it had.
+void Resyncer::StartWithoutBase(const EpochRecord& epoch) {
+  Start(epoch.first_seq, {epoch}, 0);
+  GetRecord() = {.start_seq = core_.log.GetLastPosition().seq};
+  core_.resync_base = LogPosition();
+  core_.SaveMetadata();
+}
+
 Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id) {
   // An older entry that was flushed later would overwrite a copy.
   Future<> flushed;

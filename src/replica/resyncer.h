@@ -24,6 +24,9 @@ class Resyncer {
   // Starts a resync, or restarts the one in progress, at `start_seq`. The replica's log is a prefix
   // of a log that is committed up to `start_seq`, whose epochs up to there are `epochs`.
   void Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_replica_id);
+  // Like Start, for a log that may not be a prefix. The log restarts at the first entry of `epoch`,
+  // which is committed, and every block is compared.
+  void StartWithoutBase(const EpochRecord& epoch);
 
   const CopyProgress& GetProgress() const { return progress_; }
 

@@ -129,12 +129,22 @@ void Attacher::Evaluate() {
 // After a forced recovery, another writer's epoch start may have the seq of a lost entry.
 bool Attacher::LacksCommittedEntries(const AttachReply& promise) const {
   const uint64_t commit_seq = handler_.GetMarks().commit_seq;
-  const auto replaces_committed_entry = [&](const EpochRecord& record) {
-    return record.epoch > epochs_.back().epoch && record.first_seq <= commit_seq;
-  };
   return promise.last_position < LogPosition{committed_epoch_, 0} ||
          promise.last_position.seq < commit_seq ||
-         (!epochs_.empty() && std::ranges::any_of(promise.epochs, replaces_committed_entry));
+         (!epochs_.empty() &&
+          HasReplacedEntry(GetFullHistory(promise), {epochs_.back().epoch, commit_seq}));
+}
+
+// Only this session knows of the loss. If it stopped, its client would reconnect and read old data.
+// It keeps its claims instead, and attaches again under the layout of a forced recovery.
+void Attacher::WaitForForcedRecovery() {
+  if (std::exchange(has_reported_loss_, true)) return;
+  loop_.CountEvent("writer.committed_entries_lost");
+  spdlog::error(
+      "volume {0}: the highest log lacks acknowledged writes up to seq {1}, because a disk was "
+      "rolled back. Requests wait. Stop the nodes that ran with that disk, and run `walbd volume "
+      "force-recover {0}`",
+      options_.layout.name, handler_.GetMarks().commit_seq);
 }
 
 bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
@@ -289,6 +299,11 @@ void Attacher::AdoptHighestLog() {
   const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 &&
                              HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch);
   if (LacksCommittedEntries(promise) || may_hide_loss) {
+    if (options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
+        !HasForcedRecoveryBetween(committed_epoch_, requested_epoch_)) {
+      WaitForForcedRecovery();
+      return;
+    }
     Stop({ErrorCode::kConflict,
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
     return;
@@ -300,6 +315,7 @@ void Attacher::AdoptHighestLog() {
   ownership_.Propose(*decision, requested_epoch_);
   source_replica_id_ = source->GetMember().replica_id;
   epochs_ = promise.epochs;
+  earlier_epochs_ = promise.earlier_epochs;
   epochs_.push_back({.epoch = requested_epoch_,
                      .first_seq = promise.last_position.seq + 1,
                      .session_id = decision->state.last_session_id,
@@ -314,7 +330,7 @@ void Attacher::FollowPromisedMembers() {
   for (const auto& member : members_) {
     if (member->GetState() != State::kPromised) continue;
     member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(),
-                    ownership_.GetRecord()});
+                    ownership_.GetRecord(), earlier_epochs_});
   }
 }
 

@@ -81,6 +81,7 @@ class Attacher {
   void BackOff();
   void StopForcing();
   bool LacksCommittedEntries(const AttachReply& promise) const;
+  void WaitForForcedRecovery();
   bool IsSuperseded(const EpochRecord& last_epoch) const;
   // Returns true if `decision` needs an attach. Otherwise stops the session: with the decision's
   // error, or successfully.
@@ -101,6 +102,8 @@ class Attacher {
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
   EpochHistory epochs_;
+  EpochHistory earlier_epochs_;  // See AttachReply.
+  bool has_reported_loss_ = false;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
   std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.

@@ -13,7 +13,7 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
 bool IsValidPromise(const AttachReply& reply, uint64_t epoch) {
-  if (!IsValidHistory(reply.epochs) || reply.last_position.seq > kMaxLogCounter ||
+  if (!IsValidHistory(GetFullHistory(reply)) || reply.last_position.seq > kMaxLogCounter ||
       reply.last_position.epoch > epoch || reply.ownership.epoch > epoch) {
     return false;
   }
@@ -80,6 +80,8 @@ void MemberSession::SendAttach() {
   request_.acknowledged = acknowledged_;
   request_.acknowledged_run_id = promise_.run_id;
   request_.receipt = receipt_;
+  // A store of kFirstFormatVersion accepts no extension.
+  request_.committed = promise_.can_save_ownership ? committed_ : LogPosition();
   state_ = State::kRequested;
   exchange_->Send(request_);
 }
@@ -103,6 +105,7 @@ void MemberSession::Follow(FollowRequest request) {
   WALBD_CHECK(state_ == State::kPromised);
   lacks_record_ = request.ownership.epoch != 0 && !promise_.can_save_ownership;
   if (lacks_record_) request.ownership = {};
+  if (!promise_.can_save_ownership) request.earlier_epochs.clear();
   state_ = State::kMatching;
   RecordSentMarks(request.marks);
   exchange_->Send(request);

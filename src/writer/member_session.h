@@ -73,7 +73,9 @@ class MemberSession : private Exchange::Handler {
   // Applies a new layout that lists this replica. Attach follows.
   void ChangeLayout(const Member& member, size_t index);
   // The writer then accepts the replica in any state, even an older one.
-  void ForgetAcknowledgements() { acknowledged_ = {}; }
+  void ForgetAcknowledgements() { acknowledged_ = committed_ = {}; }
+  // The member's acknowledgement has counted toward the commit of the entry at `position`.
+  void RecordCommit(LogPosition position) { committed_ = position; }
 
   // Sends `request`, completed for this member, now and after every failure. A claim that the
   // session already has stays in place meanwhile.
@@ -127,6 +129,7 @@ class MemberSession : private Exchange::Handler {
   AttachReply promise_;
   Progress progress_;
   LogPosition acknowledged_;
+  LogPosition committed_;
   ProgressReceipt receipt_;
   std::string connection_error_;
   uint64_t sent_seq_ = 0;

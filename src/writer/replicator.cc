@@ -221,6 +221,11 @@ void Replicator::AdvanceCommit() {
   // The window starts at the epoch-start entry, so this also excludes entries of earlier epochs.
   if (quorum_seq <= window_.GetCompletedSeq()) return;
   marks_.commit_seq = quorum_seq;
+  for (const auto& member : members_) {
+    if (member->GetCountedSeq() >= quorum_seq) {
+      member->RecordCommit({attacher_.GetEpoch().epoch, quorum_seq});
+    }
+  }
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
     options_.migration_step = MigrationStep::kNone;

@@ -25,6 +25,7 @@ enum class ProblemKind : uint8_t {
   kInterruptedRecovery,
   kNoQuorum,
   kSingleCopy,
+  kDiverged,
   kStoreFailed,
   kStoreLost,
   kSuspect,
@@ -47,7 +48,7 @@ constexpr std::string_view kReplacement =
     "The controller replaces them, which needs space on a node without a replica of the volume.";
 
 // Indexed by ProblemKind.
-constexpr std::array<ProblemText, 15> kProblemTexts{{
+constexpr std::array<ProblemText, 16> kProblemTexts{{
     {"Volumes that have lost two replicas",
      "Restart the node of a failed store, or restore a disk. If neither helps, run `walbd volume "
      "force-recover NAME`, which can lose writes."},
@@ -55,6 +56,10 @@ constexpr std::array<ProblemText, 15> kProblemTexts{{
      "If it was interrupted, run `walbd volume force-recover NAME` again."},
     {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
     {"Volumes with one current replica", "They are repaired first."},
+    {"Diverged replicas",
+     "They have acknowledged writes that the other replicas lack, and are not replaced. To keep "
+     "those writes instead of the later ones, stop the volume's other nodes and run `walbd volume "
+     "force-recover NAME`. To discard them, drain the node."},
     {"Replicas on failed stores",
      "The controller replaces them if their volumes have a quorum. Otherwise restart the node. "
      "Replace the disk only when no volume is unavailable."},
@@ -154,8 +159,8 @@ class Diagnoser {
         ++(member.replica && member.replica->resync_total_blocks > 0
                ? diagnosis_.repair.running_count
                : diagnosis_.repair.waiting_count);
-      } else if (IsLost(member) || kind == ProblemKind::kReplaced ||
-                 draining_nodes_.contains(member.node_name)) {
+      } else if ((IsLost(member) && kind != ProblemKind::kDiverged) ||
+                 kind == ProblemKind::kReplaced || draining_nodes_.contains(member.node_name)) {
         ++due_count;
       }
     }
@@ -180,6 +185,8 @@ class Diagnoser {
                                                           : ProblemKind::kUnreachable;
       case MemberCondition::kSuspect:
         return ProblemKind::kSuspect;
+      case MemberCondition::kDiverged:
+        return ProblemKind::kDiverged;
       case MemberCondition::kMissing:
         return ProblemKind::kMissing;
       case MemberCondition::kStoreFailed:

@@ -74,5 +74,29 @@ TEST_P(SeedingTest, SeedingSurvivesAPowerCutAndAnotherRollback) {
   scenario.CutAllPower();
 }
 
+TEST_P(SeedingTest, LearnerThatWasSeededFromADivergedLogIsReplaced) {
+  Scenario scenario(GetParam(), MakeOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  FillAndDiverge(scenario, client);
+  scenario.GetNode(kB).Kill();
+  scenario.GetMetadataServer().SetDown(true);
+  const DiskImage first_image = scenario.GetNode(kA).GetDisk().TakeSnapshot();
+  const DiskImage third_image = scenario.GetNode(kC).GetDisk().TakeSnapshot();
+  for (int count = 0; count < 100; ++count) scenario.WriteBlock(client, 0);
+  scenario.RunFor(200ms);
+  const DiskImage diverged_image = scenario.GetNode(kC).GetDisk().TakeSnapshot();
+  scenario.CutAllPower();
+  scenario.GetNode(kA).GetDisk().RestoreSnapshot(first_image);
+  scenario.GetNode(kC).GetDisk().RestoreSnapshot(third_image);
+  scenario.ClearFaults();
+  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+  scenario.RunFor(3s);
+
+  RestoreDisk(scenario, diverged_image);
+  WaitUntilSeeded(scenario, 1);
+  CheckHealthBecomesOk(scenario);
+  EXPECT_GT(scenario.GetEventCount("replica.diverged"), 0);
+}
+
 }  // namespace
 }  // namespace walbd::sim

@@ -1,0 +1,158 @@
+// What follows a rollback that neither the disk nor etcd reveals: A and C continue a log that lacks
+// writes which B has committed.
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kLostBlock = 7;
+// More than a replica remembers.
+constexpr int kManyEpochCount = 70;
+
+void StartEpochs(Scenario& scenario, int count) {
+  for (int index = 0; index < count; ++index) {
+    Client& client = scenario.Attach(kSecondGateway, AttachMode::kForced);
+    scenario.WriteBlocks(client, 32, 64);
+    scenario.RunFor(100ms);
+    client.session.Close();
+  }
+}
+
+VolumeStatus FetchVolumeStatus(Scenario& scenario) {
+  return scenario.FetchClusterStatus().value().volumes.at(0);
+}
+
+class DivergenceTest : public ScenarioTest {
+ protected:
+  // Leaves every node down, and A with an image from before a write that only A and B have.
+  void WriteAndRollBack() {
+    scenario.WriteBlock(client, 0);
+    scenario.RunFor(3s);
+    scenario.GetNode(kC).Kill();
+    scenario.WriteBlock(client, 0);  // C is behind, so the controller will start an epoch.
+    scenario.RunFor(3s);
+    scenario.GetMetadataServer().SetDown(true);
+    const DiskImage image = scenario.GetNode(kA).GetDisk().TakeSnapshot();
+    lost_write_id = scenario.WriteBlock(client, kLostBlock);
+    scenario.RunFor(200ms);
+    scenario.GetGateway(kFirstGateway).Pause();
+    for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+    scenario.GetNode(kA).GetDisk().RestoreSnapshot(image);
+    scenario.GetMetadataServer().SetDown(false);
+  }
+
+  void ContinueWithoutB(int epoch_count) {
+    WriteAndRollBack();
+    scenario.GetGateway(kFirstGateway).Kill();
+    scenario.StartNodes({kA, kC});
+    StartEpochs(scenario, epoch_count);
+    scenario.StartNodes({kB});
+    scenario.RunFor(30s);
+  }
+
+  // The checker knows of the lost write, so the convergence check must not read it.
+  void OverwriteLostBlock() {
+    Client& writer = scenario.Attach(kSecondGateway, AttachMode::kForced);
+    scenario.WriteBlock(writer, kLostBlock);
+    writer.session.Close();
+  }
+
+  void ForceRecoveryFromB() {
+    for (const size_t index : {kA, kC}) {
+      scenario.GetNode(index).Kill();
+      scenario.GetNode(index).GetDisk().Wipe();
+    }
+    scenario.StartNodes({kA, kC});
+    scenario.RunFor(10s);
+    Simulation& simulation = scenario.GetSimulation();
+    const Result<RecoveryPlan> plan = simulation.RunTask(
+        PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+    ASSERT_TRUE(plan) << plan.error().message;
+    ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  }
+
+  Scenario scenario{GetParam(), {.volume_block_counts = {128}}};
+  Client& client = scenario.Attach(kFirstGateway);
+  uint64_t lost_write_id = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DivergenceTest, ScenarioTest::GetSeeds());
+
+TEST_P(DivergenceTest, R9DivergedReplicaIsKeptAndReportedAcrossEpochsAndRestarts) {
+  ContinueWithoutB(3);
+  const uint64_t replica_id = scenario.FetchReplicaStatus(kB).value().replica_id;
+  scenario.GetNode(kB).Kill();
+  StartEpochs(scenario, kManyEpochCount);
+  scenario.StartNodes({kB});
+  scenario.RunFor(60s);
+  const VolumeStatus volume = FetchVolumeStatus(scenario);
+  EXPECT_EQ(volume.health, Health::kDegraded);
+  EXPECT_THAT(volume.problem, HasSubstr("the replica on node1 has diverged"));
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().replica_id, replica_id);
+  OverwriteLostBlock();
+  scenario.GetNode(kB).Kill();
+  scenario.GetNode(kB).GetDisk().Wipe();
+}
+
+TEST_P(DivergenceTest, R9ForcedRecoveryFromTheDivergedReplicaRestoresTheWrite) {
+  WriteAndRollBack();
+  scenario.GetGateway(kFirstGateway).Kill();
+  scenario.StartNodes({kA, kC});
+  scenario.RunFor(30s);
+  scenario.StartNodes({kB});
+  scenario.RunFor(30s);
+  EXPECT_THAT(FetchVolumeStatus(scenario).problem, HasSubstr("has diverged"));
+  ForceRecoveryFromB();
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), kLostBlock), lost_write_id);
+}
+
+TEST_P(DivergenceTest, R9ReplicaThatCannotProveItsLogComparesEveryBlock) {
+  ContinueWithoutB(kManyEpochCount);
+  CheckHealthBecomesOk(scenario);
+  std::vector<std::optional<Hash128>> hashes;
+  for (const Member& member : scenario.GetLayout(scenario.GetVolume()).members) {
+    HashBlocksRequest request;
+    request.replica_id = member.replica_id;
+    request.ranges = {{.first = kLostBlock, .count = 1}};
+    hashes.push_back(scenario.CallStore(member.store, request).value().hashes.at(0));
+  }
+  EXPECT_THAT(hashes, testing::Each(hashes.front()));
+  OverwriteLostBlock();
+}
+
+TEST_P(DivergenceTest, R9LiveWriterCatchesARollbackAfterAnotherWritersEpoch) {
+  WriteAndRollBack();
+  scenario.StartNodes({kA, kC});
+  scenario.RunFor(30s);
+  ASSERT_EQ(FetchVolumeStatus(scenario).current_replica_count, 2);
+  scenario.GetGateway(kFirstGateway).Resume();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kA).value().state, ReplicaState::kSuspect);
+
+  // C has the highest log, which lacks the write. A new session would not know that.
+  scenario.StartNodes({kB});
+  scenario.RunFor(60s);
+  ASSERT_EQ(scenario.GetEventCount("writer.fenced"), 0);
+  ForceRecoveryFromB();
+  EXPECT_EQ(scenario.ReadBlock(client, kLostBlock), lost_write_id);
+}
+
+class LogProofTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LogProofTest, ScenarioTest::GetSeeds());
+
+TEST_P(LogProofTest, ReplicaThatMissedSeveralEpochsDoesNotCompareEveryBlock) {
+  Scenario scenario(GetParam());
+  scenario.WriteAndDetach();
+  scenario.GetNode(kC).Kill();
+  StartEpochs(scenario, 10);
+  scenario.StartNodes({kC});
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.GetEventCount("replica.log_unproven"), 0);
+}
+
+}  // namespace
+}  // namespace walbd::sim
