@@ -31,7 +31,7 @@ MemberCondition GetCondition(const ReplicaStatus& replica) {
   if (replica.is_diverged) return MemberCondition::kDiverged;
   if (state == ReplicaState::kSuspect) return MemberCondition::kSuspect;
   if (state == ReplicaState::kResyncing) return MemberCondition::kResyncing;
-  return state == ReplicaState::kReplaying ? MemberCondition::kBehind : MemberCondition::kCurrent;
+  return state == ReplicaState::kReplaying || replica.is_unverified ? MemberCondition::kBehind : MemberCondition::kCurrent;
 }
 
 bool IsFollowing(const ReplicaStatus& replica) {
@@ -85,7 +85,7 @@ void AssessHealth(VolumeStatus& volume) {
     problems.emplace_back("a forced recovery has not finished; run it again if it was interrupted");
   } else if (volume.record.state != VolumeState::kActive) {
     problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
-  } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord)) {
+  } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord) || !HasVerifiedQuorum(volume, CanVote)) {
     problems.emplace_back(DescribeMissingQuorum(volume));
   } else if (IsDeletionPrepared(volume)) {
     problems.emplace_back("a controller must undo its interrupted deletion");
@@ -230,8 +230,17 @@ bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberS
       [&](size_t index) { return includes_member(volume.members[index]); });
 }
 
+bool HasVerifiedQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&)) {
+  return volume.record.layout.HasVerifiedQuorum(
+      [&](size_t index) { return includes_member(volume.members[index]); },
+      [&](size_t index) {
+        const std::optional<ReplicaStatus>& replica = volume.members[index].replica;
+        return replica && replica->is_unverified;
+      });
+}
+
 bool CanRegainQuorum(const VolumeStatus& volume) {
-  return HasQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); }) &&
+  return HasVerifiedQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); }) &&
          (FindMember(volume, CanServe) != nullptr || FindMember(volume, IsUnreachable) != nullptr);
 }
 
@@ -282,6 +291,9 @@ std::string DescribeMember(const MemberStatus& member) {
   }
   if (member.condition == MemberCondition::kSuspect && !HasCompleteCopy(replica)) {
     text += " in the middle of a resync";
+  }
+  if (replica.is_unverified && CanVote(member)) {
+    text += " and its disk was moved or copied, so it counts only once both other replicas answer";
   }
   if (IsTooSlow(member)) text += " and is too slow for the write rate";
   if (replica.damaged_block_count > 0) {

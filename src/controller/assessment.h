@@ -53,6 +53,8 @@ bool IsDeletionPrepared(const VolumeStatus& volume);
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
+// See VolumeLayout::HasVerifiedQuorum.
+bool HasVerifiedQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
 // Whether the members that are not lost form a quorum, and one may have a complete copy.
 bool CanRegainQuorum(const VolumeStatus& volume);
 // Such a store keeps what it has synced, and may serve again once its node has restarted.

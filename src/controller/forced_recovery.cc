@@ -96,7 +96,7 @@ bool HasWorkingQuorum(const VolumeStatus& volume) {
            (member.replica->damaged_block_count == 0 ||
             std::ranges::all_of(volume.members, CanVote));
   };
-  return HasQuorum(volume, CanVote) &&
+  return HasVerifiedQuorum(volume, CanVote) &&
          (HasQuorum(volume, CanServe) || FindMember(volume, is_resync_source) != nullptr);
 }
 

@@ -18,7 +18,8 @@ namespace walbd {
 struct StoreAdoption {
   std::string node_name;
   StoreAddress store;
-  // Also if a volume has no quorum without the store, and so cannot fence the old holder.
+  // Also if the old holder cannot be fenced, as when a volume has no quorum without the store. The
+  // replicas then start unverified (ReplicaStatus).
   bool is_forced = false;
 };
 

@@ -1,7 +1,9 @@
 #include "io/host_identity.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <filesystem>
 #include <fstream>
@@ -59,6 +61,20 @@ std::string ReadFileId(const std::string& path) {
   if (boot_id == 0 || ::stat(path.c_str(), &file) != 0) return "";
   if (S_ISBLK(file.st_mode)) return fmt::format("{:x}/{:x}", boot_id, file.st_rdev);
   return fmt::format("{:x}/{:x}/{:x}", boot_id, file.st_dev, file.st_ino);
+}
+
+// A file's st_dev is left out, because it may change whenever its file system is mounted.
+FileIdentity ReadFileIdentity(const std::string& path) {
+  struct statx file{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &file) != 0) return {};
+  if (S_ISBLK(file.stx_mode)) {
+    return {.boot_id = ReadBootId(), .number = makedev(file.stx_rdev_major, file.stx_rdev_minor)};
+  }
+  FileIdentity identity{.boot_id = ReadBootId(), .number = file.stx_ino};
+  if ((file.stx_mask & STATX_BTIME) != 0) {
+    identity.creation_time_ns = file.stx_btime.tv_sec * 1'000'000'000 + file.stx_btime.tv_nsec;
+  }
+  return identity;
 }
 
 std::string ReadPidNamespaceId() { return ReadFileId("/proc/self/ns/pid"); }

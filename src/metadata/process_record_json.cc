@@ -6,17 +6,20 @@ namespace walbd::record_json {
 namespace {
 
 Json FormatClaim(const StoreClaim& claim) {
-  return {{"address", claim.address},
+  Json json = {{"address", claim.address},
           {"device", claim.device_id},
           {"boot_count", claim.boot_count},
           {"adoption_count", claim.adoption_count}};
+  if (claim.is_fenced) json["fenced_adoption"] = claim.adoption_count;
+  return json;
 }
 
 StoreClaim ParseClaim(JsonView json) {
   return {.address = std::string(ParseString(GetField(json, "address"))),
           .device_id = std::string(ParseString(GetField(json, "device"))),
           .boot_count = ParseUnsigned(GetField(json, "boot_count")),
-          .adoption_count = ParseUnsigned(GetField(json, "adoption_count"))};
+          .adoption_count = ParseUnsigned(GetField(json, "adoption_count")),
+.is_fenced = FindField(json, "fenced_adoption").has_value()};
 }
 
 }  // namespace

@@ -12,7 +12,8 @@
 //   The holder has this node's name, and ran release 0.1 on a Unix socket      admitted
 //   Otherwise                                                                  refused
 //
-// An admitted disk may still be an old copy in the holder's place. Store::Open detects that.
+// An admitted disk may still be an old copy in the holder's place. Store::Open detects that if the
+// published progress shows it. Otherwise MayBeCopy decides whether its replicas start unverified.
 
 #include <cstdint>
 #include <string>
@@ -21,6 +22,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "io/device.h"
+#include "io/host_identity.h"
 #include "metadata/store_holder.h"
 
 namespace walbd {
@@ -30,11 +32,13 @@ struct DiskHolder {
   std::string node_name;
   std::string address;
   uint64_t adoption_count = 0;
+  FileIdentity file;
 
   bool operator==(const DiskHolder&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.node_name, self.address, self.adoption_count);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.file); }
 };
 
 struct StoreClaimant {
@@ -59,5 +63,10 @@ struct StoreAdmission {
 // record is unreadable.
 Task<Result<StoreAdmission>> AdmitStore(StoreClient& peers, KeyValueStore& metadata, Device& device,
                                         StoreClaimant claimant);
+
+// Whether a disk that last ran as `recorded`, and now starts as `current` under `claim`, may be a
+// copy of one that has acknowledged more. A restart after a crash or a power cut is not.
+bool MayBeCopy(const DiskHolder& recorded, const DiskHolder& current, const StoreClaim& claim,
+               const std::vector<std::string>& node_addresses);
 
 }  // namespace walbd

@@ -14,6 +14,7 @@
 #include "base/task.h"
 #include "io/device.h"
 #include "io/event_loop.h"
+#include "io/host_identity.h"
 #include "metadata/key_value_store.h"
 #include "metadata/records.h"
 #include "node/node_options.h"
@@ -58,6 +59,7 @@ struct StoreHostOptions {
   std::move_only_function<Result<std::unique_ptr<Device>>()> open_device;
   // Returns StoreClaim::device_id for the open device.
   std::move_only_function<std::string()> get_device_id = [] { return ""; };
+  std::move_only_function<FileIdentity()> get_file_identity = [] { return FileIdentity(); };
   StreamRelay* stream_relay = nullptr;            // Optional. See StoreServer.
   RevocationAgent::Enforcer enforce_revocations;  // Optional.
   // Called from the event loop after each change. It may call Execute.

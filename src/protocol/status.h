@@ -96,6 +96,9 @@ struct ReplicaStatus {
   uint64_t reserved_size_bytes = 0;
   // It has committed entries that conflict with the volume's log. `state` is then kSuspect.
   bool is_diverged = false;
+  // Its disk may be a copy that lacks promises and writes which the original acknowledged. See
+  // VolumeLayout::HasVerifiedQuorum.
+  bool is_unverified = false;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -117,6 +120,7 @@ struct ReplicaStatus {
     visit(11, self.size_bytes);
     visit(12, self.reserved_size_bytes);
     visit(20, self.is_diverged);
+    visit(21, self.is_unverified);
   }
 };
 

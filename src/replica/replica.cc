@@ -70,7 +70,8 @@ ReplicaStatus Replica::GetStatus() const {
       .deletion_generation = core_.metadata.deletion_generation,
       .size_bytes = core_.metadata.layout.size_bytes,
       .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize,
-      .is_diverged = IsDiverged()};
+      .is_diverged = IsDiverged(),
+.is_unverified = core_.metadata.is_unverified};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -250,7 +251,8 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .run_id = core_.context.GetRunId(),
                           .can_save_ownership = CanSaveOwnership(),
                           .ownership = core_.metadata.ownership,
-                          .earlier_epochs = GetEarlierEpochs()});
+                          .earlier_epochs = GetEarlierEpochs(),
+.is_unverified = core_.metadata.is_unverified});
 }
 
 EpochHistory Replica::GetEarlierEpochs() const {
@@ -403,6 +405,13 @@ void Replica::OnDurable() {
   core_.changed.NotifyAll();
   if (!follower_) return;
   follower_->ScheduleProgress();
+  // The writer has won this epoch with a verified quorum, so its start follows every commit.
+  if (core_.metadata.is_unverified && !core_.IsResyncing() &&
+      core_.log.GetLastPosition().epoch == core_.metadata.promised_epoch) {
+    core_.loop.CountEvent("replica.verified");
+    core_.metadata.is_unverified = false;
+    core_.SaveMetadata();
+  }
   if (unconfirmed_grace_ > Duration::zero() && follower_->IsCurrent()) unconfirmed_grace_ = {};
 }
 
@@ -438,6 +447,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
     core_.metadata.is_diverged = false;
+    core_.metadata.is_unverified = false;
     core_.SaveMetadata();
     core_.log.SetSuspect(false);
   }

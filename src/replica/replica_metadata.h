@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/task.h"
 #include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
@@ -39,7 +40,9 @@ struct ReplicaMetadata {
   // The last kMaxSavedEpochCount epochs of that writer's log. The log itself forgets an epoch as
   // soon as a later one is stable.
   EpochHistory matched_epochs;
-  bool is_diverged = false;  // See ReplicaStatus.
+  // See ReplicaStatus for both.
+  bool is_diverged = false;
+  bool is_unverified = false;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
@@ -50,7 +53,13 @@ struct ReplicaMetadata {
     visit(10, self.deletion_generation);
     visit(2, self.matched_epochs);
     visit(3, self.is_diverged);
+    visit(4, self.is_unverified);
   }
 };
+
+class Store;
+
+// Resumes when the marks are durable. `store` has kExtensibleFormatVersion, and no server.
+Task<> MarkReplicasUnverified(Store& store);
 
 }  // namespace walbd

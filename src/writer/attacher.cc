@@ -112,6 +112,12 @@ void Attacher::Evaluate() {
               options_.layout.name, options_.owner_name)});
     return;
   }
+  // An unverified member may have forgotten a later promise, so it follows only an epoch that the
+  // others promise after its store has started.
+  if (std::ranges::any_of(members_, &MemberSession::RecordUnverifiedRun)) {
+    Restart();
+    return;
+  }
   if (!layout_timer_.IsPending()) layout_timer_.Start(layout_check_delay_.GetDelay());
   if (phase_ == Phase::kProbing) {
     EvaluateProbes();
@@ -233,7 +239,7 @@ void Attacher::EvaluateContention(ContentionRule rule) {
 
 void Attacher::EvaluatePromises() {
   const TimePoint now = loop_.GetTime();
-  if (!HasQuorum(&MemberSession::HasPromised)) {
+  if (!HasVerifiedQuorum(&MemberSession::HasPromised)) {
     // Two sessions may each hold part of a quorum.
     if (!phase_event_time_ && std::ranges::any_of(members_, IsOwned)) phase_event_time_ = now;
     if (!phase_event_time_) return;
@@ -268,7 +274,7 @@ void Attacher::AdoptHighestLog() {
   const auto is_preferred = [this](const MemberSession& member) {
     return member.HasPromised() && member.GetMember().replica_id != avoided_replica_id_;
   };
-  const bool can_avoid = HasQuorum(is_preferred);
+  const bool can_avoid = HasVerifiedQuorum(is_preferred);
   const auto get_rank = [](const MemberSession* member) {
     return std::tuple(member->GetPromise().last_position, !member->GetPromise().is_resyncing);
   };
@@ -385,7 +391,7 @@ void Attacher::CheckLayout() {
   const auto is_unknown = [](const auto& member) {
     return member->IsRejectedFor(RejectionReason::kUnknownReplica);
   };
-  const bool is_doubtful = phase_ != Phase::kStopped && (!HasQuorum(&MemberSession::HasPromised) ||
+  const bool is_doubtful = phase_ != Phase::kStopped && (!HasVerifiedQuorum(&MemberSession::HasPromised) ||
                                                          std::ranges::any_of(members_, is_unknown));
   if (!is_doubtful) {
     layout_check_delay_.Reset();

@@ -90,6 +90,12 @@ class Attacher {
     return options_.layout.HasQuorum(
         [&](size_t index) { return std::invoke(includes_member, *members_[index]); });
   }
+  // `includes_member` implies that the member has promised.
+  bool HasVerifiedQuorum(auto includes_member) const {
+    return options_.layout.HasVerifiedQuorum(
+        [&](size_t index) { return std::invoke(includes_member, *members_[index]); },
+        [&](size_t index) { return members_[index]->GetPromise().is_unverified; });
+  }
 
   EventLoop& loop_;
   WriterOptions& options_;

@@ -49,6 +49,7 @@ std::string MemberSession::Describe() const {
   if (state_ == State::kRejected) {
     text += fmt::format(" ({})", kReasonNames.at(std::to_underlying(rejection_.reason)));
   }
+  if (state_ == State::kPromised && promise_.is_unverified) text += " (unverified disk)";
   if (IsFollowing()) {
     text += fmt::format(" at seq {}{}", progress_.durable_seq,
                         progress_.is_resyncing ? " (resyncing)" : "");

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/backoff.h"
@@ -66,6 +67,11 @@ class MemberSession : private Exchange::Handler {
   // The seq up to which this member counts toward commit and can serve reads.
   uint64_t GetCountedSeq() const {
     return IsFollowing() && !progress_.is_resyncing && !lacks_record_ ? progress_.durable_seq : 0;
+  }
+  // Returns true for the first promise of each run of an unverified member.
+  bool RecordUnverifiedRun() {
+    return HasPromised() && promise_.is_unverified &&
+           std::exchange(unverified_run_id_, promise_.run_id) != promise_.run_id;
   }
   LagLimiter& GetLagLimiter() { return lag_limiter_; }
   std::string Describe() const;
@@ -130,6 +136,7 @@ class MemberSession : private Exchange::Handler {
   Progress progress_;
   LogPosition acknowledged_;
   LogPosition committed_;
+  uint64_t unverified_run_id_ = 0;
   ProgressReceipt receipt_;
   std::string connection_error_;
   uint64_t sent_seq_ = 0;

@@ -41,6 +41,9 @@ void NodeHost::OnStart() {
                            .replica = options_.replica};
   options.replica.layout_key = kLayoutKey;
   options.get_device_id = [this] { return GetName(); };
+  options.get_file_identity = [this] {
+    return FileIdentity{.boot_id = std::hash<std::string>()(GetName()), .number = file_number_};
+  };
   options.open_device = [this]() -> Result<std::unique_ptr<Device>> {
     return disk_.Open(GetProcess());
   };

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/catalog_rebuild.h"
+#include "controller/store_adoption.h"
 #include "metadata/registration.h"
 #include "tests/sim/cluster/disk_copies.h"
 #include "tests/sim/scenarios/scenario.h"
@@ -92,6 +93,20 @@ class DiskCopyTest : public ScenarioTest {
     scenario.RunFor(kLeaseTimeout);
     ASSERT_TRUE(scenario.GetSimulation().RunTask(
         walbd::RebuildCatalog(scenario.GetAdminAccess(), RebuildOptions())));
+  }
+
+  // Only B has the last write, and it is down.
+  void ExpectReadWaitsForB() {
+    Client& client = scenario.BeginAttach(kSecondGateway, AttachMode::kForced);
+    scenario.RunFor(60s);
+    EXPECT_FALSE(client.session.IsAttached());
+    const VolumeStatus volume = scenario.FetchClusterStatus().value().volumes.at(0);
+    EXPECT_EQ(volume.health, Health::kUnavailable);
+    EXPECT_THAT(volume.problem, HasSubstr("moved or copied"));
+    ExpectStart(scenario.GetNode(kB));
+    scenario.WaitUntilIdle(client);
+    EXPECT_EQ(scenario.ReadBlock(client, 0), last_write_id);
+    client.session.Close();
   }
 
   Scenario scenario{GetParam()};
@@ -260,6 +275,103 @@ TEST_P(DiskCopyTest, R17MovedDiskRestartsAfterEtcdHasForgottenTheMove) {
   ExpectStart(moved);
   EXPECT_THAT(ExpectRefusal(original), HasSubstr("held by node copy0"));
   ExpectLastWriteIsRead();
+}
+
+TEST_P(DiskCopyTest, R17CopyOfARestoredCleanStopDoesNotFormAQuorum) {
+  Stop(original);
+  const auto backup = scenario.GetMetadataServer().TakeSnapshot();
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  ExpectStart(original);
+  scenario.GetNode(kC).Kill();
+  WriteInNewSession();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  scenario.GetMetadataServer().Restore(backup);
+  ExpectStart(copy);
+  ExpectStart(copy);  // The mark survives a crash.
+  ExpectStart(scenario.GetNode(kC));
+  ExpectReadWaitsForB();
+}
+
+TEST_P(DiskCopyTest, R17ImageInAnotherFileDoesNotFormAQuorumAfterAnOutageOfEtcd) {
+  original.SetMetadataFaults({.is_partitioned = true});
+  const DiskImage image = original.GetDisk().TakeSnapshot();
+  scenario.GetNode(kC).Kill();
+  WriteInNewSession();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  original.GetDisk().RestoreSnapshot(image);
+  original.ReplaceFile();
+  original.SetMetadataFaults({});
+  scenario.StartNodes({kA, kC});
+  ExpectReadWaitsForB();
+
+  // It counts again once it has caught up.
+  CheckHealthBecomesOk(scenario);
+  scenario.CutAllPower();
+  scenario.StartNodes({kA, kC});
+  ExpectLastWriteIsRead();
+  scenario.ClearFaults();
+}
+
+TEST_P(DiskCopyTest, R17CopiesThatAreAdoptedByForceDoNotFormAQuorum) {
+  original.SetMetadataFaults({.is_partitioned = true});
+  scenario.GetNode(kC).Kill();
+  NodeHost& first = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  NodeHost& second = copies.CopyMachine(scenario.GetNode(kC), /*keeps_node_name=*/false);
+  WriteInNewSession();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  scenario.RunFor(kLeaseTimeout);
+  for (NodeHost* copy : {&first, &second}) {
+    ASSERT_TRUE(copies.AdoptStore(*copy, /*is_forced=*/true));
+    ExpectStart(*copy);
+  }
+  ExpectReadWaitsForB();
+}
+
+TEST_P(DiskCopyTest, R17AdoptionAtTheHoldersAddressNeedsForce) {
+  original.Kill();
+  scenario.RunFor(kLeaseTimeout);
+  const StoreAdoption adoption{.node_name = "node7", .store = original.GetReport().record.store};
+  const Status adopted =
+      scenario.GetSimulation().RunTask(AdoptStore(scenario.GetAdminAccess(), adoption));
+  ASSERT_FALSE(adopted);
+  EXPECT_THAT(adopted.error().message, AllOf(HasSubstr("same address"), HasSubstr("--force")));
+}
+
+TEST_P(DiskCopyTest, R17FencedAdoptionCanBeRepeated) {
+  original.Kill();
+  scenario.RunFor(kLeaseTimeout);
+  NodeHost& moved = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(copies.AdoptStore(moved));
+  ExpectStart(moved);
+  EXPECT_EQ(scenario.GetEventCount("node.store_unverified"), 0);
+}
+
+TEST(MovedDiskTest, R17ForcedRecoveryEndsTheWaitForALostPeer) {
+  Scenario scenario(/*seed=*/1);
+  const uint64_t write_id = scenario.WriteAndDetach();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  scenario.GetNode(kA).ReplaceFile();
+  scenario.GetNode(kB).GetDisk().Wipe();
+  scenario.StartNodes({kA, kB});
+  scenario.RunFor(10s);
+  Simulation& simulation = scenario.GetSimulation();
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  ASSERT_TRUE(plan) << plan.error().message;
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST(MovedDiskTest, R17AdoptionBeforeTheFormatSwitchNeedsForce) {
+  Scenario scenario(/*seed=*/1, {.initial_format_version = kFirstFormatVersion, .controller_count = 0});
+  scenario.GetNode(kA).Kill();
+  scenario.RunFor(kLeaseTimeout);
+  StoreAdoption adoption{.node_name = "node7", .store = scenario.GetNode(kA).GetReport().record.store};
+  adoption.store.address = "node7:1";
+  const Status adopted =
+      scenario.GetSimulation().RunTask(AdoptStore(scenario.GetAdminAccess(), adoption));
+  ASSERT_FALSE(adopted);
+  EXPECT_THAT(adopted.error().message, HasSubstr("finish the upgrade"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskCopyTest, ScenarioTest::GetSeeds());
