@@ -31,7 +31,8 @@ MemberCondition GetCondition(const ReplicaStatus& replica) {
   if (replica.is_diverged) return MemberCondition::kDiverged;
   if (state == ReplicaState::kSuspect) return MemberCondition::kSuspect;
   if (state == ReplicaState::kResyncing) return MemberCondition::kResyncing;
-  return state == ReplicaState::kReplaying || replica.is_unverified ? MemberCondition::kBehind : MemberCondition::kCurrent;
+  return state == ReplicaState::kReplaying || replica.is_unverified ? MemberCondition::kBehind
+                                                                    : MemberCondition::kCurrent;
 }
 
 bool IsFollowing(const ReplicaStatus& replica) {
@@ -85,7 +86,8 @@ void AssessHealth(VolumeStatus& volume) {
     problems.emplace_back("a forced recovery has not finished; run it again if it was interrupted");
   } else if (volume.record.state != VolumeState::kActive) {
     problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
-  } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord) || !HasVerifiedQuorum(volume, CanVote)) {
+  } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord) ||
+             !HasVerifiedQuorum(volume, CanVote)) {
     problems.emplace_back(DescribeMissingQuorum(volume));
   } else if (IsDeletionPrepared(volume)) {
     problems.emplace_back("a controller must undo its interrupted deletion");

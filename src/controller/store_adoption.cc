@@ -72,13 +72,15 @@ Task<Status> FenceVolume(ClusterAccess cluster, std::string name, StoreAddress s
 }
 
 // Fails if a change of the layouts' address would not keep `holder` out.
-Task<Status> CheckFenceIsEffective(ClusterAccess cluster, StoreAdoption adoption, StoreHolder holder) {
+Task<Status> CheckFenceIsEffective(ClusterAccess cluster, StoreAdoption adoption,
+                                   StoreHolder holder) {
   // Such a claim was written by this command, and no node has started under it.
   const bool is_repeated = holder.claim.is_fenced && holder.claim.device_id.empty() &&
                            holder.claim.boot_count > holder.progress.boot_count;
   if (holder.claim.address == adoption.store.address && !is_repeated) {
     co_return MakeError(ErrorCode::kUnavailable,
-                        "the new node has the same address, so writers would keep their connections to the old one; advertise another address");
+                        "the new node has the same address, so writers would keep their "
+                        "connections to the old one; advertise another address");
   }
   // A new holder that returns to release 0.1 drops its claim, and the old one takes the store back.
   Catalog catalog(cluster.metadata);
@@ -86,7 +88,9 @@ Task<Status> CheckFenceIsEffective(ClusterAccess cluster, StoreAdoption adoption
   if (!version) co_return std::unexpected(version.error());
   if (*version >= kExtensibleFormatVersion) co_return Status();
   co_return MakeError(ErrorCode::kUnavailable,
-                      "the cluster has format version {}, whose disks do not record an adoption; finish the upgrade first", *version);
+                      "the cluster has format version {}, whose disks do not record an adoption; "
+                      "finish the upgrade first",
+                      *version);
 }
 
 Task<Status> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption) {
@@ -147,7 +151,7 @@ Task<Status> AdoptStore(ClusterAccess cluster, StoreAdoption adoption) {
       .address = adoption.store.address,
       .boot_count = std::max(holder->claim.boot_count, holder->progress.boot_count) + 1,
       .adoption_count = holder->claim.adoption_count + 1,
-.is_fenced = !adoption.is_forced};
+      .is_fenced = !adoption.is_forced};
   status =
       co_await CommitStoreClaim(cluster.metadata, store_id, *holder, adoption.node_name, claim);
   if (status || status.error().code != ErrorCode::kConflict) co_return status;

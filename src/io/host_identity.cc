@@ -66,7 +66,8 @@ std::string ReadFileId(const std::string& path) {
 // A file's st_dev is left out, because it may change whenever its file system is mounted.
 FileIdentity ReadFileIdentity(const std::string& path) {
   struct statx file{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &file) != 0) return {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &file) != 0)
+    return {};
   if (S_ISBLK(file.stx_mode)) {
     return {.boot_id = ReadBootId(), .number = makedev(file.stx_rdev_major, file.stx_rdev_minor)};
   }

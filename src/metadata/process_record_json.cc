@@ -7,9 +7,9 @@ namespace {
 
 Json FormatClaim(const StoreClaim& claim) {
   Json json = {{"address", claim.address},
-          {"device", claim.device_id},
-          {"boot_count", claim.boot_count},
-          {"adoption_count", claim.adoption_count}};
+               {"device", claim.device_id},
+               {"boot_count", claim.boot_count},
+               {"adoption_count", claim.adoption_count}};
   if (claim.is_fenced) json["fenced_adoption"] = claim.adoption_count;
   return json;
 }
@@ -19,7 +19,7 @@ StoreClaim ParseClaim(JsonView json) {
           .device_id = std::string(ParseString(GetField(json, "device"))),
           .boot_count = ParseUnsigned(GetField(json, "boot_count")),
           .adoption_count = ParseUnsigned(GetField(json, "adoption_count")),
-.is_fenced = FindField(json, "fenced_adoption").has_value()};
+          .is_fenced = FindField(json, "fenced_adoption").has_value()};
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ struct StoreClaim {
   std::string device_id;
   uint64_t boot_count = 0;      // The claimed run has at least this one.
   uint64_t adoption_count = 0;  // Of the store, over its life.
-  bool is_fenced = false;  // The last adoption has fenced the previous holder in every volume.
+  bool is_fenced = false;       // The last adoption has fenced the previous holder in every volume.
 
   bool operator==(const StoreClaim&) const = default;
 };

@@ -223,12 +223,16 @@ Task<> StoreHost::RecordHolderOnDisk() {
   // A restored etcd may have forgotten an adoption.
   StoreClaim& claim = report_.claim;
   claim.adoption_count = std::max(claim.adoption_count, recorded.adoption_count);
-  const DiskHolder holder = {options_.node_name, claim.address, claim.adoption_count, options_.get_file_identity()};
+  const DiskHolder holder = {options_.node_name, claim.address, claim.adoption_count,
+                             options_.get_file_identity()};
   if (holder == recorded) co_return;
   // The old record is the evidence, so it stays until the marks are durable.
   if (!server_ && MayBeCopy(recorded, holder, claim, options_.node_addresses)) {
     loop_.CountEvent("node.store_unverified");
-    spdlog::warn("store {} last ran on another node, address, file or device. Each of its replicas counts toward a quorum only after both other replicas have answered", options_.disk.path);
+    spdlog::warn(
+        "store {} last ran on another node, address, file or device. Each of its replicas counts "
+        "toward a quorum only after both other replicas have answered",
+        options_.disk.path);
     co_await MarkReplicasUnverified(*store_);
   }
   Future<> durable;

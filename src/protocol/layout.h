@@ -102,14 +102,15 @@ struct VolumeLayout {
     return GetQuorumValue([&](size_t index) -> uint64_t { return includes_member(index); }) != 0;
   }
 
-  // Whether the included members are certain to have every committed entry among them. An unverified
-  // member may have forgotten one, so it counts only together with all other voters.
+  // Whether the included members are certain to have every committed entry among them. An
+  // unverified member may have forgotten one, so it counts only together with all other voters.
   bool HasVerifiedQuorum(auto includes_member, auto is_unverified) const {
     bool includes_all_voters = true;
     for (size_t index = 0; index < members.size(); ++index) {
       includes_all_voters &= members[index].role == MemberRole::kLearner || includes_member(index);
     }
-    return includes_all_voters || HasQuorum([&](size_t index) { return includes_member(index) && !is_unverified(index); });
+    return includes_all_voters ||
+           HasQuorum([&](size_t index) { return includes_member(index) && !is_unverified(index); });
   }
 
   bool operator==(const VolumeLayout&) const = default;

@@ -82,7 +82,7 @@ struct AttachReply {
   bool can_save_ownership = false;  // The replica's store has kExtensibleFormatVersion.
   OwnershipRecord ownership;
   EpochHistory earlier_epochs;  // Those immediately before `epochs`, as far as it remembers them.
-  bool is_unverified = false;  // See ReplicaStatus.
+  bool is_unverified = false;   // See ReplicaStatus.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,

@@ -71,7 +71,7 @@ ReplicaStatus Replica::GetStatus() const {
       .size_bytes = core_.metadata.layout.size_bytes,
       .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize,
       .is_diverged = IsDiverged(),
-.is_unverified = core_.metadata.is_unverified};
+      .is_unverified = core_.metadata.is_unverified};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -252,7 +252,7 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .can_save_ownership = CanSaveOwnership(),
                           .ownership = core_.metadata.ownership,
                           .earlier_epochs = GetEarlierEpochs(),
-.is_unverified = core_.metadata.is_unverified});
+                          .is_unverified = core_.metadata.is_unverified});
 }
 
 EpochHistory Replica::GetEarlierEpochs() const {

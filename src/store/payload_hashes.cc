@@ -5,6 +5,30 @@
 #include "base/checksum.h"
 
 namespace walbd {
+namespace {
+
+constexpr uint32_t kReflectedCrc32cPolynomial = 0x82f6'3b78;
+
+// A CRC is linear, so the difference of two is the CRC of the error alone. Running the register
+// backward over zeros reduces it to the wrong bits at the offset of the wrong byte. A torn block
+// has such an offset once in 4,000 times, so the hash decides.
+bool CorrectBlock(uint8_t* block, uint32_t checksum, uint64_t salt, uint32_t hash) {
+  uint32_t error = ComputeBlockChecksum(block) ^ checksum;
+  if (error == 0) return ComputeBlockHash(block, salt) == hash;
+  for (size_t offset = kBlockSize; offset-- > 0;) {
+    for (int bit = 0; bit < 8; ++bit) {
+      error = error >> 31 != 0 ? (error ^ kReflectedCrc32cPolynomial) << 1 | 1 : error << 1;
+    }
+    if (error > UINT8_MAX) continue;
+    block[offset] ^= error;
+    if (ComputeBlockChecksum(block) == checksum && ComputeBlockHash(block, salt) == hash)
+      return true;
+    block[offset] ^= error;
+  }
+  return false;
+}
+
+}  // namespace
 
 BlockHashes HashPayload(const Buffer& payload, uint64_t salt) {
   BlockHashes hashes;
@@ -26,6 +50,14 @@ bool VerifyPayload(const LogEntry& entry, uint64_t salt, BlockHashes& hashes) {
     if (!has_hashes) hashes[index] = kUnknownBlockHash;
   }
   return is_intact;
+}
+
+bool CorrectPayload(const LogEntry& entry, uint64_t salt, const BlockHashes& hashes) {
+  for (size_t index = 0; index < entry.checksums.size(); ++index) {
+    uint8_t* block = entry.payload.data() + index * kBlockSize;
+    if (!CorrectBlock(block, entry.checksums[index], salt, hashes[index])) return false;
+  }
+  return true;
 }
 
 void InvalidateBlock(uint8_t* block, uint32_t checksum) {

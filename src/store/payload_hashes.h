@@ -30,6 +30,10 @@ BlockHashes HashPayload(const Buffer& payload, uint64_t salt);
 // changed so that it fails its checksum too.
 bool VerifyPayload(const LogEntry& entry, uint64_t salt, BlockHashes& hashes);
 
+// Restores each block of the payload of `entry` that differs from its checksum and its hash in one
+// byte. Returns whether the payload then passes VerifyPayload.
+bool CorrectPayload(const LogEntry& entry, uint64_t salt, const BlockHashes& hashes);
+
 // Erases `block` if it has `checksum`, and gives it content that does not.
 void InvalidateBlock(uint8_t* block, uint32_t checksum);
 

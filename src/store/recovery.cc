@@ -37,6 +37,7 @@ class Recovery {
   void ApplyChecksumUpdates();
   Status ClaimExtents();
   Task<Status> LoadSpill(ReplicaRecord& replica);
+  Task<bool> CorrectBatch(ScannedBatch& scanned);
   Status ApplyBatch(ScannedBatch& scanned, JournalState& state);
   Status ApplyControl(const ControlRecord& record, Batch& batch);
   Status AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
@@ -195,6 +196,28 @@ Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
   return {};
 }
 
+// Returns whether the batch is whole after the correction of single bytes. Such a batch was
+// damaged, not torn, so its entries may have been acknowledged.
+Task<bool> Recovery::CorrectBatch(ScannedBatch& scanned) {
+  for (const ScannedBatch::Record& record : scanned.records) {
+    const StoredEntry& stored = record.stored;
+    if (stored.has_damage && !CorrectPayload(stored.entry, core_.superblock.salt, stored.hashes)) {
+      co_return false;
+    }
+  }
+  for (ScannedBatch::Record& record : scanned.records) {
+    StoredEntry& stored = record.stored;
+    if (!std::exchange(stored.has_damage, false)) continue;
+    Future<> written;
+    core_.device.WriteRing(core_.superblock.GetJournal(),
+                           stored.batch_position + stored.payload_offset,
+                           {Buffer::CopyFrom(stored.entry.payload.span())}, written.MakeCallback());
+    co_await written;
+  }
+  core_.loop.CountEvent("store.payload_corrected");
+  co_return true;
+}
+
 Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
   const auto entry_count =
       std::ranges::count(scanned.records, RecordKind::kEntry,
@@ -285,6 +308,13 @@ Task<Result<RecoveryResult>> Recovery::Run() {
                            state.position + batch->size <= max_position;
     if (!is_linked || batch->has_damaged_payload) {
       const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
+      if (is_linked && !is_durable) {
+        const bool is_corrected = co_await CorrectBatch(*batch);
+        if (is_corrected) {
+          status = ApplyBatch(*batch, state);
+          continue;
+        }
+      }
       const uint64_t size = is_linked ? batch->size : scanner.GetHeaderSize(state.position);
       // In a full journal, the next block belongs to the first batch.
       const bool is_unreadable =

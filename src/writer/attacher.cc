@@ -391,8 +391,9 @@ void Attacher::CheckLayout() {
   const auto is_unknown = [](const auto& member) {
     return member->IsRejectedFor(RejectionReason::kUnknownReplica);
   };
-  const bool is_doubtful = phase_ != Phase::kStopped && (!HasVerifiedQuorum(&MemberSession::HasPromised) ||
-                                                         std::ranges::any_of(members_, is_unknown));
+  const bool is_doubtful =
+      phase_ != Phase::kStopped && (!HasVerifiedQuorum(&MemberSession::HasPromised) ||
+                                    std::ranges::any_of(members_, is_unknown));
   if (!is_doubtful) {
     layout_check_delay_.Reset();
     return;

@@ -363,10 +363,12 @@ TEST(MovedDiskTest, R17ForcedRecoveryEndsTheWaitForALostPeer) {
 }
 
 TEST(MovedDiskTest, R17AdoptionBeforeTheFormatSwitchNeedsForce) {
-  Scenario scenario(/*seed=*/1, {.initial_format_version = kFirstFormatVersion, .controller_count = 0});
+  Scenario scenario(/*seed=*/1,
+                    {.initial_format_version = kFirstFormatVersion, .controller_count = 0});
   scenario.GetNode(kA).Kill();
   scenario.RunFor(kLeaseTimeout);
-  StoreAdoption adoption{.node_name = "node7", .store = scenario.GetNode(kA).GetReport().record.store};
+  StoreAdoption adoption{.node_name = "node7",
+                         .store = scenario.GetNode(kA).GetReport().record.store};
   adoption.store.address = "node7:1";
   const Status adopted =
       scenario.GetSimulation().RunTask(AdoptStore(scenario.GetAdminAccess(), adoption));

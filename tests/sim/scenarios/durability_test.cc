@@ -4,6 +4,7 @@
 #include <array>
 
 #include "controller/member_requests.h"
+#include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -164,6 +165,21 @@ TEST_P(DurabilityTest, R9UnpublishedRollbackIsCaughtByTheWriterOrTheOtherCopy) {
     scenario.WaitUntilIdle(reader);
     EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
   }
+}
+
+TEST_P(DurabilityTest, R9DamagedByteInTheLastBatchLosesNothing) {
+  Scenario scenario(GetParam());
+  const uint64_t write_id = WriteToTwoReplicasAndCutPower(scenario, scenario.Attach(kFirstGateway));
+  Disk& disk = scenario.GetNode(kA).GetDisk();
+  const std::vector<uint64_t> offsets = ListBlockOffsets(disk, BlockClass::kGuestData);
+  ASSERT_EQ(offsets.size(), 1);
+  for (const int bit : {0, 7})
+    disk.FlipBit(offsets.front() + (GetParam() * (kBlockSize - 1) / 3), bit);
+  scenario.StartNodes({kA});
+  scenario.GetNode(kA).Kill();  // The correction is durable.
+  scenario.StartNodes({kA, kC});
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+  EXPECT_EQ(scenario.GetEventCount("store.payload_corrected"), 1);
 }
 
 ReplicaState FetchState(Scenario& scenario, size_t node_index, size_t volume_index) {
