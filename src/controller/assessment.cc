@@ -238,6 +238,10 @@ bool HasVerifiedQuorum(const VolumeStatus& volume, bool (*includes_member)(const
       [&](size_t index) {
         const std::optional<ReplicaStatus>& replica = volume.members[index].replica;
         return replica && replica->is_unverified;
+      },
+      [&](size_t index) {
+        const MemberCondition condition = volume.members[index].condition;
+        return condition == MemberCondition::kSuspect || condition == MemberCondition::kMissing;
       });
 }
 

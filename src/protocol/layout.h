@@ -102,15 +102,18 @@ struct VolumeLayout {
     return GetQuorumValue([&](size_t index) -> uint64_t { return includes_member(index); }) != 0;
   }
 
-  // Whether the included members are certain to have every committed entry among them. An
-  // unverified member may have forgotten one, so it counts only together with all other voters.
-  bool HasVerifiedQuorum(auto includes_member, auto is_unverified) const {
-    bool includes_all_voters = true;
+  // Whether the included members are a quorum that has every committed entry which any disk has. An
+  // unverified member may have forgotten one, so it counts only if each other voter is included or
+  // has answered that it has lost its copy.
+  bool HasVerifiedQuorum(auto includes_member, auto is_unverified, auto has_lost_copy) const {
+    bool has_all_answers = true;
     for (size_t index = 0; index < members.size(); ++index) {
-      includes_all_voters &= members[index].role == MemberRole::kLearner || includes_member(index);
+      has_all_answers &= members[index].role == MemberRole::kLearner || includes_member(index) ||
+                         has_lost_copy(index);
     }
-    return includes_all_voters ||
-           HasQuorum([&](size_t index) { return includes_member(index) && !is_unverified(index); });
+    return HasQuorum([&](size_t index) {
+      return includes_member(index) && (has_all_answers || !is_unverified(index));
+    });
   }
 
   bool operator==(const VolumeLayout&) const = default;

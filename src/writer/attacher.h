@@ -94,7 +94,11 @@ class Attacher {
   bool HasVerifiedQuorum(auto includes_member) const {
     return options_.layout.HasVerifiedQuorum(
         [&](size_t index) { return std::invoke(includes_member, *members_[index]); },
-        [&](size_t index) { return members_[index]->GetPromise().is_unverified; });
+        [&](size_t index) { return members_[index]->GetPromise().is_unverified; },
+        [&](size_t index) {
+          return members_[index]->IsRejectedFor(RejectionReason::kSuspect) ||
+                 members_[index]->IsRejectedFor(RejectionReason::kUnknownReplica);
+        });
   }
 
   EventLoop& loop_;

@@ -362,6 +362,17 @@ TEST(MovedDiskTest, R17ForcedRecoveryEndsTheWaitForALostPeer) {
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
 }
 
+TEST(MovedDiskTest, R17MovedDiskCountsBesideASuspectPeer) {
+  Scenario scenario(/*seed=*/1);
+  const DiskImage old_image = scenario.GetNode(kB).GetDisk().TakeSnapshot();
+  const uint64_t write_id = scenario.WriteAndDetach();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  scenario.GetNode(kA).ReplaceFile();
+  scenario.GetNode(kB).GetDisk().RestoreSnapshot(old_image);
+  scenario.StartNodes({kA, kB});
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
 TEST(MovedDiskTest, R17AdoptionBeforeTheFormatSwitchNeedsForce) {
   Scenario scenario(/*seed=*/1,
                     {.initial_format_version = kFirstFormatVersion, .controller_count = 0});

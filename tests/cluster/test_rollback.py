@@ -1,0 +1,89 @@
+"""P6: a disk loses a write that its published progress does not cover, and the other copy is away."""
+
+import threading
+
+import nbd
+import pytest
+
+from harness.cluster import BLOCK_SIZE
+from harness.disks import copy_store, read_nonzero_blocks
+from harness.volume import connect
+
+OLD_CONTENT = b"old." * (BLOCK_SIZE // 4)
+NEW_CONTENT = b"new." * (BLOCK_SIZE // 4)
+# Longer than a new session waits for the third replica after a crash.
+ABSENCE_SECONDS = 15
+
+
+class StaleReadError(Exception):
+    """A read returned the content from before an acknowledged write."""
+
+
+def write_to_two_replicas_and_crash(cluster, volume, image_path):
+    """Leaves the new content on node0 and node1 only, and node0's earlier image at `image_path`."""
+    handle = nbd.NBD()
+    handle.connect_uri(volume.get_uri())
+    handle.pwrite(OLD_CONTENT, 0)
+    volume.wait_until_healthy()
+    cluster.kill("node2", "etcd0")
+    cluster.pause("node0")
+    copy_store(cluster.get_store_path("node0"), image_path)
+    cluster.resume("node0")
+    handle.pwrite(NEW_CONTENT, 0)
+    cluster.kill("gateway0", "node0", "node1")
+
+
+def check_read_while_node1_is_away(cluster, volume):
+    cluster.start("etcd0")
+    cluster.start("node0", "node2", "gateway0")
+    uri = volume.get_uri()
+    restart = threading.Timer(ABSENCE_SECONDS, cluster.start, ["node1"])
+    restart.start()
+
+    def read_block():
+        try:
+            with connect(uri) as handle:
+                return handle.pread(BLOCK_SIZE, 0)
+        except nbd.Error:
+            return None
+
+    try:
+        content = cluster.wait_until(read_block, "the block is read")
+    finally:
+        restart.cancel()
+        restart.join()
+    if content == OLD_CONTENT:
+        raise StaleReadError
+    assert content == NEW_CONTENT
+
+
+def test_r9_image_in_a_new_file_does_not_lose_a_write(cluster, volume):
+    path = cluster.get_store_path("node0")
+    image_path = path.with_suffix(".old")
+    write_to_two_replicas_and_crash(cluster, volume, image_path)
+    image_path.replace(path)
+    check_read_while_node1_is_away(cluster, volume)
+
+
+@pytest.mark.xfail(raises=StaleReadError, reason="a rollback in place looks like a power cut")
+def test_r9_rollback_in_place_does_not_lose_a_write(cluster, volume):
+    path = cluster.get_store_path("node0")
+    image_path = path.with_suffix(".old")
+    write_to_two_replicas_and_crash(cluster, volume, image_path)
+    copy_store(image_path, path)
+    check_read_while_node1_is_away(cluster, volume)
+
+
+@pytest.mark.xfail(raises=StaleReadError, reason="an erased sector looks like a torn write")
+def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volume):
+    path = cluster.get_store_path("node0")
+    image_path = path.with_suffix(".old")
+    write_to_two_replicas_and_crash(cluster, volume, image_path)
+    # The journal precedes the block region. Undoing the later blocks makes this the last batch.
+    blocks = dict(read_nonzero_blocks(path))
+    payload_offset = min(offset for offset, block in blocks.items() if block == NEW_CONTENT)
+    copy_store(image_path, path)
+    with path.open("r+b") as store:
+        store.seek(payload_offset - BLOCK_SIZE)
+        store.write(blocks[payload_offset - BLOCK_SIZE] + bytes(512) + NEW_CONTENT[512:])
+    check_read_while_node1_is_away(cluster, volume)
