@@ -55,3 +55,16 @@ def get_memory_mib(cluster, name, field="VmRSS"):
         int(re.search(field + r":\s*(\d+)", open(f"/proc/{cluster.pid(name)}/status").read())[1])
         // 1024
     )
+
+
+def limit_link_rate(rate, burst="1m"):
+    """Limits the loopback interface of the private network namespace."""
+    run(*f"tc qdisc add dev lo root tbf rate {rate} burst {burst} latency 20ms".split(), check=True)
+
+
+def run_bench(cluster, volume_names, *options):
+    """Returns the JSON report of `walbd bench`."""
+    common_options = "--overwrite --json --quiet --warmup 0 --threads 1 --poll-us 0".split()
+    return json.loads(
+        cluster.cli("bench", *volume_names, *common_options, *options, check=True).stdout
+    )

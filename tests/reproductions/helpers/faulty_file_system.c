@@ -28,6 +28,7 @@ static int read_file(const char* path, char* data, size_t size, off_t offset,
 }
 static int write_file(const char* path, const char* data, size_t size, off_t offset,
                       struct fuse_file_info* file) {
+  while (has_marker("hang-writes")) usleep(10000);
   if (has_marker("slow")) usleep(10000);
   int result = get_result(pwrite(file->fh, data, size, offset));
   return result >= 0 && result < size ? -ENOSPC

@@ -7,9 +7,9 @@ Expected: the fourth write starts after about 96 s. Actual: all four complete wi
 
 --control keeps an idle connection open, so that the session does not end. Both stop after 20 s.
 """
-import sys
+
 import time
-from harness import Cluster, note, run, run_main
+from harness import IS_CONTROL, Cluster, note, run, run_main
 
 
 def main():

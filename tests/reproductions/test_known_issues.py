@@ -1,0 +1,90 @@
+"""Runs the scripts that show the open bugs. See "Known issues" in docs/testing.md."""
+
+import os
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY_ROOT = DIRECTORY.parents[1]
+TIMEOUT_SECONDS = 600
+STRICT, RACY = True, False
+
+# The script, its usual duration in seconds, and whether it shows its bug in every run.
+EXPECTED_FAILURES = [
+]
+
+
+class BugShown(Exception):
+    """The script ran to its verdict, which is that the bug exists."""
+
+
+def run_script(name, walbd_path):
+    environment = dict(
+        os.environ,
+        PYTHONPATH=str(DIRECTORY / "helpers"),
+        WALBD=os.path.abspath(walbd_path),
+        WALBD_0_1=str(REPOSITORY_ROOT / "build-0.1/walbd"),
+        WALBD_SOURCE=str(REPOSITORY_ROOT),
+    )
+    # The PID namespace ends every process that the script leaves, and its shell reaps orphans.
+    # The script enters its network and mount namespaces by importing helpers/namespaces.py.
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit $?']
+    command += ["init", "timeout", str(TIMEOUT_SECONDS), sys.executable, "-B"]
+    return subprocess.run(
+        [*command, DIRECTORY / f"{name}.py"],
+        env=environment,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        errors="replace",
+    )
+
+
+@pytest.fixture(scope="module")
+def script_results(request):
+    """Starts the selected scripts in the order of their tests. Maps each name to a future."""
+    options = request.config.option
+    items = [item for item in request.session.items if "script_results" in item.fixturenames]
+    names = [item.callspec.params["name"] for item in items]
+    pool = ThreadPoolExecutor(options.jobs)
+    yield {name: pool.submit(run_script, name, options.walbd) for name in names}
+    pool.shutdown(cancel_futures=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("name", [
+    pytest.param(name, marks=pytest.mark.xfail(raises=BugShown, strict=is_strict))
+    for name, _, is_strict in sorted(EXPECTED_FAILURES, key=lambda row: -row[1])
+])
+def test_known_issue(script_results, name):
+    result = script_results[name].result()
+    print(result.stdout)
+    # The interpreter also exits with 1, without a verdict, if it cannot load the script.
+    if result.returncode == 1 and re.search(r"^(BUG|FAIL)\b", result.stdout, re.MULTILINE):
+        raise BugShown(name)
+    assert result.returncode == 0, f"{name} exited with {result.returncode} before its verdict"
+
+
+def read_open_bugs():
+    """Returns the text of each journal file whose bug is not fixed, by file name."""
+    texts = {path.name: path.read_text() for path in REPOSITORY_ROOT.glob("journal/bug-*.md")}
+    return {name: text for name, text in texts.items() if "\nStatus: fixed" not in text}
+
+
+def test_readme_lists_the_open_bugs():
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    section = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
+    assert set(re.findall(r"\(journal/(bug-[^)]+)\)", section)) == set(read_open_bugs())
+
+
+def test_table_lists_the_scripts_of_the_open_bugs():
+    table_names = {name for name, _, _ in EXPECTED_FAILURES}
+    paths = [path for path in DIRECTORY.glob("*/*.py") if path.parent.name != "helpers"]
+    assert table_names == {f"{path.parent.name}/{path.stem}" for path in paths}
+    journal_text = "".join(read_open_bugs().values())
+    assert table_names == set(re.findall(r"tests/reproductions/(\w+/\w+)\.py", journal_text))
