@@ -44,6 +44,7 @@ test_packages=(
   cryptsetup-bin
   e2fsprogs
   etcd-client
+  faketime
   fdisk
   fio
   flake8
@@ -56,6 +57,8 @@ test_packages=(
   libgtest-dev
   libnbd-bin
   libvirt-clients
+  libvirt-daemon # Only executables. The services are in libvirt-daemon-system.
+  libvirt-daemon-driver-qemu
   lintian
   llvm-19
   mtools

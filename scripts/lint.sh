@@ -36,7 +36,8 @@ for file in "${files[@]}"; do
     shell_files+=("$file")
   elif [[ $file == *.py || $first_line == '#!'*python* ]]; then
     python_files+=("$file")
-    if [[ ${file##*/} != test_* && ${file##*/} != conftest.py ]]; then
+    if [[ ${file##*/} != test_* && ${file##*/} != conftest.py &&
+      $file != tests/reproductions/* ]]; then
       typed_python_files+=("$file")
     fi
   fi

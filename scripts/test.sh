@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds, and runs the tests and linters. See docs/testing.md.
-#   test.sh [STAGE...]   stages: unit, sanitize, threads, cluster, fuzz, lint (default: all)
+#   test.sh [STAGE...]   stages: unit, sanitize, threads, cluster, known-issues, fuzz, lint
+#                        (default: all)
 # Every stage runs even if an earlier one fails. $WALBD_CORES limits the number of cores used.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
@@ -33,6 +34,14 @@ run_thread_tests() {
       --numprocesses "$(get_job_count 4 8192)"
 }
 
+# The scripts mostly wait for a timeout, and need root for their namespaces.
+run_known_issue_tests() {
+  local pytest=(/usr/bin/python3 -B -m pytest tests/reproductions
+    --jobs $(($(get_job_count 2 5120) + 1)))
+  build_preset release --target walbd && scripts/build-releases.sh || return
+  if ((EUID == 0)); then "${pytest[@]}"; else sudo "${pytest[@]}"; fi
+}
+
 run_stage() {
   case $1 in
     unit) run_ctest release ;;
@@ -42,10 +51,12 @@ run_stage() {
       build_preset release && build_preset sanitize && scripts/build-releases.sh &&
         run_cluster_tests
       ;;
+    known-issues) run_known_issue_tests ;;
     fuzz) scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)
-      echo "error: unknown stage '$1'; expected unit, sanitize, threads, cluster, fuzz or lint" >&2
+      echo "error: unknown stage '$1'; expected unit, sanitize, threads, cluster, known-issues," \
+        "fuzz or lint" >&2
       exit 2
       ;;
   esac
@@ -66,7 +77,7 @@ run_stages() {
 run_all_stages() {
   run_stages unit sanitize
   (renice --priority 19 "$BASHPID" && run_stages lint fuzz) >"$log_directory/background" 2>&1 &
-  run_stages threads cluster
+  run_stages threads cluster known-issues
   wait $!
   cat "$log_directory/background"
 }

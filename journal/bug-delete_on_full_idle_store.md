@@ -1,0 +1,17 @@
+# A deletion never completes on a full file system
+
+Status: open
+
+Found by a model that tested the store.
+
+**Symptom.** If something else filled a store's file system, `volume delete` fails and frees nothing. The
+command exits 1 and the volume leaves `status`, but no space returns and other volumes' writes wait. A restart
+does not help.
+
+**Cause.** An idle flusher starts a round that removes the replica from the list that the early discard
+searches. That round's checkpoint needs a new block of the sparse checkpoint log.
+
+**Fix.** No fix has been tried yet. One option: also discard the freed extents of pending rounds, or keep the
+log's next part allocated.
+
+**Test.** `tests/reproductions/store/delete_on_full_idle_store.py`, which is expected to fail.

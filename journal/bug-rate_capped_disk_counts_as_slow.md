@@ -1,0 +1,15 @@
+# A rate-capped disk is dropped as far slower
+
+Status: open
+
+Found by the models that built and checked walbd, and recorded in its manual or journal.
+
+**Symptom.** Among disks with an IOPS cap, one with half the cap falls behind. The writer stops waiting for
+that replica, and the volume is degraded under load.
+
+**Cause.** A store's utilization [omits its journal writes](slow-replica.md), so the peers look idle.
+
+**Fix.** No fix has been tried yet.
+
+**Test.** No test shows it. It was seen on separate machines whose disks had IOPS caps, which the tests'
+machines lack.
