@@ -18,6 +18,8 @@ namespace {
 // Several times what a writer has outstanding.
 constexpr uint64_t kMaxReadingBlocks = 16384;
 constexpr size_t kMaxEncodedOwnershipSize = 4 * kKiB;
+// Several times the longest delay between a writer's attempts to reconnect.
+constexpr Duration kReservationTimeout = 2s;
 
 }  // namespace
 
@@ -104,6 +106,13 @@ void Replica::MarkSuspect() {
   ReleaseClaim();
 }
 
+// The ownership record protects a VM. A maintenance writer's epoch names the last client's session.
+void Replica::ReserveForLastSession() {
+  if (core_.metadata.ownership.attachment || core_.log.GetEpochs().empty()) return;
+  reserved_session_id_ = core_.log.GetEpochs().back().session_id;
+  if (reserved_session_id_ != 0) reservation_deadline_ = core_.loop.GetTime() + kReservationTimeout;
+}
+
 std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest& request) const {
   const ReplicaMetadata& metadata = core_.metadata;
   if (request.layout.volume_id != metadata.layout.volume_id) {
@@ -126,6 +135,11 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
       (claim_->is_client || request.mode == AttachMode::kMaintenance)) {
     return RejectionReason::kOwned;
   }
+  // Only probes wait. A session that asks for a promise has found a quorum without an owner.
+  if (request.epoch == 0 && request.mode == AttachMode::kClient &&
+      request.session_id != reserved_session_id_ && core_.loop.GetTime() < reservation_deadline_) {
+    return RejectionReason::kOwned;
+  }
   // A record is saved only with the first match, so an epoch that lacks one must be replaced.
   const bool lacks_record = CanSaveOwnership() && metadata.matched_epoch == request.epoch &&
                             metadata.ownership.epoch != request.epoch;
@@ -145,7 +159,9 @@ Rejection Replica::MakeRejection(uint64_t request_id, RejectionReason reason) co
   }
   if (reason == RejectionReason::kOwned && claim_) {
     rejection.owner_name = claim_->owner_name;
-    rejection.is_owner_established = claim_->is_established;
+    // A client that waits for the reservation must not take a maintenance writer for the owner.
+    rejection.is_owner_established =
+        claim_->is_established && core_.loop.GetTime() >= reservation_deadline_;
   }
   return rejection;
 }
@@ -231,6 +247,7 @@ void Replica::OnAttach(const AttachRequest& request, const ReplyAddress& writer)
                  .start_time = core_.loop.GetTime(),
                  .is_established = is_same_session && previous->is_established};
   writer.link->claimed_replicas[writer.tag] = this;
+  if (claim_->is_client) reservation_deadline_ = TimePoint::min();
   if (previous && previous->writer != writer) {
     previous->writer.Send(MakeRejection(previous->request_id, is_same_session
                                                                   ? RejectionReason::kStaleEpoch

@@ -51,6 +51,9 @@ class Replica : private ReplicaLog::Observer {
   // It is suspect too, but is kept until an operator decides.
   bool IsDiverged() const { return core_.metadata.is_diverged && core_.log.IsSuspect(); }
 
+  // Called when the store starts. Claims do not survive that, so the last plain client gets time to
+  // claim the replica again before another client may.
+  void ReserveForLastSession();
   void OnAttach(const AttachRequest& request, const ReplyAddress& writer);
   // A message on the exchange that holds the claim.
   void OnWriterMessage(Message& message);
@@ -116,6 +119,9 @@ class Replica : private ReplicaLog::Observer {
   uint64_t layout_hash_;
   std::optional<Claim> claim_;
   std::optional<Follower> follower_;
+  // See ReserveForLastSession.
+  uint64_t reserved_session_id_ = 0;
+  TimePoint reservation_deadline_ = TimePoint::min();
   // What remains of kUnconfirmedPromiseGrace. The replica is unconfirmed while it is positive.
   Duration unconfirmed_grace_{};
   uint64_t reading_block_count_ = 0;

@@ -34,6 +34,7 @@ Status ReplicaSet::Load() {
                        log->GetReplicaId());
     }
     auto replica = std::make_unique<Replica>(context_, *log, std::move(metadata));
+    replica->ReserveForLastSession();
     const uint64_t replica_id = replica->GetCore().GetReplicaId();
     replicas_[replica_id] = std::move(replica);
   }

@@ -79,8 +79,10 @@ void Replicator::CreateSessions() {
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
   if (!layout.Supersedes(options_.layout)) return;
-  const bool keeps_epoch =
-      attacher_.GetPhase() == Phase::kActive && layout.ContinuesEpochOf(options_.layout);
+  // Within an epoch, a member that reconnects gets the pending entries without CheckResend.
+  const bool keeps_epoch = attacher_.GetPhase() == Phase::kActive &&
+                           layout.ContinuesEpochOf(options_.layout) &&
+                           !(IsReadOnly(layout) && window_.HasPendingWrites());
   loop_.CountEvent(keeps_epoch ? "writer.settings_applied" : "writer.layout_changed");
   options_.layout = layout;
   if (keeps_epoch) {
@@ -152,8 +154,8 @@ void Replicator::OnAttachEvent(MemberSession& member) {
 }
 
 // An import writes a volume that becomes read-only with its end.
-bool Replicator::IsReadOnly() const {
-  return options_.layout.settings.is_read_only && !options_.layout.settings.is_importing;
+bool Replicator::IsReadOnly(const VolumeLayout& layout) {
+  return layout.settings.is_read_only && !layout.settings.is_importing;
 }
 
 Error Replicator::MakeReadOnlyError() const {
@@ -165,7 +167,7 @@ Error Replicator::MakeReadOnlyError() const {
 // another one (journal/handover.md). If one of them is a patch, even the first resend could revert
 // bytes that only one client request has written.
 Status Replicator::CheckResend(bool follows_other_writer) {
-  if (IsReadOnly() && window_.HasPendingWrites()) return std::unexpected(MakeReadOnlyError());
+  if (IsReadOnly(options_.layout) && window_.HasPendingWrites()) return std::unexpected(MakeReadOnlyError());
   if (window_.GetCompletedSeq() >= window_.GetLastResentSeq()) is_resend_exposed_ = false;
   if (!follows_other_writer) return {};
   // A handover may have started and ended since the last epoch.
@@ -238,7 +240,7 @@ void Replicator::AdvanceCommit() {
 
 // The gateway refuses writes once it knows the setting. These had passed that check before.
 void Replicator::OnSendTimer() {
-  if (IsReadOnly() && attacher_.HasLog() && window_.CountUnnumbered() > 0) {
+  if (IsReadOnly(options_.layout) && attacher_.HasLog() && window_.CountUnnumbered() > 0) {
     return attacher_.Stop(MakeReadOnlyError());
   }
   SendEntries();
@@ -247,7 +249,7 @@ void Replicator::OnSendTimer() {
 void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
-  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly()) NumberEntries();
+  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(options_.layout)) NumberEntries();
   deferral_.Update();
   for (const auto& member : members_) {
     if (deferral_.IsDeferred(*member)) continue;

@@ -62,7 +62,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   const LogWindow& GetWindow() const override { return window_; }
 
   void CreateSessions();
-  bool IsReadOnly() const;
+  static bool IsReadOnly(const VolumeLayout& layout);
   Error MakeReadOnlyError() const;
   void AdvanceCommit();
   void OnSendTimer();

@@ -210,8 +210,9 @@ class StandbyWriter final : public Writer {
     if (IsRecordedVm(options_, *record)) {
       is_vm_recorded_ = true;
       LeaveStandby(/*takes_volume=*/false);
-    } else if (options_.is_read_only && record->HasCompletedHandover(options_.layout.settings)) {
-      LeaveStandby(/*takes_volume=*/false);  // No source is left, and its claim excludes writers.
+    } else if (!options_.vm && record->HasCompletedHandover(options_.layout.settings)) {
+      // No source is left to displace, so the claims decide between the gateway's sessions.
+      LeaveStandby(/*takes_volume=*/false);
     } else if (options_.has_waiting_write && (!record->attachment || IsSourceStopped())) {
       LeaveStandby();
     } else if (options_.vm && record->destination != ownership_.destination) {

@@ -127,6 +127,21 @@ TEST_P(HandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend)
   End();
 }
 
+TEST_P(HandoverTest, P3SourceDoesNotResendPatchesThatTheDestinationMayHaveRead) {
+  Start();
+  Client& destination = scenario.Attach(kDestination);
+  source.session.Submit({RequestKind::kWrite, {0, 1}});  // The writer caches the block.
+  scenario.WaitUntilIdle(source);
+  source.session.Submit({RequestKind::kWrite, {0, 1}});
+  source.session.Submit({RequestKind::kWrite, {1, 2}});
+  CutOffSourceUntilMaintenance(destination);
+  scenario.WaitUntil("the writes or the session end",
+                     [this] { return source.workload.IsIdle() || source.session.HasEnded(); });
+  EXPECT_EQ(scenario.GetEventCount("writer.resend_abandoned"), 1);
+  EXPECT_EQ(scenario.GetEventCount("writer.entries_resent"), 0);
+  End();
+}
+
 TEST_P(HandoverTest, FirstWriteTakesTheVolumeAndBarsTheSourceUntilTheEnd) {
   Start();
   Client& destination = scenario.Attach(kDestination);

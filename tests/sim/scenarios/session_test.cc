@@ -135,5 +135,33 @@ TEST_P(SessionTest, R13PartialWriteSpansReattach) {
   }
 }
 
+TEST_P(SessionTest, ConnectedPlainClientKeepsItsVolumeWhenAllNodesRestart) {
+  Scenario scenario(GetParam());
+  Client& owner = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(owner, 0);
+  for (Duration outage = 1s; outage < 1500ms; outage += 100ms) {
+    for (NodeHost& node : scenario.GetNodes()) node.Kill();
+    scenario.RunFor(outage);
+    scenario.StartNodes({kA, kB, kC});
+    Client& competitor = scenario.BeginAttach(kSecondGateway);
+    scenario.WaitUntil("one session ends",
+                       [&] { return owner.session.HasEnded() || competitor.session.HasEnded(); });
+    ASSERT_FALSE(owner.session.HasEnded());
+    scenario.WriteBlock(owner, 0);
+  }
+}
+
+TEST_P(SessionTest, ReadWaitsForAnOverlappingWriteWithAPartialBlock) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  bool is_write_complete = false;
+  client.session.Submit({RequestKind::kWrite, {0, kCellsPerBlock + 1}},
+                        [&] { is_write_complete = true; });
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)},
+                        [&] { EXPECT_TRUE(is_write_complete); });
+  scenario.WaitUntilIdle(client);
+  EXPECT_EQ(client.session.GetCompletedCount(), 2);
+}
+
 }  // namespace
 }  // namespace walbd::sim
