@@ -1,6 +1,6 @@
 # An unforced `detach` disconnects a handover's destination
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -9,6 +9,7 @@ detach --from` the destination's gateway exits 0 and closes the client's connect
 
 **Cause.** A standby session has no claim and no record, so `IsUsedByGateway` misses it.
 
-**Fix.** No fix has been tried yet. One option: require `--force` for the destination of an open handover.
+**Fix.** Without `--force`, `detach` does not end the grant of an incomplete handover's destination. The cost: it also refuses
+if that gateway has no client, until `handover end`.
 
-**Test.** `tests/reproductions/field/detach_closes_handover_destination.py`, which is expected to fail.
+**Test.** `test_detach_of_a_handover_destination_needs_force` in `test_grants.py`.

@@ -1,6 +1,6 @@
 # A gateway never exits after SIGTERM
 
-Status: open
+Status: fixed
 
 Found by a model that tested overload.
 
@@ -10,7 +10,7 @@ closes its listeners and keeps its name, so no replacement can start.
 **Cause.** `Stop` waits until no route is left, and `VmTracker` adds one for each retry to end an attachment.
 The retries of several VMs overlap.
 
-**Fix.** No fix has been tried yet. One option: stop the retries when the gateway stops.
+**Fix.** `Stop` waits for routes only until the sessions that it closed have had their 10 s to drain. The saved list of VMs lets
+the next gateway end the remaining attachments.
 
-**Test.** `tests/reproductions/stress/gateway_never_stops_after_sigterm.py`, which is expected to fail. The
-result depends on timing, so a pass does not fail the suite.
+**Test.** `ExportTest.CloseExportsEndsAlthoughEndAttachmentIsRetried`.

@@ -1,6 +1,6 @@
 # `NAME@live` stays refused after the connection limit was reached
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -9,6 +9,6 @@ stopping the VM or a takeover.
 
 **Cause.** Any failed open clears the route's `has_attached`, although its session still serves.
 
-**Fix.** No fix has been tried yet. One option: clear it only when the session has stopped.
+**Fix.** The export reports whether it still serves, with the result of each open.
 
-**Test.** `tests/reproductions/nbd/live_export_refused_after_limit.py`, which is expected to fail.
+**Test.** `test_live_export_opens_after_the_connection_limit_was_reached` in `test_nbd_sessions.py`.

@@ -1,6 +1,6 @@
 # Reconnecting evades the bandwidth limit
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -10,7 +10,7 @@ MiB in under 2 s with `--bandwidth 1M`.
 **Cause.** The token bucket admits a request of any size and charges it afterwards. That debt ends with the
 session.
 
-**Fix.** No fix has been tried yet. One option: keep the bucket until its balance has recovered.
+**Fix.** The gateway keeps a volume's token buckets between sessions, until they have refilled. Another gateway, or a restarted
+one, starts with full buckets.
 
-**Test.** `tests/reproductions/nbd/rate_limit_debt_ends_with_session.py`, which is expected to fail. The
-result depends on timing, so a pass does not fail the suite.
+**Test.** `SettingsTest.BandwidthDebtOutlastsTheSession`.

@@ -1,6 +1,6 @@
 # Replies are dropped if a client pauses after `NBD_CMD_DISC`
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -9,6 +9,6 @@ libnbd's `aio_disconnect`, an outstanding read fails with ENOTCONN.
 
 **Cause.** The gateway takes the client's regular half-close for a full one.
 
-**Fix.** No fix has been tried yet. One option: require `POLLHUP` in that state.
+**Fix.** A paused connection closes only when its client cannot receive either (`POLLHUP` or an error).
 
-**Test.** `tests/reproductions/nbd/replies_dropped_after_disconnect.py`, which is expected to fail.
+**Test.** `test_reply_waits_for_a_client_that_has_closed_its_sending_side` in `test_nbd_sessions.py`.

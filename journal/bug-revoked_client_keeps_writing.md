@@ -1,6 +1,6 @@
 # A revoked NBD client's queued writes still run
 
-Status: open
+Status: fixed
 
 Found by a model that tested durability.
 
@@ -11,6 +11,8 @@ discard of another client's block.
 **Cause.** A revocation only shuts the socket down. The rate limiter's queue does not know which connection a
 request came from.
 
-**Fix.** No fix has been tried yet. One option: fail the queued requests of a closed connection.
+**Fix.** Each queued write knows its connection, and fails if that client's certificate is revoked when the write leaves the queue.
+Other closed connections keep their writes, because `NBD_CMD_DISC` requires that. A write that has already passed to the
+writer, and waits for a quorum, is not withdrawn.
 
-**Test.** `tests/reproductions/durability/revoked_client_keeps_writing.py`, which is expected to fail.
+**Test.** `test_rate_limited_writes_of_a_revoked_client_do_not_run` in `test_remote_clients.py`.

@@ -1,6 +1,6 @@
 # A second connection stops the first one's reads
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -9,7 +9,7 @@ connection answers nothing more, even if the second is read-only.
 
 **Cause.** A new connection pauses each older one that has an outstanding request, until it has sent a reply.
 
-**Fix.** No fix has been tried yet. One option: skip the pause on Unix sockets, and elsewhere pause only
-writes.
+**Fix.** A Unix socket shows a close at once, so its connections no longer pause. On TCP only the next write waits, which
+[the reconnect rule](nbd-reconnect.md) needs. Requests behind that write still wait with it.
 
-**Test.** `tests/reproductions/nbd/second_connection_blocks_reads.py`, which is expected to fail.
+**Test.** `ExportTest.ConnectionWithABlockedWriteServesOtherRequestsAfterAnotherIsAdded`.

@@ -1,6 +1,6 @@
 # A volume is not released 10 s after its last close
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -10,6 +10,6 @@ went meanwhile. Other gateways are refused although no client exists.
 **Cause.** The second connection waits behind the first with its stream paused, so its close is not noticed
 and the drain timer never starts.
 
-**Fix.** No fix has been tried yet. One option: watch for the close of a paused stream.
+**Fix.** A connection that has not started, or is paused at a limit, checks its socket every second.
 
-**Test.** `tests/reproductions/nbd/volume_kept_after_last_close.py`, which is expected to fail.
+**Test.** `test_volume_is_released_after_a_paused_connection_closes` in `test_nbd_sessions.py`.

@@ -151,10 +151,25 @@ Task<Result<VolumeLayout>> CommitSettlement(ClusterAccess cluster, VolumeLayout 
   co_return MakeError(ErrorCode::kConflict, "clients of volume {} keep attaching", layout.name);
 }
 
+// A destination's client that has only read has neither a claim nor a record.
+Status CheckNoPendingHandover(const VolumeStatus& volume, const GrantRemoval& removal) {
+  const VolumeSettings& settings = volume.record.layout.settings;
+  if (!settings.handover || volume.ownership.HasCompletedHandover(settings)) return {};
+  const std::string& destination = settings.handover->destination_name;
+  if (!removal.Covers(destination) ||
+      !std::ranges::binary_search(settings.granted_gateways, destination)) {
+    return {};
+  }
+  return MakeError(ErrorCode::kConflict,
+                   "volume {0} is being handed over to {1}, which may have a client; run `walbd "
+                   "volume handover end {0}` first, or pass --force",
+                   volume.record.layout.name, destination);
+}
+
 Status CheckDetachable(const VolumeStatus& volume, const GrantRemoval& removal) {
   const std::optional<std::string> owner = DescribeOwner(volume);
   if (removal.gateway_name.empty() ? !owner : !IsUsedByGateway(volume, removal.gateway_name)) {
-    return {};
+    return CheckNoPendingHandover(volume, removal);
   }
   return MakeError(ErrorCode::kConflict,
                    "volume {} is attached by {}; stop that client, or pass --force to take the "

@@ -14,17 +14,26 @@ constexpr Duration kCatchUpTimeout = Export::kAttachRetryTimeout / 4;
 
 }  // namespace
 
-Export::Views::Views(EventLoop& loop, Writer& writer)
-    : restricted(loop, writer),
-      read_only(loop, restricted),
-      announced_size_bytes(writer.GetSize()) {
+Export::Views::Views(Export& volume_export)
+    : owner(volume_export),
+      restricted(owner.loop_, *owner.writer_,
+                 owner.rate_limits_->LoadBuckets(owner.layout_.volume_id)),
+      read_only(owner.loop_, restricted),
+      announced_size_bytes(owner.writer_->GetSize()) {
   read_only.ApplySettings({.is_read_only = true});
 }
 
+Export::Views::~Views() {
+  owner.rate_limits_->SaveBuckets(owner.layout_.volume_id, restricted.GetBuckets(),
+                                  owner.loop_.GetTime());
+}
+
 Export::Export(EventLoop& loop, const WriterFactory& create_writer, MemoryBudget& memory_budget,
-               VolumeLayout layout, SessionClients clients, Callbacks callbacks)
+               std::shared_ptr<RateLimitCache> rate_limits, VolumeLayout layout,
+               SessionClients clients, Callbacks callbacks)
     : loop_(loop),
       create_writer_(create_writer),
+      rate_limits_(std::move(rate_limits)),
       layout_(std::move(layout)),
       clients_(clients),
       callbacks_(std::move(callbacks)),
@@ -84,11 +93,13 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   if (!handle) return;
   WALBD_CHECK(views_.has_value());
   const bool is_read_only = handle.mapped().is_read_only;
-  Volume& volume = is_read_only ? views_->read_only : views_->restricted;
+  auto volume = std::make_unique<RestrictedVolume::ClientView>(is_read_only ? views_->read_only
+                                                                            : views_->restricted);
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
-  connections_.push_back(
-      {create_connection({loop_, volume, *this, meter_, memory_}, std::move(stream)),
-       is_read_only});
+  std::unique_ptr<ExportConnection> connection =
+      create_connection({loop_, *volume, *this, meter_, memory_}, std::move(stream));
+  volume->SetRevocationCheck(std::bind_front(&ExportConnection::IsRevoked, connection.get()));
+  connections_.push_back({std::move(connection), is_read_only, std::move(volume)});
   connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
@@ -175,7 +186,7 @@ void Export::CreateWriter() {
   };
   options.on_attached = [this] {
     spdlog::info("volume {}: attached", layout_.name);
-    views_.emplace(loop_, *writer_);
+    views_.emplace(*this);
     update_timer_.Defer();
   };
   options.on_stopped = [this](const Error& error) {

@@ -73,7 +73,8 @@ class Export : private ExportConnection::Owner {
   // `create_writer` and `memory_budget` outlive the export. The caller adds a handle or ends the
   // attachment next.
   Export(EventLoop& loop, const WriterFactory& create_writer, MemoryBudget& memory_budget,
-         VolumeLayout layout, SessionClients clients, Callbacks callbacks);
+         std::shared_ptr<RateLimitCache> rate_limits, VolumeLayout layout, SessionClients clients,
+         Callbacks callbacks);
 
   // `conditions` applies to the writers that the export creates from now on.
   void SetVmConditions(VmConditions conditions) { vm_conditions_ = conditions; }
@@ -109,8 +110,10 @@ class Export : private ExportConnection::Owner {
 
   // The writer, as the connections see it.
   struct Views {
-    Views(EventLoop& loop, Writer& writer);
+    explicit Views(Export& volume_export);
+    ~Views();
 
+    Export& owner;
     RestrictedVolume restricted;  // By the volume's settings.
     RestrictedVolume read_only;   // The same for read-only handles.
     uint64_t announced_size_bytes = 0;
@@ -119,6 +122,7 @@ class Export : private ExportConnection::Owner {
   struct Connection {
     std::unique_ptr<ExportConnection> connection;
     bool is_read_only = false;
+    std::unique_ptr<RestrictedVolume::ClientView> volume;
     bool is_started = false;
   };
 
@@ -150,6 +154,7 @@ class Export : private ExportConnection::Owner {
 
   EventLoop& loop_;
   const WriterFactory& create_writer_;
+  const std::shared_ptr<RateLimitCache> rate_limits_;
   VolumeLayout layout_;
   const SessionClients clients_;
   Callbacks callbacks_;

@@ -81,8 +81,10 @@ class ExportConnection {
   // Returns true once HasPeerClosed is exact as of the last OnConnectionAdded.
   virtual bool PollPeerProbe() { return true; }
   // Whether its client may have closed it, so that later connections must wait for its outstanding
-  // requests. It submits no more meanwhile.
+  // requests. It submits no more writes meanwhile.
   virtual bool IsDraining() const { return false; }
+  // Whether its client's certificate is revoked. It is also called on a closed connection.
+  virtual bool IsRevoked() const { return false; }
   // The volume's GetSize has increased. It is called on an open connection, started or not.
   virtual void OnSizeChanged() {}
 

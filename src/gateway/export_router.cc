@@ -8,6 +8,11 @@
 namespace walbd {
 namespace {
 
+struct OpenResult {
+  Result<ExportInfo> info;
+  bool is_serving = false;  // An export may refuse a handle and still serve its other clients.
+};
+
 // Runs `function` on the worker's thread if the export exists.
 void PostToExport(ExportWorker& worker, const SessionKey& key, Callback<Export&> function) {
   worker.Post([key, function = std::move(function)](ExportTable& table) mutable {
@@ -182,25 +187,30 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
   ExportWorker& worker = *workers_[route.worker_index];
   const uint64_t handle_id = route.last_request_id;
 
-  Future<Result<ExportInfo>> attached;
+  Future<OpenResult> attached;
   auto add_handle = [name = key.first, handle_id, is_read_only = request.is_read_only,
                      is_observer = request.is_observer, conditions = request.vm_conditions,
                      done = MakeWorkerCallback(worker, attached)](Export& volume_export) mutable {
     if (!is_observer) volume_export.SetVmConditions(conditions);
     if (is_observer && !volume_export.IsServing()) {
-      done(MakeError(ErrorCode::kConflict, "the VM of volume {} is not connected", name));
+      done({MakeError(ErrorCode::kConflict, "the VM of volume {} is not connected", name)});
       volume_export.RemoveHandle(handle_id);  // An export that was just created ends.
     } else {
-      volume_export.AddHandle(handle_id, is_read_only, std::move(done));
+      volume_export.AddHandle(
+          handle_id, is_read_only,
+          [&volume_export, done = std::move(done)](Result<ExportInfo> info) mutable {
+            done({std::move(info), volume_export.IsServing()});
+          });
     }
   };
   PostToRoute(route, std::move(request), std::move(add_handle));
 
   // Created before the wait, so that cancelling this task removes the handle from the export.
   auto handle = std::make_unique<Handle>(*this, worker, key.second, handle_id);
-  Result<ExportInfo> info = co_await attached;
+  OpenResult result = co_await attached;
+  Result<ExportInfo>& info = result.info;
   if (const auto entry = routes_.find(key); entry != routes_.end()) {
-    entry->second.has_attached = info.has_value();
+    entry->second.has_attached = result.is_serving;
   }
   if (!info) co_return std::unexpected(std::move(info.error()));
   handle->SetInfo(*info);
@@ -229,7 +239,11 @@ Task<> ExportRouter::CloseExports() {
   for (ExportWorker* worker : workers_) {
     worker->Post([](ExportTable& table) { table.CloseConnections(); });
   }
-  while (!routes_.empty()) co_await route_removed_.Wait();
+  // Without a quorum, the retries of EndAttachment keep adding routes.
+  const TimePoint deadline = loop_.GetTime() + Export::kDrainTimeout + 1s;
+  while (!routes_.empty() && loop_.GetTime() < deadline) {
+    co_await route_removed_.Wait(deadline - loop_.GetTime());
+  }
 }
 
 bool ExportRouter::IsGranted(const VolumeLayout& layout) const {
@@ -289,8 +303,8 @@ void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
                                Callback<Export&> function) {
   ExportWorker& worker = *workers_[route.worker_index];
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
-  ExportTable::OpenRequest table_request{.layout = std::move(request.layout),
-                                         .clients = request.session};
+  ExportTable::OpenRequest table_request{
+      .layout = std::move(request.layout), .clients = request.session, .rate_limits = rate_limits_};
   table_request.on_removed = BindToRouter(worker, [this, key, request_id = route.last_request_id] {
     OnExportRemoved(key, request_id);
   });

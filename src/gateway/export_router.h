@@ -58,7 +58,8 @@ class ExportRouter final : public ExportProvider {
   // `name.volume_id` is nonzero. Returns success if the volume has been deleted.
   Task<Status> EndAttachment(ExportName name, VmIdentity vm);
 
-  // Closes every connection, and resumes when every session has ended. No handle may exist.
+  // Closes every connection, and resumes when every session has ended or has had the time to drain.
+  // No handle may exist.
   Task<> CloseExports();
 
  private:
@@ -100,6 +101,8 @@ class ExportRouter final : public ExportProvider {
   std::vector<size_t> route_counts_;  // By worker index.
   absl::btree_map<RouteKey, Route> routes_;
   absl::btree_set<SessionKey> refreshing_keys_;
+  // Shared with the exports, which may outlive the router.
+  std::shared_ptr<RateLimitCache> rate_limits_ = std::make_shared<RateLimitCache>();
   uint64_t last_request_id_ = 0;
   Condition route_removed_;
   std::shared_ptr<const bool> lifetime_token_ = std::make_shared<bool>();

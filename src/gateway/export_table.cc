@@ -22,9 +22,9 @@ Export& ExportTable::Open(OpenRequest request) {
         .on_finished = [this, key] { RemoveExport(key); },
         .on_layout_doubtful = [this, key] { entries_.at(key).on_layout_doubtful(); },
         .on_attachment_recorded = [this, key] { entries_.at(key).on_attachment_recorded(); }};
-    entry.volume_export =
-        std::make_unique<Export>(loop_, create_writer_, memory_budget_, std::move(request.layout),
-                                 key.clients, std::move(callbacks));
+    entry.volume_export = std::make_unique<Export>(
+        loop_, create_writer_, memory_budget_, std::move(request.rate_limits),
+        std::move(request.layout), key.clients, std::move(callbacks));
   }
   return *entry.volume_export;
 }

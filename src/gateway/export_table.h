@@ -24,6 +24,7 @@ class ExportTable {
   struct OpenRequest {
     VolumeLayout layout;
     SessionClients clients;
+    std::shared_ptr<RateLimitCache> rate_limits;  // Not null.
     // These three replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_doubtful;

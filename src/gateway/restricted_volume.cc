@@ -11,8 +11,12 @@ constexpr Duration kMinTimerDelay = 200us;
 
 }  // namespace
 
-RestrictedVolume::RestrictedVolume(EventLoop& loop, Volume& volume)
-    : loop_(loop), volume_(volume), submit_timer_(loop, [this] { SubmitAdmittedRequests(); }) {}
+RestrictedVolume::RestrictedVolume(EventLoop& loop, Volume& volume, const RateLimitBuckets& buckets)
+    : loop_(loop),
+      volume_(volume),
+      request_bucket_(buckets.requests),
+      byte_bucket_(buckets.bytes),
+      submit_timer_(loop, [this] { SubmitAdmittedRequests(); }) {}
 
 void RestrictedVolume::ApplySettings(const VolumeSettings& settings) {
   request_bucket_.SetLimit(settings.request_limit, loop_.GetTime());
@@ -30,18 +34,35 @@ void RestrictedVolume::Read(uint64_t offset, uint64_t size, Callback<Result<Buff
 }
 
 void RestrictedVolume::Write(uint64_t offset, Buffer data, Callback<Status> done) {
+  WriteForClient(nullptr, offset, std::move(data), std::move(done));
+}
+
+void RestrictedVolume::WriteForClient(const ClientView* client, uint64_t offset, Buffer data,
+                                      Callback<Status> done) {
   if (!MustQueue()) return volume_.Write(offset, std::move(data), std::move(done));
   const uint64_t size = data.size();
-  Enqueue(size, [this, offset, data = std::move(data), done = std::move(done)]() mutable {
-    if (!RejectIfReadOnly(done)) volume_.Write(offset, std::move(data), std::move(done));
-  });
+  Enqueue(
+      size,
+      [this, client, offset, data = std::move(data), done = std::move(done)]() mutable {
+        if (!RejectIfForbidden(client, done))
+          volume_.Write(offset, std::move(data), std::move(done));
+      },
+      client);
 }
 
 void RestrictedVolume::WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) {
+  WriteZeroesForClient(nullptr, offset, size, std::move(done));
+}
+
+void RestrictedVolume::WriteZeroesForClient(const ClientView* client, uint64_t offset,
+                                            uint64_t size, Callback<Status> done) {
   if (!MustQueue()) return volume_.WriteZeroes(offset, size, std::move(done));
-  Enqueue(0, [this, offset, size, done = std::move(done)]() mutable {
-    if (!RejectIfReadOnly(done)) volume_.WriteZeroes(offset, size, std::move(done));
-  });
+  Enqueue(
+      0,
+      [this, client, offset, size, done = std::move(done)]() mutable {
+        if (!RejectIfForbidden(client, done)) volume_.WriteZeroes(offset, size, std::move(done));
+      },
+      client);
 }
 
 void RestrictedVolume::GetAllocation(uint64_t offset, uint64_t size,
@@ -52,9 +73,10 @@ void RestrictedVolume::GetAllocation(uint64_t offset, uint64_t size,
   });
 }
 
-void RestrictedVolume::Enqueue(uint64_t payload_bytes, Callback<> submit) {
+void RestrictedVolume::Enqueue(uint64_t payload_bytes, Callback<> submit,
+                               const ClientView* client) {
   if (queue_.empty()) submit_timer_.Defer();
-  queue_.push_back({payload_bytes, std::move(submit)});
+  queue_.push_back({payload_bytes, std::move(submit), client});
 }
 
 void RestrictedVolume::SubmitAdmittedRequests() {
@@ -68,13 +90,19 @@ void RestrictedVolume::SubmitAdmittedRequests() {
     }
     QueuedRequest request = std::move(queue_.front());
     queue_.pop_front();
-    request_bucket_.Take(1, now);
-    byte_bucket_.Take(request.payload_bytes, now);
+    if (request.client == nullptr || !request.client->IsRevoked()) {
+      request_bucket_.Take(1, now);
+      byte_bucket_.Take(request.payload_bytes, now);
+    }
     request.submit();
   }
 }
 
-bool RestrictedVolume::RejectIfReadOnly(Callback<Status>& done) const {
+bool RestrictedVolume::RejectIfForbidden(const ClientView* client, Callback<Status>& done) const {
+  if (client != nullptr && client->IsRevoked()) {
+    done(MakeError(ErrorCode::kPermissionDenied, "the client's certificate is revoked"));
+    return true;
+  }
   if (is_read_only_) done(MakeError(ErrorCode::kReadOnly, "the volume is read-only"));
   return is_read_only_;
 }

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
+#include <utility>
 #include <vector>
 
-#include "gateway/token_bucket.h"
+#include "gateway/rate_limit_cache.h"
 #include "io/event_loop.h"
 #include "protocol/volume_settings.h"
 #include "writer/volume.h"
@@ -16,12 +18,45 @@ namespace walbd {
 // they pass straight through. Writes to a read-only volume fail with kReadOnly.
 class RestrictedVolume final : public Volume {
  public:
-  // `volume` outlives it.
-  RestrictedVolume(EventLoop& loop, Volume& volume);
+  // The volume as one client sees it. It outlives its outstanding requests.
+  class ClientView final : public Volume {
+   public:
+    explicit ClientView(RestrictedVolume& volume) : volume_(volume) {}
+
+    // A queued write fails with kPermissionDenied if `is_revoked` is true when it leaves the queue.
+    void SetRevocationCheck(std::function<bool()> is_revoked) {
+      is_revoked_ = std::move(is_revoked);
+    }
+    bool IsRevoked() const { return is_revoked_ && is_revoked_(); }
+
+    uint64_t GetSize() const override { return volume_.GetSize(); }
+    void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
+      volume_.Read(offset, size, std::move(done));
+    }
+    void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
+      volume_.WriteForClient(this, offset, std::move(data), std::move(done));
+    }
+    void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override {
+      volume_.WriteZeroesForClient(this, offset, size, std::move(done));
+    }
+    void GetAllocation(uint64_t offset, uint64_t size,
+                       Callback<std::vector<AllocationExtent>> done) override {
+      volume_.GetAllocation(offset, size, std::move(done));
+    }
+    void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
+
+   private:
+    RestrictedVolume& volume_;
+    std::function<bool()> is_revoked_;
+  };
+
+  // `volume` outlives it. `buckets` are those of the volume's previous session.
+  RestrictedVolume(EventLoop& loop, Volume& volume, const RateLimitBuckets& buckets = {});
 
   // Also applies to the queued requests.
   void ApplySettings(const VolumeSettings& settings);
   size_t GetQueuedCount() const { return queue_.size(); }
+  RateLimitBuckets GetBuckets() const { return {request_bucket_, byte_bucket_}; }
 
   uint64_t GetSize() const override { return volume_.GetSize(); }
   void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override;
@@ -35,13 +70,19 @@ class RestrictedVolume final : public Volume {
   struct QueuedRequest {
     uint64_t payload_bytes = 0;
     Callback<> submit;
+    const ClientView* client = nullptr;  // Set only for a write.
   };
 
   bool MustQueue() const { return is_restricted_ || !queue_.empty(); }
-  void Enqueue(uint64_t payload_bytes, Callback<> submit);
+  // `client` may be null in all of these.
+  void WriteForClient(const ClientView* client, uint64_t offset, Buffer data,
+                      Callback<Status> done);
+  void WriteZeroesForClient(const ClientView* client, uint64_t offset, uint64_t size,
+                            Callback<Status> done);
+  void Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client = nullptr);
   void SubmitAdmittedRequests();
-  // Fails the write and returns true if the volume is read-only.
-  bool RejectIfReadOnly(Callback<Status>& done) const;
+  // Fails the write and returns true if the volume is read-only or `client` is revoked.
+  bool RejectIfForbidden(const ClientView* client, Callback<Status>& done) const;
 
   EventLoop& loop_;
   Volume& volume_;

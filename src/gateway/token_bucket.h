@@ -17,6 +17,7 @@ class TokenBucket {
   // A bucket that was unlimited starts full. Otherwise it keeps its balance.
   void SetLimit(const RateLimit& limit, TimePoint now);
   bool IsLimited() const { return tokens_per_second_ > 0; }
+  bool IsFull(TimePoint now) const { return !IsLimited() || GetBalance(now) >= capacity_; }
 
   // Returns zero if a cost may be taken at `now`.
   Duration GetDelay(TimePoint now) const;

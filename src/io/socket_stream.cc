@@ -16,6 +16,19 @@
 #include "io/system_error.h"
 
 namespace walbd {
+namespace {
+
+// POLLHUP and POLLERR count in addition to `events`.
+bool HasPendingEvent(const FileDescriptor& socket, int16_t events) {
+  pollfd request{.fd = socket.Get(), .events = events};
+  int ready_count = 0;
+  do {
+    ready_count = ::poll(&request, 1, 0);
+  } while (ready_count < 0 && errno == EINTR);
+  return ready_count > 0;
+}
+
+}  // namespace
 
 void SocketContext::FlushStreams() {
   const size_t count = streams_to_flush.size();
@@ -46,6 +59,7 @@ SocketStream::~SocketStream() {
 void SocketStream::Adopt(DetachedStream detached) {
   socket_ = std::move(detached.socket);
   tls_session_ = std::move(detached.tls_session);
+  peer_ = std::move(detached.peer);
   receive_buffer_.Assign(detached.unconsumed_bytes);
   Send(Buffer::CopyFrom(detached.unsent_bytes));
 }
@@ -97,7 +111,8 @@ Result<DetachedStream> SocketStream::Detach() {
   return DetachedStream{.socket = std::move(socket_),
                         .unconsumed_bytes = {unconsumed.span().begin(), unconsumed.span().end()},
                         .unsent_bytes = send_queue_.CopyBytes(),
-                        .tls_session = std::move(tls_session_)};
+                        .tls_session = std::move(tls_session_),
+                        .peer = peer_};
 }
 
 void SocketStream::SetHandler(StreamHandler* handler) {
@@ -127,12 +142,16 @@ uint32_t SocketStream::GetPeerProcessId() const { return walbd::GetPeerProcessId
 
 bool SocketStream::HasPeerClosed() const {
   if (error_ || HasReceivedCloseNotify()) return true;
-  pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
-  int ready_count = 0;
-  do {
-    ready_count = ::poll(&request, 1, 0);
-  } while (ready_count < 0 && errno == EINTR);
-  return ready_count > 0 || HasLocalTcpPeerClosed(socket_);
+  return HasPendingEvent(socket_, POLLRDHUP) || HasLocalTcpPeerClosed(socket_);
+}
+
+bool SocketStream::HasPeerHungUp() const { return error_ || HasPendingEvent(socket_, 0); }
+
+bool SocketStream::IsUnixSocket() const {
+  int domain = AF_UNSPEC;
+  socklen_t size = sizeof(domain);
+  ::getsockopt(socket_.Get(), SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain == AF_UNIX;
 }
 
 // A connection without TLS never leaves the host.

@@ -56,6 +56,11 @@ class SocketStream final : public Stream {
   size_t GetQueuedBytes() const override { return CanSend() ? send_queue_.GetSize() : 0; }
   void SetReceivePaused(bool paused) override;
   bool HasPeerClosed() const override;
+  bool HasPeerHungUp() const override;
+  bool IsUnixSocket() const override;
+  std::optional<PeerIdentity> GetTlsPeer() const override {
+    return tls_session_ ? std::optional(peer_) : std::nullopt;
+  }
   bool StartProbe() override;
   bool PollProbe() override;
   void Authenticate(const AuthenticationOptions& options) override;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "base/buffer.h"
@@ -72,6 +73,12 @@ class Stream : public ByteStream {
   virtual void SetReceivePaused(bool paused) = 0;
   // True if the peer has closed its end, even if bytes that it sent earlier are still unread.
   virtual bool HasPeerClosed() const = 0;
+  // True if the peer cannot receive either. TCP shows that only after something has been sent.
+  virtual bool HasPeerHungUp() const { return HasPeerClosed(); }
+  // On a Unix socket, both of the above are always exact.
+  virtual bool IsUnixSocket() const { return false; }
+  // Returns nothing unless the connection is encrypted.
+  virtual std::optional<PeerIdentity> GetTlsPeer() const { return std::nullopt; }
 
   // The network can delay a remote peer's close for any time. A probe makes HasPeerClosed exact as
   // of the call of StartProbe, which returns false if this stream needs none. Call PollProbe until

@@ -34,6 +34,7 @@ struct DetachedStream {
   std::vector<uint8_t> unconsumed_bytes;
   std::vector<uint8_t> unsent_bytes;
   std::unique_ptr<tls::Session> tls_session;  // Null unless the connection is encrypted.
+  PeerIdentity peer;
 };
 
 // Watches a file descriptor until it is destroyed.

@@ -110,6 +110,19 @@ def test_hypervisor_needs_only_its_gateways_certificate(cluster, create_volume):
         run_as(cluster, "gateway0", "volume", "uri", volume.name).stderr)
 
 
+def test_detach_of_a_handover_destination_needs_force(cluster, create_volume):
+    volume = create_volume(size=SIZE)
+    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
+    with connect(volume.get_uri("gateway1")) as handle:
+        for arguments in ([], ["--from", "gateway1"]):
+            assert_fails(cluster.run("volume", "detach", volume.name, *arguments, check=False),
+                         "is being handed over to gateway1")
+        assert handle.pread(4, 0) == bytes(4)
+    cluster.run("volume", "handover", "end", volume.name)
+    cluster.run("volume", "detach", volume.name)
+    assert get_grants(cluster, volume.name) == []
+
+
 @pytest.mark.sanitize
 def test_detach_ends_an_open_session_only_by_force(cluster, create_volume):
     volume = create_volume(size=SIZE)

@@ -147,3 +147,21 @@ def test_open_connections_outlive_the_probes_for_later_ones(connect):
             handle.poll(10)  # libnbd would hang after a probe that no reply follows.
             handle.pwrite(bytes([value]) * BLOCK_SIZE, 0)
     assert all(handle.pread(BLOCK_SIZE, 0) == bytes([15]) * BLOCK_SIZE for handle in handles)
+
+
+@pytest.mark.sanitize
+def test_rate_limited_writes_of_a_revoked_client_do_not_run(cluster, volume, connect):
+    with connect_locally(volume.get_uri()) as local:
+        local.pwrite(b"a" * 2 * BLOCK_SIZE, 0)
+    cluster.run("volume", "set", volume.name, "--bandwidth", "64K")
+    # This client keeps the session, and so its queue.
+    with connect_locally(f"nbd+unix:///{volume.name}?socket={cluster.directory}/gateway1/s") as local:
+        remote = connect()
+        remote.pread(32 * MIB, 0)  # The next request waits 512 s for the rate limit.
+        remote.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"b" * BLOCK_SIZE)), 0)
+        remote.aio_trim(BLOCK_SIZE, BLOCK_SIZE)
+        remote.flush()  # Its reply shows that the gateway has queued both.
+        cluster.run("cluster", "revoke", "vm", "--dir", cluster.directory)
+        cluster.run("volume", "set", volume.name, "--bandwidth", 0)
+        local.pwrite(b"a" * BLOCK_SIZE, 2 * BLOCK_SIZE)  # It commits after any earlier write.
+        assert local.pread(3 * BLOCK_SIZE, 0) == b"a" * 3 * BLOCK_SIZE

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/tls/revocation.h"
+
 namespace walbd::nbd {
 namespace {
 
@@ -51,12 +53,18 @@ Connection::Connection(const Context& context, std::unique_ptr<Stream> stream, F
     : ExportConnection(context),
       stream_(std::move(stream)),
       features_(features),
-      pause_timer_(context.loop, [this] { OnPauseTimer(); }) {
+      tls_peer_(stream_->GetTlsPeer()),
+      pause_timer_(context.loop, [this] { OnPauseTimer(); }),
+      hang_up_timer_(context.loop, [this] { PollHangUp(); }) {
+  hang_up_timer_.Start(kPausedPollInterval);
   stream_->SetReceivePaused(true);
   stream_->SetHandler(this);
 }
 
-void Connection::Start() { stream_->SetReceivePaused(false); }
+void Connection::Start() {
+  is_started_ = true;
+  stream_->SetReceivePaused(false);
+}
 
 void Connection::CloseIfPeerClosed() {
   // After NBD_CMD_DISC no request is unread, and the client may have closed only its sending side.
@@ -70,19 +78,21 @@ void Connection::CloseIfPeerClosed() {
 // the next reply to leave, and from then on check the peer before each batch of writes. A
 // remote client's reset may be delayed too, so its next write waits for a probe. The probe is not
 // sent earlier, because libnbd stops sending once it has received anything until a reply follows.
+// Requests before the next write need not wait.
 void Connection::OnConnectionAdded() {
   possibly_stale_bytes_ = kMaxBacklogBytes;
-  if (IsClosed()) return;
+  if (IsClosed() || stream_->IsUnixSocket()) return;
   is_probe_needed_ = stream_->StartProbe();  // After NBD_CMD_DISC too, for PollPeerProbe.
   probe_poll_delay_.Reset();
-  if (GetOutstandingCount() == 0 || state_ == State::kDisconnecting) return;
-  PauseReceive(is_probe_needed_ ? State::kDraining : State::kProbingPeer);
+  is_reply_needed_ = !is_probe_needed_ && GetOutstandingCount() > 0;
 }
 
 bool Connection::IsDraining() const {
-  return state_ == State::kDraining ||
+  return (is_probe_needed_ && HasOutstandingWrite()) ||
          (state_ == State::kDisconnecting && GetOutstandingCount() > 0);
 }
+
+bool Connection::IsRevoked() const { return tls_peer_ && tls::IsRevokedInProcess(*tls_peer_); }
 
 StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
   bool must_check_peer = possibly_stale_bytes_ > 0;
@@ -119,6 +129,11 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
       PauseReceive(State::kProbingRemotePeer);
       break;
     }
+    if (is_reply_needed_ && IsWriteCommand(header->command) &&
+        (GetOutstandingCount() > 0 || stream_->GetQueuedBytes() > 0)) {
+      PauseReceive(State::kProbingPeer);
+      break;
+    }
     if (must_check_peer && IsWriteCommand(header->command)) {
       must_check_peer = false;
       CloseIfPeerClosed();
@@ -135,6 +150,7 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
 
 void Connection::OnSendQueueEmpty() {
   SetUnsentBytes(0);
+  is_reply_needed_ = false;
   if (state_ == State::kProbingPeer) state_ = State::kThrottled;
   if (state_ != State::kReceiving) pause_timer_.StartOrKeepEarlier(Duration::zero());
 }
@@ -144,6 +160,7 @@ void Connection::OnClosed(const Error& /*error*/) { Close(); }
 void Connection::CloseTransport() {
   stream_.reset();
   pause_timer_.Stop();
+  hang_up_timer_.Stop();
 }
 
 std::optional<Connection::Header> Connection::ParseHeader(ByteSpan bytes) {
@@ -203,10 +220,7 @@ void Connection::SubmitPart(Header header, uint32_t admitted_size, Buffer payloa
 void Connection::OnPartDone() {
   if (!split_request_) return;
   const auto& [header, submitted_size, rejection] = *split_request_;
-  if (submitted_size < header.size) {
-    if (state_ == State::kProbingPeer) state_ = State::kThrottled;  // No reply may follow yet.
-    return;
-  }
+  if (submitted_size < header.size) return;
   if (rejection) {
     SendError(header.cookie, rejection->error, rejection->message);
   } else if (header.command == Command::kWrite) {
@@ -330,6 +344,7 @@ void Connection::OnReadDone(size_t index, Result<BufferList> data) {
 void Connection::OnWriteDone(size_t index, const Status& status) {
   const std::optional<Request> request = FinishRequest(index);
   if (!request) return;
+  if (is_probe_needed_) GetOwner().OnConnectionStateChanged();  // See IsDraining.
   if (!status) {
     const bool is_read_only = status.error().code == ErrorCode::kReadOnly;
     FailRequest(request->tag,
@@ -400,7 +415,7 @@ void Connection::SendError(uint64_t cookie, ReplyError error, std::string_view m
 void Connection::PauseReceive(State state) {
   state_ = state;
   charged_bytes_at_pause_ = GetChargedBytes();
-  last_queued_bytes_ = 0;
+  if (!hang_up_timer_.IsPending()) hang_up_timer_.Start(kPausedPollInterval);
   stream_->SetReceivePaused(true);
   pause_timer_.Start(Duration::zero());
 }
@@ -415,14 +430,18 @@ void Connection::PollProbe() {
   CloseIfPeerClosed();
 }
 
+// A paused stream need not report a close. A client that has closed only its sending side still
+// reads replies, but before Start no reply would reveal a full close of a TCP connection.
+void Connection::PollHangUp() {
+  if (is_started_ && state_ == State::kReceiving) return;
+  const bool is_abandoned = is_started_ ? stream_->HasPeerHungUp() : HasPeerClosed();
+  is_abandoned ? Close() : hang_up_timer_.Start(kPausedPollInterval);
+}
+
 void Connection::OnPauseTimer() {
   SetUnsentBytes(stream_->GetQueuedBytes());
   if (state_ == State::kWaitingForMemory && GetChargedBytes() < charged_bytes_at_pause_) {
     state_ = State::kThrottled;
-  }
-  if (state_ == State::kDraining && GetOutstandingCount() == 0) {
-    state_ = State::kThrottled;
-    GetOwner().OnConnectionStateChanged();
   }
   if (state_ == State::kThrottled && !IsAtLimit(stream_->GetQueuedBytes())) {
     state_ = State::kReceiving;
@@ -435,14 +454,7 @@ void Connection::OnPauseTimer() {
     PollProbe();
     return;
   }
-  // A paused stream need not report a close, so poll for a client that no longer reads replies.
-  const size_t queued_bytes = stream_->GetQueuedBytes();
-  const bool is_send_stalled = std::exchange(last_queued_bytes_, queued_bytes) == queued_bytes;
-  if (queued_bytes == 0 || (is_send_stalled && HasPeerClosed())) {
-    Close();
-  } else {
-    pause_timer_.Start(kPausedPollInterval);
-  }
+  stream_->GetQueuedBytes() == 0 ? Close() : pause_timer_.Start(kPausedPollInterval);
 }
 
 }  // namespace walbd::nbd

@@ -26,6 +26,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   void OnConnectionAdded() override;
   bool PollPeerProbe() override { return IsClosed() || !is_probe_needed_ || stream_->PollProbe(); }
   bool IsDraining() const override;
+  bool IsRevoked() const override;
 
  private:
   struct Header {
@@ -59,7 +60,6 @@ class Connection final : public ExportConnection, private StreamHandler {
     kThrottled,          // Paused until IsAtLimit is false.
     kWaitingForMemory,   // Paused until GetChargedBytes has decreased.
     kProbingPeer,        // Paused until a reply has been sent. See OnConnectionAdded.
-    kDraining,           // Paused until no request is outstanding. See OnConnectionAdded.
     kProbingRemotePeer,  // Paused until the stream's probe has finished.
     kDisconnecting,      // Paused for good. It closes when every reply has been sent.
   };
@@ -100,11 +100,15 @@ class Connection final : public ExportConnection, private StreamHandler {
   void PauseReceive(State state);
   void OnPauseTimer();
   void PollProbe();
+  void PollHangUp();
 
   std::unique_ptr<Stream> stream_;  // Null once closed.
   const Features features_;
+  const std::optional<PeerIdentity> tls_peer_;
+  bool is_started_ = false;
   State state_ = State::kReceiving;
   bool is_probe_needed_ = false;  // Before the next write.
+  bool is_reply_needed_ = false;  // Before the next write, if any request can cause one.
   // While this is positive, received writes may be the backlog of a connection that its client has
   // closed and replaced.
   int64_t possibly_stale_bytes_ = 0;
@@ -112,9 +116,9 @@ class Connection final : public ExportConnection, private StreamHandler {
   std::optional<uint32_t> admitted_size_;
   std::optional<SplitRequest> split_request_;
   uint64_t charged_bytes_at_pause_ = 0;
-  size_t last_queued_bytes_ = 0;
   Backoff probe_poll_delay_{1ms, 256ms};
   Timer pause_timer_;
+  Timer hang_up_timer_;  // Runs while receiving is paused.
 };
 
 }  // namespace walbd::nbd

@@ -346,5 +346,48 @@ TEST_F(ExportTest, CloseExportsLetsOutstandingWritesFinish) {
   EXPECT_TRUE(negotiating->IsClosed());
 }
 
+TEST_F(ExportTest, ConnectionWithABlockedWriteServesOtherRequestsAfterAnotherIsAdded) {
+  const auto first = AttachWithBlockedWrite("data");
+  const auto second = Attach();
+  simulation.RunFor(10ms);
+  first->SendRequest({Command::kRead, kBlockSize, 1});
+  simulation.RunFor(10ms);
+  EXPECT_EQ(disk.writer->GetPendingCount(), 2);
+}
+
+TEST_F(ExportTest, DrainIsBoundedIfAConnectionClosesBeforeItStarts) {
+  AttachWithBlockedWrite("data").reset();
+  auto waiting_client = Attach();
+  waiting_client->SendWrite(0, "new");
+  simulation.RunFor(100ms);
+  waiting_client.reset();
+  simulation.RunFor(Export::kDrainTimeout + 2s);
+  EXPECT_EQ(disk.writer, nullptr);
+}
+
+TEST_F(ExportTest, CloseExportsEndsAlthoughEndAttachmentIsRetried) {
+  const auto retry_end_attachment = [this](ExportName name) -> Task<> {
+    while (true) {
+      const Status status = co_await router->EndAttachment(name, {.process_id = 1});
+      EXPECT_FALSE(status);
+    }
+  };
+  bool is_closed = false;
+  const auto close_exports = [&]() -> Task<> {
+    co_await router->CloseExports();
+    is_closed = true;
+  };
+  TaskGroup tasks;
+  for (const char* name : {"first", "second"}) {
+    CreateVolume(name).has_quorum = false;
+    tasks.Spawn(
+        retry_end_attachment({.volume_name = name, .volume_id = GetRecord(name).layout.volume_id}));
+    simulation.RunFor(Export::kDrainTimeout / 3);
+  }
+  tasks.Spawn(close_exports());
+  simulation.RunFor(2 * Export::kDrainTimeout);
+  EXPECT_TRUE(is_closed);
+}
+
 }  // namespace
 }  // namespace walbd::nbd

@@ -148,5 +148,15 @@ TEST_F(SettingsTest, IncompleteImportIsNotExported) {
   EXPECT_EQ(client->CallOption(Option::kList).size(), 1);
 }
 
+TEST_F(SettingsTest, BandwidthDebtOutlastsTheSession) {
+  ChangeSettings({.byte_limit = {.per_second = kVolumeSize / 8}});
+  EXPECT_LT(MeasureSeconds(*Attach(), {Command::kWrite, 0, kVolumeSize}, 1), 1);
+  simulation.RunFor(100ms);
+  ASSERT_EQ(disk.writer, nullptr);
+  CreateVolume("other");
+  const auto other_client = Attach("other");  // The next session of "disk" gets another worker.
+  EXPECT_GT(MeasureSeconds(*Attach(), kSmallRead, 1), 7);
+}
+
 }  // namespace
 }  // namespace walbd::nbd
