@@ -9,7 +9,12 @@ Found by a model that checked histories and by one that tested NBD.
 **Cause.** Two writes to different sectors of a block become two whole-block entries, and the first lacks the second's bytes.
 The destination's maintenance writer committed both. The source then resent them, and died between the two.
 
-**Fix.** A source does not resend overlapping entries after another writer's epoch, if one of them is such a patch and a handover
-may have been open. It ends its session instead. The cost: its client reconnects and resends its own requests.
+**Fix.** Before a resend that a destination may observe, the source copies each block's last pending patch into the
+pending entries before it. A zero entry cannot take it. So if the client has a discard and a later sub-block write of one block in
+flight, the session ends instead, and the client must reconnect.
 
-**Test.** `HandoverTest.P3SourceDoesNotResendPatchesThatTheDestinationMayHaveRead`.
+The first attempt ended the session for any overlapping patch. A model that tested clients found that this disconnected the source
+of a healthy migration, because the destination's registration is another writer's epoch too.
+
+**Tests.** `PendingPatchTest`, `HandoverTest.P3SourceCompletesPatchesThatTheDestinationMayHaveRead` and
+`HandoverTest.P3DestinationSeesNoPatchRevertedWhileTheSourceResends`.

@@ -25,4 +25,11 @@ inline bool HasForcedRecoveryBetween(uint64_t earlier_epoch, uint64_t later_epoc
   return later_epoch >= earlier_epoch + kEpochsPerGeneration;
 }
 
+// Only a forced recovery, whose generation follows the clock, raises a generation this far. That
+// shows the recovery even if the survivor was lost before another replica had promised its epoch.
+inline bool HasRecoveryGenerationJump(uint64_t earlier_generation, uint64_t later_generation) {
+  constexpr uint64_t kMinGenerationJump = 1'000'000'000;
+  return later_generation >= earlier_generation + kMinGenerationJump;
+}
+
 }  // namespace walbd

@@ -306,7 +306,8 @@ void Attacher::AdoptHighestLog() {
                              HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch);
   if (LacksCommittedEntries(promise) || may_hide_loss) {
     if (options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
-        !HasForcedRecoveryBetween(committed_epoch_, requested_epoch_)) {
+        !HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) &&
+        !HasRecoveryGenerationJump(epochs_.back().generation, options_.layout.generation)) {
       WaitForForcedRecovery();
       return;
     }

@@ -66,13 +66,25 @@ bool LogWindow::HasOverlappingPendingEntries() const {
   return std::ranges::adjacent_find(ranges, is_overlap) != ranges.end();
 }
 
-bool LogWindow::HasOverlappingPendingPatch() const {
-  return std::ranges::any_of(GetPendingSlots(), [this](const Slot& patch) {
-    return patch.is_patch && std::ranges::any_of(GetPendingSlots(), [&patch](const Slot& other) {
-             return &other != &patch &&
-                    other.request.entry.blocks.Contains(patch.request.entry.blocks.first);
-           });
-  });
+bool LogWindow::MergePendingPatches() {
+  for (const Slot& patch : GetPendingSlots() | std::views::reverse) {
+    if (!patch.is_patch) continue;
+    const uint64_t block = patch.request.entry.blocks.first;
+    for (uint64_t seq = completed_seq_ + 1; &GetSlot(seq) != &patch; ++seq) {
+      LogEntry& entry = GetSlot(seq).request.entry;
+      if (!entry.blocks.Contains(block)) continue;
+      if (entry.kind == EntryKind::kZero) return false;
+      // A send queue may still refer to the old payload.
+      Buffer payload = Buffer::CopyFrom(entry.payload.span());
+      const uint64_t index = block - entry.blocks.first;
+      std::copy_n(patch.request.entry.payload.data(), kBlockSize,
+                  payload.data() + index * kBlockSize);
+      entry.payload = std::move(payload);
+      entry.checksums[index] = patch.request.entry.checksums[0];
+      GetSlot(seq).is_patch = false;  // The entries before it are merged too.
+    }
+  }
+  return true;
 }
 
 bool LogWindow::HasPendingWrites() const {

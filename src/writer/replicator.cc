@@ -165,15 +165,16 @@ Error Replicator::MakeReadOnlyError() const {
 
 // A resend could show a handover's destination a version of a block for the second time, after
 // another one (journal/handover.md). If one of them is a patch, even the first resend could revert
-// bytes that only one client request has written.
+// bytes that only one client request has written, unless they are merged.
 Status Replicator::CheckResend(bool follows_other_writer) {
-  if (IsReadOnly(options_.layout) && window_.HasPendingWrites()) return std::unexpected(MakeReadOnlyError());
+  if (IsReadOnly(options_.layout) && window_.HasPendingWrites())
+    return std::unexpected(MakeReadOnlyError());
   if (window_.GetCompletedSeq() >= window_.GetLastResentSeq()) is_resend_exposed_ = false;
   if (!follows_other_writer) return {};
   // A handover may have started and ended since the last epoch.
   const bool may_have_been_read =
       options_.layout.settings.handover || options_.layout.generation != epoch_generation_;
-  if (!is_resend_exposed_ && !(may_have_been_read && window_.HasOverlappingPendingPatch())) {
+  if (!is_resend_exposed_ && (!may_have_been_read || window_.MergePendingPatches())) {
     is_resend_exposed_ = may_have_been_read && window_.HasOverlappingPendingEntries();
     return {};
   }

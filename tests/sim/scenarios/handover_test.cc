@@ -127,7 +127,7 @@ TEST_P(HandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend)
   End();
 }
 
-TEST_P(HandoverTest, P3SourceDoesNotResendPatchesThatTheDestinationMayHaveRead) {
+TEST_P(HandoverTest, P3SourceCompletesPatchesThatTheDestinationMayHaveRead) {
   Start();
   Client& destination = scenario.Attach(kDestination);
   source.session.Submit({RequestKind::kWrite, {0, 1}});  // The writer caches the block.
@@ -137,8 +137,34 @@ TEST_P(HandoverTest, P3SourceDoesNotResendPatchesThatTheDestinationMayHaveRead) 
   CutOffSourceUntilMaintenance(destination);
   scenario.WaitUntil("the writes or the session end",
                      [this] { return source.workload.IsIdle() || source.session.HasEnded(); });
-  EXPECT_EQ(scenario.GetEventCount("writer.resend_abandoned"), 1);
-  EXPECT_EQ(scenario.GetEventCount("writer.entries_resent"), 0);
+  EXPECT_FALSE(source.session.HasEnded());
+  EXPECT_GT(scenario.GetEventCount("writer.entries_resent"), 0);
+  destination.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+  scenario.WaitUntilIdle(destination);
+  End();
+}
+
+TEST_P(HandoverTest, P3DestinationSeesNoPatchRevertedWhileTheSourceResends) {
+  Start();
+  Client& destination = scenario.Attach(kDestination);
+  source.session.Submit({RequestKind::kWrite, {0, 1}});  // The writer caches the block.
+  scenario.WaitUntilIdle(source);
+  source.session.Submit({RequestKind::kWrite, {0, 1}});
+  // The journals admit only a part of these at a time, so the two patches commit separately.
+  for (uint64_t index = 0; index < kJournalBlocks / 2; ++index) scenario.BeginWrite(source, 1);
+  source.session.Submit({RequestKind::kWrite, {1, 2}});
+  CutOffSourceUntilMaintenance(destination);
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().max_latency = 20ms;
+  bool has_seen_patch = false;
+  for (int read_count = 0; source.session.GetPendingCount() > 0; ++read_count) {
+    ASSERT_LT(read_count, 10'000);
+    destination.session.Submit({RequestKind::kRead, {1, 2}});
+    scenario.WaitUntilIdle(destination);
+    const bool has_patch = destination.session.GetLastReadContent() != first_write_id;
+    ASSERT_TRUE(has_patch || !has_seen_patch);
+    has_seen_patch = has_patch;
+  }
+  EXPECT_FALSE(source.session.HasEnded());
   End();
 }
 

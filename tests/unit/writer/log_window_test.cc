@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "writer/partial_writer.h"
+
 namespace walbd {
 namespace {
 
@@ -55,6 +57,25 @@ TEST_F(LogWindowTest, TrimKeepsEntriesThatAwaitAQuorum) {
   EXPECT_EQ(window_.GetCost(1, 2), 1);
   EXPECT_TRUE(window_.FindBlock(10).has_value());
   EXPECT_FALSE(window_.FindBlock(11).has_value());
+}
+
+Buffer MakeFilledBlocks(size_t block_count, uint8_t value) {
+  return Buffer::CopyFrom(std::vector<uint8_t>(block_count * kBlockSize, value));
+}
+
+TEST(PendingPatchTest, EarlierEntriesGetTheContentOfTheLastPatch) {
+  LogWindow window;
+  window.Push(MakeWriteEntry(0, MakeFilledBlocks(2, 'a')), nullptr);
+  window.Push(MakeWriteEntry(1, MakeFilledBlocks(1, 'b')), nullptr, /*is_patch=*/true);
+  window.Push(MakeWriteEntry(1, MakeFilledBlocks(1, 'c')), nullptr, /*is_patch=*/true);
+  while (window.CountUnnumbered() > 0) window.NumberNext(1, {});
+  ASSERT_TRUE(window.MergePendingPatches());
+  EXPECT_EQ(GetBlockContent(window.GetRequest(1).entry, 0).data()[0], 'a');
+  for (uint64_t seq = 1; seq <= 3; ++seq) {
+    const LogEntry& entry = window.GetRequest(seq).entry;
+    EXPECT_EQ(GetBlockContent(entry, 1).data()[0], 'c');
+    EXPECT_EQ(entry.checksums, MakeWriteEntry(0, entry.payload).checksums);
+  }
 }
 
 }  // namespace
