@@ -1,6 +1,6 @@
 # Every process aborts on a CPU without AES-NI
 
-Status: open
+Status: fixed
 
 Found by a model that compared walbd with outside specifications.
 
@@ -9,7 +9,6 @@ with `check failed: imb_get_errno(manager) == 0`.
 
 **Cause.** `libipsec-mb` needs SSE4.2, AES-NI and PCLMULQDQ, and nothing checks for them at the start.
 
-**Fix.** No fix has been tried yet.
+**Fix.** Loading a certificate checks the CPU, and fails with the names of the missing instructions. Such a CPU stays unsupported.
 
-**Test.** No test shows it, because it needs another CPU. `qemu-user` can emulate one, but lacks system calls
-that walbd needs.
+**Test.** `CpuFeaturesTest.ErrorNamesTheMissingInstructions` covers the check. Nothing was run on such a CPU.

@@ -1,6 +1,6 @@
 # A full log pipe freezes a gateway
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,6 +9,7 @@ when the pipe is drained.
 
 **Cause.** The threads that serve I/O write the log synchronously.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A message waits up to 100 ms for standard error. From then on messages are dropped at once, and counted, until it is
+writable. A logging thread was rejected, because it would lose the last messages before a crash.
 
-**Test.** `tests/reproductions/stress/blocked_log.py`, which is expected to fail.
+**Test.** `test_gateway_serves_while_its_log_pipe_is_full` in `test_process_environment.py`.

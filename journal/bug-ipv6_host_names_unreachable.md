@@ -1,6 +1,6 @@
 # Nodes that are issued by host name do not listen on IPv6
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -9,6 +9,7 @@ refused".
 
 **Cause.** `GetListenHost` writes `0.0.0.0` for any name.
 
-**Fix.** No fix has been tried yet. One option: listen on both families.
+**Fix.** `cluster issue` writes `[::]`, which accepts both families, and only IPv4 on a kernel without IPv6. An existing
+configuration keeps its `listen` address.
 
-**Test.** `tests/reproductions/field/ipv6_host_names_unreachable.py`, which is expected to fail.
+**Test.** `test_node_that_is_issued_by_host_name_listens_on_both_families` in `test_process_environment.py`.

@@ -1,6 +1,6 @@
 # A same-host store connection is unprotected by default
 
-Status: open
+Status: fixed
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 
@@ -10,6 +10,8 @@ it. The test shows only the plaintext.
 
 **Cause.** Same-host connections [leave TLS after the handshake](tls-data-path.md), for speed.
 
-**Fix.** No fix has been tried yet.
+**Fix.** `encrypt_local` is true by default, also in a new `dev` cluster. The [earlier measurement](tls-data-path.md) gives the cost: 2.8 µs
+a write in the gateway and 1.4 µs in each node, and 44% of the rate of 1 MiB writes. A `dev` cluster of an earlier release has
+`encrypt_local = false` in its files, and keeps it. The benchmarks and the cluster tests' harness pass the setting explicitly.
 
-**Test.** `tests/reproductions/field/same_host_connection_unprotected.py`, which is expected to fail.
+**Test.** `test_same_host_store_connection_is_encrypted_by_default` in `test_process_environment.py`.

@@ -130,7 +130,7 @@ def configure_cluster(cluster: Cluster, base_port: int | None) -> None:
     topology = cluster.topology
     options = ["--gateways", topology.gateway_count, "--journal-size", topology.journal_mib * MIB,
                *(["--base-port", base_port] if base_port else []),
-               *(["--encrypt-local"] if topology.is_encrypted else [])]
+               f"--encrypt-local={str(topology.is_encrypted).lower()}"]
     gateway_threads = topology.gateway_threads
     if topology.has_connection_per_volume:
         if "--connection-per-volume" in run_command([cluster.binary, "dev", "up", "--help"]):

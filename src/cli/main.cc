@@ -1,5 +1,4 @@
 #include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -8,6 +7,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/dev/dev_command.h"
+#include "cli/log_sink.h"
 #include "cli/top/top_command.h"
 
 namespace {
@@ -23,7 +23,7 @@ void RaiseOpenFileLimit() {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("walbd"));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("walbd", walbd::CreateLogSink()));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$ %v");
   spdlog::cfg::load_env_levels();
   RaiseOpenFileLimit();

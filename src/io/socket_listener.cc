@@ -1,8 +1,10 @@
 #include "io/socket_listener.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -47,6 +49,16 @@ void RemoveStaleSocket(const std::string& path, const Endpoint& endpoint) {
   }
 }
 
+// The highest quarter of the descriptor numbers is reserved for the process's own connections and
+// files. The kernel always assigns the lowest free number.
+bool HasUnreservedDescriptor(const FileDescriptor& open_file) {
+  const FileDescriptor lowest_free(::fcntl(open_file.Get(), F_DUPFD_CLOEXEC, 0));
+  rlimit limit{};
+  return lowest_free.IsValid() &&
+         (::getrlimit(RLIMIT_NOFILE, &limit) != 0 ||
+          std::cmp_less(lowest_free.Get(), limit.rlim_cur - limit.rlim_cur / 4));
+}
+
 class SocketListener final : public Listener {
  public:
   SocketListener(SocketContext& context, std::string address, const Endpoint& endpoint,
@@ -71,6 +83,9 @@ class SocketListener final : public Listener {
     FileDescriptor directory_lock;
     if (unix_path.empty()) {
       SetSocketOption(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+      if (endpoint_.storage.ss_family == AF_INET6) {
+        SetSocketOption(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+      }
     } else {
       directory_lock = LockParentDirectory(unix_path);
       RemoveStaleSocket(unix_path, endpoint_);
@@ -90,6 +105,7 @@ class SocketListener final : public Listener {
   Status WatchSocket() { return registration_.SetEvents(socket_.Get(), EPOLLIN); }
 
   void Accept() {
+    if (!HasUnreservedDescriptor(socket_)) return SuspendAccepting(EMFILE);
     FileDescriptor socket(::accept4(socket_.Get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.IsValid()) {
       if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) SuspendAccepting(errno);
@@ -131,8 +147,13 @@ class SocketListener final : public Listener {
 Result<std::unique_ptr<Listener>> CreateSocketListener(SocketContext& context,
                                                        const std::string& address,
                                                        EventLoop::AcceptHandler on_accept) {
-  const Result<Address> parsed = ParseAddress(address);
+  Result<Address> parsed = ParseAddress(address);
   if (!parsed) return std::unexpected(parsed.error());
+  // "::" stands for both families, of which the kernel may have only one.
+  if (parsed->host == "::" &&
+      !FileDescriptor(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0)).IsValid()) {
+    parsed->host = "0.0.0.0";
+  }
   const Result<std::vector<Endpoint>> endpoints = ResolveAddress(*parsed, NameLookup::kAllowed);
   if (!endpoints) return std::unexpected(endpoints.error());
   auto listener =

@@ -7,6 +7,7 @@ import resource
 
 import pytest
 
+from harness.raw_nbd import connect_to_gateway
 from harness.scripted_vm import ScriptedVm
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
@@ -48,10 +49,15 @@ def test_fenced_vm_is_no_plain_client_at_the_open_file_limit(cluster, hosts):
     hosts.run_volume("detach", "--force")
     hosts.write_from_other_vm("b")
     pid = cluster.get_pid("gateway0")
+    # The gateway accepts no connection into its highest descriptors, so the free one is lower.
+    descriptor_count = len(os.listdir(f"/proc/{pid}/fd"))
+    idle_streams = [connect_to_gateway(cluster) for _ in range(descriptor_count)]
+    assert all(stream.recv(1) for stream in idle_streams)
     used = set(map(int, os.listdir(f"/proc/{pid}/fd")))
     first_free = next(number for number in itertools.count() if number not in used)
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (first_free + 1, limits[1]))
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (first_free, limits[1]))
+    idle_streams[0].close()
     request = fenced_vm.submit_write(0, "x")
     fenced_vm.assert_blocked(request)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)

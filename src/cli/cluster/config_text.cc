@@ -29,9 +29,9 @@ std::string FormatHostPort(const std::string& host, uint32_t port) {
   return host.contains(':') ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
 }
 
-std::string GetListenHost(const std::string& host) {
+std::string GetListenHost(const std::string& host, const std::string& wildcard) {
   if (host == "localhost") return "127.0.0.1";
-  return ResolveAddress({.host = host}, NameLookup::kForbidden) ? host : "0.0.0.0";
+  return ResolveAddress({.host = host}, NameLookup::kForbidden) ? host : wildcard;
 }
 
 std::string QuoteForToml(const std::string& text) {
@@ -68,7 +68,7 @@ std::string FormatEtcdConfig(uint64_t cluster_id, const std::vector<Address>& me
                     FormatUrl(member.host, member.port + 1));
   }
   const Address& own = members[index];
-  const std::string listen_host = GetListenHost(own.host);
+  const std::string listen_host = GetListenHost(own.host, "0.0.0.0");  // etcd adds IPv6.
   return fmt::format(R"(# Run `etcd --config-file etcd.yml` in this directory.
 name: {}
 data-dir: data

@@ -13,7 +13,7 @@ namespace walbd {
 std::string FormatHostPort(const std::string& host, uint32_t port);
 // A DNS name may resolve to a loopback address on its own host, so a server that is reached by name
 // listens on every interface.
-std::string GetListenHost(const std::string& host);
+std::string GetListenHost(const std::string& host, const std::string& wildcard);
 std::string QuoteForToml(const std::string& text);
 
 std::string FormatClusterSection(uint64_t cluster_id, uint32_t initial_format_version,

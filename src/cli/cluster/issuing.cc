@@ -82,7 +82,7 @@ std::string FormatNodeSection(const IssueOptions& issue, const std::string& name
   uint32_t port = address.port;
   for (const std::string& path : issue.store_paths) {
     text += fmt::format("\n[[node.stores]]\npath = {}\nlisten = \"{}\"\nadvertise = \"{}\"\n",
-                        QuoteForToml(path), FormatHostPort(GetListenHost(address.host), port),
+                        QuoteForToml(path), FormatHostPort(GetListenHost(address.host, "::"), port),
                         FormatHostPort(address.host, port));
     if (issue.store_size) text += fmt::format("size = {}\n", *issue.store_size);
     if (issue.journal_size) text += fmt::format("journal_size = {}\n", *issue.journal_size);

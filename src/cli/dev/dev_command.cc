@@ -68,7 +68,7 @@ void AddUpOptions(CLI::App& command, DevArguments& arguments) {
   AddOptionalFlag(command, "--volatile-cache,!--no-volatile-cache", options.volatile_cache,
                   "Keep unsynced writes in process memory, so that SIGKILL is a power cut");
   AddOptionalFlag(command, "--encrypt-local", options.encrypt_local,
-                  "Encrypt the connections to stores, as between separate machines");
+                  "Encrypt the connections to stores; the default, unless it is set to false");
   AddOptionalFlag(command, "--connection-per-volume", options.connection_per_volume,
                   "Give each volume its own connections to the stores, as on separate hosts");
   AddOptionalFlag(command, "--nbd-tcp,!--no-nbd-tcp", options.nbd_tcp,

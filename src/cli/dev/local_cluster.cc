@@ -41,6 +41,7 @@ Status ApplyOptions(const DevUpOptions& options, bool is_new, DevLayout& layout)
   apply("--gateways", options.gateway_count, layout.gateway_count, is_new);
   apply("--etcd-members", options.etcd_member_count, layout.etcd_member_count, is_new);
   apply("--controllers", options.controller_count, layout.controller_count, is_new);
+  if (is_new) layout.encrypt_local = true;  // A saved layout without the key is unencrypted.
   apply("--encrypt-local", options.encrypt_local, layout.encrypt_local, is_new);
   apply("--connection-per-volume", options.connection_per_volume, layout.connection_per_volume,
         is_new);

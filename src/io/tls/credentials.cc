@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "io/tls/certificate.h"
+#include "io/tls/record_cipher.h"
 
 namespace walbd::tls {
 namespace {
@@ -58,6 +59,9 @@ int VerifyCertificate(SSL_CTX& context, X509& certificate) {
 }  // namespace
 
 Result<std::shared_ptr<Credentials>> Credentials::Load(CredentialOptions options) {
+  if (Status supported = CheckCpuFeatures(DetectCpuFeatures()); !supported) {
+    return std::unexpected(supported.error());
+  }
   std::shared_ptr<Credentials> credentials(new Credentials(std::move(options)));
   if (Status loaded = credentials->LoadFiles(); !loaded) return std::unexpected(loaded.error());
   return credentials;

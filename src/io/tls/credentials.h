@@ -16,10 +16,9 @@ struct CredentialOptions {
   std::string ca_file;  // Every certificate in it is trusted.
   std::string certificate_file;
   std::string key_file;
-  // Encrypts connections within one host too, as if they crossed a network. It is off because
-  // encryption costs CPU time on every request (journal/tls-data-path.md). Turn it on if the host
-  // has untrusted users, or if a local address is a tunnel to another host.
-  bool encrypts_local_connections = false;
+  // Encrypts connections within one host too, as if they crossed a network. Without it, a local
+  // user who takes a stopped store's port can relay a handshake and then use the connection.
+  bool encrypts_local_connections = true;
 };
 
 // A certificate with its key and trusted authorities. Thread-safe.

@@ -54,6 +54,25 @@ struct RecordCipher::ExpandedKey {
   alignas(64) gcm_key_data data;
 };
 
+CpuFeatures DetectCpuFeatures() {
+  return {.has_sse4_2 = __builtin_cpu_supports("sse4.2") != 0,
+          .has_aes_ni = __builtin_cpu_supports("aes") != 0,
+          .has_pclmulqdq = __builtin_cpu_supports("pclmul") != 0};
+}
+
+Status CheckCpuFeatures(const CpuFeatures& features) {
+  std::string missing_names;
+  if (!features.has_sse4_2) missing_names += " SSE4.2";
+  if (!features.has_aes_ni) missing_names += " AES-NI";
+  if (!features.has_pclmulqdq) missing_names += " PCLMULQDQ";
+  if (missing_names.empty()) return {};
+  return MakeError(
+      ErrorCode::kInvalidArgument,
+      "the CPU lacks instructions that TLS needs:{}; if this is a QEMU guest, start it "
+      "with `-cpu host`",
+      missing_names);
+}
+
 ByteSpan GatherReader::Read(size_t max_size) {
   const iovec& vector = vectors_.front();
   const ByteSpan bytes(static_cast<const uint8_t*>(vector.iov_base) + offset_,

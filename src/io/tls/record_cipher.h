@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/buffer.h"
+#include "base/result.h"
 #include "base/units.h"
 
 namespace walbd::tls {
@@ -29,6 +30,16 @@ enum class ContentType : uint8_t {
   kHandshake = 22,
   kApplicationData = 23
 };
+
+struct CpuFeatures {
+  bool has_sse4_2 = false;
+  bool has_aes_ni = false;
+  bool has_pclmulqdq = false;
+};
+
+CpuFeatures DetectCpuFeatures();
+// Fails unless RecordCipher can run on a CPU with `features`.
+Status CheckCpuFeatures(const CpuFeatures& features);
 
 // Reads consecutive bytes from several ranges.
 class GatherReader {

@@ -51,7 +51,7 @@ class Cluster:
                      "--etcd-members", etcd_members, "--controllers", controllers,
                      "--journal-size", journal_size, "--store-size", store_size,
                      *(["--volatile-cache"] if volatile_cache else []),
-                     *(["--encrypt-local"] if encrypt_local else []),
+                     f"--encrypt-local={str(encrypt_local).lower()}",
                      *(["--nbd-tcp"] if nbd_tcp else []))
         for index in range(nodes):
             with self.edit_config(f"node{index}") as config:

@@ -229,5 +229,12 @@ TEST_F(SessionTest, AuthenticRecordThatEndsTheConnectionGetsTheSpecifiedAlert) {
   }
 }
 
+TEST(CpuFeaturesTest, ErrorNamesTheMissingInstructions) {
+  EXPECT_TRUE(tls::CheckCpuFeatures(tls::DetectCpuFeatures()));
+  const Status status = tls::CheckCpuFeatures({.has_sse4_2 = true});
+  ASSERT_FALSE(status);
+  EXPECT_TRUE(status.error().message.contains("needs: AES-NI PCLMULQDQ;"));
+}
+
 }  // namespace
 }  // namespace walbd::tls

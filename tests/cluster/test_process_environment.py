@@ -1,0 +1,127 @@
+"""Descriptor limits, stalled logs, address families and same-host connections."""
+
+import contextlib
+import os
+import resource
+import socket
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness.cluster import BLOCK_SIZE, MIB, NODES
+from harness.raw_nbd import RawNbdClient, connect_to_gateway
+
+
+def test_idle_clients_leave_descriptors_for_store_connections(new_cluster):
+    cluster = new_cluster
+    cluster.configure()
+    cluster.start_all()
+    cluster.run("volume", "create", "disk", "--size", "16M")
+    client = RawNbdClient(connect_to_gateway(cluster), "disk")
+    resource.prlimit(cluster.get_pid("gateway0"), resource.RLIMIT_NOFILE, (128, 128))
+    with contextlib.ExitStack() as stack:
+        for _ in range(600):  # Also after negotiation timeouts, the backlog exceeds the limit.
+            stack.enter_context(connect_to_gateway(cluster))
+        cluster.wait_until(lambda: "cannot accept" in cluster.read_log("gateway0"),
+                           "the gateway has stopped accepting")
+        for node in NODES[:2]:
+            cluster.stop(node)
+            time.sleep(0.5)  # The gateway retries to accept every 100 ms.
+            cluster.start(node)
+        client.write(0, b"data")
+        assert client.read(0, 4) == b"data"
+
+
+def test_gateway_serves_while_its_log_pipe_is_full(cluster, volume):
+    def try_connect():
+        with contextlib.suppress(FileNotFoundError, ConnectionRefusedError):
+            return connect_to_gateway(cluster)
+
+    cluster.stop("gateway0")
+    reader, writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    filler_size = os.write(writer, bytes(MIB))
+    os.set_blocking(writer, True)
+    gateway = subprocess.Popen(
+        [cluster.executable, "gateway", "--config", cluster.get_config_path("gateway0")],
+        stderr=writer)
+    try:
+        client = RawNbdClient(cluster.wait_until(try_connect, "the gateway listens"), volume.name)
+        client.write(0, b"data")
+        assert os.read(reader, filler_size) == bytes(filler_size)
+        client.stream.sendall(b"x" * 28)  # The gateway logs a malformed request before it closes.
+        assert client.stream.recv(1) == b""
+        assert b"log messages, because standard error was not writable" in os.read(reader, MIB)
+    finally:
+        os.close(reader)
+        os.close(writer)
+        gateway.terminate()
+        gateway.wait()
+    cluster.start("gateway0")
+
+
+def test_node_that_is_issued_by_host_name_listens_on_both_families(new_cluster):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("needs IPv6")
+    cluster = new_cluster
+    cluster.configure()
+    cluster.start_all()
+    cluster.run("cluster", "issue", "node", "named=named.invalid", "--store", "store0.img",
+                "--dir", cluster.directory)
+    issued_host = cluster.read_config("named")["node"]["stores"][0]["listen"].rpartition(":")[0]
+    cluster.stop("node0")
+    with cluster.edit_config("node0") as config:
+        store = config["node"]["stores"][0]
+        port = int(store["listen"].rpartition(":")[2])
+        store.update(advertise=store["listen"], listen=f"{issued_host}:{port}")
+    cluster.start("node0")
+    for host in ("127.0.0.1", "::1"):
+        socket.create_connection((host, port)).close()
+
+
+def forward_stream(source, destination, recorded_data):
+    with contextlib.suppress(OSError):
+        while data := source.recv(MIB):
+            recorded_data.extend(data)
+            destination.sendall(data)
+        destination.shutdown(socket.SHUT_WR)
+
+
+def forward_connections(listener, port, recorded_data):
+    with contextlib.suppress(OSError):
+        while True:
+            client, server = listener.accept()[0], socket.socket()
+            if server.connect_ex(("127.0.0.1", port)) != 0:
+                client.close()
+                server.close()
+                continue
+            for streams in (client, server), (server, client):
+                threading.Thread(target=forward_stream, args=(*streams, recorded_data),
+                                 daemon=True).start()
+
+
+@pytest.mark.parametrize("omits_key", [False, True], ids=["dev_default", "config_default"])
+def test_same_host_store_connection_is_encrypted_by_default(new_cluster, omits_key):
+    cluster = new_cluster
+    cluster.run_dev("up", "--no-start", "--base-port", cluster.base_port, "--journal-size", "16M")
+    for name in [*NODES, "gateway0"] if omits_key else []:
+        with cluster.edit_config(name) as config:
+            for section in config.values():
+                section.pop("encrypt_local", None)
+    recorded_data = bytearray()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        with cluster.edit_config("node0") as config:
+            store = config["node"]["stores"][0]
+            store["advertise"] = f"127.0.0.1:{listener.getsockname()[1]}"
+        port = int(store["listen"].rpartition(":")[2])
+        threading.Thread(target=forward_connections, args=(listener, port, recorded_data),
+                         daemon=True).start()
+        cluster.start_all()
+        cluster.run("volume", "create", "disk", "--size", "16M")
+        cluster.stop("node2")
+        RawNbdClient(connect_to_gateway(cluster), "disk").write(0, b"g" * BLOCK_SIZE)
+        assert len(recorded_data) > BLOCK_SIZE
+        assert recorded_data.find(b"g" * 64) == -1
