@@ -20,6 +20,8 @@ constexpr uint64_t kMaxReadingBlocks = 16384;
 constexpr size_t kMaxEncodedOwnershipSize = 4 * kKiB;
 // Several times the longest delay between a writer's attempts to reconnect.
 constexpr Duration kReservationTimeout = 2s;
+// A power cut closes no connection, so the writer reconnects only after its silence timeout.
+constexpr Duration kUncleanReservationTimeout = 7s;
 
 }  // namespace
 
@@ -110,7 +112,10 @@ void Replica::MarkSuspect() {
 void Replica::ReserveForLastSession() {
   if (core_.metadata.ownership.attachment || core_.log.GetEpochs().empty()) return;
   reserved_session_id_ = core_.log.GetEpochs().back().session_id;
-  if (reserved_session_id_ != 0) reservation_deadline_ = core_.loop.GetTime() + kReservationTimeout;
+  if (reserved_session_id_ == 0) return;
+  const bool was_closed_cleanly = core_.context.GetStore().WasClosedCleanly();
+  reservation_deadline_ = core_.loop.GetTime() +
+                          (was_closed_cleanly ? kReservationTimeout : kUncleanReservationTimeout);
 }
 
 std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest& request) const {
