@@ -10,8 +10,9 @@ Found by a model that checked histories and by one that tested NBD.
 The destination's maintenance writer committed both. The source then resent them, and died between the two.
 
 **Fix.** Before a resend that a destination may observe, the source copies each block's last pending patch into the
-pending entries before it. A zero entry cannot take it. So if the client has a discard and a later sub-block write of one block in
-flight, the session ends instead, and the client must reconnect.
+pending patches before it. The cost: if the client overlaps its own unanswered whole-block write or discard with a sub-block
+write, the session ends instead, and the client must reconnect. Merging into whole-block writes too failed the simulator's check that
+each is stored as it was written.
 
 The first attempt ended the session for any overlapping patch. A model that tested clients found that this disconnected the source
 of a healthy migration, because the destination's registration is another writer's epoch too.

@@ -1,6 +1,7 @@
 #include "writer/log_window.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -67,21 +68,17 @@ bool LogWindow::HasOverlappingPendingEntries() const {
 }
 
 bool LogWindow::MergePendingPatches() {
-  for (const Slot& patch : GetPendingSlots() | std::views::reverse) {
-    if (!patch.is_patch) continue;
-    const uint64_t block = patch.request.entry.blocks.first;
-    for (uint64_t seq = completed_seq_ + 1; &GetSlot(seq) != &patch; ++seq) {
-      LogEntry& entry = GetSlot(seq).request.entry;
-      if (!entry.blocks.Contains(block)) continue;
-      if (entry.kind == EntryKind::kZero) return false;
-      // A send queue may still refer to the old payload.
-      Buffer payload = Buffer::CopyFrom(entry.payload.span());
-      const uint64_t index = block - entry.blocks.first;
-      std::copy_n(patch.request.entry.payload.data(), kBlockSize,
-                  payload.data() + index * kBlockSize);
-      entry.payload = std::move(payload);
-      entry.checksums[index] = patch.request.entry.checksums[0];
-      GetSlot(seq).is_patch = false;  // The entries before it are merged too.
+  std::map<uint64_t, const LogEntry*> last_patches;  // By block.
+  for (uint64_t seq = last_seq_; seq > completed_seq_; --seq) {
+    LogEntry& entry = GetSlot(seq).request.entry;
+    if (GetSlot(seq).is_patch) {
+      const auto [last_patch, is_last] = last_patches.try_emplace(entry.blocks.first, &entry);
+      if (is_last) continue;
+      entry.payload = last_patch->second->payload;
+      entry.checksums = last_patch->second->checksums;
+    } else if (const auto patch = last_patches.lower_bound(entry.blocks.first);
+               patch != last_patches.end() && entry.blocks.Contains(patch->first)) {
+      return false;
     }
   }
   return true;

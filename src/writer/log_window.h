@@ -55,8 +55,8 @@ class LogWindow {
   std::optional<Buffer> FindBlock(uint64_t block) const;
   // Whether two of the entries that wait for a quorum cover one block.
   bool HasOverlappingPendingEntries() const;
-  // Copies each block's last pending patch into the pending entries before it, so that no prefix of
-  // a resend reverts a patch. Returns false if one of those is a zero entry.
+  // Copies each block's last pending patch into the pending patches before it, so that no prefix of
+  // a resend reverts a patch. Returns false if another kind of entry precedes a patch of its block.
   [[nodiscard]] bool MergePendingPatches();
   // Whether a write or zero entry is not completed, numbered or not.
   bool HasPendingWrites() const;

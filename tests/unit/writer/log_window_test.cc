@@ -63,19 +63,27 @@ Buffer MakeFilledBlocks(size_t block_count, uint8_t value) {
   return Buffer::CopyFrom(std::vector<uint8_t>(block_count * kBlockSize, value));
 }
 
-TEST(PendingPatchTest, EarlierEntriesGetTheContentOfTheLastPatch) {
+TEST(PendingPatchTest, EarlierPatchesGetTheContentOfTheLastPatch) {
   LogWindow window;
-  window.Push(MakeWriteEntry(0, MakeFilledBlocks(2, 'a')), nullptr);
+  window.Push(MakeWriteEntry(0, MakeFilledBlocks(1, 'a')), nullptr);
   window.Push(MakeWriteEntry(1, MakeFilledBlocks(1, 'b')), nullptr, /*is_patch=*/true);
   window.Push(MakeWriteEntry(1, MakeFilledBlocks(1, 'c')), nullptr, /*is_patch=*/true);
   while (window.CountUnnumbered() > 0) window.NumberNext(1, {});
   ASSERT_TRUE(window.MergePendingPatches());
   EXPECT_EQ(GetBlockContent(window.GetRequest(1).entry, 0).data()[0], 'a');
-  for (uint64_t seq = 1; seq <= 3; ++seq) {
+  for (uint64_t seq = 2; seq <= 3; ++seq) {
     const LogEntry& entry = window.GetRequest(seq).entry;
     EXPECT_EQ(GetBlockContent(entry, 1).data()[0], 'c');
     EXPECT_EQ(entry.checksums, MakeWriteEntry(0, entry.payload).checksums);
   }
+}
+
+TEST(PendingPatchTest, PatchOfAPendingWholeBlockIsNotMerged) {
+  LogWindow window;
+  window.Push(MakeWriteEntry(0, MakeFilledBlocks(2, 'a')), nullptr);
+  window.Push(MakeWriteEntry(1, MakeFilledBlocks(1, 'b')), nullptr, /*is_patch=*/true);
+  while (window.CountUnnumbered() > 0) window.NumberNext(1, {});
+  EXPECT_FALSE(window.MergePendingPatches());
 }
 
 }  // namespace
