@@ -19,3 +19,5 @@ of a healthy migration, because the destination's registration is another writer
 
 **Tests.** `PendingPatchTest`, `HandoverTest.P3SourceCompletesPatchesThatTheDestinationMayHaveRead` and
 `HandoverTest.P3DestinationSeesNoPatchRevertedWhileTheSourceResends`.
+The two scenarios show that the source stays attached. They pass without
+the merge, which only the unit test checks.

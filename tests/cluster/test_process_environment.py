@@ -22,10 +22,12 @@ def test_idle_clients_leave_descriptors_for_store_connections(new_cluster):
     client = RawNbdClient(connect_to_gateway(cluster), "disk")
     resource.prlimit(cluster.get_pid("gateway0"), resource.RLIMIT_NOFILE, (128, 128))
     with contextlib.ExitStack() as stack:
-        for _ in range(600):  # Also after negotiation timeouts, the backlog exceeds the limit.
+        for _ in range(600):
             stack.enter_context(connect_to_gateway(cluster))
         cluster.wait_until(lambda: "cannot accept" in cluster.read_log("gateway0"),
                            "the gateway has stopped accepting")
+        # The write alone would also complete when the idle clients have timed out.
+        assert len(os.listdir(f"/proc/{cluster.get_pid('gateway0')}/fd")) < 120
         for node in NODES[:2]:
             cluster.stop(node)
             time.sleep(0.5)  # The gateway retries to accept every 100 ms.

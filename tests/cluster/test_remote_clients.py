@@ -155,7 +155,8 @@ def test_rate_limited_writes_of_a_revoked_client_do_not_run(cluster, volume, con
         local.pwrite(b"a" * 2 * BLOCK_SIZE, 0)
     cluster.run("volume", "set", volume.name, "--bandwidth", "64K")
     # This client keeps the session, and so its queue.
-    with connect_locally(f"nbd+unix:///{volume.name}?socket={cluster.directory}/gateway1/s") as local:
+    local_uri = f"nbd+unix:///{volume.name}?socket={cluster.directory}/gateway1/s"
+    with connect_locally(local_uri) as local:
         remote = connect()
         remote.pread(32 * MIB, 0)  # The next request waits 512 s for the rate limit.
         remote.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"b" * BLOCK_SIZE)), 0)

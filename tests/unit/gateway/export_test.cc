@@ -365,26 +365,28 @@ TEST_F(ExportTest, DrainIsBoundedIfAConnectionClosesBeforeItStarts) {
   EXPECT_EQ(disk.writer, nullptr);
 }
 
+Task<> RetryEndAttachment(ExportRouter& router, ExportName name) {
+  while (true) {
+    const Status status = co_await router.EndAttachment(name, {.process_id = 1});
+    EXPECT_FALSE(status);
+  }
+}
+
+Task<> CloseExports(ExportRouter& router, bool& is_closed) {
+  co_await router.CloseExports();
+  is_closed = true;
+}
+
 TEST_F(ExportTest, CloseExportsEndsAlthoughEndAttachmentIsRetried) {
-  const auto retry_end_attachment = [this](ExportName name) -> Task<> {
-    while (true) {
-      const Status status = co_await router->EndAttachment(name, {.process_id = 1});
-      EXPECT_FALSE(status);
-    }
-  };
   bool is_closed = false;
-  const auto close_exports = [&]() -> Task<> {
-    co_await router->CloseExports();
-    is_closed = true;
-  };
   TaskGroup tasks;
   for (const char* name : {"first", "second"}) {
     CreateVolume(name).has_quorum = false;
-    tasks.Spawn(
-        retry_end_attachment({.volume_name = name, .volume_id = GetRecord(name).layout.volume_id}));
+    tasks.Spawn(RetryEndAttachment(
+        *router, {.volume_name = name, .volume_id = GetRecord(name).layout.volume_id}));
     simulation.RunFor(Export::kDrainTimeout / 3);
   }
-  tasks.Spawn(close_exports());
+  tasks.Spawn(CloseExports(*router, is_closed));
   simulation.RunFor(2 * Export::kDrainTimeout);
   EXPECT_TRUE(is_closed);
 }
