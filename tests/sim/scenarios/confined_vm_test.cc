@@ -238,6 +238,11 @@ TEST_P(ConfinedVmTest, P8DetachFailsIfAGrantCancelsIt) {
   TaskGroup command;
   Status detached;
   StartDetach(command, detached);
+  // Until it has confirmed its first change, the command would repeat that after the grant.
+  while (scenario.FetchReplicaStatus(kA).value().owner_session_id == 0) {
+    ASSERT_EQ(command.GetTaskCount(), 1);
+    scenario.RunFor(10ms);
+  }
   const SettingsEditor grant = [&](const VolumeStatus& status, VolumeSettings& settings) {
     settings = status.record.layout.settings;  // As if the outcome were not final yet.
     AddGrant(settings, GetGatewayName(kFirstGateway));
