@@ -1,6 +1,6 @@
 # A drain that cannot fit never ends, and gives no cause
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -9,7 +9,9 @@ controller logs that only a few MiB fit on stores that are nearly empty.
 
 **Cause.** `SimulateDrain` ignores the replica limit and the overhead of a reservation.
 
-**Fix.** No fix has been tried yet. One option: report the limit in the store's statistics, and use it in
-`Placer`.
+**Fix.** Stores report their replica limit, extent size and overhead, and placement counts them.
 
-**Test.** `tests/reproductions/upgrade/drain_accepted_but_cannot_fit.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `RedundancyTest.DrainIsRefusedBeyondTheReplicaLimit` and
+`RedundancyTest.DrainCountsTheOverheadOfEachReplica`.

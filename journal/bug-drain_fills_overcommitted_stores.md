@@ -1,6 +1,6 @@
 # A drain or a repair fills overcommitted stores
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -10,7 +10,10 @@ wait on all volumes, with `Health: ok`. The repair of a lost node does the same.
 
 **Cause.** `CheckDrain` and `Placer` compare reservations, and never allocated bytes.
 
-**Fix.** No fix has been tried yet. One option: require free extents for the moved data, and abandon a move
-whose target is nearly full.
+**Fix.** Replicas report their allocated size. A copy goes to an overcommitted store only if 5% stays free
+after it and the copies in progress.
 
-**Test.** `tests/reproductions/upgrade/drain_fills_overcommitted_stores.py`, which is expected to fail.
+**Cost.** A volume stays on two replicas rather than fill a store.
+
+**Test.** `RedundancyTest.DrainIsRefusedIfTheDataExceedsAnOvercommittedStore` and
+`RedundancyTest.RepairsDoNotFillAnOvercommittedStore`.

@@ -1,6 +1,6 @@
 # An unforced drain puts two replicas in one rack
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -11,8 +11,8 @@ separates them later, if it is on.
 **Cause.** Racks are checked only when the command starts. `--force` is not recorded, so each move accepts any
 rack.
 
-**Fix.** No fix has been tried yet. One option: record `--force`, and without it let no move add a shared
-rack.
+**Fix.** The draining key says that the drain is unforced, and its moves then add no shared rack.
 
-**Test.** `tests/reproductions/upgrade/drain_shares_rack_without_force.py`, which is expected to fail. The
-result depends on timing, so a pass does not fail the suite.
+**Cost.** The drain waits for a suitable node.
+
+**Test.** `RedundancyTest.DrainSharesARackOnlyWithForce`.

@@ -1,6 +1,6 @@
 # Former replicas hold the space that a repair needs
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -11,7 +11,9 @@ about half reserved, and no repair starts. A store at its replica limit has the 
 **Cause.** A former member is deleted only when its volume is healthy, and the repair needs its reservation.
 Deleting first was [reverted](repair-and-deletion.md).
 
-**Fix.** No fix has been tried yet. One option: let the learner reuse the former member's blocks while two
-voters are current.
+**Fix.** If a repair finds no space and a quorum is intact, former members on nodes that could take the
+learner are deleted.
 
-**Test.** `tests/reproductions/upgrade/former_replica_blocks_repair.py`, which is expected to fail.
+**Cost.** `force-recover` cannot use that outdated copy.
+
+**Test.** `RedundancyTest.FormerMemberIsDeletedOnlyIfARepairFromTwoIntactReplicasNeedsItsSpace`.

@@ -1,6 +1,6 @@
 # A gateway that missed `force-recover` kept writing to the discarded replicas
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that checked client histories.
 
@@ -9,14 +9,11 @@ first one's acknowledged writes were lost.
 
 **Cause.** The recovery fences only the survivor. The other two remain a quorum of the old layout.
 
-**Fix.** Nothing can reach them, so the command refuses while the members that do not answer form a quorum, unless the operator passes
-`--client-stopped`. It needs no statement if their nodes refuse connections and every gateway holds its lease: those replicas are
-not running, and a gateway without a quorum reads the record again.
+**Fix.** Nothing can reach them, so the command refuses while the members that do not answer or whose store
+has failed form a quorum, unless the operator passes `--client-stopped`. A first fix [exempted stopped
+nodes](bug-recovery_unnoticed_by_gateway.md).
 
-**What remains.** A firewall that rejects the command's connections, but not the gateway's, looks like stopped nodes while the gateway
-still reaches etcd. A lease on the volume would close that, but attached volumes must keep working without etcd.
+**Cost.** An operator's step.
 
-**Cost.** An operator's step: the flag is needed if a lost node's host is off, or any gateway is down.
-
-**Tests.** `ForcedRecoveryTest.QuorumBehindAPartitionIsDiscardedOnlyIfTheClientIsStopped`, `test_gateway_without_a_lease_needs_the_statement` and
-`test_client_that_reaches_the_other_two_replicas`, whose case `reject` is expected to fail.
+**Test.** `ForcedRecoveryTest.QuorumBehindAPartitionIsDiscardedOnlyIfTheClientIsStopped` and
+`test_client_that_reaches_the_other_two_replicas`.

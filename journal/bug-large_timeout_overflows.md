@@ -1,6 +1,6 @@
 # A very large `node_down_timeout_seconds` overflows
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -9,6 +9,8 @@ largest accepted value acts like zero when many nodes are down.
 
 **Cause.** `OutageTracker` multiplies the timeout, which overflows 64-bit nanoseconds.
 
-**Fix.** No fix has been tried yet. One option: saturate the product.
+**Fix.** The timeout saturates at 20 years.
 
-**Test.** `tests/reproductions/upgrade/large_timeout_overflows.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `RedundancyTest.LargestTimeoutDoesNotOverflowInAMassOutage`.

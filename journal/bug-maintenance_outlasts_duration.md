@@ -1,6 +1,6 @@
 # A restart of etcd starts a maintenance's duration again
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -9,6 +9,10 @@ than the duration says.
 
 **Cause.** The duration is only a lease's time to live, which etcd resets.
 
-**Fix.** No fix has been tried yet. One option: store the end time in the key.
+**Fix.** The key has the remaining seconds. The leader counts them down and deletes the key, and rewrites it
+every 5 minutes.
 
-**Test.** `tests/reproductions/upgrade/maintenance_outlasts_duration.py`, which is expected to fail.
+**Cost.** One read of etcd a second during a maintenance. If etcd and the leader both restart, it lasts up to
+5 minutes longer, plus their outage.
+
+**Test.** `RedundancyTest.MaintenanceEndsOnTimeAlthoughEtcdExtendsItsLease`.

@@ -1,6 +1,6 @@
 # `force-recover` exceeds the survivor's store's capacity
 
-Status: open
+Status: fixed
 
 Found by a model that tested repair and recovery.
 
@@ -11,7 +11,10 @@ hung when one node stopped.
 **Cause.** A suspect replica reserves only what it holds, and the recovery clears the mark without
 `CheckFullReservation`.
 
-**Fix.** No fix has been tried yet. One option: move a replica off that store at once, or keep the reservation
-for the same volume.
+**Fix.** New volumes and moves do not take the reservation that a suspect replica has released. If a repair or
+a resize has taken it, `force-recover` refuses and states the missing space.
 
-**Test.** `tests/reproductions/leads/recovery_exceeds_reservation.py`, which is expected to fail.
+**Cost.** In that case the operator must free space or allow overcommit first.
+
+**Test.** `RedundancyTest.NewVolumeDoesNotTakeTheReservationOfASuspectReplica` and
+`RedundancyTest.SuspectSurvivorNeedsItsFullReservation`.

@@ -1,6 +1,6 @@
 # A repair that makes no progress keeps its target
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -10,7 +10,9 @@ stays on two copies beside an empty node, while `status` shows a repair and an e
 **Cause.** The progress timeout only frees the repair's slots. `PlanLearnerStep` drops a learner only if it is
 lost, unreachable or too slow.
 
-**Fix.** No fix has been tried yet. One option: drop a stalled learner, and avoid its store for a while.
+**Fix.** After 60 s without progress, the learner is dropped if a quorum is intact and another node has room,
+unless it is queued behind another resync. Its store is not offered that volume for 5 minutes.
 
-**Test.** `tests/reproductions/upgrade/stalled_learner_never_dropped.py` and
-`tests/reproductions/history/learner_never_dropped.py`, which are expected to fail.
+**Cost.** The partial copy is lost.
+
+**Test.** `RedundancyTest.StalledLearnerIsReplacedOnAnotherStore`.

@@ -1,6 +1,6 @@
 # Two replicas on one node count as healthy
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -9,6 +9,9 @@ the metrics are clean, but that node's failure stops the volume. It lasts while 
 
 **Cause.** `AssessHealth` never compares nodes, and a separation that finds no store is dropped silently.
 
-**Fix.** No fix has been tried yet. One option: report such a volume as degraded.
+**Fix.** Such a volume is `degraded`, with a problem line. `status` warns of a shared rack if the cluster has
+three racks.
 
-**Test.** `tests/reproductions/upgrade/two_replicas_on_one_node_ok.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `RedundancyTest.TwoReplicasOnOneNodeAreDegraded`.

@@ -1,6 +1,6 @@
 # A store that missed the format switch counts as current
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -11,7 +11,10 @@ stops, the volume's I/O waits.
 **Cause.** A store of version 1 follows the writer without counting toward a commit. `AssessVolume` ignores
 the version, and the controller's surveys do not raise it.
 
-**Fix.** No fix has been tried yet. One option: raise such a store from the controller, and report it as not
-current until then.
+**Fix.** Stores report their format version. `IsIntact` is the one rule of health, `safe-to-stop` and drains,
+and excludes a store of version 1 beside a later one, and a conflicting layout.
 
-**Test.** `tests/reproductions/upgrade/unswitched_store_counts_as_safe.py`, which is expected to fail.
+**Cost.** Such a volume is `degraded` until the node reaches etcd. A node of release 0.2 reports no version,
+and still counts.
+
+**Test.** `RedundancyTest.StoreThatMissedTheFormatSwitchDoesNotCount`.

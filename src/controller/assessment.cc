@@ -66,10 +66,24 @@ bool HasDurableGeneration(const MemberStatus& member, uint64_t generation) {
          member.replica->is_layout_durable;
 }
 
+// A store of kFirstFormatVersion cannot save an ownership record. Version 0 is not reported.
+void MarkOutdatedStores(std::vector<MemberStatus>& members, const Survey& survey) {
+  const auto get_version = [&](const MemberStatus& member) -> uint32_t {
+    return member.replica
+               ? survey.FindReply(member.member.store.store_id)->statistics.format_version
+               : 0;
+  };
+  const auto has_switched = [&](const MemberStatus& member) {
+    return get_version(member) >= kExtensibleFormatVersion;
+  };
+  for (MemberStatus& member : members) {
+    member.has_outdated_store =
+        get_version(member) == kFirstFormatVersion && std::ranges::any_of(members, has_switched);
+  }
+}
+
 bool IsHealthyVoter(const MemberStatus& member, bool is_moving) {
-  return member.condition == MemberCondition::kCurrent &&
-         (is_moving || member.member.role == MemberRole::kVoter) &&
-         member.replica->damaged_block_count == 0;
+  return IsIntact(member) && (is_moving || member.member.role == MemberRole::kVoter);
 }
 
 std::string_view DescribeMissingQuorum(const VolumeStatus& volume) {
@@ -96,13 +110,18 @@ void AssessHealth(VolumeStatus& volume) {
   const bool is_moving = volume.record.move.has_value();
   for (const MemberStatus& member : volume.members) {
     if (is_moving && member.member.role == MemberRole::kLearner) continue;
-    if (!IsHealthyVoter(member, is_moving)) {
+    const bool is_only_conflicting =
+        member.has_conflicting_layout && member.condition == MemberCondition::kCurrent;
+    if (!IsHealthyVoter(member, is_moving) && !is_only_conflicting) {
       problems.push_back(DescribeMember(member));
     } else if (member.has_conflicting_layout ||
                (!is_moving && member.replica->generation < volume.record.layout.generation)) {
       problems.push_back(fmt::format("the replica on {} has not accepted layout generation {}",
                                      member.node_name, volume.record.layout.generation));
     }
+  }
+  if (const MemberStatus* voter = FindVoterOnSharedNode(volume)) {
+    problems.push_back(fmt::format("{} holds more than one of its replicas", voter->node_name));
   }
   if (problems.empty()) return;
   volume.health = is_unavailable ? Health::kUnavailable : Health::kDegraded;
@@ -149,6 +168,7 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
         status.replica && status.replica->ConflictsWith(record.layout.generation, layout_hash);
   }
   MarkLaggingMembers(volume.members);
+  MarkOutdatedStores(volume.members, survey);
   for (const MemberStatus& member : volume.members) {
     if (!member.replica) continue;
     volume.ownership.KeepNewer(member.replica->ownership);
@@ -182,6 +202,12 @@ bool CanVoteUnderRecord(const MemberStatus& member) {
   return CanVote(member) && !member.has_conflicting_layout;
 }
 
+bool IsIntact(const MemberStatus& member) {
+  return member.condition == MemberCondition::kCurrent &&
+         member.replica->damaged_block_count == 0 && !member.has_conflicting_layout &&
+         !member.has_outdated_store;
+}
+
 bool IsUnreachable(const MemberStatus& member) {
   return member.condition == MemberCondition::kUnreachable;
 }
@@ -201,6 +227,16 @@ const MemberStatus* FindMemberWithUnrecordedLayout(const VolumeStatus& volume) {
     return member.replica && member.replica->generation > volume.record.layout.generation;
   });
   return ahead != nullptr ? ahead : FindMember(volume, &MemberStatus::has_conflicting_layout);
+}
+
+const MemberStatus* FindVoterOnSharedNode(const VolumeStatus& volume) {
+  return FindMember(volume, [&](const MemberStatus& voter) {
+    return voter.member.role == MemberRole::kVoter && !voter.node_name.empty() &&
+           std::ranges::any_of(volume.members, [&](const MemberStatus& other) {
+             return other.member.replica_id != voter.member.replica_id &&
+                    other.member.role != MemberRole::kLearner && other.node_name == voter.node_name;
+           });
+  });
 }
 
 std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
@@ -301,6 +337,10 @@ std::string DescribeMember(const MemberStatus& member) {
   if (replica.is_unverified && CanVote(member)) {
     text += " and its disk was moved or copied, so it counts only once both other replicas answer";
   }
+  if (member.has_outdated_store) {
+    text += " and does not count until its node has read the cluster's format version from etcd";
+  }
+  if (member.has_conflicting_layout) text += " and has a conflicting layout";
   if (IsTooSlow(member)) text += " and is too slow for the write rate";
   if (replica.damaged_block_count > 0) {
     text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);

@@ -29,6 +29,8 @@ bool CanServe(const MemberStatus& member);
 bool CanVote(const MemberStatus& member);
 // It can vote, and has no layout that conflicts with the record's.
 bool CanVoteUnderRecord(const MemberStatus& member);
+// It is current and undamaged, and has no conflicting layout. Only such a replica is redundancy.
+bool IsIntact(const MemberStatus& member);
 bool IsUnreachable(const MemberStatus& member);
 // It will never vote again, or not without an operator.
 bool IsLost(const MemberStatus& member);
@@ -44,6 +46,8 @@ const MemberStatus* FindMember(const VolumeStatus& volume, auto predicate) {
 }
 // Returns a member whose layout is newer than the record's or conflicts with it, or null.
 const MemberStatus* FindMemberWithUnrecordedLayout(const VolumeStatus& volume);
+// Returns a voter whose node has another replica of the same quorum, or null.
+const MemberStatus* FindVoterOnSharedNode(const VolumeStatus& volume);
 // Returns the members that can vote and have an older layout, at the addresses in `topology`.
 std::vector<Member> ListMembersWithOlderLayout(const VolumeStatus& volume,
                                                const Topology& topology);

@@ -115,7 +115,7 @@ void CatalogCache::ApplyEvent(const WatchEvent& event) {
     live_node_names_.erase(*live_name);
     if (event.value) live_node_names_.insert(*live_name);
   } else {
-    node_modes_.SetKey(event.key, event.value.has_value());
+    node_modes_.SetKey(event.key, event.value);
   }
   topology_.reset();
   if (is_loaded_) on_nodes_changed_();

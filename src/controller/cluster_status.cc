@@ -1,6 +1,7 @@
 #include "controller/cluster_status.h"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "controller/admin.h"
@@ -73,6 +74,20 @@ void AddWaitingVms(const std::vector<Registered<GatewayRecord>>& gateways,
       }
     }
   }
+}
+
+void WarnOfSharedRacks(const Topology& topology, ClusterStatus& status) {
+  std::set<size_t> rack_indexes;
+  for (const auto& [store_id, location] : topology.GetStores())
+    rack_indexes.insert(location.rack_index);
+  if (rack_indexes.size() < kReplicaCount) return;
+  const auto volume_count = std::ranges::count_if(status.volumes, [&](const VolumeStatus& volume) {
+    return volume.health == Health::kOk &&
+           topology.CountRacks(volume.record.layout) < kReplicaCount;
+  });
+  if (volume_count == 0) return;
+  status.warnings.push_back(fmt::format(
+      "{} volumes have two replicas in one rack, whose loss would stop them", volume_count));
 }
 
 bool IsListed(const VolumeRecord& record) {
@@ -209,6 +224,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   for (const VolumeStatus& volume : status.volumes) {
     status.health = std::max(status.health, volume.health);
   }
+  WarnOfSharedRacks(topology, status);
   AddWaitingVms(status.gateways, status.volumes);
   co_return status;
 }

@@ -45,6 +45,8 @@ struct MemberStatus {
   MemberCondition condition = MemberCondition::kUnreachable;
   std::optional<ReplicaStatus> replica;  // Present if its store reported it.
   bool has_conflicting_layout = false;   // It has the record's generation with other content.
+  // Its store has kFirstFormatVersion and a peer's has a later one, so a writer may not count it.
+  bool has_outdated_store = false;
 };
 
 struct VolumeStatus {

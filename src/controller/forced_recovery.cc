@@ -124,28 +124,36 @@ Task<Status> CheckReportIsConclusive(KeyValueStore& metadata, const MemberStatus
                       node->release, survivor.node_name);
 }
 
-// Nothing can fence a quorum that does not answer. Returns why a client may still reach it, or an
-// empty string. A node that refuses connections is not running, and a gateway that reaches etcd
-// reads the new record as soon as it lacks a quorum.
-Task<Result<std::string>> FindUnfencedClientReason(Catalog& catalog, const VolumeStatus& volume,
-                                                   const Survey& survey) {
-  if (!HasQuorum(volume, IsUnreachable)) co_return std::string();
+// Nothing can fence a quorum that does not answer. Even if its nodes are stopped, they may return
+// before the client's gateway reads the new record. Returns an empty string without such a quorum.
+std::string DescribeUnfencedQuorum(const VolumeStatus& volume) {
+  const auto may_return = [](const MemberStatus& member) {
+    return IsUnreachable(member) || member.condition == MemberCondition::kStoreFailed;
+  };
+  if (!HasQuorum(volume, may_return)) return "";
   std::vector<std::string> names;
   for (const MemberStatus& member : volume.members) {
-    if (!IsUnreachable(member)) continue;
-    const Error& error = survey.replies.at(member.member.store.store_id).error();
-    if (error.code != ErrorCode::kUnavailable || !error.message.contains("refused")) {
-      names.push_back("node " + member.node_name);
-    }
+    if (may_return(member)) names.push_back("node " + member.node_name);
   }
-  const Result<std::vector<Registered<GatewayRecord>>> gateways = co_await catalog.ListGateways();
-  if (!gateways) co_return std::unexpected(gateways.error());
-  for (const auto& [gateway, is_live] : *gateways) {
-    if (!is_live) names.push_back("gateway " + gateway.name);
-  }
-  if (names.empty()) co_return std::string();
-  co_return fmt::format("these processes do not answer, and may still be running: {}",
-                        absl::StrJoin(names, ", "));
+  return fmt::format("those on {} cannot be fenced, and may be running or return",
+                     absl::StrJoin(names, ", "));
+}
+
+// A suspect replica reserves only what it holds, and as the survivor it needs its full size again.
+Status CheckSurvivorReservation(const MemberStatus& survivor, const Topology& topology,
+                                const Survey& survey) {
+  if (survivor.replica->state != ReplicaState::kSuspect) return {};
+  const uint64_t store_id = survivor.member.store.store_id;
+  const uint64_t required_bytes =
+      survey.FindReply(store_id)->statistics.reserved_bytes + survivor.replica->size_bytes;
+  const uint64_t available_bytes =
+      topology.FindStore(store_id)->record.reservable_bytes + survivor.replica->allocated_bytes;
+  if (required_bytes <= available_bytes) return {};
+  return MakeError(
+      ErrorCode::kNoSpace,
+      "the best replica is suspect, and its store on {} lacks {} MiB to reserve its full size "
+      "again; delete another volume there, or raise that node's overcommit_ratio",
+      survivor.node_name, DivideRoundingUp(required_bytes - available_bytes, kMiB));
 }
 
 std::string DescribeLog(const MemberStatus& member) {
@@ -198,16 +206,25 @@ std::string DescribePlan(const VolumeStatus& volume,
 Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey,
                         RecoveryPlan& plan) {
   const VolumeLayout& layout = plan.record.layout;
+  const auto is_incomplete = [&](const ReplicaStatus& replica) {
+    return replica.volume_id == layout.volume_id && !HasCompleteCopy(replica);
+  };
   for (auto& [store_id, reply] : survey.replies) {
     if (!reply) continue;
     for (const ReplicaStatus& replica : reply->replicas) {
-      if (replica.volume_id != layout.volume_id || HasCompleteCopy(replica)) continue;
+      if (!is_incomplete(replica)) continue;
       plan.incomplete_replicas.push_back(
           {replica.replica_id, topology.FindStore(store_id)->record.store});
-      if (replica.state == ReplicaState::kSuspect) continue;  // It reserves only what it holds.
-      uint64_t& reserved_bytes = reply->statistics.reserved_bytes;
-      reserved_bytes -= std::min(reserved_bytes, layout.size_bytes);
+      // A suspect replica reserves only what it holds.
+      const bool is_suspect = replica.state == ReplicaState::kSuspect;
+      StoreStatistics& statistics = reply->statistics;
+      const uint64_t reserved_bytes =
+          GetReservationBytes(statistics, is_suspect ? replica.allocated_bytes : layout.size_bytes);
+      statistics.reserved_bytes -= std::min(statistics.reserved_bytes, reserved_bytes);
+      statistics.allocated_bytes -= std::min(statistics.allocated_bytes, replica.allocated_bytes);
+      if (statistics.replica_count > 0) --statistics.replica_count;
     }
+    std::erase_if(reply->replicas, is_incomplete);
   }
   const Result<std::vector<Member>> new_members =
       Placer(topology, survey)
@@ -316,9 +333,9 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
   plan.survivor_position = survivor->replica->last_position;
   plan.description = DescribePlan(volume, former_members, *survivor);
-  Result<std::string> reason = co_await FindUnfencedClientReason(catalog, volume, survey);
-  if (!reason) co_return std::unexpected(reason.error());
-  plan.unfenced_client_reason = std::move(*reason);
+  plan.unfenced_client_reason = DescribeUnfencedQuorum(volume);
+  const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
+  if (!is_reservable) co_return std::unexpected(is_reservable.error());
   const Status placed =
       PlaceNewReplicas(cluster.stores.GetLoop(), *topology, std::move(survey), plan);
   if (!placed) co_return std::unexpected(placed.error());

@@ -24,10 +24,13 @@ bool IsTransitional(const VolumeRecord& record) {
 }
 
 // A resyncing replica holds no usable copy, and its space may be needed for the next learner.
-bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& volume) {
+bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& volume,
+                            bool blocks_repair) {
   return volume.record.state == VolumeState::kActive &&
          replica.generation <= volume.record.layout.generation && IsLayoutCommitted(volume) &&
-         (volume.health == Health::kOk || !HasCompleteCopy(replica));
+         (volume.health == Health::kOk || !HasCompleteCopy(replica) ||
+          (blocks_repair && HasQuorum(volume, IsIntact) &&
+           FindMemberWithUnrecordedLayout(volume) == nullptr));
 }
 
 // A restore of etcd can undo the layout that added a learner, before any voter has received it.
@@ -48,16 +51,19 @@ bool IsDiscardedAboveRecord(const ReplicaStatus& replica, const VolumeStatus& vo
 
 }  // namespace
 
-void GarbageCollector::Collect(const Survey& survey) {
+void GarbageCollector::Collect(const Survey& survey,
+                               const std::set<std::string>& names_without_space) {
   tombstone_trimmer_.Trim(cache_.GetTopology(), survey);
   if (pass_.GetTaskCount() > 0) return;
   Garbage garbage;
-  FindOrphans(survey, garbage);
+  FindOrphans(survey, names_without_space, garbage);
   FindAbandonedRecords(garbage);
   pass_.Spawn(RunPass(std::move(garbage)));
 }
 
-void GarbageCollector::FindOrphans(const Survey& survey, Garbage& garbage) {
+void GarbageCollector::FindOrphans(const Survey& survey,
+                                   const std::set<std::string>& names_without_space,
+                                   Garbage& garbage) {
   const TimePoint now = cluster_.stores.GetLoop().GetTime();
   std::erase_if(next_lookup_times_, [now](const auto& entry) { return entry.second <= now; });
   absl::flat_hash_map<uint64_t, const VolumeRecord*> records;
@@ -86,7 +92,12 @@ void GarbageCollector::FindOrphans(const Survey& survey, Garbage& garbage) {
       if (IsDiscardedAboveRecord(replica, volume)) {
         garbage.outdated_records.emplace_back(record).layout.generation = replica.generation;
       }
-      if (CanDeleteRemovedMember(replica, volume)) {
+      const auto excludes_node = [&](const MemberStatus& member) {
+        return CanVote(member) && member.node_name == location.node_name;
+      };
+      const bool blocks_repair = names_without_space.contains(record.layout.name) &&
+                                 FindMember(volume, excludes_node) == nullptr;
+      if (CanDeleteRemovedMember(replica, volume, blocks_repair)) {
         garbage.removed_members.push_back(
             {location.record.store, {replica.replica_id, record.layout.generation, true}});
       }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,7 @@ namespace walbd {
 // deletions. A replica is deleted on positive evidence only:
 //   - its volume id has a tombstone, and no replica has a later generation than that, or
 //   - its volume's record does not list it, and that layout is committed and has three current
-//     replicas.
+//     replicas, or two intact ones and a repair that lacks space.
 // The store refuses if the replica knows a newer layout than that tombstone or record.
 class GarbageCollector {
  public:
@@ -29,7 +30,8 @@ class GarbageCollector {
         tombstone_trimmer_(cluster.metadata, options.tombstone_retention) {}
 
   // Starts a pass in the background, unless one is running. `survey` covers every store.
-  void Collect(const Survey& survey);
+  // `names_without_space` are the volumes whose repair has found no store with room.
+  void Collect(const Survey& survey, const std::set<std::string>& names_without_space);
 
  private:
   struct Orphan {
@@ -49,7 +51,8 @@ class GarbageCollector {
     std::map<uint64_t, VolumeRecord> abandoned_records;  // By volume id.
   };
 
-  void FindOrphans(const Survey& survey, Garbage& garbage);
+  void FindOrphans(const Survey& survey, const std::set<std::string>& names_without_space,
+                   Garbage& garbage);
   void FindAbandonedRecords(Garbage& garbage);
   Task<> RunPass(Garbage garbage);
   Task<> DeleteOrphan(Orphan orphan);

@@ -38,7 +38,8 @@ PlannedMove MakeMove(const VolumeRecord& record, size_t member_index, MoveReason
 
 PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t replica_id,
                                         PlacementPurpose purpose) {
-  PlacementRequest request{.size_bytes = layout.size_bytes, .purpose = purpose};
+  PlacementRequest request{
+      .size_bytes = layout.size_bytes, .purpose = purpose, .volume_id = layout.volume_id};
   for (const Member& member : layout.members) {
     if (member.replica_id == replica_id) {
       request.replaced_store_id = member.store.store_id;
@@ -91,6 +92,10 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   }
   if (draining_index) {
     drain_moves_.push_back(MakeMove(record, *draining_index, MoveReason::kDrain));
+    if (volume.locations[*draining_index]->node_mode.keeps_racks_distinct) {
+      drain_moves_.back().placement.max_shared_rack_count =
+          CountSharedRacks(volume.locations, *draining_index);
+    }
     return;
   }
   for (const Member& member : members) {

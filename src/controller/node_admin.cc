@@ -40,27 +40,18 @@ Task<Result<Nodes>> ListNodesIncluding(ClusterAccess cluster, NodeNames node_nam
 
 // Writes the mode key of each node, or deletes it if `lease_id` is absent.
 Task<Status> SetModeKeys(ClusterAccess cluster, NodeNames node_names, KeyGetter get_key,
-                         std::optional<LeaseId> lease_id) {
+                         std::optional<LeaseId> lease_id, std::string value = {}) {
   const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
   if (!nodes) co_return std::unexpected(nodes.error());
   for (const std::string& name : node_names) {
     Transaction transaction;
     Mutation& mutation = transaction.mutations.emplace_back(get_key(name));
-    if (lease_id) mutation.value.emplace();
+    if (lease_id) mutation.value = value;
     mutation.lease_id = lease_id.value_or(0);
     const Result<Revision> revision = co_await cluster.metadata.Commit(std::move(transaction));
     if (!revision) co_return std::unexpected(revision.error());
   }
   co_return Status{};
-}
-
-size_t CountRacks(const Topology& topology, const VolumeLayout& layout) {
-  std::set<size_t> rack_indexes;
-  for (const Member& member : layout.members) {
-    const StoreLocation* location = topology.FindStore(member.store.store_id);
-    if (location != nullptr) rack_indexes.insert(location->rack_index);
-  }
-  return rack_indexes.size();
 }
 
 // Places a successor for each voter of `layout` that is on a draining node.
@@ -72,7 +63,7 @@ Status SimulateDrain(EventLoop& loop, const Topology& topology, Placer& placer,
   for (Member& member : layout.members) {
     const StoreLocation* location = topology.FindStore(member.store.store_id);
     if (location == nullptr || !location->node_mode.is_draining) continue;
-    const size_t rack_count = CountRacks(topology, layout);
+    const size_t rack_count = topology.CountRacks(layout);
     const Result<std::vector<Member>> successors = placer.PlaceReplicas(
         loop, MakeReplacementRequest(layout, member.replica_id, PlacementPurpose::kCreation));
     if (!successors) {
@@ -81,7 +72,7 @@ Status SimulateDrain(EventLoop& loop, const Topology& topology, Placer& placer,
                        location->node_name, successors.error().message);
     }
     member = successors->front();
-    if (CountRacks(topology, layout) < rack_count) {
+    if (topology.CountRacks(layout) < rack_count) {
       return MakeError(ErrorCode::kConflict,
                        "the replica of volume {} on {} could move only to a rack that has another",
                        layout.name, location->node_name);
@@ -100,7 +91,7 @@ Task<Status> CheckDrain(ClusterAccess cluster, NodeNames node_names) {
   for (auto& [record, is_live] : *nodes)
     record.mode.is_draining |= Contains(node_names, record.name);
   const Topology topology(*nodes);
-  SurveyRequests requests = RequestStatistics(topology);
+  SurveyRequests requests = RequestAllReplicas(topology);
   const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
   Placer placer(topology, survey);
   for (const VolumeRecord& record : *records) {
@@ -146,7 +137,7 @@ NodeNames ListNodesInMaintenance(const ClusterStatus& status) {
 // Returns why `member` cannot be relied on, or an empty string.
 std::string DescribeUnreliableMember(const MemberStatus& member,
                                      const NodeNames& maintained_names) {
-  if (member.condition != MemberCondition::kCurrent || member.replica->damaged_block_count > 0) {
+  if (!IsIntact(member)) {
     return DescribeMember(member);
   }
   if (!Contains(maintained_names, member.node_name)) return "";
@@ -222,10 +213,10 @@ Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names,
 Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_forced) {
   const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
   if (!nodes) co_return std::unexpected(nodes.error());
-  const bool is_new = std::ranges::any_of(*nodes, [&](const Registered<NodeRecord>& node) {
-    return !node.record.mode.is_draining && Contains(node_names, node.record.name);
-  });
-  if (!is_new) co_return Status{};
+  for (const auto& [record, is_live] : *nodes) {
+    if (record.mode.is_draining && !is_forced) std::erase(node_names, record.name);
+  }
+  if (node_names.empty()) co_return Status{};
   if (!is_forced) {
     const Status is_possible = co_await CheckDrain(cluster, node_names);
     if (!is_possible) {
@@ -233,7 +224,9 @@ Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_for
                           absl::StrJoin(node_names, ", "), is_possible.error().message);
     }
   }
-  co_return co_await SetModeKeys(cluster, std::move(node_names), GetDrainingKey, /*lease_id=*/0);
+  const std::string value(is_forced ? "" : kUnforcedDrainValue);
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetDrainingKey, /*lease_id=*/0,
+                                 value);
 }
 
 Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names) {
@@ -336,7 +329,8 @@ Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Durat
   }
   const Result<LeaseId> lease_id = co_await cluster.metadata.GrantLease(duration);
   if (!lease_id) co_return std::unexpected(lease_id.error());
-  co_return co_await SetModeKeys(cluster, std::move(node_names), GetMaintenanceKey, *lease_id);
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetMaintenanceKey, *lease_id,
+                                 std::to_string(duration / 1s));
 }
 
 Task<Status> EndMaintenance(ClusterAccess cluster, NodeNames node_names) {

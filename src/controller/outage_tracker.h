@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -20,8 +21,10 @@ class OutageTracker {
  public:
   static constexpr int kMassOutageTimeoutFactor = 6;
   static constexpr Duration kMaxLearnerTimeout = 30s;
+  // Its product with kMassOutageTimeoutFactor fits a Duration.
+  static constexpr Duration kMaxTimeout = std::chrono::years(20);
 
-  explicit OutageTracker(Duration timeout) : timeout_(timeout) {}
+  explicit OutageTracker(Duration timeout) : timeout_(std::min(timeout, kMaxTimeout)) {}
 
   // Records a survey: the unreachable stores that hold members, the number of nodes that they are
   // on, and the number of nodes in the cluster.

@@ -16,6 +16,8 @@ constexpr double kLoadWeight = 0.04;
 // The rate at which a store gets half of that weight.
 constexpr double kHalfLoadBlocksPerSecond = 20'000;
 constexpr Duration kRefusalLifetime = std::chrono::minutes(5);
+// Copies leave this much of an overcommitted store to the writes of its volumes.
+constexpr uint64_t kFreeSpacePercent = 5;
 
 }  // namespace
 
@@ -36,7 +38,53 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
     store.surveyed_reserved_bytes = statistics.reserved_bytes;
     const auto rate = static_cast<double>(reply->recent_blocks_per_second);
     store.load_factor += kLoadWeight * rate / (rate + kHalfLoadBlocksPerSecond);
+    store.statistics = statistics;
+    for (const ReplicaStatus& replica : reply->replicas) {
+      if (replica.state == ReplicaState::kSuspect) continue;
+      uint64_t& data_bytes = data_bytes_by_volume_[replica.volume_id];
+      data_bytes = std::max(data_bytes, replica.allocated_bytes);
+    }
   }
+  for (Store& store : stores_) {
+    if (!store.is_candidate) continue;
+    for (const ReplicaStatus& replica : survey.FindReply(store.address.store_id)->replicas) {
+      if (replica.state != ReplicaState::kResyncing) continue;
+      store.statistics.allocated_bytes += GetDataBytes(replica.volume_id) - replica.allocated_bytes;
+    }
+  }
+}
+
+uint64_t Placer::GetDataBytes(uint64_t volume_id) const {
+  const auto entry = data_bytes_by_volume_.find(volume_id);
+  return entry == data_bytes_by_volume_.end() ? 0 : entry->second;
+}
+
+uint64_t GetReservationBytes(const StoreStatistics& statistics, uint64_t size_bytes) {
+  const uint64_t extent_bytes = std::max<uint64_t>(statistics.extent_bytes, 1);
+  return (DivideRoundingUp(size_bytes, extent_bytes) * extent_bytes) +
+         statistics.replica_overhead_bytes;
+}
+
+// Only a repair may take what suspect replicas have released, because a forced recovery needs it.
+uint64_t Placer::Store::GetFreeBytes(PlacementPurpose purpose) const {
+  if (IsAtReplicaLimit()) return 0;
+  const uint64_t used_bytes =
+      reserved_bytes + statistics.replica_overhead_bytes +
+      (purpose == PlacementPurpose::kRepair ? 0 : statistics.released_bytes);
+  const uint64_t free_bytes = reservable_bytes - std::min(used_bytes, reservable_bytes);
+  return std::min(free_bytes - (free_bytes % std::max<uint64_t>(statistics.extent_bytes, 1)),
+                  max_size_bytes);
+}
+
+bool Placer::Store::HasRoomForData(uint64_t size_bytes, uint64_t data_bytes) const {
+  if (data_bytes == 0 ||
+      reserved_bytes + GetReservationBytes(statistics, size_bytes) <= statistics.capacity_bytes) {
+    return true;
+  }
+  const uint64_t overhead_bytes =
+      (statistics.replica_count + 1) * statistics.replica_overhead_bytes;
+  return statistics.allocated_bytes + data_bytes + overhead_bytes <=
+         statistics.capacity_bytes / 100 * (100 - kFreeSpacePercent);
 }
 
 Placer::Store* Placer::FindStore(uint64_t store_id) {
@@ -72,16 +120,24 @@ Result<std::vector<Member>> Placer::PlaceReplicas(EventLoop& loop,
       ReleaseReplicas(members, request.size_bytes);
       return std::unexpected(DescribeFailure(request));
     }
-    FindStore(store->address.store_id)->reserved_bytes += request.size_bytes;
     peers.push_back(store);
     members.push_back({.replica_id = GenerateId(loop), .store = store->address});
+    Store& chosen = *FindStore(store->address.store_id);
+    const uint64_t data_bytes = GetDataBytes(request.volume_id);
+    chosen.reserved_bytes += GetReservationBytes(chosen.statistics, request.size_bytes);
+    ++chosen.statistics.replica_count;
+    chosen.statistics.allocated_bytes += data_bytes;
+    data_bytes_by_placed_replica_[members.back().replica_id] = data_bytes;
   }
   return members;
 }
 
 void Placer::ReleaseReplicas(std::span<const Member> members, uint64_t size_bytes) {
   for (const Member& member : members) {
-    FindStore(member.store.store_id)->reserved_bytes -= size_bytes;
+    Store& store = *FindStore(member.store.store_id);
+    store.reserved_bytes -= GetReservationBytes(store.statistics, size_bytes);
+    --store.statistics.replica_count;
+    store.statistics.allocated_bytes -= data_bytes_by_placed_replica_[member.replica_id];
   }
 }
 
@@ -96,7 +152,7 @@ void Placer::MarkSlowNodes(const std::set<std::string>& node_names) {
 std::optional<uint64_t> Placer::GetFreeBytes(uint64_t store_id) const {
   const Store* store = FindStore(store_id);
   if (store == nullptr || !store->is_candidate) return std::nullopt;
-  return store->GetFreeBytes();
+  return store->GetFreeBytes(PlacementPurpose::kMove);
 }
 
 void Placer::RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now) {
@@ -107,6 +163,9 @@ void Placer::RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now
 }
 
 void Placer::InheritRefusals(const Placer& previous, TimePoint now) {
+  for (const auto& [key, stall_time] : previous.stall_times_) {
+    if (now < stall_time + kRefusalLifetime) stall_times_[key] = stall_time;
+  }
   for (const Store& old_store : previous.stores_) {
     Store* store = FindStore(old_store.address.store_id);
     if (store == nullptr || now >= old_store.refusal_time + kRefusalLifetime ||
@@ -121,12 +180,16 @@ void Placer::InheritRefusals(const Placer& previous, TimePoint now) {
 const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
                                          std::span<const Store* const> peers, uint64_t seed) const {
   std::minstd_rand random(static_cast<uint32_t>(seed));
+  const uint64_t data_bytes = GetDataBytes(request.volume_id);
   const Store* best_store = nullptr;
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
   std::tuple<bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
   for (const Store& store : stores_) {
     if (!store.IsEligible(request.purpose) ||
-        request.size_bytes > (request.reuses_space ? store.max_size_bytes : store.GetFreeBytes()) ||
+        request.size_bytes >
+            (request.reuses_space ? store.max_size_bytes : store.GetFreeBytes(request.purpose)) ||
+        (!request.reuses_space && !store.HasRoomForData(request.size_bytes, data_bytes)) ||
+        stall_times_.contains({store.address.store_id, request.volume_id}) ||
         request.required_store_id.value_or(store.address.store_id) != store.address.store_id) {
       continue;
     }
@@ -159,6 +222,8 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
   std::map<size_t, uint64_t> free_bytes_by_node;
   std::set<size_t> peer_nodes;
   std::set<size_t> excluded_nodes;
+  std::string limit_note;
+  const uint64_t data_bytes = GetDataBytes(request.volume_id);
   for (const Store& store : stores_) {
     if (std::ranges::count(request.peer_store_ids, store.address.store_id) > 0) {
       peer_nodes.insert(store.node_index);
@@ -169,7 +234,21 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
       continue;
     }
     uint64_t& free_bytes = free_bytes_by_node[store.node_index];
-    free_bytes = std::max(free_bytes, store.GetFreeBytes());
+    if (peer_nodes.contains(store.node_index)) continue;
+    const uint64_t store_free_bytes = store.GetFreeBytes(request.purpose);
+    if (store.IsAtReplicaLimit()) {
+      limit_note = fmt::format("; a store of {} holds its maximum of {} replicas", store.node_name,
+                               store.statistics.max_replica_count);
+    } else if (stall_times_.contains({store.address.store_id, request.volume_id})) {
+      limit_note = fmt::format("; a copy to {} has recently stalled", store.node_name);
+    } else if (request.size_bytes <= store_free_bytes &&
+               !store.HasRoomForData(request.size_bytes, data_bytes)) {
+      limit_note = fmt::format(
+          "; {} MiB of data would fill an overcommitted store of {}, whatever its ratio",
+          data_bytes / kMiB, store.node_name);
+    } else {
+      free_bytes = std::max(free_bytes, store_free_bytes);
+    }
   }
   std::vector<uint64_t> free_sizes;
   for (const auto& [node_index, free_bytes] : free_bytes_by_node) {
@@ -188,9 +267,9 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
   std::ranges::sort(free_sizes, std::greater());
   return {ErrorCode::kNoSpace,
           fmt::format("the cluster is full: {} MiB is needed on each of {} nodes, and at most {} "
-                      "MiB fits{}; add stores or raise their overcommit ratio",
+                      "MiB fits{}; add stores or raise their overcommit ratio{}",
                       DivideRoundingUp(request.size_bytes, kMiB), request.replica_count,
-                      free_sizes[request.replica_count - 1] / kMiB, note)};
+                      free_sizes[request.replica_count - 1] / kMiB, note, limit_note)};
 }
 
 }  // namespace walbd

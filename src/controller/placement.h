@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -39,6 +42,7 @@ struct PlacementRequest {
   size_t max_shared_rack_count = SIZE_MAX;  // The most peers that may be in the chosen rack.
   // Optional. Among nodes whose failure domains are as suitable, a lower value goes before space.
   std::function<uint32_t(const std::string& node_name)> get_node_activity;
+  uint64_t volume_id = 0;  // Of the volume whose data is copied, if any.
 };
 
 // Chooses stores for replicas: on distinct nodes, then on distinct racks, then the least full, with
@@ -63,10 +67,15 @@ class Placer {
   // Returns the largest size that a store is offered, or nothing if it is not a candidate.
   std::optional<uint64_t> GetFreeBytes(uint64_t store_id) const;
 
-  // A store also has limits that its statistics do not show: overhead per replica, a replica count
-  // and free extents. One that has refused a size is not offered that size or a larger one.
+  // The store is not offered the volume for some minutes.
+  void RecordStall(uint64_t store_id, uint64_t volume_id, TimePoint now) {
+    stall_times_[{store_id, volume_id}] = now;
+  }
+  // A store of release 0.2 has limits that its statistics do not show.
+  // One that has refused a size is not offered that size or a larger one.
   void RecordRefusal(uint64_t store_id, uint64_t size_bytes, TimePoint now);
-  // Keeps the recent refusals of the stores whose reservations have not shrunk since `previous`.
+  // Keeps the recent stalls, and refusals of the stores whose reservations have not shrunk since
+  // `previous`.
   void InheritRefusals(const Placer& previous, TimePoint now);
 
  private:
@@ -84,10 +93,13 @@ class Placer {
     uint64_t max_size_bytes = UINT64_MAX;  // Below the smallest size that it has refused.
     TimePoint refusal_time;
     double load_factor = 1;
+    StoreStatistics statistics;  // Its replicas and allocation include the copies still to be made.
 
-    uint64_t GetFreeBytes() const {
-      return std::min(reservable_bytes - std::min(reserved_bytes, reservable_bytes),
-                      max_size_bytes);
+    uint64_t GetFreeBytes(PlacementPurpose purpose) const;
+    bool HasRoomForData(uint64_t size_bytes, uint64_t data_bytes) const;
+    bool IsAtReplicaLimit() const {
+      return statistics.max_replica_count != 0 &&
+             statistics.replica_count >= statistics.max_replica_count;
     }
     bool IsEligible(PlacementPurpose purpose) const {
       return is_candidate && (purpose == PlacementPurpose::kRepair || !node_mode.is_draining) &&
@@ -103,9 +115,16 @@ class Placer {
   const Store* ChooseStore(const PlacementRequest& request, std::span<const Store* const> peers,
                            uint64_t seed) const;
   Error DescribeFailure(const PlacementRequest& request) const;
+  uint64_t GetDataBytes(uint64_t volume_id) const;
 
   std::vector<Store> stores_;  // In ascending order of store id.
+  absl::flat_hash_map<uint64_t, uint64_t> data_bytes_by_volume_;
+  absl::flat_hash_map<uint64_t, uint64_t> data_bytes_by_placed_replica_;
+  std::map<std::pair<uint64_t, uint64_t>, TimePoint> stall_times_;  // By store id and volume id.
 };
+
+// Returns what a replica of `size_bytes` reserves on a store.
+uint64_t GetReservationBytes(const StoreStatistics& statistics, uint64_t size_bytes);
 
 // Returns a random id that is not zero.
 uint64_t GenerateId(EventLoop& loop);

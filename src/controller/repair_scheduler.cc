@@ -80,7 +80,7 @@ Task<> RepairScheduler::RunSurveys() {
       TrackOutages(survey);
       TrackSlowNodes(survey);
       QueueWork(survey);
-      garbage_collector_.Collect(survey);
+      CollectGarbage(survey);
     }
     StartRepairs();
     while (loop_.GetTime() < GetNextSurveyTime(start_time)) {
@@ -120,6 +120,7 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
   const bool was_mass_outage = outages_.IsMassOutage();
   outages_.Update(loop_.GetTime(), down_store_ids, down_node_names.size(), cache_.GetNodeCount());
   outages_.RestartTimeouts(maintained_store_ids);
+  if (!maintained_store_ids.empty()) maintenance_timer_.Start();
   UpdateReplacementDelays(down_store_ids);
   if (outages_.IsMassOutage() && !was_mass_outage) {
     loop_.CountEvent("controller.mass_outage");
@@ -158,6 +159,14 @@ void RepairScheduler::UpdateReplacementDelays(const std::set<uint64_t>& down_sto
     auto& node_delay = replacement_delays_.try_emplace(location.node_name, delay).first->second;
     node_delay = std::min(node_delay, delay);
   }
+}
+
+void RepairScheduler::CollectGarbage(const Survey& survey) {
+  std::set<std::string> names_without_space;
+  for (const auto& [name, failure] : failures_) {
+    if (failure.lacks_space) names_without_space.insert(name);
+  }
+  garbage_collector_.Collect(survey, names_without_space);
 }
 
 void RepairScheduler::QueueWork(const Survey& survey) {
@@ -356,6 +365,7 @@ Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued) {
 void RepairScheduler::RecordFailure(const QueuedRepair& repair, const Error& error) {
   Failure& failure = failures_[repair.volume_name];
   failure.retry_time = loop_.GetTime() + kRetryDelay;
+  failure.lacks_space = error.code == ErrorCode::kNoSpace;
   if (std::exchange(failure.message, error.message) == error.message) return;
   spdlog::warn("cannot {} volume {} yet: {}", repair.is_move ? "move a replica of" : "repair",
                repair.volume_name, failure.message);

@@ -9,6 +9,7 @@
 #include "controller/catalog_cache.h"
 #include "controller/controller.h"
 #include "controller/garbage_collector.h"
+#include "controller/maintenance_timer.h"
 #include "controller/move_planner.h"
 #include "controller/newer_layouts.h"
 #include "controller/replacement_delays.h"
@@ -48,6 +49,7 @@ class RepairScheduler {
   struct Failure {
     TimePoint retry_time;
     std::string message;
+    bool lacks_space = false;
   };
 
   void OnNodesChanged();
@@ -58,6 +60,7 @@ class RepairScheduler {
   void TrackOutages(const Survey& survey);
   void TrackSlowNodes(const Survey& survey);
   void UpdateReplacementDelays(const std::set<uint64_t>& down_store_ids);
+  void CollectGarbage(const Survey& survey);
   void QueueWork(const Survey& survey);
   void QueueRepair(const VolumeStatus& volume, const RepairPlan& plan);
   void StartLayoutAdoptions(const std::vector<NewerLayout>& layouts);
@@ -91,6 +94,7 @@ class RepairScheduler {
   RepairSlots move_slots_;
   RepairContext context_;
   GarbageCollector garbage_collector_;
+  MaintenanceTimer maintenance_timer_{cluster_.metadata};
   std::vector<QueuedRepair> queue_;  // Each volume at most once, and none that is running.
   std::set<std::string> running_volume_names_;
   std::set<uint64_t> adopting_volume_ids_;

@@ -1,6 +1,7 @@
 #include "controller/topology.h"
 
 #include <map>
+#include <set>
 #include <tuple>
 
 namespace walbd {
@@ -47,6 +48,15 @@ Member Topology::ResolveAddress(Member member) const {
 VolumeLayout Topology::ResolveAddresses(VolumeLayout layout) const {
   for (Member& member : layout.members) member = ResolveAddress(member);
   return layout;
+}
+
+size_t Topology::CountRacks(const VolumeLayout& layout) const {
+  std::set<size_t> rack_indexes;
+  for (const Member& member : layout.members) {
+    const StoreLocation* location = FindStore(member.store.store_id);
+    if (location != nullptr) rack_indexes.insert(location->rack_index);
+  }
+  return rack_indexes.size();
 }
 
 Task<Result<Topology>> ReadTopology(KeyValueStore& metadata) {

@@ -38,6 +38,7 @@ class Topology {
   // Both substitute the registered addresses of the stores. The generation stays the same.
   Member ResolveAddress(Member member) const;
   VolumeLayout ResolveAddresses(VolumeLayout layout) const;
+  size_t CountRacks(const VolumeLayout& layout) const;
 
  private:
   absl::btree_map<uint64_t, StoreLocation> stores_;

@@ -36,8 +36,7 @@ std::vector<uint64_t> GetProgressIndicators(const VolumeStatus& volume) {
 // left its blocks to a learner that was dropped.
 bool MayReuseBlocks(const VolumeStatus& volume, const MemberStatus& replaced) {
   const auto is_intact = [&](const MemberStatus& member) {
-    return &member == &replaced || (member.condition == MemberCondition::kCurrent &&
-                                    member.replica->damaged_block_count == 0);
+    return &member == &replaced || IsIntact(member);
   };
   return (replaced.condition == MemberCondition::kSuspect ||
           replaced.condition == MemberCondition::kMissing) &&
@@ -89,7 +88,8 @@ Task<Status> VolumeRepair::Run() {
     const Topology& topology = context_.cache.GetTopology();
     VolumeStatus volume = AssessVolume(record_, topology, survey);
     for (MemberStatus& member : volume.members) {
-      if (full_replica_ids_.contains(member.member.replica_id)) {
+      if (full_replica_ids_.contains(member.member.replica_id) ||
+          member.member == stalled_learner_) {
         member.condition = MemberCondition::kStoreFailed;
       }
     }
@@ -119,6 +119,8 @@ Task<Status> VolumeRepair::Run() {
     }
     if (loop_.GetTime() - progress_time > kProgressTimeout) {
       loop_.CountEvent("controller.repair_stalled");
+      const bool is_abandoned = co_await AbandonStalledLearner(volume);
+      if (is_abandoned) continue;
       // The learner of a move is no problem of the volume's health.
       const std::string problem =
           volume.problem.empty() ? DescribeMember(volume.members.back()) : volume.problem;
@@ -129,6 +131,40 @@ Task<Status> VolumeRepair::Run() {
     poll_interval = std::min(poll_interval * 3 / 2, kMaxPollInterval);
   }
   co_return Status{};
+}
+
+// The learner stays if the cause may be its sources, if it may have the only good copy of a block,
+// or if no other store can take it.
+Task<bool> VolumeRepair::AbandonStalledLearner(const VolumeStatus& volume) {
+  const MemberStatus* learner = FindMember(volume, [](const MemberStatus& member) {
+    return member.member.role == MemberRole::kLearner && CanVote(member) && !IsIntact(member);
+  });
+  if (learner == nullptr || !HasQuorum(volume, IsIntact)) co_return false;
+  const StoreAddress store = context_.cache.GetTopology().ResolveAddress(learner->member).store;
+  if (learner->replica->owner_session_id != 0 && learner->replica->resync_total_blocks == 0) {
+    // It may be queued behind the store's other resyncs.
+    const GetStatusRequest request;
+    const Result<GetStatusReply> reply =
+        co_await CallIdempotent(context_.cluster.stores, store, request, kMutationTimeout);
+    const auto is_copying = [](const ReplicaStatus& replica) {
+      return replica.resync_remaining_blocks > 0;
+    };
+    if (!reply || std::ranges::any_of(reply->replicas, is_copying)) co_return false;
+  }
+  const MemberStatus* replaced = FindMember(
+      volume, [&](const MemberStatus& member) { return &member != learner && !IsIntact(member); });
+  const std::optional<ReplicaMove>& move = volume.record.move;
+  // The request has the learner among the peers, which excludes its node.
+  const PlacementRequest alternative = MakeReplacementRequest(
+      volume.record.layout,
+      replaced != nullptr ? replaced->member.replica_id : move.value_or(ReplicaMove()).replica_id,
+      replaced != nullptr ? PlacementPurpose::kRepair : PlacementPurpose::kMove);
+  if (!context_.placer.CanPlaceReplica(alternative)) co_return false;
+  context_.placer.RecordStall(store.store_id, alternative.volume_id, loop_.GetTime());
+  stalled_learner_ = learner->member;
+  spdlog::warn("volume {}: the copy to {} has made no progress for {} s; choosing another store",
+               record_.layout.name, learner->node_name, kProgressTimeout / 1s);
+  co_return true;
 }
 
 bool VolumeRepair::RefreshRecord() {

@@ -50,6 +50,8 @@ class VolumeRepair {
  private:
   // Adopts the cached record if it is more recent. Returns whether the volume is still active.
   bool RefreshRecord();
+  // Returns whether the next step drops the learner.
+  Task<bool> AbandonStalledLearner(const VolumeStatus& volume);
   void UpdateWriter(bool needs_writer);
   Task<Status> TakeStep(RepairPlan plan, const VolumeStatus& volume);
   Task<Status> ResendLayout(std::vector<Member> members);
@@ -75,6 +77,7 @@ class VolumeRepair {
   // reservation, or that have a larger size than the others can take. They refuse every writer, so
   // they are replaced.
   std::set<uint64_t> full_replica_ids_;
+  std::optional<Member> stalled_learner_;
   std::unique_ptr<Writer> writer_;
 };
 

@@ -12,10 +12,13 @@ std::string GetMaintenanceKey(std::string_view node_name) {
   return fmt::format("{}maintenance/{}", keys::kNodeModePrefix, node_name);
 }
 
-void NodeModeTable::SetKey(std::string_view key, bool is_present) {
+void NodeModeTable::SetKey(std::string_view key, const std::optional<std::string>& value) {
   const std::string node_name(key.substr(key.rfind('/') + 1));
-  if (key == GetDrainingKey(node_name)) modes_[node_name].is_draining = is_present;
-  if (key == GetMaintenanceKey(node_name)) modes_[node_name].is_in_maintenance = is_present;
+  if (key == GetDrainingKey(node_name)) {
+    modes_[node_name].is_draining = value.has_value();
+    modes_[node_name].keeps_racks_distinct = value == kUnforcedDrainValue;
+  }
+  if (key == GetMaintenanceKey(node_name)) modes_[node_name].is_in_maintenance = value.has_value();
 }
 
 NodeMode NodeModeTable::GetMode(const std::string& node_name) const {
@@ -27,7 +30,7 @@ Task<Result<NodeModeTable>> ReadNodeModes(KeyValueStore& store) {
   const Result<RangePage> page = co_await store.ReadPrefix(keys::kNodeModePrefix);
   if (!page) co_return std::unexpected(page.error());
   NodeModeTable modes;
-  for (const KeyValue& entry : page->entries) modes.SetKey(entry.key, /*is_present=*/true);
+  for (const KeyValue& entry : page->entries) modes.SetKey(entry.key, entry.value);
   co_return modes;
 }
 

@@ -4,6 +4,7 @@
 // maintenance key is under a lease, so it ends on time without anyone comparing wall clocks.
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,6 +15,9 @@
 
 namespace walbd {
 
+// The draining key of a forced drain is empty, like every one of releases 0.1 and 0.2.
+inline constexpr std::string_view kUnforcedDrainValue = "unforced";
+
 std::string GetDrainingKey(std::string_view node_name);
 std::string GetMaintenanceKey(std::string_view node_name);
 
@@ -21,7 +25,7 @@ std::string GetMaintenanceKey(std::string_view node_name);
 class NodeModeTable {
  public:
   // Records that `key` is present or absent. Other keys than the two above are ignored.
-  void SetKey(std::string_view key, bool is_present);
+  void SetKey(std::string_view key, const std::optional<std::string>& value);
   NodeMode GetMode(const std::string& node_name) const;
 
  private:

@@ -55,6 +55,7 @@ struct StoreRecord {
 struct NodeMode {
   bool is_draining = false;        // Its replicas move to other nodes, and it gets no new volumes.
   bool is_in_maintenance = false;  // It may stop at any time, and is not replaced while it is down.
+  bool keeps_racks_distinct = false;  // Its drain was not forced.
 
   bool operator==(const NodeMode&) const = default;
 };

@@ -43,6 +43,14 @@ struct StoreStatistics {
   uint64_t throttle_delay_ns = 0;
   uint64_t flusher_busy_ns = 0;  // Time during which block-region writes were in flight.
   uint64_t checksum_error_count = 0;
+  // Release 0.2 reports none of the following.
+  uint32_t format_version = 0;
+  uint64_t replica_count = 0;
+  uint64_t max_replica_count = 0;
+  // A replica reserves its size in whole extents, and the overhead.
+  uint64_t extent_bytes = 0;
+  uint64_t replica_overhead_bytes = 0;
+  uint64_t released_bytes = 0;  // The part of their full size that suspect replicas do not reserve.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.capacity_bytes, self.reserved_bytes, self.allocated_bytes, self.journal_size_bytes,
@@ -50,6 +58,14 @@ struct StoreStatistics {
           self.appended_blocks, self.read_blocks, self.journal_batch_count,
           self.journal_written_bytes, self.flushed_bytes, self.metadata_written_bytes,
           self.throttle_delay_ns, self.flusher_busy_ns, self.checksum_error_count);
+  }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(10, self.format_version);
+    visit(11, self.replica_count);
+    visit(12, self.max_replica_count);
+    visit(13, self.extent_bytes);
+    visit(14, self.replica_overhead_bytes);
+    visit(15, self.released_bytes);
   }
 };
 
@@ -94,6 +110,7 @@ struct ReplicaStatus {
   // Of its layout, and with SetLayoutRequest::next_size_bytes. Release 0.2 reports neither.
   uint64_t size_bytes = 0;
   uint64_t reserved_size_bytes = 0;
+  uint64_t allocated_bytes = 0;  // In its extents. Release 0.2 does not report it.
   // It has committed entries that conflict with the volume's log. `state` is then kSuspect.
   bool is_diverged = false;
   // Its disk may be a copy that lacks promises and writes which the original acknowledged. See
@@ -119,6 +136,7 @@ struct ReplicaStatus {
     visit(10, self.deletion_generation);
     visit(11, self.size_bytes);
     visit(12, self.reserved_size_bytes);
+    visit(13, self.allocated_bytes);
     visit(20, self.is_diverged);
     visit(21, self.is_unverified);
   }

@@ -74,6 +74,7 @@ ReplicaStatus Replica::GetStatus() const {
       .deletion_generation = core_.metadata.deletion_generation,
       .size_bytes = core_.metadata.layout.size_bytes,
       .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize,
+      .allocated_bytes = log.GetAllocatedBytes(),
       .is_diverged = IsDiverged(),
       .is_unverified = core_.metadata.is_unverified};
   if (log.IsSuspect()) {

@@ -94,6 +94,7 @@ class ReplicaLog {
   // A suspect replica reserves only what it has allocated. Fails with kNoSpace if the store could
   // not reserve its full size again.
   virtual Status CheckFullReservation() const = 0;
+  virtual uint64_t GetAllocatedBytes() const = 0;  // In its extents.
   // Fails with kNoSpace if the new size cannot be reserved.
   virtual Status Grow(uint64_t block_count) = 0;
   // Reserves `block_count` for a later Grow, until the next call or restart. Fails like Grow.

@@ -64,6 +64,9 @@ class DiskStore final : public Store {
   Task<Status> Close() override { return RunUntilFailure(RecordClose()); }
 
  private:
+  uint64_t GetMaxReplicaCount() const {
+    return core_.superblock.checkpoint_log_size / kCheckpointLogBytesPerReplica;
+  }
   void OnDurable() {
     flusher_.OnDurable();
     if (!core_.blocked_replicas.empty()) core_.WakeBlockedReplicas();
@@ -175,12 +178,21 @@ StoreStatistics DiskStore::GetStatistics() const {
   statistics.capacity_bytes = extent_count * kExtentSize;
   statistics.reserved_bytes = core_.GetReservedExtentCount() * kExtentSize;
   statistics.allocated_bytes = (extent_count - core_.allocator.GetFreeCount()) * kExtentSize;
+  statistics.format_version = GetFormatVersion();
+  statistics.replica_count = core_.replicas.size();
+  statistics.max_replica_count = GetMaxReplicaCount();
+  statistics.extent_bytes = kExtentSize;
+  statistics.replica_overhead_bytes = kSpillExtentCount * kExtentSize;
   statistics.journal_size_bytes = core_.superblock.journal_size;
   statistics.journal_unflushed_bytes = journal.GetHead() - journal.GetTail();
   uint64_t retained_position = journal.GetTail();
   for (const auto& replica : core_.replicas) {
     if (std::max(replica->freed_seq, replica->released_seq) < replica->flushed_seq) {
       retained_position = std::min(retained_position, replica->entries.front().batch_position);
+    }
+    if (replica->settings.is_suspect) {
+      const uint64_t full_count = DivideRoundingUp(replica->GetReservedBlockCount(), kExtentBlocks);
+      statistics.released_bytes += (full_count - replica->extents.GetCount()) * kExtentSize;
     }
     for (const LogEntry& entry : replica->base.spill.entries) {
       statistics.spilled_bytes += entry.checksums.size() * kBlockSize;
@@ -211,7 +223,7 @@ Result<ReplicaLog*> DiskStore::CreateReplica(uint64_t replica_id, uint64_t block
   if (Status valid = ValidateBlockCount(block_count); !valid) {
     return std::unexpected(std::move(valid.error()));
   }
-  const uint64_t max_count = core_.superblock.checkpoint_log_size / kCheckpointLogBytesPerReplica;
+  const uint64_t max_count = GetMaxReplicaCount();
   if (core_.replicas.size() >= max_count) {
     return MakeError(ErrorCode::kNoSpace, "the store already holds its maximum of {} replicas",
                      max_count);

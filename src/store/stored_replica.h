@@ -52,6 +52,7 @@ class StoredReplica final : public ReplicaLog {
     Mutate({.kind = RecordKind::kSuspect, .value = is_suspect ? 1U : 0U});
   }
   Status CheckFullReservation() const override;
+  uint64_t GetAllocatedBytes() const override { return record_.extents.GetCount() * kExtentSize; }
   Status Grow(uint64_t block_count) override;
   Status ReserveBlocks(uint64_t block_count) override;
   uint64_t GetReservedBlockCount() const override { return record_.GetReservedBlockCount(); }

@@ -55,9 +55,7 @@ def test_restore_of_etcd_from_before_the_recovery(cluster, create_volume, direct
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("verdict", ["drop", pytest.param(REJECT, id="reject", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="a firewall that rejects connections looks like nodes that are not running"))])
+@pytest.mark.parametrize("verdict", ["drop", pytest.param(REJECT, id="reject")])
 def test_client_that_reaches_the_other_two_replicas(new_cluster, resources, create_volume, verdict):
     cluster = new_cluster
     cluster.configure(nodes=5)
@@ -79,13 +77,11 @@ def test_client_that_reaches_the_other_two_replicas(new_cluster, resources, crea
 
 
 @pytest.mark.cluster_options(nodes=5)
-def test_gateway_without_a_lease_needs_the_statement(cluster, create_volume):
+def test_stopped_nodes_need_the_statement(cluster, create_volume):
     volume = create_volume(size=4 * MIB)
     write_block(volume, OLD_CONTENT)
-    cluster.stop("gateway0", *list_nodes(volume)[1:])
-    cluster.wait_until(lambda: cluster.get_status()["gateways"][0]["state"] == "down",
-                       "the gateway has no lease")
+    cluster.stop(*list_nodes(volume)[1:])
     refusal = cluster.run("volume", "force-recover", volume.name, "--yes", check=False)
-    assert refusal.returncode == 1 and "gateway gateway0" in refusal.stderr
+    assert refusal.returncode == 1 and "--client-stopped" in refusal.stderr
     cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
     volume.wait_until_healthy()

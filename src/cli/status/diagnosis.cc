@@ -26,6 +26,8 @@ enum class ProblemKind : uint8_t {
   kNoQuorum,
   kSingleCopy,
   kDiverged,
+  kSharedNode,
+  kOutdatedStore,
   kStoreFailed,
   kStoreLost,
   kSuspect,
@@ -48,7 +50,7 @@ constexpr std::string_view kReplacement =
     "The controller replaces them, which needs space on a node without a replica of the volume.";
 
 // Indexed by ProblemKind.
-constexpr std::array<ProblemText, 16> kProblemTexts{{
+constexpr std::array<ProblemText, 18> kProblemTexts{{
     {"Volumes that have lost two replicas",
      "Restart the node of a failed store, or restore a disk. If neither helps, run `walbd volume "
      "force-recover NAME`, which can lose writes."},
@@ -60,6 +62,9 @@ constexpr std::array<ProblemText, 16> kProblemTexts{{
      "They have acknowledged writes that the other replicas lack, and are not replaced. To keep "
      "those writes instead of the later ones, stop the volume's other nodes and run `walbd volume "
      "force-recover NAME`. To discard them, drain the node."},
+    {"Replicas that share a node with another of their volume", kReplacement},
+    {"Replicas on stores that have missed the format switch",
+     "They count toward no quorum until their node reaches etcd."},
     {"Replicas on failed stores",
      "The controller replaces them if their volumes have a quorum. Otherwise restart the node. "
      "Replace the disk only when no volume is unavailable."},
@@ -148,6 +153,9 @@ class Diagnoser {
     } else if (volume.current_replica_count <= 1) {
       Count(ProblemKind::kSingleCopy, name);
     }
+    if (const MemberStatus* voter = FindVoterOnSharedNode(volume)) {
+      Count(ProblemKind::kSharedNode, voter->node_name);
+    }
     size_t due_count = 0;
     for (const MemberStatus& member : volume.members) {
       const std::optional<ProblemKind> kind = ClassifyMember(member);
@@ -173,6 +181,7 @@ class Diagnoser {
     if (IsFallingBehind(member)) return ProblemKind::kTooSlow;
     switch (member.condition) {
       case MemberCondition::kCurrent:
+        if (member.has_outdated_store) return ProblemKind::kOutdatedStore;
         if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;
         return ProblemKind::kDamaged;
       case MemberCondition::kBehind:

@@ -29,7 +29,7 @@ def main():
         )
         cluster.kill(*others)
         assert IS_CONTROL or cluster.start(survivor)
-        cluster.run_command("volume", "force-recover", "db0", "--yes")
+        cluster.run_command("volume", "force-recover", "db0", "--client-stopped", "--yes")
         vm = Vm(cluster, ["db0"], "gateway1")
         if vm.disk.wait_for_status(vm.disk.submit_write(1, "B"), 25) != 0:
             cluster.print_attachment("db0")

@@ -69,9 +69,12 @@ Message StubStore::Answer(const GetLayoutRequest& request) {
 }
 
 Message StubStore::Answer(const GetStatusRequest& request) {
-  GetStatusReply reply{.recent_blocks_per_second = recent_blocks_per_second_};
+  GetStatusReply reply{.statistics = base_statistics_,
+                       .recent_blocks_per_second = recent_blocks_per_second_};
   for (const auto& [replica_id, replica] : replicas_) {
-    reply.statistics.reserved_bytes += replica.size_bytes;
+    reply.statistics.reserved_bytes += replica.size_bytes + base_statistics_.replica_overhead_bytes;
+    reply.statistics.allocated_bytes += replica.status.allocated_bytes;
+    ++reply.statistics.replica_count;
     if (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) {
       reply.replicas.emplace_back(replica.status).layout_hash = replica.layout.ComputeHash();
     }

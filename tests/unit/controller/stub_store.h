@@ -33,6 +33,8 @@ class StubStore {
     on_request_ = std::move(on_request);
   }
   void SetRecentBlocksPerSecond(uint64_t rate) { recent_blocks_per_second_ = rate; }
+  // The reported statistics are these, with the sizes and the number of the replicas added.
+  StoreStatistics& GetBaseStatistics() { return base_statistics_; }
   void ReportFailure() { agent_.ReportStoreFailure(address_.store_id, {.message = "sync failed"}); }
   // Closes the listener and every connection.
   void Stop();
@@ -60,6 +62,7 @@ class StubStore {
 
   const StoreAddress address_;
   std::map<uint64_t, Replica> replicas_;
+  StoreStatistics base_statistics_;
   uint64_t recent_blocks_per_second_ = 0;
   uint64_t request_count_ = 0;
   uint64_t reported_replica_count_ = 0;
