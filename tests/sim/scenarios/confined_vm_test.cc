@@ -60,6 +60,7 @@ class ConfinedVmTest : public VmScenarioTest {
     while (!scenario.FetchReplicaStatus(kC).value().ownership.attachment) scenario.RunFor(1ms);
     scenario.Partition(kSecondGateway, {kA});
     gateway.Kill();
+    scenario.RunFor(100ms);  // C reports the record before it is durable.
     scenario.GetNode(kC).Kill();
     scenario.RunFor(10s);
     ASSERT_FALSE(GetStatus().ownership.attachment);
