@@ -1,6 +1,6 @@
 # A node keeps 256 KiB for each 4 KiB write without a quorum
 
-Status: open
+Status: fixed
 
 Found by a model that tested overload.
 
@@ -10,7 +10,7 @@ writes, beside other busy volumes, took a node from 48 MiB to 2.3 GiB.
 **Cause.** `PayloadPacker` packs all volumes' payloads into shared chunks, which an unstable entry keeps
 alive. The limits count only payload bytes.
 
-**Fix.** No fix has been tried yet. One option: copy a payload when its entry has to wait.
+**Fix.** A payload is copied to its own allocation when its entry is spilled, or enters the append queue. The same run then left the
+node at 76 MiB.
 
-**Test.** `tests/reproductions/stress/unstable_entries_pin_chunks.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Test.** `test_writes_without_a_quorum_pin_no_buffers_of_a_node` in `test_memory_limits.py`.

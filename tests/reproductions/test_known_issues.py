@@ -81,7 +81,6 @@ EXPECTED_FAILURES = [
     ("stress/resync_times_out_on_slow_link", 40, RACY),
     ("stress/slow_link_closes_connection", 40, RACY),
     ("stress/slow_node_delays_writes", 40, RACY),
-    ("stress/unstable_entries_pin_chunks", 40, RACY),
     ("upgrade/dev_nbd_tcp_blocks_downgrade", 40, STRICT),
     ("upgrade/duplicate_node_name_flaps", 40, RACY),
     ("upgrade/full_file_system_at_switch", 40, STRICT),
