@@ -1,6 +1,6 @@
 # Replacing the CA of an upgraded cluster stops every volume
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -11,7 +11,8 @@ node restarts, and `status` still calls it unconfined.
 **Cause.** Only `reissue` grants a gateway its attached volumes. The old CA's certificates stay in the list of
 issued ones, and `GetAccess` reports the widest.
 
-**Fix.** No fix has been tried yet. One option: a command for the replacement that keeps each gateway's
-access.
+**Fix.** The procedure starts with `cluster init --replaces`, which refuses while a gateway has a certificate of 0.1.
 
-**Test.** `tests/reproductions/field/ca_replacement_drops_volumes.py`, which is expected to fail.
+**Cost.** Those gateways are reissued and restarted first.
+
+**Test.** `test_authority_is_not_replaced_beside_a_certificate_of_release_0_1` in `tests/cluster/test_certificate_names.py`.

@@ -1,6 +1,6 @@
 # No gateway can be added after the last one of 0.1 is removed before the switch
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -9,6 +9,6 @@ unusable. etcd refuses such a gateway, and the newer release issues none until t
 
 **Cause.** `FindDueRevocations` removes the shared etcd user without checking the format version.
 
-**Fix.** No fix has been tried yet. One option: remove it only after the switch.
+**Fix.** No revocation becomes due before the switch.
 
-**Test.** `tests/reproductions/upgrade/gateway_issued_before_switch_refused.py`, which is expected to fail.
+**Test.** `test_release_0_1_issues_a_gateway_after_its_last_one_was_removed` in `tests/cluster/test_certificate_names.py`.

@@ -1,6 +1,6 @@
 # `cluster issue` makes a second key for a name in use
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -13,6 +13,13 @@ runs.
 **Cause.** `CheckNameIsFree` looks only for the directory, and only gateways are recorded as issued. A gateway
 reports its certificate before it has claimed its name.
 
-**Fix.** No fix has been tried yet. One option: record every issued certificate, and revoke all of a name.
+**Fix.** The certificate list has the certificates of every role that can be revoked. `issue` refuses a name that
+has a valid one, and `revoke` ends all of a name. A certificate that an earlier release issued for another role
+than a gateway is still found only by its directory.
 
-**Test.** `tests/reproductions/field/issue_replaces_name_in_use.py`, which is expected to fail.
+A first version also let `issue` in a new CA's directory act as the old CA's administrator, so it refused every
+name of a CA replacement.
+
+**Cost.** Deleting a name's directory no longer frees the name. Revoke it first.
+
+**Test.** `test_name_stays_in_use_without_its_directory` in `tests/cluster/test_certificate_names.py`.

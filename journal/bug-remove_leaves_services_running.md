@@ -1,6 +1,6 @@
 # The services keep running after the package is removed
 
-Status: open
+Status: fixed
 
 Found by a model that tested the package under libvirt.
 
@@ -9,6 +9,6 @@ reinstallation `systemctl restart` fails.
 
 **Cause.** With `--no-start --no-stop-on-upgrade`, debhelper writes no `prerm` and no `daemon-reload`.
 
-**Fix.** No fix has been tried yet. One option: add a `prerm` that stops the units on removal.
+**Fix.** A `prerm` script stops the units when the package is removed.
 
-**Test.** `tests/reproductions/libvirt/remove_leaves_services_running.py`, which is expected to fail.
+**Test.** `test_package_removal_stops_the_gateway_and_an_upgrade_does_not`.

@@ -1,6 +1,6 @@
 # Revoking a renamed gateway of release 0.1 has no effect
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -11,6 +11,8 @@ hv7`, `status` lists it as revoked and down, while it writes and attaches more v
 **Cause.** `MakeLegacyIdentity` guesses the certificate's id from the registered name, and the stores compare
 the name in the certificate.
 
-**Fix.** No fix has been tried yet. One option: have such a gateway publish its certificate's id.
+**Fix.** The gateway states its certificate's name in its record, and `status` judges that certificate. `revoke`
+refuses the gateway's name, and prints the certificate's name with all its users. Revoking it unasked was
+rejected, because other gateways may share it.
 
-**Test.** `tests/reproductions/field/renamed_gateway_survives_revocation.py`, which is expected to fail.
+**Test.** `test_renamed_gateway_is_revoked_by_the_name_of_its_certificate` in `tests/cluster/test_certificate_names.py`.

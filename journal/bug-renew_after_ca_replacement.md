@@ -1,6 +1,6 @@
 # `cluster renew` after a CA replacement takes etcd down
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -12,7 +12,8 @@ for the same reason.
 **Cause.** The replacement's `cluster init` makes a new peer CA and new peer keys, while the machines keep
 their old `etcd-peer/`. `renew` and `issue` then use keys that no member has.
 
-**Fix.** No fix has been tried yet. One option: keep the peer CA in a replacement, or rotate it in the same
-steps.
+**Fix.** `cluster init --replaces` keeps the peer CA, and the procedure installs each member's new peer key with its
+other files.
 
-**Test.** `tests/reproductions/field/renew_after_ca_replacement.py`, which is expected to fail.
+**Test.** `test_renewed_peer_certificate_of_a_new_authority_is_valid_for_the_old_members` in
+`tests/cluster/test_certificate_rotation.py`.

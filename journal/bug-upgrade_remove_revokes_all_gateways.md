@@ -1,6 +1,6 @@
 # The upgrade's `gateway remove` revokes running gateways
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -12,8 +12,9 @@ it. That revokes the certificate of that name for good. The I/O of all gateways 
 **Cause.** `RemoveAndRevokeGateway` revokes by name, and nothing records which certificate a gateway of 0.1
 uses.
 
-**Fix.** No fix has been tried yet. One option: publish the certificate's id in each gateway's record, and do
-not revoke one that is in use.
+**Fix.** A gateway with a certificate of 0.1 states that certificate's name in its record. `gateway remove`
+leaves a certificate that another gateway states, or that one of an earlier release may have, and says so. A
+reissued certificate is revoked only when no gateway states it.
 
-**Test.** `tests/reproductions/field/upgrade_remove_revokes_all_gateways.py` and
-`tests/reproductions/upgrade/upgrade_step_revokes_running_gateway.py`, which are expected to fail.
+**Test.** `test_removal_of_a_former_name_keeps_the_certificate` in `tests/cluster/test_certificate_names.py`. The other
+script was `upgrade_step_revokes_running_gateway`.

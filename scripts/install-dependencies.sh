@@ -65,6 +65,7 @@ test_packages=(
   mypy
   nbdkit
   nftables
+  openssl
   ovmf
   prometheus
   python3-libnbd

@@ -41,10 +41,11 @@ Task<> ControllerAccessAgent::MaintainAccessPolicy() {
 
 Status CheckOwnCertificate() {
   const std::shared_ptr<tls::Credentials> credentials = tls::GetProcessCredentials();
-  const bool is_revoked = tls::IsRevokedInProcess(credentials->GetIdentity());
+  const PeerIdentity identity = credentials->GetCurrentIdentity();
+  const bool is_revoked = tls::IsRevokedInProcess(identity);
   if (!is_revoked && std::chrono::system_clock::now() <= credentials->GetExpiryTime()) return {};
   return MakeError(ErrorCode::kPermissionDenied, "the certificate {} {}",
-                   FormatCertificateId(credentials->GetIdentity()),
+                   FormatCertificateId(identity),
                    is_revoked ? "is revoked" : "has expired; run `walbd cluster renew`");
 }
 

@@ -38,7 +38,9 @@ class GatewayService final : public Service {
         options_(std::move(options)),
         exports_volume_series_(exports_volume_series),
         access_agent_(client, options_) {
-    options_.is_confined = tls::GetProcessCredentials()->GetIdentity().is_confined;
+    const PeerIdentity identity = tls::GetProcessCredentials()->GetIdentity();
+    options_.is_confined = identity.is_confined;
+    if (identity.IsLegacyGateway()) options_.legacy_certificate_name = identity.name;
   }
 
   Task<Status> Start() override {

@@ -85,7 +85,8 @@ class ThreadedGateway final : public Gateway {
     router_.emplace(loop, store, std::move(workers), options.is_confined ? options.name : "");
     record_ = {.name = options.name,
                .nbd_addresses = options.nbd_addresses,
-               .vhost_user_directory = options.vhost_user_directory};
+               .vhost_user_directory = options.vhost_user_directory,
+               .legacy_certificate_name = options.legacy_certificate_name};
     const std::string own_process = DescribeOwnProcess();
     const Status claimed = co_await ClaimGatewayName(store, record_, own_process);
     if (!claimed) co_return claimed;

@@ -20,8 +20,9 @@ struct GatewayOptions {
   std::vector<std::string> nbd_addresses;
   // An absolute path. It holds the vhost-user sockets. Empty disables vhost-user.
   std::string vhost_user_directory;
-  std::string state_directory = ".";  // Holds the file of gateway/vm_list.h.
-  bool is_confined = false;           // The gateway's certificate permits only granted volumes.
+  std::string state_directory = ".";    // Holds the file of gateway/vm_list.h.
+  bool is_confined = false;             // The gateway's certificate permits only granted volumes.
+  std::string legacy_certificate_name;  // See GatewayRecord.
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.
   // No two volumes share a connection to a store, as if each were on its own host.
   bool connection_per_volume = false;

@@ -67,8 +67,8 @@ void CertificateList::AddEntry(const std::string& entry) {
   if (entry.starts_with(kRevokedPrefix)) revoked_ids_.insert(entry.substr(kRevokedPrefix.size()));
 }
 
-void CertificateList::AddIssued(const PeerIdentity& gateway) {
-  AddEntry(std::string(kIssuedPrefix) + FormatCertificateId(gateway));
+void CertificateList::AddIssued(const PeerIdentity& certificate) {
+  AddEntry(std::string(kIssuedPrefix) + FormatCertificateId(certificate));
 }
 
 void CertificateList::AddRevoked(std::string_view id) {
@@ -76,7 +76,7 @@ void CertificateList::AddRevoked(std::string_view id) {
 }
 
 void CertificateList::AddReplacement(const PeerIdentity& gateway) {
-  for (const PeerIdentity& other : ListUnrevoked(gateway.name)) {
+  for (const PeerIdentity& other : ListUnrevoked(gateway.name, gateway.role)) {
     if (other != gateway) AddEntry(FormatReplacement(other, gateway));
   }
   AddIssued(gateway);
@@ -86,8 +86,8 @@ void CertificateList::Merge(const CertificateList& other) {
   for (const std::string& entry : other.entries_) AddEntry(entry);
 }
 
-std::vector<PeerIdentity> CertificateList::ListIssued(std::string_view name) const {
-  const std::string prefix = fmt::format("{}{}:{}", kIssuedPrefix, kLegacyGatewayUser, name);
+std::vector<PeerIdentity> CertificateList::ListIssued(std::string_view name, Role role) const {
+  const std::string prefix = fmt::format("{}{}:{}", kIssuedPrefix, GetRoleName(role), name);
   std::vector<PeerIdentity> gateways;
   for (auto entry = entries_.lower_bound(prefix);
        entry != entries_.end() && entry->starts_with(prefix); ++entry) {
@@ -98,8 +98,8 @@ std::vector<PeerIdentity> CertificateList::ListIssued(std::string_view name) con
   return gateways;
 }
 
-std::vector<PeerIdentity> CertificateList::ListUnrevoked(std::string_view name) const {
-  std::vector<PeerIdentity> gateways = ListIssued(name);
+std::vector<PeerIdentity> CertificateList::ListUnrevoked(std::string_view name, Role role) const {
+  std::vector<PeerIdentity> gateways = ListIssued(name, role);
   std::erase_if(gateways, [this](const PeerIdentity& gateway) { return IsRevoked(gateway); });
   return gateways;
 }

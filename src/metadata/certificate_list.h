@@ -1,15 +1,16 @@
 #pragma once
 
-// Which gateway certificates were issued, and which certificates are revoked. It is a set of
+// Which certificates were issued, and which are revoked. It is a set of
 // entries that only grows, so any two copies merge by union: etcd's, each store's and the cluster
 // directory's. An entry is one of these, with the ids of io/peer_identity.h:
 //
-//   issued/ID          A gateway certificate exists.
+//   issued/ID          The certificate exists. Release 0.2 listed only those of gateways.
 //   replaced/OLD/NEW   OLD is to be revoked once its gateway runs with NEW.
 //   revoked/ID
 //
 // Entries of any other form are kept, and ignored.
 
+#include <array>
 #include <cstdint>
 #include <set>
 #include <string>
@@ -26,6 +27,10 @@ namespace walbd {
 // The etcd user of all legacy gateways. As an id, it stands for all their certificates.
 inline constexpr std::string_view kLegacyGatewayUser = GetRoleName(Role::kGateway);
 
+// etcd checks no revocation, so the certificates of its members are not listed.
+inline constexpr std::array kRevocableRoles = {Role::kGateway, Role::kAdmin, Role::kController,
+                                               Role::kNode, Role::kNbdClient};
+
 class CertificateList {
  public:
   // The text has one entry on each line.
@@ -35,15 +40,17 @@ class CertificateList {
   // otherwise only the revocations, which may still be too large.
   std::string FormatForStore() const;
 
-  void AddIssued(const PeerIdentity& gateway);
+  void AddIssued(const PeerIdentity& certificate);
   void AddRevoked(std::string_view id);
   // Makes `gateway` replace the other unrevoked certificates that were issued for its name.
   void AddReplacement(const PeerIdentity& gateway);
   void Merge(const CertificateList& other);
 
-  // Returns the issued certificates, the revoked ones too. An empty `name` selects every gateway.
-  std::vector<PeerIdentity> ListIssued(std::string_view name = "") const;
-  std::vector<PeerIdentity> ListUnrevoked(std::string_view name = "") const;
+  // Returns the issued certificates, the revoked ones too. An empty `name` selects every name.
+  std::vector<PeerIdentity> ListIssued(std::string_view name = "",
+                                       Role role = Role::kGateway) const;
+  std::vector<PeerIdentity> ListUnrevoked(std::string_view name = "",
+                                          Role role = Role::kGateway) const;
   bool IsReplacedBy(const PeerIdentity& old_certificate, const PeerIdentity& new_certificate) const;
   bool IsRevoked(const PeerIdentity& identity) const;
   const std::set<std::string>& GetRevokedIds() const { return revoked_ids_; }

@@ -10,6 +10,7 @@
 
 #include "io/address.h"
 #include "metadata/keys.h"
+#include "metadata/records.h"
 
 namespace walbd {
 namespace {
@@ -34,7 +35,8 @@ std::optional<GatewayReport> ParseReport(const std::string& text) {
 
 // Returns whether gateway `name` runs with a legacy certificate that no command has recorded yet.
 bool HasUnlistedCertificate(const GatewayCertificates& gateways, const std::string& name) {
-  return !gateways.reports.contains(name) && gateways.list.ListIssued(name).empty() &&
+  return !gateways.reports.contains(name) && !gateways.legacy_certificate_names.contains(name) &&
+         gateways.list.ListIssued(name).empty() &&
          !gateways.list.IsRevoked(MakeLegacyIdentity(name));
 }
 
@@ -66,7 +68,9 @@ Task<Status> WriteGatewayReport(KeyValueStore& store, GatewayReport report) {
 }
 
 GatewayAccess GatewayCertificates::GetAccess(const std::string& name) const {
-  if (HasUnlistedCertificate(*this, name)) return GatewayAccess::kUnconfined;
+  if (HasUnlistedCertificate(*this, name) || FindLegacyCertificate(name)) {
+    return GatewayAccess::kUnconfined;
+  }
   std::vector<PeerIdentity> certificates = list.ListUnrevoked(name);
   // The reported certificate counts too, because etcd may have lost its `issued/` entry.
   if (const auto report = reports.find(name);
@@ -85,8 +89,35 @@ std::vector<PeerIdentity> GatewayCertificates::ListLegacyCertificates() const {
   std::erase_if(certificates, std::mem_fn(&PeerIdentity::IsNamedGateway));
   for (const std::string& name : registered_names) {
     if (HasUnlistedCertificate(*this, name)) certificates.push_back(MakeLegacyIdentity(name));
+    const std::optional<PeerIdentity> stated = FindLegacyCertificate(name);
+    if (stated && std::ranges::count(certificates, *stated) == 0) certificates.push_back(*stated);
   }
   return certificates;
+}
+
+std::optional<PeerIdentity> GatewayCertificates::FindLegacyCertificate(
+    const std::string& name) const {
+  const auto entry = legacy_certificate_names.find(name);
+  if (entry == legacy_certificate_names.end()) return std::nullopt;
+  PeerIdentity certificate = MakeLegacyIdentity(entry->second);
+  if (list.IsRevoked(certificate)) return std::nullopt;
+  return certificate;
+}
+
+std::vector<std::string> GatewayCertificates::ListUsers(const PeerIdentity& certificate) const {
+  std::vector<std::string> names;
+  for (const auto& [name, certificate_name] : legacy_certificate_names) {
+    if (MakeLegacyIdentity(certificate_name) == certificate) names.push_back(name);
+  }
+  return names;
+}
+
+std::vector<std::string> GatewayCertificates::ListUnidentifiedGateways() const {
+  std::vector<std::string> names;
+  std::ranges::copy_if(
+      registered_names, std::back_inserter(names),
+      [this](const std::string& name) { return HasUnlistedCertificate(*this, name); });
+  return names;
 }
 
 CertificateList GatewayCertificates::FindDueRevocations() const {
@@ -94,6 +125,7 @@ CertificateList GatewayCertificates::FindDueRevocations() const {
   for (const auto& [name, report] : reports) {
     for (const PeerIdentity& certificate : list.ListUnrevoked(name)) {
       if (!list.IsReplacedBy(certificate, report.certificate)) continue;
+      if (!ListUsers(certificate).empty()) continue;
       after.list.AddRevoked(FormatCertificateId(certificate));
     }
   }
@@ -114,12 +146,19 @@ Task<Result<GatewayCertificates>> ReadGatewayCertificates(KeyValueStore& store) 
   if (!recorded) co_return std::unexpected(recorded.error());
   GatewayCertificates gateways{.list = std::move(recorded->list)};
   for (const KeyValue& entry : records->entries) {
-    gateways.registered_names.insert(entry.key.substr(std::strlen(keys::kGatewayPrefix)));
+    const std::string name = entry.key.substr(std::strlen(keys::kGatewayPrefix));
+    gateways.registered_names.insert(name);
+    const Result<GatewayRecord> record = DecodeRecord<GatewayRecord>(entry);
+    if (record && !record->legacy_certificate_name.empty()) {
+      gateways.legacy_certificate_names[name] = record->legacy_certificate_name;
+    }
   }
   for (const KeyValue& entry : reports->entries) {
     const std::optional<GatewayReport> report = ParseReport(entry.value);
     if (report && entry.key == keys::kGatewayReportPrefix + report->certificate.name) {
       gateways.reports[report->certificate.name] = *report;
+      // A named gateway must not keep a legacy certificate from being revoked.
+      gateways.legacy_certificate_names.erase(report->certificate.name);
     }
   }
   co_return gateways;

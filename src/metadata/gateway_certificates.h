@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -41,13 +42,21 @@ struct GatewayCertificates {
   // Returns the unrevoked legacy certificates: those that `list` names, and those of the registered
   // gateways for which it names none.
   std::vector<PeerIdentity> ListLegacyCertificates() const;
-  // Returns the revocations that are due: each certificate whose replacement is in use, and
+  // Returns the unrevoked legacy certificate that the record of gateway `name` states.
+  std::optional<PeerIdentity> FindLegacyCertificate(const std::string& name) const;
+  // Returns the registered gateways whose record states `certificate`.
+  std::vector<std::string> ListUsers(const PeerIdentity& certificate) const;
+  // Returns the registered gateways that may run with any legacy certificate: an earlier release
+  // wrote their record, and no certificate has their name.
+  std::vector<std::string> ListUnidentifiedGateways() const;
+  // Returns the revocations that are due: each unused certificate whose replacement is in use, and
   // kLegacyGatewayUser once the last legacy certificate is revoked.
   CertificateList FindDueRevocations() const;
 
   CertificateList list;
   std::set<std::string> registered_names;
-  std::map<std::string, GatewayReport> reports;  // By gateway name.
+  std::map<std::string, GatewayReport> reports;                 // By gateway name.
+  std::map<std::string, std::string> legacy_certificate_names;  // Likewise.
 };
 
 Task<Result<GatewayCertificates>> ReadGatewayCertificates(KeyValueStore& store);

@@ -80,6 +80,9 @@ Json FormatFields(const GatewayRecord& record) {
                {"nbd_addresses", record.nbd_addresses},
                {"vhost_user_directory", record.vhost_user_directory}};
   if (record.is_vm_list_unsaved) json["vm_list_unsaved"] = true;
+  if (!record.legacy_certificate_name.empty()) {
+    json["legacy_certificate"] = record.legacy_certificate_name;
+  }
   for (const WaitingVm& vm : record.waiting_vms) {
     json["waiting_vms"].push_back({{"volume", vm.volume_name},
                                    {"volume_id", FormatId(vm.volume_id)},
@@ -97,6 +100,10 @@ void ParseFields(JsonView json, GatewayRecord& record) {
   record.vhost_user_directory = ParseString(GetField(json, "vhost_user_directory"));
   if (const auto unsaved = FindField(json, "vm_list_unsaved")) {
     record.is_vm_list_unsaved = unsaved->get_bool();
+  }
+  if (const auto name = FindField(json, "legacy_certificate")) {
+    record.legacy_certificate_name = ParseString(*name);
+    RequireValid(ValidateName("certificate", record.legacy_certificate_name));
   }
   const auto waiting_vms = FindField(json, "waiting_vms");
   if (!waiting_vms) return;

@@ -77,6 +77,8 @@ struct GatewayRecord {
   std::string vhost_user_directory;        // Empty if it has none.
   std::vector<WaitingVm> waiting_vms;
   bool is_vm_list_unsaved = false;  // The last write of gateway/vm_list.h's file failed.
+  // The name in its certificate, if that is of release 0.1. Releases 0.1 and 0.2 leave it empty.
+  std::string legacy_certificate_name;
 
   bool operator==(const GatewayRecord&) const = default;
 };

@@ -59,6 +59,7 @@ def test_gateways_that_were_issued_offline_start_without_any_command(new_cluster
 
 def test_any_command_enrolls_a_gateway_that_the_controller_does_not_know(cluster):
     cluster.stop("gateway1", "controller0")
+    cluster.run("cluster", "revoke", "gateway1")
     issue_gateway(cluster, "gateway1", "--offline", "--all-volumes")
     (cluster.directory / "controller0/certificates.txt").unlink()
     cluster.run("volume", "list")

@@ -78,6 +78,15 @@ def test_package_upgrade_replaces_the_loaded_unit(hypervisor):
     assert hypervisor.get_gateway_property("ProtectProc") == "default"
 
 
+def test_package_removal_stops_the_gateway_and_an_upgrade_does_not(hypervisor):
+    hypervisor.boot()
+    hypervisor.run("systemctl", "start", GATEWAY_UNIT)
+    script = (Path(__file__).parents[2] / "debian/walbd.prerm").read_text()
+    for action, expected_state in (("upgrade", "active"), ("remove", "inactive")):
+        hypervisor.run("sh", "-c", script, "prerm", action)
+        assert hypervisor.get_gateway_property("ActiveState") == expected_state
+
+
 def test_scope_of_a_virtual_machine_stops_before_the_gateway(new_cluster, hypervisor):
     install_libvirt_units(hypervisor)
     hypervisor.boot()

@@ -303,6 +303,7 @@ def test_nbd_off_loopback_requires_tls(new_cluster, network, create_volume, dire
     host = network.get_address("gateway1")
     cluster.stop("gateway1")
     shutil.rmtree(cluster.directory / "gateway1")
+    cluster.run("cluster", "revoke", "gateway1")
     cluster.run("cluster", "issue", "gateway", f"gateway1={host}", "--socket", "nbd.sock",
                 "--all-volumes", "--dir", cluster.directory)
     cluster.start("gateway1")

@@ -19,6 +19,7 @@ constexpr uint32_t kMaxValidityDays = 25 * 365;
 struct ClusterArguments {
   ClusterDirectoryOptions options;
   std::vector<std::string> etcd_members;
+  std::filesystem::path replaced_directory;
   std::string role_name;
   IssueOptions issue;
   std::vector<std::string> names;  // Of `renew` and `reissue`.
@@ -80,13 +81,15 @@ Status PrintAuditLog(ClusterClient& client, const ClusterArguments& /*arguments*
 }
 
 // Returns the cluster directory's configuration, with the credentials of the selected configuration
-// if that is an administrator's of the same cluster.
+// if that is an administrator's of the same cluster and CA.
 Result<Config> LoadConfigForDirectory(const CommandLine& command_line,
                                       const std::filesystem::path& directory) {
   Result<Config> config = LoadConfig(directory / kConfigFileName);
   const Result<Config> selected = command_line.LoadSelectedConfig();
   if (!config || !selected || selected->cluster_id != config->cluster_id) return config;
-  const auto credentials = tls::Credentials::Load(selected->credentials);
+  tls::CredentialOptions options = selected->credentials;
+  options.ca_file = config->credentials.ca_file;
+  const auto credentials = tls::Credentials::Load(options);
   if (credentials && (*credentials)->GetRole() == Role::kAdmin) {
     config->credentials = selected->credentials;
   }
@@ -131,8 +134,17 @@ void AddClusterCommands(CommandLine& command_line) {
       ->allow_extra_args(false)  // CLI11 would take the brackets of an IPv6 address for a list.
       ->required();
   SetUsageCheck(init, [arguments] { return ValidateEtcdMembers(arguments->etcd_members); });
-  command_line.SetAction(init, [arguments] {
-    return InitializeClusterDirectory(arguments->options, arguments->etcd_members);
+  init.add_option("--replaces", arguments->replaced_directory,
+                  "Directory of the running cluster whose CA the new one replaces")
+      ->type_name("DIRECTORY");
+  command_line.SetAction(init, [&command_line, arguments]() -> Status {
+    if (arguments->replaced_directory.empty()) {
+      return InitializeClusterDirectory(arguments->options, arguments->etcd_members);
+    }
+    const Result<Config> replaced =
+        LoadConfigForDirectory(command_line, arguments->replaced_directory);
+    if (!replaced) return std::unexpected(replaced.error());
+    return InitializeClusterDirectory(arguments->options, arguments->etcd_members, &*replaced);
   });
 
   CLI::App& issue = AddClusterSubcommand(cluster, "issue",
@@ -143,8 +155,11 @@ void AddClusterCommands(CommandLine& command_line) {
     arguments->issue.role = ParseRole(arguments->role_name).value_or(Role::kNbdClient);
     return arguments->issue.Validate();
   });
-  command_line.SetAction(
-      issue, [arguments] { return IssueCertificates(arguments->options, arguments->issue); });
+  command_line.SetAction(issue, [&command_line, arguments] {
+    return IssueCertificates(arguments->options,
+                             LoadConfigForDirectory(command_line, arguments->options.directory),
+                             arguments->issue);
+  });
 
   CLI::App& renew =
       AddClusterSubcommand(cluster, "renew", "Replace certificates by newer ones for the same keys",
@@ -158,9 +173,10 @@ void AddClusterCommands(CommandLine& command_line) {
       arguments->options, "as before");
   reissue.add_option("NAME", arguments->names, "Gateways that were issued")->required();
   AddAllVolumesFlag(reissue, *arguments);
-  command_line.SetAction(reissue, [arguments] {
-    return ReissueGateways(arguments->options, arguments->names,
-                           arguments->issue.reaches_all_volumes);
+  command_line.SetAction(reissue, [&command_line, arguments] {
+    return ReissueGateways(arguments->options,
+                           LoadConfigForDirectory(command_line, arguments->options.directory),
+                           arguments->names, arguments->issue.reaches_all_volumes);
   });
 
   AddRevokeCommand(command_line, cluster, arguments);

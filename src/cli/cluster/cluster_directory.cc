@@ -28,12 +28,11 @@ Status SyncFile(const fs::path& path) {
   return {};
 }
 
-Result<tls::CertificateAuthority> CreateAuthority(const fs::path& directory,
-                                                  const std::string& name) {
+Result<tls::CertificateAuthority> SaveAuthority(const fs::path& directory,
+                                                tls::CertificateAuthority authority) {
   if (const Result<bool> created = CreatePrivateDirectory(directory); !created) {
     return std::unexpected(created.error());
   }
-  auto authority = tls::CertificateAuthority::Generate(name);
   const fs::path key_path = directory / kCaKeyFileName;
   const fs::path certificate_path = directory / kCaCertificateFileName;
   Status status = CreatePrivateFile(key_path, tls::FormatPem(authority.GetKey()));
@@ -138,9 +137,17 @@ std::vector<fs::path> ListCertificateDirectories(const fs::path& directory) {
   return directories;
 }
 
-Result<Issuer> Issuer::Create(const fs::path& directory, uint64_t cluster_id) {
-  const std::string name = "walbd cluster " + FormatId(cluster_id);
-  AuthorityResult cluster = CreateAuthority(directory, name);
+Result<Issuer> Issuer::Create(const fs::path& directory, uint64_t cluster_id,
+                              const fs::path& replaced_directory) {
+  // The old and the new CA are trusted together, so their names must differ.
+  const std::string name =
+      "walbd cluster " + FormatId(replaced_directory.empty() ? cluster_id : GenerateClusterId());
+  AuthorityResult etcd_peers =
+      replaced_directory.empty()
+          ? AuthorityResult(tls::CertificateAuthority::Generate(name + " etcd peers"))
+          : LoadAuthority(replaced_directory / kEtcdPeerDirectoryName);
+  if (!etcd_peers) return std::unexpected(etcd_peers.error());
+  AuthorityResult cluster = SaveAuthority(directory, tls::CertificateAuthority::Generate(name));
   if (!cluster) return std::unexpected(cluster.error());
   const fs::path layout_key_path = directory / kLayoutKeyFileName;
   Status status = CreatePrivateFile(layout_key_path, tls::GenerateSecretPem());
@@ -148,7 +155,7 @@ Result<Issuer> Issuer::Create(const fs::path& directory, uint64_t cluster_id) {
   if (status) status = SyncFile(directory);
   if (!status) return std::unexpected(status.error());
   return Combine(directory, std::move(cluster),
-                 CreateAuthority(directory / kEtcdPeerDirectoryName, name + " etcd peers"));
+                 SaveAuthority(directory / kEtcdPeerDirectoryName, std::move(*etcd_peers)));
 }
 
 Result<Issuer> Issuer::Load(const fs::path& directory) {

@@ -43,8 +43,10 @@ std::vector<std::filesystem::path> ListCertificateDirectories(
 // trusts.
 class Issuer {
  public:
-  // Generates and syncs the CAs and the layout key. It fails if `directory` has them.
-  static Result<Issuer> Create(const std::filesystem::path& directory, uint64_t cluster_id);
+  // Generates and syncs the CAs and the layout key. It fails if `directory` has them. The CA of
+  // etcd's peers is copied from `replaced_directory`, unless that is empty.
+  static Result<Issuer> Create(const std::filesystem::path& directory, uint64_t cluster_id,
+                               const std::filesystem::path& replaced_directory = {});
   static Result<Issuer> Load(const std::filesystem::path& directory);
 
   // Writes a new key, its certificate and the CA's to `directory`, which it creates if necessary.

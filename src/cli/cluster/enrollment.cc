@@ -6,6 +6,7 @@
 #include "cli/cluster/certificate_files.h"
 #include "cli/cluster/cluster_directory.h"
 #include "metadata/access_policy.h"
+#include "metadata/catalog.h"
 #include "metadata/gateway_certificates.h"
 
 namespace walbd {
@@ -24,6 +25,10 @@ Task<Result<CertificateList>> RecordDueRevocations(KeyValueStore& store) {
   if (!gateways) co_return std::unexpected(gateways.error());
   const CertificateList due = gateways->FindDueRevocations();
   if (due.IsEmpty()) co_return std::move(gateways->list);
+  // Until the switch, release 0.1 issues the gateways' certificates, for the shared user.
+  Catalog catalog(store);
+  const Result<bool> has_switched = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
+  if (!has_switched.value_or(false)) co_return std::move(gateways->list);
   Result<RecordedCertificates> merged = co_await MergeCertificates(store, due);
   if (!merged) co_return std::unexpected(merged.error());
   std::vector<std::string> actions;
@@ -60,17 +65,28 @@ Task<Status> EnrollFromFile(KeyValueStore& store, Config config) {
   co_return co_await SynchronizeAccess(store, std::move(config), *file_list);
 }
 
-Result<CertificateList> CollectCertificates(ClusterClient& client) {
+Result<GatewayCertificates> CollectGatewayCertificates(ClusterClient& client) {
   const fs::path directory = client.GetDirectory();
   Result<GatewayCertificates> gateways =
       client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
+  if (!gateways || !IsClusterDirectory(directory)) return gateways;
+  const Result<CertificateList> directory_list = ScanClusterDirectory(directory);
+  if (!directory_list) return std::unexpected(directory_list.error());
+  gateways->list.Merge(*directory_list);
+  return gateways;
+}
+
+Result<CertificateList> CollectCertificates(ClusterClient& client,
+                                            const std::string& gateway_name) {
+  Result<GatewayCertificates> gateways = CollectGatewayCertificates(client);
   if (!gateways) return std::unexpected(gateways.error());
+  // The list is permanent, so it does not get the guessed certificates of the other gateways.
+  for (const std::string& name : gateways->ListUnidentifiedGateways()) {
+    if (name != gateway_name) gateways->registered_names.erase(name);
+  }
   CertificateList list = gateways->list;
   for (const PeerIdentity& legacy : gateways->ListLegacyCertificates()) list.AddIssued(legacy);
-  if (!IsClusterDirectory(directory)) return list;
-  Result<CertificateList> directory_list = ScanClusterDirectory(directory);
-  if (directory_list) directory_list->Merge(list);
-  return directory_list;
+  return list;
 }
 
 Result<CertificateList> CollectCertificatesForIssue(ClusterClient& client) {

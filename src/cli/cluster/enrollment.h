@@ -10,6 +10,7 @@
 #include "cli/cluster_client.h"
 #include "cli/config.h"
 #include "metadata/certificate_list.h"
+#include "metadata/gateway_certificates.h"
 
 namespace walbd {
 
@@ -22,14 +23,17 @@ Task<Status> EnrollFromFile(KeyValueStore& store, Config config);
 
 // The following use the cluster directory too, if the client's configuration is in one.
 
-// Returns every certificate that is on record, and those of the registered legacy gateways.
-Result<CertificateList> CollectCertificates(ClusterClient& client);
+Result<GatewayCertificates> CollectGatewayCertificates(ClusterClient& client);
+// Returns every certificate that is on record, and those that the registered legacy gateways state.
+// If `gateway_name` states none, it is assumed to have the legacy certificate of its name.
+Result<CertificateList> CollectCertificates(ClusterClient& client,
+                                            const std::string& gateway_name = "");
 // Likewise, but fails while the cluster has a process that would refuse a new gateway certificate.
 Result<CertificateList> CollectCertificatesForIssue(ClusterClient& client);
 // Records `list`, and applies it to etcd's users.
 Status PublishCertificates(ClusterClient& client, const CertificateList& list);
 
-// Adds the new gateway certificate in `directory` to `list`, in place of the earlier ones.
+// Adds the new certificate in `directory` to `list`, in place of the earlier ones.
 Status RecordReplacement(const std::filesystem::path& directory, CertificateList& list);
 
 }  // namespace walbd

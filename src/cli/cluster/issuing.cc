@@ -10,6 +10,7 @@
 #include "cli/cluster/enrollment.h"
 #include "cli/config.h"
 #include "cli/files.h"
+#include "metadata/gateway_certificates.h"
 #include "metadata/records.h"
 
 namespace walbd {
@@ -168,7 +169,18 @@ Result<std::vector<Holder>> ParseHolders(const IssueOptions& issue) {
 // A name may be issued again once its certificate is revoked.
 Status CheckNameIsFree(const fs::path& directory, Role role, const CertificateList& list) {
   std::error_code ignored;
-  if (!fs::exists(fs::symlink_status(directory, ignored))) return {};
+  if (!fs::exists(fs::symlink_status(directory, ignored))) {
+    const std::string name = directory.filename();
+    if (std::ranges::all_of(kRevocableRoles, [&](Role listed) {
+          return list.ListUnrevoked(name, listed).empty();
+        })) {
+      return {};
+    }
+    return MakeError(ErrorCode::kAlreadyExists,
+                     "a certificate of {0} is still valid, and nothing was written; first run "
+                     "`walbd cluster revoke {0}`",
+                     name);
+  }
   const Result<PeerIdentity> previous = ReadIdentity(directory);
   const bool has_role = previous && previous->role == role;
   if (has_role && list.IsRevoked(*previous)) return {};
@@ -203,6 +215,25 @@ Status WriteHolder(const Issuer& issuer, const ClusterDirectoryOptions& options,
   return status;
 }
 
+// A new CA issues no legacy certificate, and a confined one would lack the grants of its volumes.
+Status CheckAuthorityIsReplaceable(const Config& config) {
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (!client) return std::unexpected(client.error());
+  const Result<GatewayCertificates> gateways =
+      (*client)->GetLoop().RunTask(ReadGatewayCertificates((*client)->GetAccess().metadata));
+  if (!gateways) return std::unexpected(gateways.error());
+  for (const std::string& name : gateways->registered_names) {
+    if (gateways->reports.contains(name) || gateways->GetAccess(name) != GatewayAccess::kUnconfined)
+      continue;
+    return MakeError(
+        ErrorCode::kConflict,
+        "gateway {} has a certificate of release 0.1, and would lose its volumes under "
+        "a new CA; first replace it with `walbd cluster reissue`",
+        name);
+  }
+  return {};
+}
+
 // Returns null if the gateways must be enrolled later, as before etcd's first start.
 std::unique_ptr<ClusterClient> ConnectForEnrollment(const Config& config,
                                                     const IssueOptions& issue) {
@@ -229,7 +260,8 @@ Status IssueOptions::Validate() const {
 }
 
 Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
-                                  const std::vector<std::string>& etcd_members) {
+                                  const std::vector<std::string>& etcd_members,
+                                  const Config* replaced) {
   const Result<std::vector<Address>> members = ParseEtcdMembers(etcd_members);
   if (!members) return std::unexpected(members.error());
   const fs::path& directory = options.directory;
@@ -239,20 +271,26 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
                      "overwritten",
                      directory.string());
   }
+  if (replaced != nullptr) {
+    if (Status is_ready = CheckAuthorityIsReplaceable(*replaced); !is_ready) return is_ready;
+  }
   if (const Result<bool> created = CreatePrivateDirectory(directory); !created) {
     return std::unexpected(created.error());
   }
   if (::chmod(directory.c_str(), S_IRWXU) != 0) return MakeFileError("protect", directory);
 
-  const uint64_t cluster_id = GenerateClusterId();
+  const uint64_t cluster_id = replaced != nullptr ? replaced->cluster_id : GenerateClusterId();
+  const uint32_t format_version =
+      replaced != nullptr ? replaced->initial_format_version : kFormatVersion;
   const std::chrono::days validity = options.GetValidity().value_or(kDefaultCertificateValidity);
-  const Result<Issuer> issuer = Issuer::Create(directory, cluster_id);
+  const Result<Issuer> issuer = Issuer::Create(
+      directory, cluster_id, replaced != nullptr ? replaced->path.parent_path() : fs::path());
   if (!issuer) return std::unexpected(issuer.error());
   Status status = issuer->Issue({Role::kAdmin, "admin"}, validity, directory);
   if (status) {
     status = CreatePrivateFile(
         directory / kConfigFileName,
-        FormatClusterSection(cluster_id, kFormatVersion, ListEtcdEndpoints(*members)));
+        FormatClusterSection(cluster_id, format_version, ListEtcdEndpoints(*members)));
   }
   for (size_t index = 0; status && index < members->size(); ++index) {
     const std::string name = GetEtcdMemberName(index);
@@ -264,6 +302,11 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
     }
   }
   if (!status) return status;
+  if (replaced != nullptr) {
+    fmt::print("Created a new CA for cluster {}. Issue every name again in {}.\n",
+               FormatId(cluster_id), directory.string());
+    return {};
+  }
   fmt::print("Created cluster {}. Keep {} secret, and back it up with {}.\n", FormatId(cluster_id),
              (directory / kCaKeyFileName).string(), kLayoutKeyFileName);
   for (size_t index = 0; index < members->size(); ++index) {
@@ -275,14 +318,14 @@ Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
   return {};
 }
 
-Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOptions& issue) {
+Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Config>& config,
+                         const IssueOptions& issue) {
   const Result<Issuer> issuer = Issuer::Load(options.directory);
   if (!issuer) return std::unexpected(issuer.error());
-  const Result<Config> cluster = LoadConfig(options.directory / kConfigFileName);
-  if (!cluster) return std::unexpected(cluster.error());
+  if (!config) return std::unexpected(config.error());
   const Result<std::vector<Holder>> holders = ParseHolders(issue);
   if (!holders) return std::unexpected(holders.error());
-  const std::unique_ptr<ClusterClient> client = ConnectForEnrollment(*cluster, issue);
+  const std::unique_ptr<ClusterClient> client = ConnectForEnrollment(*config, issue);
   Result<CertificateList> list =
       client ? CollectCertificatesForIssue(*client) : ReadCertificateFile(options.directory);
   if (!list) return std::unexpected(list.error());
@@ -292,16 +335,15 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOpti
   }
 
   const std::string cluster_section = FormatClusterSection(
-      cluster->cluster_id, cluster->initial_format_version, cluster->etcd.endpoints);
+      config->cluster_id, config->initial_format_version, config->etcd.endpoints);
   for (const Holder& holder : *holders) {
     const fs::path directory = options.directory / holder.subject.name;
     Status status = WriteHolder(*issuer, options, holder, cluster_section);
-    if (status && issue.role == Role::kGateway) status = RecordReplacement(directory, *list);
+    if (status && issue.role != Role::kEtcd) status = RecordReplacement(directory, *list);
     if (!status) return status;
     fmt::print("{}\n", directory.string());
   }
   if (client) return PublishCertificates(*client, *list);
-  if (issue.role != Role::kGateway && issue.role != Role::kController) return {};
   return UpdateCertificateFiles(options.directory, *list);
 }
 

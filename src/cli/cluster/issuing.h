@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "cli/cluster/cluster_directory.h"
+#include "cli/config.h"
 #include "io/role.h"
 
 namespace walbd {
@@ -47,9 +48,14 @@ inline tls::GatewayTrust GetGatewayTrust(bool reaches_all_volumes) {
 
 // `etcd_members` are "HOST" or "HOST:PORT".
 Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members);
+// `replaced` is the configuration in the directory of a running cluster, whose id and etcd peer CA
+// the new directory keeps.
 Status InitializeClusterDirectory(const ClusterDirectoryOptions& options,
-                                  const std::vector<std::string>& etcd_members);
-Status IssueCertificates(const ClusterDirectoryOptions& options, const IssueOptions& issue);
+                                  const std::vector<std::string>& etcd_members,
+                                  const Config* replaced = nullptr);
+// `config` is the cluster directory's, or the failure to load it.
+Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Config>& config,
+                         const IssueOptions& issue);
 // Without `names`, it renews every certificate in the directory.
 Status RenewCertificates(const ClusterDirectoryOptions& options,
                          const std::vector<std::string>& names);

@@ -67,7 +67,7 @@ Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string
 
 }  // namespace
 
-Status ReissueGateways(const ClusterDirectoryOptions& options,
+Status ReissueGateways(const ClusterDirectoryOptions& options, const Result<Config>& config,
                        const std::vector<std::string>& names, bool reaches_all_volumes) {
   const Result<Issuer> issuer = Issuer::Load(options.directory);
   if (!issuer) return std::unexpected(issuer.error());
@@ -77,7 +77,6 @@ Status ReissueGateways(const ClusterDirectoryOptions& options,
     if (!plan) return std::unexpected(plan.error());
     plans.push_back(*plan);
   }
-  const Result<Config> config = LoadConfig(options.directory / kConfigFileName);
   if (!config) return std::unexpected(config.error());
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(*config);
   if (!client) return std::unexpected(client.error());

@@ -11,7 +11,7 @@ namespace walbd {
 // Writes a new key and certificate over those of each gateway in `names`, and creates its etcd
 // user. A confined one is granted the volumes that it has attached. The old certificate is revoked
 // when the gateway starts with the new one. It needs a running cluster of kExtensibleFormatVersion.
-Status ReissueGateways(const ClusterDirectoryOptions& options,
+Status ReissueGateways(const ClusterDirectoryOptions& options, const Result<Config>& config,
                        const std::vector<std::string>& names, bool reaches_all_volumes);
 
 }  // namespace walbd

@@ -35,7 +35,12 @@ Result<std::vector<PeerIdentity>> FindCertificates(const ClusterClient& client,
     issued = first;
   }
   if (!issued || issued->role == Role::kGateway) {
-    if (std::vector<PeerIdentity> found = list.ListIssued(name); !found.empty()) return found;
+    for (const Role role : kRevocableRoles) {
+      if (!list.ListUnrevoked(name, role).empty()) return list.ListIssued(name, role);
+    }
+    for (const Role role : kRevocableRoles) {
+      if (auto revoked = list.ListIssued(name, role); !revoked.empty()) return revoked;
+    }
     return MakeError(ErrorCode::kNotFound,
                      "no gateway is named {}, and '{}' holds no certificate; pass the cluster's "
                      "--dir",
@@ -53,7 +58,51 @@ Result<std::vector<PeerIdentity>> FindCertificates(const ClusterClient& client,
                      "remove`, and replace the CA",
                      name);
   }
-  return std::vector{*issued};
+  std::vector<PeerIdentity> certificates = list.ListUnrevoked(name, issued->role);
+  std::erase(certificates, own);
+  if (std::ranges::count(certificates, *issued) == 0) certificates.push_back(*issued);
+  return certificates;
+}
+
+// Fails if gateway `name` runs with the legacy certificate of another name.
+Status CheckGatewayHasOwnCertificate(ClusterClient& client, const std::string& name) {
+  const Result<GatewayCertificates> gateways = CollectGatewayCertificates(client);
+  if (!gateways) return std::unexpected(gateways.error());
+  const std::optional<PeerIdentity> certificate = gateways->FindLegacyCertificate(name);
+  if (certificate && certificate->name != name) {
+    return MakeError(
+        ErrorCode::kInvalidArgument,
+        "gateway {0} runs with the certificate of {1}; `walbd cluster revoke {1}` ends the "
+        "access of: {2}",
+        name, certificate->name, fmt::join(gateways->ListUsers(*certificate), " "));
+  }
+  return {};
+}
+
+// Returns the certificates that the removal of gateway `name` leaves without a user.
+std::vector<PeerIdentity> ListUnusedCertificates(GatewayCertificates gateways,
+                                                 const CertificateList& list,
+                                                 const std::string& name) {
+  std::vector<PeerIdentity> certificates = list.ListIssued(name);
+  if (const auto stated = gateways.FindLegacyCertificate(name);
+      stated && !gateways.registered_names.contains(stated->name)) {
+    certificates.push_back(*stated);
+  }
+  gateways.registered_names.erase(name);
+  gateways.legacy_certificate_names.erase(name);
+  std::erase_if(certificates, [&](const PeerIdentity& certificate) {
+    if (!certificate.IsLegacyGateway() || list.IsRevoked(certificate)) return false;
+    Lines users = gateways.ListUsers(certificate);
+    std::ranges::move(gateways.ListUnidentifiedGateways(), std::back_inserter(users));
+    if (users.empty()) return false;
+    fmt::print(
+        stderr,
+        "note: the certificate of {0} stays valid, because these gateways may run with it: {1}; "
+        "`walbd cluster revoke {0}` revokes it\n",
+        certificate.name, fmt::join(users, " "));
+    return true;
+  });
+  return certificates;
 }
 
 // A node may write the certificate list, to restore it, but not the audit log or etcd's users.
@@ -185,8 +234,9 @@ Status RevokeCertificate(ClusterClient& client, const std::string& name) {
   Status status = ValidateName("certificate", name);
   if (status) status = RequireUnrestrictedRole();
   if (status) status = client.RequireExtensibleFormat("`walbd cluster revoke`");
+  if (status) status = CheckGatewayHasOwnCertificate(client, name);
   if (!status) return status;
-  const Result<CertificateList> list = CollectCertificates(client);
+  const Result<CertificateList> list = CollectCertificates(client, name);
   if (!list) return std::unexpected(list.error());
   const Result<std::vector<PeerIdentity>> certificates = FindCertificates(client, *list, name);
   if (!certificates) return std::unexpected(certificates.error());
@@ -216,11 +266,15 @@ Status RevokeCertificate(ClusterClient& client, const std::string& name) {
 Status RemoveAndRevokeGateway(ClusterClient& client, const std::string& name) {
   if (Status permitted = RequireUnrestrictedRole(); !permitted) return permitted;
   // CollectCertificates finds a legacy certificate by the record that RemoveGateway deletes.
-  const Result<CertificateList> list = CollectCertificates(client);
+  const Result<CertificateList> list = CollectCertificates(client, name);
   if (!list) return std::unexpected(list.error());
+  const Result<GatewayCertificates> gateways = CollectGatewayCertificates(client);
+  if (!gateways) return std::unexpected(gateways.error());
   Status status = RunAudited(client, "remove gateway " + name, RemoveGateway, name);
-  std::vector<PeerIdentity> certificates = list->ListIssued(name);
-  if (!status) {
+  std::vector<PeerIdentity> certificates;
+  if (status) {
+    certificates = ListUnusedCertificates(*gateways, *list, name);
+  } else {
     // An earlier attempt may have ended between the two steps. A certificate of release 0.1 may be
     // in use under another name.
     certificates = list->ListUnrevoked(name);

@@ -1,22 +1,19 @@
 #include "cli/volume/image_integrity.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <optional>
 #include <ranges>
 #include <sstream>
 #include <vector>
 
 #include "base/units.h"
 #include "cli/files.h"
+#include "cli/volume/data_file.h"
 #include "cli/volume/image_file.h"
+#include "cli/volume/qcow_tables.h"
 #include "cli/volume/qemu_img.h"
 
 namespace walbd {
@@ -30,32 +27,12 @@ constexpr auto kCheckableDrivers =
 constexpr int kLeakedSpaceExitCode = 3;
 constexpr std::streamsize kMaxVmdkDescriptorSize = kMiB;  // qemu-img reads no more.
 
-struct DataFile {
-  std::string path;
-  std::optional<uint64_t> size_bytes;  // Absent for a URL.
-};
-
 // One image of a backing chain.
 struct ChainedImage {
   std::string path;
   std::string qemu_driver;
   std::map<uint64_t, DataFile> files_by_end_offset;  // The offsets are those of the virtual disk.
 };
-
-DataFile MeasureFile(const std::string& path) {
-  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const off_t size = descriptor.IsValid() ? lseek(descriptor.Get(), 0, SEEK_END) : -1;
-  return {path, size < 0 ? std::nullopt : std::optional<uint64_t>(size)};
-}
-
-Status CheckRangeExists(const DataFile& file, uint64_t offset, uint64_t size) {
-  if (!file.size_bytes || (offset <= *file.size_bytes && size <= *file.size_bytes - offset)) {
-    return {};
-  }
-  return MakeError(ErrorCode::kInvalidArgument,
-                   "'{}' is truncated: it has {} bytes, and the image needs {} bytes at offset {}",
-                   file.path, *file.size_bytes, size, offset);
-}
 
 std::vector<ChainedImage> ParseChain(const Json& descriptions, const std::string& top_path) {
   // qemu-img replaces the bytes of a name that are not UTF-8.
@@ -91,48 +68,6 @@ Status RunQemuCheck(const ChainedImage& image) {
   return MakeQemuImgError("check", image.path, *exit_code);
 }
 
-// A missing L1 or L2 table of qcow or qcow2 reads as unallocated clusters.
-Status CheckQcowTables(const ChainedImage& image) {
-  const bool is_version_1 = image.qemu_driver == "qcow";
-  const DataFile file = MeasureFile(image.path);
-  if ((!is_version_1 && image.qemu_driver != "qcow2") || !file.size_bytes) return {};
-  const FileDescriptor descriptor(open(image.path.c_str(), O_RDONLY | O_CLOEXEC));
-  const auto read_words = [&](uint64_t offset, size_t count) -> Result<std::vector<uint64_t>> {
-    const size_t size = count * sizeof(uint64_t);
-    if (Status exists = CheckRangeExists(file, offset, size); !exists) {
-      return std::unexpected(exists.error());
-    }
-    std::vector<uint64_t> words(count);
-    if (pread(descriptor.Get(), words.data(), size, static_cast<off_t>(offset)) !=
-        static_cast<ssize_t>(size)) {
-      return MakeFileError("read", image.path);
-    }
-    for (uint64_t& word : words) word = std::byteswap(word);
-    return words;
-  };
-  // qemu-img has opened the image, so these fields are within its limits.
-  const Result<std::vector<uint64_t>> header = read_words(0, 6);
-  if (!header) return std::unexpected(header.error());
-  uint64_t l1_entry_count = static_cast<uint32_t>((*header)[4]);
-  uint64_t l2_size = uint64_t{1} << ((*header)[2] % 64);
-  uint64_t offset_mask = 0x00ff'ffff'ffff'fe00;
-  if (is_version_1) {
-    const uint64_t cluster_bits = (*header)[4] >> 56;
-    const uint64_t l2_bits = (*header)[4] >> 48 & 0xff;
-    l1_entry_count = DivideRoundingUp((*header)[3], uint64_t{1} << ((cluster_bits + l2_bits) % 64));
-    l2_size = sizeof(uint64_t) << (l2_bits % 32);
-    offset_mask = UINT64_MAX;
-  }
-  const Result<std::vector<uint64_t>> l1_table = read_words((*header)[5], l1_entry_count);
-  if (!l1_table) return std::unexpected(l1_table.error());
-  for (const uint64_t entry : *l1_table) {
-    if ((entry & offset_mask) == 0) continue;
-    if (Status exists = CheckRangeExists(file, entry & offset_mask, l2_size); !exists)
-      return exists;
-  }
-  return {};
-}
-
 // qemu-img skips the extent lines that it does not support, and reads one twice after a blank line.
 // All later data would have a wrong offset.
 Status CheckVmdkExtents(const ChainedImage& image) {
@@ -163,8 +98,8 @@ Status CheckVmdkExtents(const ChainedImage& image) {
                    image.path);
 }
 
-// `qemu-img map` joins adjacent ranges only within one file. A compressed cluster has no offset,
-// and fails to decompress if it is incomplete.
+// `qemu-img map` joins adjacent ranges only within one file. A compressed cluster has no offset.
+// CheckQcowTables covers it, or it has a checksum.
 Status CheckMapEntry(const Json& entry, const std::vector<ChainedImage>& chain) {
   if (!entry.at("data").get<bool>() || !entry.contains("offset")) return {};
   const auto& files = chain.at(entry.at("depth").get<size_t>()).files_by_end_offset;
@@ -207,7 +142,7 @@ Status CheckChain(const std::string& path, const std::string& qemu_driver) {
   const std::vector<ChainedImage> chain = ParseChain(Json::parse(output), path);
   for (const ChainedImage& image : chain) {
     if (Status intact = RunQemuCheck(image); !intact) return intact;
-    if (Status intact = CheckQcowTables(image); !intact) return intact;
+    if (Status intact = CheckQcowTables(image.path, image.qemu_driver); !intact) return intact;
     if (Status intact = CheckVmdkExtents(image); !intact) return intact;
   }
   return CheckDataExists(chain);

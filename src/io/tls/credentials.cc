@@ -73,6 +73,12 @@ std::chrono::sys_seconds Credentials::GetExpiryTime() {
   return expiry_time_;
 }
 
+PeerIdentity Credentials::GetCurrentIdentity() {
+  const std::scoped_lock lock(mutex_);
+  Refresh();
+  return current_identity_;
+}
+
 SslPointer Credentials::CreateConnection(void (*set_callbacks)(SSL_CTX&)) {
   const std::scoped_lock lock(mutex_);
   Refresh();
@@ -116,6 +122,7 @@ Status Credentials::LoadFiles() {
                      options_.certificate_file, context_ ? GetRoleName(GetRole()) : "a role");
   }
   if (!context_) identity_ = *identity;
+  current_identity_ = *identity;
   context_ = std::move(context);
   expiry_time_ = tls::GetExpiryTime(**certificate);
   return {};

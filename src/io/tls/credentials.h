@@ -32,8 +32,9 @@ class Credentials {
   const PeerIdentity& GetIdentity() const { return identity_; }
   Role GetRole() const { return identity_.role; }
   bool EncryptsLocalConnections() const { return options_.encrypts_local_connections; }
-  // Of the certificate that the next connection will use. Like CreateConnection, it reads files.
+  // Of the certificate that the next connection will use. Like CreateConnection, they read files.
   std::chrono::sys_seconds GetExpiryTime();
+  PeerIdentity GetCurrentIdentity();
 
   // Returns the state of a new connection. If a file has changed, it first loads all three again,
   // and keeps the previous ones on failure. It therefore blocks on the file system.
@@ -56,6 +57,7 @@ class Credentials {
   std::mutex mutex_;  // Guards the members below.
   SslContextPointer context_;
   FileTimes file_times_{};
+  PeerIdentity current_identity_;
   std::chrono::sys_seconds expiry_time_;
   std::chrono::sys_seconds next_warning_time_;
 };
