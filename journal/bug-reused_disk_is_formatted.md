@@ -17,3 +17,6 @@ journal, where a guest chooses the bytes.
 
 **Test.** `test_foreign_signatures.py::test_store_that_another_program_has_taken_over_is_left_unchanged`. The test of
 signatures that release 0.1 left now uses a store of that release.
+
+A model that tried to break this fix found that it missed `mkswap`, which writes only the first block (`swap_area_is_overwritten`).
+That signature is now checked too: `test_store_that_has_become_a_swap_area_is_left_unchanged`.

@@ -19,6 +19,8 @@ constexpr size_t kBootSignatureOffset = 510;
 constexpr std::array<uint8_t, 2> kBootSignature = {0x55, 0xaa};
 // md's default superblock is in the second block, and leaves the first unchanged.
 constexpr std::array<uint8_t, 4> kMdMagic = {0xfc, 0x4e, 0x2b, 0xa9};
+// mkswap writes only the first block, which ends with this.
+constexpr std::array<uint8_t, 10> kSwapMagic = {'S', 'W', 'A', 'P', 'S', 'P', 'A', 'C', 'E', '2'};
 
 struct OffsetRange {
   uint64_t start = 0;
@@ -58,6 +60,7 @@ Task<bool> HasLaterForeignSignature(Device& device, uint32_t format_version) {
   };
   // A partitioning tool keeps the first sector's boot code, and with it the superblock.
   if (has_bytes(kBootSignatureOffset, kBootSignature)) co_return true;
+  if (has_bytes(kBlockSize - kSwapMagic.size(), kSwapMagic)) co_return true;
   if (!PeekEnvelope(bytes, kSuperblockMagic, kBlockSize))
     co_return !IsAllZero(bytes.subspan(kBlockSize));
   // Release 0.1 left earlier signatures. A store erases them before it leaves that version.

@@ -3,6 +3,8 @@
 import shutil
 import ssl
 
+import pytest
+
 from harness.access import run_as
 from harness.processes import assert_fails, run_command
 
@@ -39,3 +41,11 @@ def test_renewed_peer_certificate_of_a_new_authority_is_valid_for_the_old_member
                                                  peer_directory / "key.pem")
     run_command("openssl", "verify", "-CAfile", cluster.directory / "etcd0/etcd-peer/ca-cert.pem",
                 peer_directory / "cert.pem")
+
+
+@pytest.mark.root
+def test_renewal_by_root_keeps_the_owner(cluster):
+    path = cluster.directory / "cert.pem"
+    shutil.chown(path, "nobody")
+    cluster.run("cluster", "renew", "--dir", cluster.directory)
+    assert path.owner() == "nobody"

@@ -138,6 +138,14 @@ def test_store_that_another_program_has_taken_over_is_left_unchanged(cluster, di
 
 
 @pytest.mark.cluster_options(store_size="256M")
+def test_store_that_has_become_a_swap_area_is_left_unchanged(cluster):
+    cluster.stop("node0")
+    path = cluster.get_store_path("node0")
+    run_command("/usr/sbin/mkswap", path)
+    assert cluster.run_dev("start", "node0", check=False).returncode == 1
+    assert 'TYPE="swap"' in run_command("/usr/sbin/blkid", "-p", path).stdout
+
+
 def test_store_with_a_zeroed_header_is_left_unchanged(cluster):
     cluster.stop("node0")
     path = cluster.get_store_path("node0")

@@ -74,6 +74,12 @@ Status ReplacePrivateFile(const fs::path& path, std::string_view content) {
   const fs::path temporary_path = path.string() + ".new";
   ::unlink(temporary_path.c_str());
   Status status = CreatePrivateFile(temporary_path, content);
+  // Root may renew the certificates of another user.
+  if (struct stat previous{};
+      status && (::stat(path.c_str(), &previous) != 0 ||
+                 ::chown(temporary_path.c_str(), previous.st_uid, static_cast<gid_t>(-1)) != 0)) {
+    status = MakeFileError("keep the owner of", path);
+  }
   if (status) status = SyncFile(temporary_path);
   if (status && ::rename(temporary_path.c_str(), path.c_str()) != 0)
     return MakeFileError("replace", path);

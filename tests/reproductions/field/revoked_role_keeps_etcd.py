@@ -12,7 +12,7 @@ def test_access_after_revocation():
         fleet.create_volume("volume")
         fleet.stop("node2")
         result = fleet.cli("cluster", "revoke", "node2", "--dir", fleet.directory)
-        assert "Revoked" in result.text, result.text
+        assert "is recorded" in result.text, result.text
         time.sleep(5)
         result = fleet.etcdctl(
             "get",

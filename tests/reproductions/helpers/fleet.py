@@ -358,42 +358,6 @@ class Fleet:
             lambda: self.etcdctl("endpoint", "health", endpoints=[address]).returncode == 0, 20
         )
 
-    def replace_ca(self, on_step=lambda step: None):
-        """Follows "Replacing the CA" in docs/security.md. The new directory becomes
-        self.directory."""
-        old_directory, new_directory = self.directory, self.directory + "-new"
-        self.initialize(new_directory)
-        shutil.copy(old_directory + "/walbd.toml", new_directory + "/walbd.toml")
-        self.issue_all(new_directory)
-        on_step(1)
-        new_ca = open(new_directory + "/ca-cert.pem").read()
-        for path in [old_directory, *map(self.get_path, self.roles)]:
-            open(path + "/ca-cert.pem", "a").write(new_ca)
-        for name in self.etcd_members:
-            self.restart_etcd_member(name)
-        open(old_directory + "/certificates.txt", "a").write(
-            open(new_directory + "/certificates.txt").read()
-        )
-        self.cli("status", check=True)
-        on_step(2)
-        for name in self.roles:
-            self.install(name, "cert.pem", "key.pem", directory=new_directory)
-        self.directory = new_directory
-        on_step(3)
-        for name, role in self.roles.items():
-            self.install(
-                name, "ca-cert.pem", *(["layout-key.pem"] if role in ("node", "controller") else [])
-            )
-        for name, role in self.roles.items():
-            if role == "etcd":
-                self.restart_etcd_member(name)
-            else:
-                self.restart(name)
-            if not wait_until(self.is_everything_up, 40):
-                log(f"the cluster is not healthy 40 s after the restart of {name}")
-            on_step(name)
-        on_step(4)
-
 
 class Client:
     """Writes stamped blocks, reads them back, and records errors and the longest request."""
@@ -535,20 +499,6 @@ class Client:
     def close(self):
         self.handle.shutdown()
         self.handle = None
-
-
-def upgrade_fleet(fleet):
-    """Restarts each process of a fleet of release 0.1 with $WALBD, and waits for the switch."""
-    fleet.executable = WALBD
-    for name, role in fleet.roles.items():
-        if role != "etcd" and name in fleet.processes:
-            fleet.restart(name)
-            assert wait_until(
-                fleet.is_everything_up, 60
-            ), f"{name} did not return: {fleet.read_log(name)[-600:]}"
-    assert wait_until(
-        lambda: fleet.get_status().get("format", {}).get("version", 0) >= 2, 60
-    ), "no format switch"
 
 
 def restore_etcd(fleet, snapshot_path):
