@@ -28,7 +28,8 @@ def test_silent_session_does_not_write_after_set_read_only(cluster, volume):
     client.write(0, OLD_CONTENT)
     cluster.pause("gateway0")
     cluster.wait_until(
-        lambda: cluster.run("volume", "set", volume.name, "--read-only", check=False).returncode == 0,
+        lambda: cluster.run("volume", "set", volume.name, "--read-only",
+                            check=False).returncode == 0,
         "the volume is read-only")
     client.stream.sendall(encode_write(0, NEW_CONTENT))
     cluster.resume("gateway0")
@@ -44,7 +45,8 @@ def test_standby_does_not_write_after_set_read_only(cluster, volume):
     client = RawNbdClient(connect_to_gateway(cluster), volume.name)
     cluster.pause("gateway0")
     cluster.wait_until(
-        lambda: cluster.run("volume", "set", volume.name, "--read-only", check=False).returncode == 0,
+        lambda: cluster.run("volume", "set", volume.name, "--read-only",
+                            check=False).returncode == 0,
         "the volume is read-only")
     client.stream.sendall(encode_write(0, NEW_CONTENT))
     cluster.resume("gateway0")

@@ -26,6 +26,7 @@ def cluster(new_cluster, network):
     """gateway1 accepts clients of other hosts."""
     new_cluster.stop("gateway1")
     shutil.rmtree(new_cluster.directory / "gateway1")
+    new_cluster.run("cluster", "revoke", "gateway1")
     for arguments in (["gateway", f"gateway1={network.get_address('gateway1')}", "--socket=s",
                        "--all-volumes"],
                       ["nbd-client", "vm"]):

@@ -1,4 +1,4 @@
-"""P6: a disk loses a write that its published progress does not cover, and the other copy is away."""
+"""P6: a disk loses a write that its published progress does not cover. The other copy is away."""
 
 import threading
 
