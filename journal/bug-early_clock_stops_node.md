@@ -1,6 +1,6 @@
 # A node exits if its clock is behind
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,6 +9,8 @@ clock does not join until the node is started again.
 
 **Cause.** A certificate that is not yet valid is a fatal error at the start.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A server logs the reason and reads its certificate again each second. A stop signal ends the wait. A command
+still fails at once.
 
-**Test.** `tests/reproductions/field/early_clock_stops_node.py`, which is expected to fail.
+**Test.** `test_node_waits_until_its_certificate_is_valid` in `tests/cluster/test_process_environment.py`. It dates the
+certificate ahead, because libfaketime sometimes deadlocked a node whose clock it set back.

@@ -1,6 +1,6 @@
 # A gateway exits if its socket's directory is missing
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,6 +9,6 @@ after each boot.
 
 **Cause.** Only the systemd unit creates it.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The gateway creates the directory of each Unix socket in `listen`, but not that directory's parents.
 
-**Test.** `tests/reproductions/field/gateway_needs_socket_directory.py`, which is expected to fail.
+**Test.** `test_gateway_creates_the_directory_of_its_socket` in `tests/cluster/test_process_environment.py`.

@@ -1,5 +1,6 @@
 #include "cli/server.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 #include <systemd/sd-daemon.h>
@@ -18,6 +19,8 @@ Result<FileDescriptor> OpenStopSignals() {
   // A closed connection or a file size limit is an error of one operation.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  // systemd counts an exit on SIGHUP as clean, and would not restart the server.
+  std::signal(SIGHUP, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
@@ -26,6 +29,18 @@ Result<FileDescriptor> OpenStopSignals() {
   FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!descriptor.IsValid()) return MakeFileError("create", "signalfd");
   return descriptor;
+}
+
+// A machine may boot before its clock is set. Returns false if a stop signal arrives first.
+bool WaitUntilCertificateIsValid(const Config& config, const FileDescriptor& stop_signals) {
+  constexpr int kRetryDelayMilliseconds = 1000;
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    const auto credentials = tls::Credentials::Load(config.credentials);
+    if (credentials || credentials.error().code != ErrorCode::kUnavailable) return true;
+    if (is_first_attempt) spdlog::warn("waiting for the clock: {}", credentials.error().message);
+    pollfd request{.fd = stop_signals.Get(), .events = POLLIN, .revents = 0};
+    if (::poll(&request, 1, kRetryDelayMilliseconds) > 0) return false;
+  }
 }
 
 Task<> StartService(std::string_view name, ClusterClient& client, Service& service,
@@ -47,6 +62,7 @@ Status RunServer(Role role, const std::string& name, const Config& config,
                  const std::string& metrics_address, const ServiceFactory& make_service) {
   const Result<FileDescriptor> signals = OpenStopSignals();
   if (!signals) return std::unexpected(signals.error());
+  if (!WaitUntilCertificateIsValid(config, *signals)) return {};
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
   if (!client) return std::unexpected(client.error());
   if (const Role held_role = tls::GetProcessCredentials()->GetRole(); held_role != role) {

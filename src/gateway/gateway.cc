@@ -15,6 +15,7 @@
 #include "gateway/vhost_user/server.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "gateway/vm_tracker.h"
+#include "io/address.h"
 #include "io/loop_pool.h"
 #include "io/system_error.h"
 #include "io/thread.h"
@@ -72,11 +73,23 @@ Task<std::optional<OwnershipRecord>> ReadOwnership(StoreClient& client, VolumeLa
   co_return std::move(sample.ownership);
 }
 
+// A directory under /run is gone after each boot. The socket's own mode restricts access.
+Status CreateSocketDirectory(const std::string& nbd_address) {
+  const Result<Address> address = ParseAddress(nbd_address);
+  if (!address) return std::unexpected(address.error());
+  const std::filesystem::path directory = std::filesystem::path(address->unix_path).parent_path();
+  if (directory.empty() || ::mkdir(directory.c_str(), 0755) == 0 || errno == EEXIST) return {};
+  return MakeSystemError(errno, fmt::format("cannot create the directory of {}", nbd_address));
+}
+
 class ThreadedGateway final : public Gateway {
  public:
   Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options) {
     const Result<uint64_t> cluster_id = co_await WaitForClusterId(loop, store);
     if (!cluster_id) co_return std::unexpected(cluster_id.error());
+    for (const std::string& address : options.nbd_addresses) {
+      if (Status created = CreateSocketDirectory(address); !created) co_return created;
+    }
     processes_ = ProcessMonitor::Create(loop);
     if (Status started = StartWorkers(loop, options, *cluster_id); !started) co_return started;
     std::vector<ExportWorker*> workers;

@@ -1,8 +1,9 @@
-"""Descriptor limits, stalled logs, address families and same-host connections."""
+"""Descriptor limits, stalled logs, clocks, signals, address families and same-host connections."""
 
 import contextlib
 import os
 import resource
+import signal
 import socket
 import subprocess
 import threading
@@ -11,6 +12,7 @@ import time
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB, NODES
+from harness.processes import run_command
 from harness.raw_nbd import RawNbdClient, connect_to_gateway
 
 
@@ -61,6 +63,46 @@ def test_gateway_serves_while_its_log_pipe_is_full(cluster, volume):
         gateway.terminate()
         gateway.wait()
     cluster.start("gateway0")
+
+
+def test_node_waits_until_its_certificate_is_valid(cluster):
+    def start_waiting_node():
+        log_size = len(cluster.read_log("node0"))
+        cluster.start("node0", wait=False)
+        cluster.wait_until(lambda: "not yet valid" in cluster.read_log("node0")[log_size:],
+                           "node0 has read its certificate")
+
+    cluster.stop("node0")
+    path = cluster.directory / "node0/cert.pem"
+    valid_path = path.rename(path.with_suffix(".valid"))
+    x509 = ("openssl", "x509", "-copy_extensions", "copy", "-out", path)
+    run_command(*x509, "-x509toreq", "-in", valid_path, "-key", path.with_name("key.pem"))
+    run_command("faketime", "+30 days", *x509, "-req", "-in", path,
+                "-CA", cluster.directory / "ca-cert.pem",
+                "-CAkey", cluster.directory / "ca-key.pem")
+    start_waiting_node()
+    cluster.stop("node0")
+    start_waiting_node()
+    valid_path.replace(path)
+    cluster.wait_until(lambda: cluster.has_become_ready("node0"), "node0 is ready")
+
+
+def test_gateway_creates_the_directory_of_its_socket(cluster, volume):
+    cluster.stop("gateway0")
+    socket_path = cluster.directory / "run/s"
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["listen"] = [f"unix:{socket_path}"]
+    cluster.start("gateway0")
+    with socket.socket(socket.AF_UNIX) as stream:
+        stream.connect(str(socket_path))
+        assert RawNbdClient(stream, volume.name).read(0, 4) == bytes(4)
+
+
+def test_servers_continue_after_sighup(cluster, create_volume):
+    for name in (*NODES, "gateway0", "controller0"):
+        os.kill(cluster.get_pid(name), signal.SIGHUP)
+    RawNbdClient(connect_to_gateway(cluster), create_volume().name).write(0, b"data")
+    cluster.check_processes()
 
 
 def test_node_that_is_issued_by_host_name_listens_on_both_families(new_cluster):

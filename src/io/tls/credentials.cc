@@ -112,9 +112,10 @@ Status Credentials::LoadFiles() {
                      options_.certificate_file, options_.key_file, TakeOpenSslError());
   }
   if (const int result = VerifyCertificate(*context, **certificate); result != X509_V_OK) {
-    return MakeError(ErrorCode::kPermissionDenied, "'{}' is not valid under the CA in '{}': {}",
-                     options_.certificate_file, options_.ca_file,
-                     X509_verify_cert_error_string(result));
+    return MakeError(result == X509_V_ERR_CERT_NOT_YET_VALID ? ErrorCode::kUnavailable
+                                                             : ErrorCode::kPermissionDenied,
+                     "'{}' is not valid under the CA in '{}': {}", options_.certificate_file,
+                     options_.ca_file, X509_verify_cert_error_string(result));
   }
   const std::optional<PeerIdentity> identity = tls::GetIdentity(**certificate);
   if (!identity || (context_ && identity->role != GetRole())) {

@@ -25,7 +25,7 @@ struct CredentialOptions {
 class Credentials {
  public:
   // Fails unless the certificate has a role, matches the key, is valid now and is signed by a
-  // trusted authority.
+  // trusted authority. The error is kUnavailable if the clock is before the start of its validity.
   static Result<std::shared_ptr<Credentials>> Load(CredentialOptions options);
 
   // Of the certificate that Load found. A later one has the same role.
