@@ -1,0 +1,15 @@
+# `force-recover` with a restored record discards replicas that it does not name
+
+Status: open
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** etcd is restored from before all of a volume's replicas were moved, and a former member still has its copy. While the
+present members are down, `status` advises `force-recover`, which succeeds without `--client-stopped` and does not mention them.
+When the three intact replicas return they are discarded, and reads return the former member's data.
+
+**Cause.** `PlanForcedRecovery` checks only the record's members for a quorum that does not answer. `delete` checks every store.
+
+**Fix.** No fix has been tried yet. One option: use the check of `CheckRecord`.
+
+**Test.** `test_recovery_from_outdated_record.py` in `tests/cluster`, which is expected to fail.
