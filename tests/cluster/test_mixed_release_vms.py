@@ -4,15 +4,10 @@ import time
 
 import pytest
 
+from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from harness.upgrade import RELEASE_0_2, Upgrade
 from test_vm_switchover import migrate_without_switchover, start_handover
-
-
-def parametrize_trigger(name, reason):
-    xfail = pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=xfail)],
-                                   ids=["control", "trigger"])
 
 
 @pytest.fixture

@@ -1,0 +1,89 @@
+"""Handovers in which the source or the destination is a plain NBD client, such as a QEMU on TCP."""
+
+import contextlib
+import re
+import time
+
+import nbd
+import pytest
+
+from harness.cluster import BLOCK_SIZE
+from harness.known_issues import parametrize_trigger
+from harness.scripted_vm import ScriptedVm
+from test_vm_switchover import start_handover, start_recorded_destination
+
+pytestmark = [pytest.mark.cluster_options(gateways=2, nbd_tcp=True),
+              pytest.mark.parametrize("front_end", ["nbd"])]
+
+
+@pytest.fixture
+def plain_source(cluster, hosts, directory):
+    host, port = next(address for address in cluster.read_config("gateway0")["gateway"]["listen"]
+                      if not address.startswith("unix:")).split(":")
+    server = f"server.type=inet,server.host={host},server.port={port}"
+    arguments = [re.sub("server.type=unix,server.path=[^,]+", server, argument)
+                 for argument in hosts.get_arguments()]
+    vm = ScriptedVm(directory, [re.sub("@[0-9a-f]{16}", "", argument) for argument in arguments])
+    with contextlib.ExitStack() as stack:
+        stack.callback(vm.kill)
+        vm.write(0, "a")
+        yield vm
+
+
+def assert_write_is_served(cluster, vm, gateway):
+    request = vm.submit_write(0, "b")
+    cluster.wait_until(lambda: request in vm.list_completions()
+                       or cluster.read_log(gateway).count("refusing an NBD client") > 1,
+                       "the write completes or the VM is refused")
+    assert request in vm.list_completions()
+
+
+def connect_to_destination(hosts):
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    handle = nbd.NBD()
+    handle.connect_uri(hosts.volume.get_uri("gateway1"))
+    return handle
+
+
+@parametrize_trigger("has_destination", "the reconnected source counts as a new client")
+def test_source_reconnects_after_a_gateway_restart(cluster, hosts, plain_source, has_destination):
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    if has_destination:
+        start_recorded_destination(hosts)
+    hosts.restart_gateway("gateway0")
+    assert_write_is_served(cluster, plain_source, "gateway0")
+
+
+@parametrize_trigger("ends_first", "the source's session fences the destination without a write")
+def test_destination_succeeds_a_source_that_never_wrote_again(cluster, hosts, plain_source,
+                                                              ends_first):
+    destination, uri = start_handover(hosts)
+    plain_source.migrate_to(destination, uri)
+    if not ends_first:
+        plain_source.kill()
+        hosts.wait_until_free()
+    hosts.run_volume("handover", "end")
+    plain_source.kill()
+    assert_write_is_served(cluster, destination, "gateway1")
+
+
+@parametrize_trigger("writes_at_once", "the standby has not seen the handover's end")
+def test_destination_writes_a_free_volume_after_the_end(cluster, hosts, writes_at_once):
+    destination = connect_to_destination(hosts)
+    hosts.run_volume("handover", "end")
+    if not writes_at_once:
+        cluster.wait_until(lambda: hosts.volume.get_info()["owner"], "it has left standby")
+        time.sleep(1)
+    try:
+        destination.pwrite(b"a" * BLOCK_SIZE, 0)
+    except nbd.Error as error:
+        raise AssertionError("the gateway closed the connection") from error
+
+
+@parametrize_trigger("is_in_standby", "a standby session has no claim")
+def test_volume_of_a_connected_destination_stays_writable(cluster, hosts, is_in_standby):
+    destination = connect_to_destination(hosts)
+    if not is_in_standby:
+        destination.pwrite(b"a" * BLOCK_SIZE, 0)
+    result = cluster.run("volume", "set", hosts.volume.name, "--read-only", check=False)
+    assert result.returncode != 0
