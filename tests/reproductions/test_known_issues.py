@@ -29,6 +29,7 @@ EXPECTED_FAILURES = [
     ("field/status_misses_full_etcd", 40, STRICT),
     ("field/status_misses_gateway_path", 40, RACY),
     ("history/attach_waits_twice_its_bound", 40, RACY),
+    ("history/damaged_tail_blocks_attach", 55, STRICT),
     ("history/known31_resync_waits", 60, STRICT),
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
