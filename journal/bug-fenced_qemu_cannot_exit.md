@@ -1,6 +1,6 @@
 # A fenced QEMU ignores SIGTERM
 
-Status: open
+Status: fixed
 
 Found by a model that tested virtual machines.
 
@@ -9,7 +9,6 @@ hangs when it is told to exit.
 
 **Cause.** `GET_VRING_BASE` waits for the queue's recovered requests, and a fenced device never runs them.
 
-**Fix.** No fix has been tried yet. One option: close the connection of a fenced device when that message
-waits.
+**Fix.** A denial closes the connection while that message waits, as in [the ungranted disk](bug-ungranted_disk_blocks_qemu.md).
 
-**Test.** `tests/reproductions/vm/fenced_qemu_cannot_exit.py`, which is expected to fail.
+**Test.** `tests/cluster/test_vm_refusals.py`.

@@ -1,6 +1,6 @@
 # `handover end` strands a VM that has just been restored
 
-Status: open
+Status: fixed
 
 Found by a model that tested virtual machines.
 
@@ -11,7 +11,7 @@ gets its disk.
 **Cause.** The gateway completes QEMU's handshake while the attach still waits for the third replica.
 `handover end` sees no destination, and an ended handover admits none.
 
-**Fix.** No fix has been tried yet. One option: delay the handshake until the destination is recorded.
+**Fix.** `handover end` first waits for an attach that the destination's gateway has begun. Delaying the handshake was
+rejected, because QEMU would block its monitor for as long as the volume has no quorum.
 
-**Test.** `tests/reproductions/vm/handover_end_strands_restored_vm.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Test.** `tests/cluster/test_vm_start.py`.

@@ -1,6 +1,6 @@
 # One paused node stalls a destination's read
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -10,7 +10,6 @@ Found by a model that tested NBD.
 **Cause.** `QuorumReader` asks one source at a time with a timeout of 2 s, and starts each 1 MiB chunk at the
 same source.
 
-**Fix.** No fix has been tried yet. One option: hedge as `ReadDispatcher` does.
+**Fix.** A chunk is also requested from the next source after 100 ms, and the first intact reply counts.
 
-**Test.** `tests/reproductions/nbd/handover_read_waits_for_paused_node.py`, which is expected to fail. The
-result depends on timing, so a pass does not fail the suite.
+**Test.** `HandoverTest.DestinationDoesNotWaitForANodeThatFailsDuringItsRead`.

@@ -1,6 +1,6 @@
 # A destination cannot read while the source reaches one node
 
-Status: open
+Status: fixed
 
 Found by a model that tested NBD.
 
@@ -10,6 +10,6 @@ reaches three healthy nodes, and its read waits for as long as the source's part
 **Cause.** No quorum follows the source, so there is no barrier for the read. The fallback, a maintenance
 writer, stops when any one member is claimed, and the source keeps that claim alive.
 
-**Fix.** No fix has been tried yet. One option: continue if the unclaimed members form a quorum.
+**Fix.** A standby's maintenance writer continues while the unclaimed members form a quorum. It still yields when the source returns.
 
-**Test.** `tests/reproductions/nbd/handover_reads_hang_on_one_claim.py`, which is expected to fail.
+**Test.** `test_destination_reads_while_the_source_reaches_one_node` in `tests/cluster/test_standby_sessions.py`.

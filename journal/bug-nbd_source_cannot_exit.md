@@ -1,6 +1,6 @@
 # The source of an NBD migration cannot exit
 
-Status: open
+Status: fixed
 
 Found by a model that tested virtual machines.
 
@@ -11,7 +11,11 @@ written, whose requests wait after `handover end`.
 **Cause.** QEMU flushes each NBD disk when it exits. The gateway refuses the fenced process's reconnects, and
 `attach-args` sets a reconnect delay of a year.
 
-**Fix.** No fix has been tried yet. One option: accept a fenced VM's connection, answer its flushes, and let
-other requests wait.
+**Fix.** The reconnect of a VM that has lost its volume gets a connection that answers only flushes. Any other request
+closes it without a reply, and QEMU resends that request. A new disk must still be refused and looks the same, so the gateway
+refuses once and admits the retry, which QEMU makes only for a reconnect.
 
-**Test.** `tests/reproductions/vm/nbd_source_cannot_exit.py`, which is expected to fail.
+The exit takes about 5 s for each lost disk. A guest request that is already waiting still keeps QEMU from exiting: only an
+error reply would end it. An ordinary migration no longer fences its source, because the destination's write waits for the exit.
+
+**Test.** `tests/cluster/test_vm_exit.py`.

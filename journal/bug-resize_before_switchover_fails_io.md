@@ -1,6 +1,6 @@
 # A handover's destination uses the old size after a resize
 
-Status: open
+Status: fixed
 
 Found by a model that tested virtual machines.
 
@@ -11,8 +11,7 @@ gets I/O errors, even for an acknowledged block, and sees the old capacity. Sepa
 **Cause.** A standby writer polls for layouts once a second, and both front ends check requests against that
 size. The router caches a layout only at an open.
 
-**Fix.** No fix has been tried yet. One option: sample the replicas before refusing a request beyond the end.
+**Fix.** Before a front end refuses a request beyond the end, a standby samples a quorum for a newer layout. A lookup
+without etcd takes the layout from the volume's sessions. The guest's capacity still follows within 1 s.
 
-**Test.** `tests/reproductions/vm/resize_before_switchover_fails_io.py` and
-`tests/reproductions/nbd/old_size_after_resize.py`, which are expected to fail. The result depends on timing,
-so a pass does not fail the suite.
+**Test.** The three tests of sizes in `tests/cluster/test_standby_sessions.py`. The second script was `old_size_after_resize`.

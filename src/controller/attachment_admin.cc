@@ -115,6 +115,23 @@ Task<Result<VolumeStatus>> WaitForRelease(ClusterAccess cluster, std::string nam
   }
 }
 
+// A vhost-user guest may already run while its registration as the destination is uncommitted, for
+// example while that waits for a third replica. The end of the handover would refuse it.
+Task<Status> WaitForRegistration(ClusterAccess cluster, std::string name) {
+  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+  if (!inspection) co_return std::unexpected(inspection.error());
+  const VolumeStatus& volume = inspection->status;
+  const VolumeSettings& settings = volume.record.layout.settings;
+  const auto is_claimed_by_destination = [&](const MemberStatus& member) {
+    return member.replica && settings.IsHandoverDestination(member.replica->owner_name);
+  };
+  if (std::ranges::none_of(volume.members, is_claimed_by_destination) ||
+      !HasQuorum(volume, CanVote) || HasStartedPromisedEpoch(volume)) {
+    co_return Status();
+  }
+  co_return co_await CommitOwnershipRecord(cluster, volume.record.layout);
+}
+
 // Fails if the ownership record has both a source and a destination, and the source's gateway is
 // not connected. Ending the handover would then block a migrated VM until that gateway returns.
 Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
@@ -243,6 +260,8 @@ Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name
 }
 
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) {
+  const Status registered = co_await WaitForRegistration(cluster, name);
+  if (!registered) co_return std::unexpected(registered.error());
   const Status decided = co_await WaitForMigrationOutcome(cluster, name);
   if (!decided) co_return std::unexpected(decided.error());
   const SettingsEditor close = [](const VolumeStatus& volume, VolumeSettings& settings) {

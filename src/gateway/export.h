@@ -92,6 +92,7 @@ class Export : private ExportConnection::Owner {
   void AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
                      ConnectionFactory create_connection, std::unique_ptr<CloseNotifier> notifier);
 
+  const VolumeLayout& GetLayout() const { return layout_; }
   // Ignores a layout that is not newer.
   void UpdateLayout(const VolumeLayout& layout);
   // Closes every connection. Their outstanding requests may still complete.

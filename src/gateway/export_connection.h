@@ -56,6 +56,7 @@ class ExportConnection {
   };
 
   static constexpr Duration kSlowRequestThreshold = 1s;
+  static constexpr Duration kSizePollInterval = 5ms;  // See Volume::PollSize.
   // A connection takes no request from its client at either limit. The bytes are those of
   // outstanding requests and of unsent replies, and may exceed the limit by one request.
   static constexpr size_t kMaxOutstandingCount = 1024;

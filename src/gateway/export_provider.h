@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,9 @@ class ExportProvider {
   // Resumes when the volume is attached, which takes as long as it has no quorum. Fails with
   // kConflict if another client has it, and with kPermissionDenied if this one may not.
   virtual Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) = 0;
+  // Follows a failed Open of an NBD client. If that is the reconnect of a VM that has lost the
+  // volume, returns what to advertise on a connection that serves only flushes.
+  virtual std::optional<ExportInfo> AdmitForFlushes(const ExportClient& /*client*/) { return {}; }
   // Whether `client` is a VM that the volume stays attached to, even while its queues are stopped.
   virtual bool HasAttachment(const ExportClient& /*client*/) const { return false; }
   // Reports a connection of `client` that has closed before ExportHandle::Serve.

@@ -264,7 +264,27 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpName(std::string name) {
     co_return std::move(*result);
   }
   loop_.CountEvent("gateway.cached_layout");
-  co_return *cached_layout;
+  co_return co_await FindNewestSessionLayout(*cached_layout);
+}
+
+Task<VolumeLayout> ExportRouter::FindNewestSessionLayout(VolumeLayout layout) {
+  std::vector<std::pair<ExportWorker*, SessionKey>> sessions;
+  for (const auto& [key, route] : FindRoutes(routes_, layout.name)) {
+    if (key.second.volume_id != layout.volume_id) continue;
+    sessions.emplace_back(workers_[route.worker_index], key.second);
+  }
+  for (const auto& [worker, session] : sessions) {
+    Future<VolumeLayout> newest;
+    worker->Post([key = session, layout,
+                  done = MakeWorkerCallback(*worker, newest)](ExportTable& table) mutable {
+      const Export* volume_export = table.FindExport(key);
+      const bool is_newer =
+          volume_export != nullptr && volume_export->GetLayout().Supersedes(layout);
+      done(is_newer ? volume_export->GetLayout() : layout);
+    });
+    layout = co_await newest;
+  }
+  co_return layout;
 }
 
 const VolumeLayout* ExportRouter::FindCachedLayout(const std::string& name) const {

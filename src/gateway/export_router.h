@@ -80,6 +80,8 @@ class ExportRouter final : public ExportProvider {
   Task<Result<VolumeLayout>> LookUpName(std::string name);
   // Returns the last layout that a session of that name was given, or null.
   const VolumeLayout* FindCachedLayout(const std::string& name) const;
+  // Returns `layout`, or a newer one that a session of the volume has learned from the replicas.
+  Task<VolumeLayout> FindNewestSessionLayout(VolumeLayout layout);
   // Selects the session that a client which is no VM joins.
   SessionClients SelectSession(const VolumeLayout& layout, ExportAccess access) const;
   Route& AddRoute(const RouteKey& key, const VolumeLayout& layout);

@@ -30,6 +30,7 @@ class RestrictedVolume final : public Volume {
     bool IsRevoked() const { return is_revoked_ && is_revoked_(); }
 
     uint64_t GetSize() const override { return volume_.GetSize(); }
+    bool PollSize(TimePoint time) override { return volume_.PollSize(time); }
     void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
       volume_.Read(offset, size, std::move(done));
     }
@@ -59,6 +60,7 @@ class RestrictedVolume final : public Volume {
   RateLimitBuckets GetBuckets() const { return {request_bucket_, byte_bucket_}; }
 
   uint64_t GetSize() const override { return volume_.GetSize(); }
+  bool PollSize(TimePoint time) override { return volume_.PollSize(time); }
   void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override;
   void Write(uint64_t offset, Buffer data, Callback<Status> done) override;
   void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override;

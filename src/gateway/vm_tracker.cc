@@ -13,10 +13,16 @@ namespace {
 
 constexpr Backoff kEndBackoff(100ms, 10s);
 constexpr Duration kSaveRetryInterval = 1s;
+// QEMU waits at most 16 s between two attempts to reconnect an NBD disk, and a refusal takes 2 s.
+constexpr Duration kMaxNbdRetryInterval = 20s;
 
 // Returns 0 if no handover is open.
 uint64_t GetHandoverGeneration(const VolumeLayout& layout) {
   return layout.settings.handover ? layout.settings.handover->generation : 0;
+}
+
+bool IsVolumeLost(const Error& error) {
+  return IsRefusal(error) || error.code == ErrorCode::kNotFound;
 }
 
 }  // namespace
@@ -35,7 +41,11 @@ struct VmTracker::Entry {
   // A connection has closed without an unplug. A later connection may be a reconnect or another
   // disk, so its unplug does not prove that the first disk is gone.
   Interruption interruption = Interruption::kNone;
-  std::string refusal;  // Why the last open failed. Empty if it succeeded.
+  std::string refusal;                          // Why the last open failed. Empty if it succeeded.
+  bool has_lost_volume = false;                 // The last open was refused, or found no volume.
+  std::optional<TimePoint> nbd_retry_deadline;  // Set by a refusal that the client has received.
+  // As last advertised. QEMU fails requests beyond the size that a reconnect reports.
+  uint64_t size_bytes = kMaxVolumeSize;
   std::unique_ptr<Watch> exit_watch;
   std::optional<Timer> unplug_timer;
 };
@@ -115,6 +125,20 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client)
   if (!is_vm) co_return std::unexpected(is_vm.error());
   if (*is_vm) co_return co_await OpenForVm(std::move(client), std::move(*name));
   co_return co_await router_.Open(std::move(client));
+}
+
+// A new disk must be refused, and looks like a reconnect except that QEMU does not retry it.
+std::optional<ExportInfo> VmTracker::AdmitForFlushes(const ExportClient& client) {
+  const std::shared_ptr<Entry> entry = FindEntry(client);
+  if (!entry || !entry->has_lost_volume || !entry->disk.has_attached || entry->disk.is_released ||
+      !entry->disk.export_names.contains(client.export_name)) {
+    return std::nullopt;
+  }
+  if (std::exchange(entry->nbd_retry_deadline, std::nullopt) >= loop_.GetTime()) {
+    return ExportInfo{.size_bytes = entry->size_bytes, .is_read_only = entry->disk.is_read_only};
+  }
+  entry->nbd_retry_deadline = loop_.GetTime() + kMaxNbdRetryInterval;
+  return std::nullopt;
 }
 
 bool VmTracker::HasAttachment(const ExportClient& client) const {
@@ -214,7 +238,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
     }
   }
   if (!layout) {
-    if (entry) SetRefusal(*entry, layout.error().message);
+    if (entry) {
+      entry->has_lost_volume = IsVolumeLost(layout.error());
+      SetRefusal(*entry, layout.error().message);
+    }
     co_return std::unexpected(std::move(layout.error()));
   }
   if (!entry) {
@@ -238,12 +265,14 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   if (!handle && IsRefusal(handle.error())) {
     handle.error().message += DescribeRemedy(disk, client, name);
   }
+  entry->has_lost_volume = !handle && IsVolumeLost(handle.error());
   if (handle) {
+    entry->size_bytes = (*handle)->GetInfo().size_bytes;
     SetRefusal(*entry, "");
   } else if (client.is_vhost_user || disk.has_attached) {
     SetRefusal(*entry, handle.error().message);
   } else if (IsRefusal(handle.error()) && entry->use_count == 1 &&
-             disk.outdated_export_names.empty()) {
+             disk.outdated_export_names.empty() && (!disk.is_incoming || !disk.is_replugged)) {
     RemoveEntry(*entry);  // QEMU does not retry the first open of an NBD disk.
   }
   co_return handle;

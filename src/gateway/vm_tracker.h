@@ -50,6 +50,7 @@ class VmTracker final : public ExportProvider {
   Task<Result<std::vector<std::string>>> ListNames() override { return router_.ListNames(); }
   Task<Result<ExportInfo>> GetInfo(ExportClient client) override;
   Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
+  std::optional<ExportInfo> AdmitForFlushes(const ExportClient& client) override;
   bool HasAttachment(const ExportClient& client) const override;
   void OnDisconnected(const ExportClient& client, Disconnection disconnection) override;
 

@@ -173,8 +173,11 @@ bool Attacher::ContinueAfter(const Result<OwnershipDecision>& decision) {
 bool Attacher::HandleRejection(const Rejection& rejection) {
   highest_epoch_ = std::max(highest_epoch_, rejection.promised_epoch);
   const bool is_owned = rejection.reason == RejectionReason::kOwned;
+  const bool may_ignore_claim = options_.ignores_minority_claims && HasQuorum([](auto& member) {
+                                  return !member.IsRejectedFor(RejectionReason::kOwned);
+                                });
   if (IsSuperseded(rejection.last_epoch) ||
-      (is_owned && options_.mode == AttachMode::kMaintenance)) {
+      (is_owned && options_.mode == AttachMode::kMaintenance && !may_ignore_claim)) {
     Stop({ErrorCode::kConflict, fmt::format("volume {} was taken over by {}", options_.layout.name,
                                             is_owned ? rejection.owner_name : "another session")});
     return true;

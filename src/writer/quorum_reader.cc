@@ -10,6 +10,7 @@ namespace walbd {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kHedgeDelay = 100ms;  // An idle source takes 50 ms to announce a commit.
 
 enum class MemberState : uint8_t { kPending, kFollowsWriter, kHasNoWriter, kUnusable };
 
@@ -64,27 +65,53 @@ void CopyBlocks(const BlockData& data, const Buffer& output) {
   }
 }
 
+struct ChunkRead {
+  ReadBlocksRequest request;
+  size_t pending_count = 0;
+  std::vector<BlockData> replies;  // Valid, and not examined yet.
+  Condition changed;
+};
+
+Task<> ReadFromSource(StoreClient& client, const Member& source, ChunkRead& read) {
+  ReadBlocksRequest request = read.request;
+  request.replica_id = source.replica_id;
+  auto reply = co_await client.Call(source.store, request, kRequestTimeout);
+  if (reply && IsValidBlockData(reply->data, request.ranges.front().count)) {
+    read.replies.push_back(std::move(reply->data));
+  }
+  --read.pending_count;
+  read.changed.NotifyAll();
+}
+
+// Asks the next source when one fails, or after kHedgeDelay.
 Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRange blocks,
                        Buffer output) {
-  ReadBlocksRequest request{
-      .min_commit_seq = sample.barrier_seq.value_or(0), .ranges = {blocks}, .is_for_client = true};
+  ChunkRead read{.request = {.min_commit_seq = sample.barrier_seq.value_or(0),
+                             .ranges = {blocks},
+                             .is_for_client = true},
+                 .changed = Condition(client.GetLoop())};
   std::vector<size_t> damaged_copy_counts(blocks.count);
-  for (const Member& source : sample.sources) {
-    request.replica_id = source.replica_id;
-    const auto reply = co_await client.Call(source.store, request, kRequestTimeout);
-    if (!reply || !IsValidBlockData(reply->data, blocks.count)) continue;
-    if (reply->data.damaged_indexes.empty()) {
-      CopyBlocks(reply->data, output);
-      co_return Status();
+  TaskGroup calls;
+  for (size_t next_index = 0; next_index < sample.sources.size() || read.pending_count > 0;) {
+    if (next_index < sample.sources.size()) {
+      ++read.pending_count;
+      calls.Spawn(ReadFromSource(client, sample.sources[next_index++], read));
     }
-    for (const uint32_t index : reply->data.damaged_indexes) {
-      if (++damaged_copy_counts.at(index) < sample.sources.size()) continue;
-      co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
-                          blocks.first + index);
+    if (read.pending_count > 0) co_await read.changed.Wait(kHedgeDelay);
+    for (const BlockData& data : std::exchange(read.replies, {})) {
+      if (data.damaged_indexes.empty()) {
+        CopyBlocks(data, output);
+        co_return Status();
+      }
+      for (const uint32_t index : data.damaged_indexes) {
+        if (++damaged_copy_counts.at(index) < sample.sources.size()) continue;
+        co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
+                            blocks.first + index);
+      }
     }
   }
   co_return MakeError(ErrorCode::kUnavailable, "no replica served block {} at seq {}", blocks.first,
-                      request.min_commit_seq);
+                      read.request.min_commit_seq);
 }
 
 }  // namespace

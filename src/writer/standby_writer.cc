@@ -38,6 +38,12 @@ class StandbyWriter final : public Writer {
   const VolumeLayout& GetLayout() const override { return options_.layout; }
   uint64_t GetSize() const override { return options_.layout.size_bytes; }
 
+  bool PollSize(TimePoint time) override {
+    if (IsOwner() || size_sample_time_ >= time) return true;
+    if (size_task_.GetTaskCount() == 0) size_task_.Spawn(SampleSize());
+    return false;
+  }
+
   void UpdateLayout(const VolumeLayout& layout) override {
     if (!layout.Supersedes(options_.layout)) return;
     options_.layout = layout;
@@ -143,6 +149,18 @@ class StandbyWriter final : public Writer {
       const bool is_urgent = options_.has_waiting_write && sample.ownership;
       co_await Sleep(loop_, is_urgent ? backoff.TakeDelay() : kPollInterval);
       if (!sample.ownership && options_.on_layout_doubtful) options_.on_layout_doubtful();
+    }
+  }
+
+  Task<> SampleSize() {
+    const TimePoint start_time = loop_.GetTime();
+    const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
+    if (sample.newer_layout) {
+      UpdateLayout(*sample.newer_layout);
+    } else if (sample.ownership) {
+      size_sample_time_ = start_time;
+    } else {
+      co_await Sleep(loop_, kPollInterval);
     }
   }
 
@@ -333,6 +351,7 @@ class StandbyWriter final : public Writer {
     DestroyWriter();
     is_registering_ = purpose == AttachPurpose::kRegisterDestination;
     WriterOptions options = DeriveOptions(options_, mode, purpose);
+    options.ignores_minority_claims = true;
     options.on_attached = [this] { OnWriterAttached(); };
     options.on_stopped = [this](Error error) { OnWriterStopped(std::move(error)); };
     options.on_layout_changed = [this] { UpdateLayout(VolumeLayout(writer_->GetLayout())); };
@@ -389,7 +408,9 @@ class StandbyWriter final : public Writer {
     DestroyWriter();
     queued_writes_.clear();
     for (Timer* timer : {&attached_timer_, &takeover_timer_, &probe_timer_}) timer->Stop();
-    for (TaskGroup* tasks : {&standby_tasks_, &read_tasks_, &allocation_tasks_}) tasks->CancelAll();
+    for (TaskGroup* tasks : {&standby_tasks_, &read_tasks_, &allocation_tasks_, &size_task_}) {
+      tasks->CancelAll();
+    }
   }
 
   // May destroy this object.
@@ -408,6 +429,7 @@ class StandbyWriter final : public Writer {
   bool has_sample_ = false;          // A quorum has answered since the start or the registration.
   bool is_vm_recorded_ = false;      // As the owner or as the destination.
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
+  std::optional<TimePoint> size_sample_time_;     // The start of the last successful SampleSize.
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
   // The `last_writer_session_id` of the first record that a sample has shown.
   std::optional<uint64_t> first_writer_session_id_;
@@ -426,6 +448,7 @@ class StandbyWriter final : public Writer {
   TaskGroup standby_tasks_;
   TaskGroup read_tasks_;
   TaskGroup allocation_tasks_;
+  TaskGroup size_task_;
 };
 
 }  // namespace

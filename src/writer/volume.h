@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace walbd {
 
@@ -37,6 +38,9 @@ class Volume {
   virtual ~Volume() = default;
 
   virtual uint64_t GetSize() const = 0;
+  // Whether GetSize reflects every resize that had returned by `time`. Otherwise the caller polls
+  // again before it refuses a request beyond the end.
+  virtual bool PollSize(TimePoint /*time*/) { return true; }
   // Fails only if every replica's copy of a block is damaged.
   virtual void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) = 0;
   // `done` runs when the write is durable on a quorum. Each 4 KiB block is written atomically. It

@@ -54,6 +54,8 @@ struct WriterOptions {
   bool has_waiting_write = false;  // kRegisterDestination records that `switchover_rule` holds one.
   bool is_read_only = false;       // Until AllowWrites. See Writer::GetLastWriterSessionId.
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
+  // A kMaintenance session continues while the members that no client has claimed form a quorum.
+  bool ignores_minority_claims = false;
   AttachPurpose purpose = AttachPurpose::kServe;
   std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.
 

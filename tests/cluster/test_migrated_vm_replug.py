@@ -7,11 +7,7 @@ from harness.volume import connect
 pytestmark = [pytest.mark.parametrize("front_end", ["nbd"])]
 
 
-@pytest.mark.parametrize("has_refused_plug", [
-    False,
-    pytest.param(True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="the refusal erases the unplug")),
-], ids=["control", "trigger"])
+@pytest.mark.parametrize("has_refused_plug", [False, True], ids=["control", "trigger"])
 def test_migrated_vm_plugs_its_disk_after_a_refusal(hosts, has_refused_plug):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway0")
@@ -21,7 +17,6 @@ def test_migrated_vm_plugs_its_disk_after_a_refusal(hosts, has_refused_plug):
     vm.write(0, "b")
     hosts.run_volume("handover", "end")
     path, export_name = hosts.get_nbd_export()
-    vm._slot = source._slot  # Only start_driver sets it.
     vm.unplug()
     hosts.wait_until_free()
     with connect(hosts.get_uri("--read-only")):  # A backup.

@@ -501,3 +501,21 @@ def test_saved_vm_is_restored_under_a_handover(cluster, hosts, directory, qemu_v
         vm.write(0, character)
     hosts.run_volume("handover", "end")
     hosts.wait_for_attachment(gateway, vm)
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_migrated_vm_plugs_its_disk_again_after_a_refusal(hosts):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway0")
+    vm, uri = hosts.start_destination("gateway0")
+    source.migrate_to(vm, uri)
+    source.kill()
+    vm.write(0, "b")
+    hosts.run_volume("handover", "end")
+    vm.unplug()
+    hosts.wait_until_free()
+    other_vm = hosts.start_owner()
+    assert "Denied" in vm.add_nbd_node("refused", *hosts.get_nbd_export())
+    other_vm.kill()
+    hosts.wait_until_free()
+    assert vm.add_nbd_node("accepted", *hosts.get_nbd_export()) is None

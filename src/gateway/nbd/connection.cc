@@ -115,6 +115,11 @@ StreamHandler::Consumption Connection::OnReceive(const Buffer& data) {
         split_request_ ? split_request_->GetRemainder()
                        : ParseHeader(data.span().subspan(position, header_size));
     if (!header) return {};
+    if (MustWaitForSize(*header)) {
+      PauseReceive(State::kThrottled);
+      pause_timer_.Start(kSizePollInterval);
+      break;
+    }
     const std::optional<uint32_t> admitted_size = AdmitRequest(*header);
     if (!admitted_size) {
       PauseReceive(State::kWaitingForMemory);
@@ -186,6 +191,19 @@ uint32_t Connection::GetPayloadSize(const Header& header) {
   if (header.command == Command::kBlockStatus) return GetMaxExtentCount(header.flags) * kExtentSize;
   const bool has_data = header.command == Command::kRead || header.command == Command::kWrite;
   return has_data && header.size <= kMaxRequestSize ? header.size : 0;
+}
+
+bool Connection::ExceedsVolume(const Header& header) const {
+  const uint64_t volume_size = GetVolume().GetSize();
+  return header.offset > volume_size || header.size > volume_size - header.offset;
+}
+
+bool Connection::MustWaitForSize(const Header& header) {
+  const std::optional<TimePoint> earlier_time = std::exchange(size_wait_time_, std::nullopt);
+  if (split_request_ || admitted_size_ || !ExceedsVolume(header)) return false;
+  const TimePoint arrival_time = earlier_time.value_or(GetLoop().GetTime());
+  if (!GetVolume().PollSize(arrival_time)) size_wait_time_ = arrival_time;
+  return size_wait_time_ && !HasPeerClosed();
 }
 
 std::optional<uint32_t> Connection::AdmitRequest(const Header& header) {
@@ -286,12 +304,11 @@ std::optional<Connection::Rejection> Connection::Validate(const Header& header) 
   }
   if (header.command == Command::kFlush) return std::nullopt;
   if (header.size == 0) return reject("the request length is zero");
-  if (const uint64_t volume_size = GetVolume().GetSize();
-      header.offset > volume_size || header.size > volume_size - header.offset) {
+  if (ExceedsVolume(header)) {
     const bool stores_data = IsWriteCommand(header.command) && header.command != Command::kTrim;
     return Rejection{stores_data ? ReplyError::kNoSpace : ReplyError::kInvalid,
                      fmt::format("{} bytes at offset {} exceed the volume size of {} bytes",
-                                 header.size, header.offset, volume_size)};
+                                 header.size, header.offset, GetVolume().GetSize())};
   }
   if (header.command == Command::kRead && header.size > kMaxRequestSize) {
     return Rejection{

@@ -73,6 +73,9 @@ class Connection final : public ExportConnection, private StreamHandler {
   std::optional<Header> ParseHeader(ByteSpan bytes);
   // The bytes that the request holds or will return.
   static uint32_t GetPayloadSize(const Header& header);
+  bool ExceedsVolume(const Header& header) const;
+  // Whether the request exceeds a size that may be outdated.
+  bool MustWaitForSize(const Header& header);
   // Returns how many bytes of the payload may be submitted, or nothing to wait for memory.
   std::optional<uint32_t> AdmitRequest(const Header& header);
   // `admitted_size` is the result of AdmitRequest, and may cover the whole request.
@@ -115,6 +118,7 @@ class Connection final : public ExportConnection, private StreamHandler {
   // Of the next request's payload. It has a reservation, which stays while the payload arrives.
   std::optional<uint32_t> admitted_size_;
   std::optional<SplitRequest> split_request_;
+  std::optional<TimePoint> size_wait_time_;  // Since when MustWaitForSize has held.
   uint64_t charged_bytes_at_pause_ = 0;
   Backoff probe_poll_delay_{1ms, 256ms};
   Timer pause_timer_;

@@ -253,7 +253,14 @@ void Negotiation::HandleMetaContext(const Buffer& data) {
 Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
   const ExportClient client{name, process_id_};
   Result<std::unique_ptr<ExportHandle>> handle = co_await provider_.Open(client);
-  if (!handle) co_return std::unexpected(std::move(handle.error()));
+  if (!handle) {
+    const std::optional<ExportInfo> info = provider_.AdmitForFlushes(client);
+    if (!info) co_return std::unexpected(std::move(handle.error()));
+    state_ = State::kFinished;
+    timeout_timer_.Stop();
+    flush_responder_.emplace(*stream_, [this] { ScheduleFinish(); });
+    co_return *info;
+  }
   features_.has_allocation_context = allocation_context_export_name_ == name;
   handle_ = std::move(*handle);
   co_return handle_->GetInfo();

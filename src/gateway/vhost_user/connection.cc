@@ -188,14 +188,27 @@ void Connection::FetchRequest(size_t queue_index) {
     publish_timer_.Defer();  // The queue may count as drained now.
     return;
   }
+  StartRequest(std::move(fetched));
+}
+
+void Connection::StartRequest(FetchedRequest&& fetched, std::optional<TimePoint> fetch_time) {
   const Result<BlockRequest> request = ParseBlockRequest(
       GetDevice().GetMemory(), fetched.chain, GetVolume().GetSize(), GetDevice().IsReadOnly());
-  if (!request) {
-    if (!FailIfMemoryFaulted()) RefuseRequest(fetched, request.error());
-    return;
+  if (request) {
+    fetched.request = *request;
+    return SubmitNextPart(std::move(fetched));
   }
-  fetched.request = *request;
-  SubmitNextPart(std::move(fetched));
+  if (FailIfMemoryFaulted()) return;
+  const TimePoint time = fetch_time.value_or(GetLoop().GetTime());
+  if (GetVolume().PollSize(time)) return RefuseRequest(fetched, request.error());
+  requests_awaiting_size_.emplace_back(std::move(fetched), time);
+  size_timer_.StartOrKeepEarlier(kSizePollInterval);
+}
+
+void Connection::RestartRequestsAwaitingSize() {
+  for (auto& [fetched, fetch_time] : std::exchange(requests_awaiting_size_, {})) {
+    if (!IsClosed()) StartRequest(std::move(fetched), fetch_time);
+  }
 }
 
 void Connection::RefuseRequest(const FetchedRequest& fetched, const Error& error) {

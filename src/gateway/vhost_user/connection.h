@@ -71,6 +71,9 @@ class Connection final : public ExportConnection, private PolledSource {
     return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0;
   }
   void FetchRequest(size_t queue_index);
+  // An invalid request waits for Volume::PollSize. `fetch_time` is absent at the first attempt.
+  void StartRequest(FetchedRequest&& fetched, std::optional<TimePoint> fetch_time = {});
+  void RestartRequestsAwaitingSize();
   void RefuseRequest(const FetchedRequest& fetched, const Error& error);
   // Shortens `part` to the memory that it has reserved. Returns false if `fetched` must wait.
   bool AdmitPart(FetchedRequest& fetched, BlockRequest& part);
@@ -95,6 +98,8 @@ class Connection final : public ExportConnection, private PolledSource {
   bool is_started_ = false;
   bool has_failed_ = false;
   bool is_unplugged_ = false;
+  std::vector<std::pair<FetchedRequest, TimePoint>> requests_awaiting_size_;
+  Timer size_timer_{GetLoop(), [this] { RestartRequestsAwaitingSize(); }};
   Timer message_timer_;
   Timer publish_timer_;
 };

@@ -49,6 +49,10 @@ class Device {
   Status HandleMessages();
   // True if HandleMessages must be called again after SetInfo, or when a queue has drained.
   bool HasWaitingMessage() const { return !messages_.empty(); }
+  bool IsWaitingForSize() const {
+    return HasWaitingMessage() && messages_.front().header.type == RequestType::kGetConfig &&
+           info_.size_bytes == 0;
+  }
   // True if a queue may fetch requests or has unfinished ones.
   bool NeedsVolume() const;
   // False for a socket that no device of the front end uses, such as after `device_del`.

@@ -14,6 +14,9 @@ namespace {
 
 // How long the handshake waits to learn whether the volume is read-only.
 constexpr Duration kLookupTimeout = 1s;
+// How long a new device waits for the volume's size. QEMU stops its guest meanwhile, and connects
+// four times before it fails the start or the hot plug. A reconnect does not ask for the size.
+constexpr Duration kSizeTimeout = 3s;
 // The volume may change while a device has not started.
 constexpr Duration kLookupInterval = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
@@ -119,12 +122,19 @@ class Server::Session {
 
   void HandleMessages() {
     const Status status = device_->HandleMessages();
+    if (device_->IsWaitingForSize()) size_timer_.StartOrKeepEarlier(kSizeTimeout);
     if (!status || !ShouldAttach()) {
       attach_task_.CancelAll();
       if (!status) Fail(status.error());
     } else if (attach_task_.GetTaskCount() == 0) {
       attach_task_.Spawn(Attach());
     }
+  }
+
+  void FailIfWaitingForSize() {
+    if (!device_ || !device_->IsWaitingForSize()) return;
+    Fail({ErrorCode::kTimeout,
+          fmt::format("etcd did not report the volume's size within {} s", kSizeTimeout / 1s)});
   }
 
   bool ShouldAttach() const {
@@ -189,6 +199,7 @@ class Server::Session {
   TimePoint next_warning_time_;
   Timer handshake_timer_;
   Timer removal_timer_;
+  Timer size_timer_{server_.loop_, [this] { FailIfWaitingForSize(); }};
   Lifetime lifetime_;
   TaskGroup lookup_task_;
   TaskGroup attach_task_;

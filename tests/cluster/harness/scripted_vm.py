@@ -7,6 +7,7 @@ The driver's whole state is in guest memory, so it survives a migration.
 import contextlib
 import os
 import re
+import select
 import signal
 import socket
 import struct
@@ -85,6 +86,12 @@ class ScriptedVm:
         self._qemu.close()
         self._qtest.close()
 
+    def terminate_process(self) -> None:
+        """Sends SIGTERM, as libvirt does, and waits until QEMU has flushed its disks and exited."""
+        with os.fdopen(os.pidfd_open(self.pid)) as process:
+            signal.pidfd_send_signal(process.fileno(), signal.SIGTERM)
+            assert select.select([process], [], [], TIMEOUT_SECONDS)[0], "QEMU did not exit"
+
     @contextlib.contextmanager
     def suspend_process(self) -> Iterator[None]:
         with os.fdopen(os.pidfd_open(self.pid)) as process:
@@ -97,10 +104,9 @@ class ScriptedVm:
         return self._qemu.execute(command, **arguments)
 
     def start_driver(self) -> None:
-        self._slot = next(slot for slot in range(32)
-                          if self._select_pci_register(slot, 0) == _VIRTIO_VENDOR)
+        slot = self._find_pci_slot()
         for register, value in [(0x10, _DISK_PORT), (0x04, 0x5)]:  # Enables ports and DMA.
-            self._select_pci_register(self._slot, register)
+            self._select_pci_register(slot, register)
             self._call("outl", _PCI_DATA_PORT, value)
         self._call("memset", _RING_ADDRESS, _SLOTS_ADDRESS - _RING_ADDRESS, 0)
         self._call("outb", _STATUS, _STATUS_DRIVER)
@@ -113,7 +119,7 @@ class ScriptedVm:
         device_id = next(child["name"] for child in self.execute(
             "qom-list", path="/machine/peripheral") if child["name"].startswith("walbd-"))
         self.execute("device_del", id=device_id)
-        self._call("outl", _PCI_EJECT_PORT, 1 << self._slot)
+        self._call("outl", _PCI_EJECT_PORT, 1 << self._find_pci_slot())
         wait_until(lambda: all(child["name"] != device_id for child in self.execute(
             "qom-list", path="/machine/peripheral")), "the device is removed")
         for node in self.execute("query-named-block-nodes"):
@@ -208,6 +214,10 @@ class ScriptedVm:
 
     def _get_slot_address(self, request: int) -> int:
         return _SLOTS_ADDRESS + 2 * BLOCK_SIZE * request
+
+    def _find_pci_slot(self) -> int:
+        return next(slot for slot in range(32)
+                    if self._select_pci_register(slot, 0) == _VIRTIO_VENDOR)
 
     def _select_pci_register(self, slot: int, register: int) -> int:
         """Returns its low 16 bits."""

@@ -73,6 +73,24 @@ TEST_P(HandoverTest, DestinationReadsCurrentDataWithoutDisturbingTheSource) {
   End();
 }
 
+TEST_P(HandoverTest, DestinationDoesNotWaitForANodeThatFailsDuringItsRead) {
+  Start();
+  Client& destination = scenario.Attach(kDestination, AttachMode::kClient, {.read_probability = 1});
+  for (const NodeHost& node : scenario.GetNodes()) {
+    const uint64_t read_count = scenario.GetEventCount("writer.read_beside_owner");
+    destination.workload.AddRequests(60);
+    while (scenario.GetEventCount("writer.read_beside_owner") < read_count + 20) {
+      scenario.RunFor(10us);
+    }
+    scenario.GetNetwork().Isolate(node.GetName());
+    scenario.RunFor(1500ms);
+    EXPECT_EQ(scenario.GetEventCount("writer.read_beside_owner"), read_count + 60);
+    scenario.GetNetwork().HealAll();
+    scenario.RunFor(10s);
+  }
+  End();
+}
+
 TEST_P(HandoverTest, DestinationReadsNoStaleDataFromAReplicaThatIsBehind) {
   Start();
   Client& destination = scenario.Attach(kDestination);
