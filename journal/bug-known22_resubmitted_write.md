@@ -9,7 +9,11 @@ Found by reading, and shown on real processes by a model that checked histories.
 **Cause.** The whole blocks of write A committed while its partial block waited for a read. The client read A and wrote B.
 QEMU resent the unanswered A after the restart.
 
-**Fix.** A read waits for the reply to an overlapping write that spans blocks and has a partial one. Aligned writes pay nothing.
-A client that overlaps its own unanswered write without such a read still gets either order.
+**Fix.** A write waits for the reply to an earlier write of one of its bytes, if that spans blocks and has a partial one
+(`WriteSequencer`). B can then be read only after A's reply. A read of A's bytes waits while A reads a partial block.
+Other requests pay nothing. A client that overlaps its own unanswered write still gets either order after a restart.
 
-**Test.** `SessionTest.ReadWaitsForAnOverlappingWriteWithAPartialBlock`.
+The first attempt made reads wait for A's reply, which [stopped them on a full file system](bug-read_waits_for_unaligned_write.md).
+
+**Tests.** `SessionTest.ReadWaitsWhileAnOverlappingWriteReadsItsPartialBlock` and
+`SessionTest.WriteIsNotReadBeforeAnEarlierOverlappingWriteWithAPartialBlockCompletes`.

@@ -9,15 +9,16 @@ Found by a model that checked histories and by one that tested NBD.
 **Cause.** Two writes to different sectors of a block become two whole-block entries, and the first lacks the second's bytes.
 The destination's maintenance writer committed both. The source then resent them, and died between the two.
 
-**Fix.** Before a resend that a destination may observe, the source copies each block's last pending patch into the
-pending patches before it. The cost: if the client overlaps its own unanswered whole-block write or discard with a sub-block
-write, the session ends instead, and the client must reconnect. Merging into whole-block writes too failed the simulator's check that
-each is stored as it was written.
+**Fix.** A writer finds its own last epoch in the adopted log's history, and resends only the entries after that epoch's end. The
+others complete with the new epoch's start.
 
-The first attempt ended the session for any overlapping patch. A model that tested clients found that this disconnected the source
-of a healthy migration, because the destination's registration is another writer's epoch too.
+The history may be too short: after 64 other epochs, with format version 1, or on a node of an earlier release. After a forced recovery,
+the adopted entries may have been in only one journal. In these cases the source resends
+everything, and first copies each block's last pending patch into the pending patches before it. If a whole-block write or a discard
+precedes a patch of its block, the session ends instead, and the client must reconnect.
 
-**Tests.** `PendingPatchTest`, `HandoverTest.P3SourceCompletesPatchesThatTheDestinationMayHaveRead` and
-`HandoverTest.P3DestinationSeesNoPatchRevertedWhileTheSourceResends`.
-The two scenarios show that the source stays attached. They pass without
-the merge, which only the unit test checks.
+Two earlier attempts always resent everything, and [disconnected the source](bug-registration_disconnects_source.md) of a healthy
+migration. Merging into whole-block writes too failed the simulator's check that each is stored as it was written.
+
+**Tests.** `P3DestinationSeesNoPatchRevertedAfterTheSourceDies` in `HandoverTest` and `ShortHistoryHandoverTest`, `AdoptedEntryTest`
+and `PendingPatchTest`.

@@ -82,3 +82,6 @@ harmless, because A and B are concurrent and either order is legal. But if a sec
 interrupts the resend, the reads may be B and A, and another resend would add B. The owner ends its
 session instead. That takes a handover, overlapping writes in flight, and two losses of the quorum
 within one resend.
+
+Replicas now remember 64 epochs, so a writer [skips what the adopted log holds](bug-resend_reverts_sub_block_write.md), and these
+rules apply only if the history is too short.

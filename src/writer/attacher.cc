@@ -86,6 +86,7 @@ void Attacher::OnStartCommitted() {
   ownership_.OnCommitted();
   if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
+  committed_generation_ = GetEpoch().generation;
   avoided_replica_id_ = 0;
   contention_timeout_.Reset();
   start_timeout_.Reset();
@@ -307,10 +308,12 @@ void Attacher::AdoptHighestLog() {
   // The epoch that would show a loss may have left the history by now.
   const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 &&
                              HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch);
+  const bool is_recovered =
+      committed_epoch_ != 0 &&
+      (HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) ||
+       HasRecoveryGenerationJump(committed_generation_, options_.layout.generation));
   if (LacksCommittedEntries(promise) || may_hide_loss) {
-    if (options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
-        !HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) &&
-        !HasRecoveryGenerationJump(epochs_.back().generation, options_.layout.generation)) {
+    if (options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 && !is_recovered) {
       WaitForForcedRecovery();
       return;
     }
@@ -318,7 +321,12 @@ void Attacher::AdoptHighestLog() {
           fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
     return;
   }
-  if (Status safe = handler_.CheckResend(follows_other_writer); !safe) {
+  // A forced recovery commits the entries of one journal, and an acknowledged write needs two.
+  const std::optional<size_t> adopted_count =
+      is_recovered ? std::nullopt
+                   : handler_.GetWindow().CountAdoptedEntries(GetFullHistory(promise),
+                                                              promise.last_position.seq);
+  if (Status safe = handler_.CheckResend(follows_other_writer, adopted_count.has_value()); !safe) {
     Stop(std::move(safe.error()));
     return;
   }
@@ -332,7 +340,7 @@ void Attacher::AdoptHighestLog() {
                      .generation = options_.layout.generation});
   phase_ = Phase::kStarting;
   phase_timer_.Start(start_timeout_.GetDelay());
-  handler_.OnLogAdopted(epochs_);
+  handler_.OnLogAdopted(epochs_, adopted_count.value_or(0));
   FollowPromisedMembers();
 }
 

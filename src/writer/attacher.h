@@ -33,9 +33,11 @@ class Attacher {
     // The writer has no epoch until the next OnLogAdopted.
     virtual void OnAttachStarted() = 0;
     // Fails if the pending entries may not be resent after the epoch of a writer that served reads.
-    virtual Status CheckResend(bool follows_other_writer) = 0;
-    // The writer's log now ends with `epochs.back()`, whose epoch-start entry it must append.
-    virtual void OnLogAdopted(const EpochHistory& epochs) = 0;
+    // The adopted log may hold entries that are resent, unless `is_adopted_count_known`.
+    virtual Status CheckResend(bool follows_other_writer, bool is_adopted_count_known) = 0;
+    // The writer's log now ends with `epochs.back()`, whose epoch-start entry it must append. The
+    // first `adopted_count` pending entries precede that.
+    virtual void OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) = 0;
     virtual void OnNewerLayout(const VolumeLayout& layout) = 0;
     virtual const LogMarks& GetMarks() const = 0;
     virtual const LogWindow& GetWindow() const = 0;
@@ -49,6 +51,8 @@ class Attacher {
   bool HasLog() const { return phase_ == Phase::kStarting || phase_ == Phase::kActive; }
   // The writer's own epoch. Requires HasLog().
   const EpochRecord& GetEpoch() const { return epochs_.back(); }
+  // Of the layout of the writer's last epoch that started.
+  uint64_t GetCommittedGeneration() const { return committed_generation_; }
   uint64_t GetSourceReplicaId() const { return source_replica_id_; }
   const OwnershipRecord& GetOwnership() const { return ownership_.GetRecord(); }
 
@@ -111,6 +115,7 @@ class Attacher {
   uint64_t requested_epoch_ = 0;
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
+  uint64_t committed_generation_ = 0;
   EpochHistory epochs_;
   EpochHistory earlier_epochs_;  // See AttachReply.
   bool has_reported_loss_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -26,22 +27,57 @@ void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
   while (completed_seq_ < seq) {
     Slot& slot = GetSlot(++completed_seq_);
     commit_latency_ += (now - std::exchange(slot.time, now) - commit_latency_) / 16;
-    if (slot.done) std::exchange(slot.done, nullptr)(Status());
+    if (slot.request.entry.kind != EntryKind::kEpochStart) {
+      CompleteWrite(slot);
+      continue;
+    }
+    epochs_.erase(epochs_.begin(), epochs_.end() - 1);
+    for (Slot& adopted_slot : std::exchange(adopted_slots_, {})) CompleteWrite(adopted_slot);
   }
+}
+
+void LogWindow::CompleteWrite(Slot& slot) {
+  ++completed_write_count_;
+  if (slot.done) std::exchange(slot.done, nullptr)(Status());
 }
 
 void LogWindow::TrimThrough(uint64_t seq) {
   for (; first_seq_ <= std::min(seq, completed_seq_); ++first_seq_) slots_.pop_front();
 }
 
-void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now) {
+std::optional<size_t> LogWindow::CountAdoptedEntries(const EpochHistory& epochs,
+                                                     uint64_t last_seq) const {
+  for (const EpochRecord& record : epochs | std::views::reverse) {
+    const auto epoch =
+        std::ranges::find(epochs_, LogPosition{record.epoch, record.first_seq}, &Epoch::start);
+    if (epoch == epochs_.end()) {
+      last_seq = record.first_seq - 1;
+      continue;
+    }
+    const uint64_t adopted_count =
+        epoch->preceding_write_count + (last_seq - record.first_seq) - completed_write_count_;
+    // Only a faulty store lists fewer entries than have completed, or more than were sent.
+    if (adopted_count <= ListPendingSlots(*this).size()) return adopted_count;
+    break;
+  }
+  return std::nullopt;
+}
+
+void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now, size_t adopted_count) {
   TrimThrough(completed_seq_);
-  uint64_t resend_count = last_seq_ - completed_seq_;
-  if (resend_count > 0 && slots_.front().request.entry.kind == EntryKind::kEpochStart) {
+  const size_t pending_count = ListPendingSlots(*this).size();
+  WALBD_CHECK(adopted_count <= pending_count);
+  if (!slots_.empty() && slots_.front().request.entry.kind == EntryKind::kEpochStart) {
     slots_.pop_front();
-    --resend_count;
+  }
+  for (; adopted_slots_.size() > adopted_count; adopted_slots_.pop_back()) {
+    slots_.push_front(std::move(adopted_slots_.back()));
+  }
+  for (; adopted_slots_.size() < adopted_count; slots_.pop_front()) {
+    adopted_slots_.push_back(std::move(slots_.front()));
   }
   const LogPosition start = epoch_start.position;
+  epochs_.push_back({start, completed_write_count_ + adopted_count});
   const uint64_t cost_before = GetCostBefore(first_seq_);
   Slot& slot = slots_.emplace_front();
   slot.request.entry = std::move(epoch_start);
@@ -50,16 +86,13 @@ void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now) {
   first_seq_ = start.seq;
   completed_seq_ = start.seq - 1;
   last_seq_ = start.seq;
-  for (; resend_count > 0; --resend_count) NumberNext(start.epoch, now);
+  for (size_t index = adopted_count; index < pending_count; ++index) NumberNext(start.epoch, now);
   last_resent_seq_ = last_seq_;
 }
 
 bool LogWindow::HasOverlappingPendingEntries() const {
   std::vector<BlockRange> ranges;
-  for (uint64_t seq = completed_seq_ + 1; seq <= last_seq_; ++seq) {
-    const BlockRange blocks = slots_[seq - first_seq_].request.entry.blocks;
-    if (blocks.count > 0) ranges.push_back(blocks);
-  }
+  for (const Slot* slot : ListPendingSlots(*this)) ranges.push_back(slot->request.entry.blocks);
   std::ranges::sort(ranges, {}, &BlockRange::first);
   const auto is_overlap = [](BlockRange left, BlockRange right) {
     return left.Contains(right.first);
@@ -69,9 +102,9 @@ bool LogWindow::HasOverlappingPendingEntries() const {
 
 bool LogWindow::MergePendingPatches() {
   std::map<uint64_t, const LogEntry*> last_patches;  // By block.
-  for (uint64_t seq = last_seq_; seq > completed_seq_; --seq) {
-    LogEntry& entry = GetSlot(seq).request.entry;
-    if (GetSlot(seq).is_patch) {
+  for (Slot* slot : ListPendingSlots(*this) | std::views::reverse) {
+    LogEntry& entry = slot->request.entry;
+    if (slot->is_patch) {
       const auto [last_patch, is_last] = last_patches.try_emplace(entry.blocks.first, &entry);
       if (is_last) continue;
       entry.payload = last_patch->second->payload;
@@ -85,9 +118,7 @@ bool LogWindow::MergePendingPatches() {
 }
 
 bool LogWindow::HasPendingWrites() const {
-  return CountUnnumbered() > 0 || std::ranges::any_of(GetPendingSlots(), [](const Slot& slot) {
-           return slot.request.entry.kind != EntryKind::kEpochStart;
-         });
+  return CountUnnumbered() > 0 || !ListPendingSlots(*this).empty();
 }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <ranges>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -47,11 +47,16 @@ class LogWindow {
   void CompleteThrough(uint64_t seq, TimePoint now);
   // Drops the completed entries up to `seq`.
   void TrimThrough(uint64_t seq);
-  // Continues after an adopted log: drops the completed entries, puts `epoch_start` first, and
-  // numbers the entries that were waiting for a quorum again, in the same order.
-  void StartEpoch(LogEntry epoch_start, TimePoint now);
+  // Returns how many of the entries that wait for a quorum are in a log that has `epochs` and ends
+  // at `last_seq`. They are the first ones. Returns nullopt if `epochs` lists no epoch of this
+  // window.
+  std::optional<size_t> CountAdoptedEntries(const EpochHistory& epochs, uint64_t last_seq) const;
+  // Continues after an adopted log: drops the completed entries and puts `epoch_start` first. Of
+  // the entries that were waiting for a quorum, the first `adopted_count` complete with
+  // `epoch_start`, and the others are numbered again, in the same order.
+  void StartEpoch(LogEntry epoch_start, TimePoint now, size_t adopted_count = 0);
 
-  // Returns the content that the newest entry for `block` gives it, if there is such an entry.
+  // Returns the content that the newest entry for `block` gives it, if that entry is in the window.
   std::optional<Buffer> FindBlock(uint64_t block) const;
   // Whether two of the entries that wait for a quorum cover one block.
   bool HasOverlappingPendingEntries() const;
@@ -70,10 +75,23 @@ class LogWindow {
     bool is_patch = false;
   };
 
-  auto GetPendingSlots() const {
-    return std::ranges::subrange(slots_.begin() + (completed_seq_ + 1 - first_seq_),
-                                 slots_.begin() + (last_seq_ + 1 - first_seq_));
+  struct Epoch {
+    LogPosition start;
+    uint64_t preceding_write_count = 0;  // The write and zero entries that it did not number.
+  };
+
+  // Returns the write and zero entries that wait for a quorum, in order.
+  static auto ListPendingSlots(auto& self) {
+    std::vector<decltype(&self.slots_.front())> slots;
+    slots.reserve(self.adopted_slots_.size() + (self.last_seq_ - self.completed_seq_));
+    for (auto& slot : self.adopted_slots_) slots.push_back(&slot);
+    for (uint64_t seq = self.completed_seq_ + 1; seq <= self.last_seq_; ++seq) {
+      auto& slot = self.slots_[seq - self.first_seq_];
+      if (slot.request.entry.kind != EntryKind::kEpochStart) slots.push_back(&slot);
+    }
+    return slots;
   }
+  void CompleteWrite(Slot& slot);
   Slot& GetSlot(uint64_t seq) {
     WALBD_CHECK(seq - first_seq_ < slots_.size());
     return slots_[seq - first_seq_];
@@ -84,6 +102,10 @@ class LogWindow {
   }
 
   std::deque<Slot> slots_;
+  // The entries that complete with the epoch start. Another adopted log may lack them.
+  std::vector<Slot> adopted_slots_;
+  std::vector<Epoch> epochs_;  // From the last one whose start has completed.
+  uint64_t completed_write_count_ = 0;
   uint64_t first_seq_ = 1;
   uint64_t completed_seq_ = 0;
   uint64_t last_seq_ = 0;

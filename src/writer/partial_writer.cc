@@ -24,6 +24,11 @@ LogEntry MakeWriteEntry(uint64_t first_block, Buffer payload) {
   return entry;
 }
 
+std::vector<PartialWriter::Patch> PartialWriter::Block::TakePatches() {
+  for (Callback<Status>& waiter : std::exchange(waiters, {})) waiter(Status());
+  return std::exchange(patches, {});
+}
+
 void PartialWriter::Write(uint64_t offset, Buffer data, Callback<Status> done) {
   const uint64_t block = offset / kBlockSize;
   const auto [position, is_new] = blocks_.try_emplace(block);
@@ -48,7 +53,7 @@ void PartialWriter::ForgetBlocks(const LogEntry& entry) {
   auto position = blocks_.lower_bound(entry.blocks.first);
   while (position != blocks_.end() && entry.blocks.Contains(position->first)) {
     const uint64_t block = position->first;
-    std::vector<Patch> patches = std::move(position->second.patches);
+    std::vector<Patch> patches = position->second.TakePatches();
     if (!patches.empty()) {
       replicator_.Append(MakeWriteEntry(block, GetBlockContent(entry, block)),
                          JoinCallbacks(std::move(patches)));
@@ -60,7 +65,7 @@ void PartialWriter::ForgetBlocks(const LogEntry& entry) {
 void PartialWriter::OnRead(uint64_t block, uint64_t read_id, Result<BufferList> content) {
   const auto position = blocks_.find(block);
   if (position == blocks_.end() || position->second.read_id != read_id) return;
-  std::vector<Patch> patches = std::exchange(position->second.patches, {});
+  std::vector<Patch> patches = position->second.TakePatches();
   if (content) {
     ApplyPatches(block, content->front(), std::move(patches));
     return;

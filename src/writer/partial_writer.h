@@ -26,6 +26,16 @@ class PartialWriter {
   // Writes `data` at byte `offset` of the volume, within one block.
   void Write(uint64_t offset, Buffer data, Callback<Status> done);
 
+  // Whether patches of `block` wait for a read of it.
+  bool HasWaitingPatches(uint64_t block) const {
+    const auto position = blocks_.find(block);
+    return position != blocks_.end() && !position->second.patches.empty();
+  }
+  // Requires HasWaitingPatches. `done` runs when they stop waiting, and must not write.
+  void WaitForPatches(uint64_t block, Callback<Status> done) {
+    blocks_.at(block).waiters.push_back(std::move(done));
+  }
+
   // Appends an entry of whole blocks. All appends go through here.
   void Append(LogEntry&& entry, Callback<Status>&& done) {
     if (!blocks_.empty()) ForgetBlocks(entry);
@@ -43,6 +53,10 @@ class PartialWriter {
     Buffer content;  // Empty while a read is in flight.
     uint64_t read_id = 0;
     std::vector<Patch> patches;  // Waiting for that read.
+    std::vector<Callback<Status>> waiters;
+
+    // Also runs `waiters`.
+    std::vector<Patch> TakePatches();
   };
 
   static Callback<Status> JoinCallbacks(std::vector<Patch> patches);

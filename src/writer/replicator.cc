@@ -163,20 +163,24 @@ Error Replicator::MakeReadOnlyError() const {
           fmt::format("volume {} became read-only with writes in flight", options_.layout.name)};
 }
 
-// A resend could show a handover's destination a version of a block for the second time, after
-// another one (journal/handover.md). If one of them is a patch, even the first resend could revert
-// bytes that only one client request has written, unless they are merged.
-Status Replicator::CheckResend(bool follows_other_writer) {
+// Resending entries that the adopted log holds could show a handover's destination a version of a
+// block for the second time, after another one (journal/handover.md). If one of them is a patch,
+// even the first such resend could revert bytes that only one client request has written, unless
+// they are merged.
+Status Replicator::CheckResend(bool follows_other_writer, bool is_adopted_count_known) {
   if (IsReadOnly(options_.layout) && window_.HasPendingWrites())
     return std::unexpected(MakeReadOnlyError());
   if (window_.GetCompletedSeq() >= window_.GetLastResentSeq()) is_resend_exposed_ = false;
-  if (!follows_other_writer) return {};
-  // A handover may have started and ended since the last epoch.
-  const bool may_have_been_read =
-      options_.layout.settings.handover || options_.layout.generation != epoch_generation_;
-  if (!is_resend_exposed_ && (!may_have_been_read || window_.MergePendingPatches())) {
-    is_resend_exposed_ = may_have_been_read && window_.HasOverlappingPendingEntries();
-    return {};
+  if (!is_resend_exposed_ || !follows_other_writer) {
+    // A handover may have started and ended since the last epoch.
+    const bool may_have_been_read =
+        options_.layout.settings.handover ||
+        options_.layout.generation != attacher_.GetCommittedGeneration();
+    if (is_adopted_count_known || !may_have_been_read) return {};
+    if (window_.MergePendingPatches()) {
+      is_resend_exposed_ = window_.HasOverlappingPendingEntries();
+      return {};
+    }
   }
   loop_.CountEvent("writer.resend_abandoned");
   return MakeError(ErrorCode::kConflict,
@@ -185,14 +189,14 @@ Status Replicator::CheckResend(bool follows_other_writer) {
                    options_.layout.name);
 }
 
-void Replicator::OnLogAdopted(const EpochHistory& epochs) {
+void Replicator::OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) {
   const EpochRecord& epoch = epochs.back();
-  epoch_generation_ = epoch.generation;
   window_.StartEpoch({.position = {.epoch = epoch.epoch, .seq = epoch.first_seq},
                       .kind = EntryKind::kEpochStart,
                       .session_id = epoch.session_id,
                       .generation = epoch.generation},
-                     loop_.GetTime());
+                     loop_.GetTime(), adopted_count);
+  if (adopted_count > 0) loop_.CountEvent("writer.entries_adopted");
   if (window_.GetLastResentSeq() > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
   holding_member_ = nullptr;
 }

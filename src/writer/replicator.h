@@ -18,8 +18,8 @@ namespace walbd {
 //
 // Entries take effect in the order of the Append calls. Only an entry of the writer's own epoch
 // commits by counting. After attaching again, the entries that were waiting for a quorum are sent
-// again in order, and reads wait until those commit: the adopted log may already hold some of them,
-// so the blocks pass through older values meanwhile.
+// again in order, except those that the adopted log holds. Its history may be too short to show
+// which. The blocks then pass through older values, so reads wait until the resent entries commit.
 class Replicator : private MemberSession::Handler, private Attacher::Handler {
  public:
   Replicator(StoreClient& client, WriterOptions options);
@@ -55,8 +55,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   }
   void OnSettingsChanged(const VolumeLayout& layout) override;
   void OnAttachStarted() override { reads_.SetEnabled(false); }
-  Status CheckResend(bool follows_other_writer) override;
-  void OnLogAdopted(const EpochHistory& epochs) override;
+  Status CheckResend(bool follows_other_writer, bool is_adopted_count_known) override;
+  void OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) override;
   void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
   const LogMarks& GetMarks() const override { return marks_; }
   const LogWindow& GetWindow() const override { return window_; }
@@ -82,7 +82,6 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   LogMarks marks_;
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
-  uint64_t epoch_generation_ = 0;            // Of the layout that the last epoch started under.
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;

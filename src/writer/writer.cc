@@ -1,7 +1,6 @@
 #include "writer/writer.h"
 
 #include <algorithm>
-#include <list>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "writer/partial_writer.h"
 #include "writer/replicator.h"
 #include "writer/standby_writer.h"
+#include "writer/write_sequencer.h"
 
 namespace walbd {
 namespace {
@@ -104,41 +104,37 @@ class ByteWriter final : public Writer {
   }
   uint64_t GetSize() const override { return GetLayout().size_bytes; }
 
+  // It waits while an overlapping compound write reads a partial block, and so is visible only in
+  // part. It never waits for a commit, which may lack space.
   void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
     CheckRange(offset, size);
     std::optional<StatusJoiner> joiner;
-    for (CompoundWrite& write : compound_writes_) {
-      if (write.offset >= offset + size || write.end_offset <= offset) continue;
+    for (const uint64_t block : sequencer_.ListPartialBlocks(offset, size)) {
+      if (!partial_writer_.HasWaitingPatches(block)) continue;
       if (!joiner) {
         joiner.emplace([this, offset, size, done = std::exchange(done, nullptr)](
                            const Status&) mutable { StartRead(offset, size, std::move(done)); });
       }
-      write.waiting_reads.push_back(joiner->MakeCallback());
+      partial_writer_.WaitForPatches(block, joiner->MakeCallback());
     }
     if (!joiner) StartRead(offset, size, std::move(done));
   }
 
   void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
-    const auto slice = [&](uint64_t start, uint64_t size) {
-      Buffer payload = data.Slice(start - offset, size);
-      if (data.size() > kMaxSharedPayloadSize) payload.Compact();
-      return payload;
-    };
-    const auto make_entry = [&](BlockRange blocks) {
-      return MakeWriteEntry(blocks.first,
-                            slice(blocks.first * kBlockSize, blocks.count * kBlockSize));
-    };
-    SplitWrite(offset, data.size(), kMaxEntryBlocks, slice, make_entry, std::move(done));
+    const uint64_t size = data.size();
+    CheckRange(offset, size);
+    sequencer_.Submit(offset, size, std::move(done),
+                      [this, offset, data = std::move(data)](Callback<Status>&& on_written) {
+                        StartWrite(offset, data, std::move(on_written));
+                      });
   }
 
   void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override {
-    const auto make_zeros = [](uint64_t, uint64_t length) {
-      return Buffer::AllocateZeroed(length);
-    };
-    const auto make_entry = [](BlockRange blocks) {
-      return LogEntry{.kind = EntryKind::kZero, .blocks = blocks};
-    };
-    SplitWrite(offset, size, kMaxRangeBlocks, make_zeros, make_entry, std::move(done));
+    CheckRange(offset, size);
+    sequencer_.Submit(offset, size, std::move(done),
+                      [this, offset, size](Callback<Status>&& on_written) {
+                        StartWriteZeroes(offset, size, std::move(on_written));
+                      });
   }
 
   void GetAllocation(uint64_t offset, uint64_t size,
@@ -155,26 +151,6 @@ class ByteWriter final : public Writer {
   }
 
  private:
-  // A write of a partial block and of another block. The other block may commit long before the
-  // reply, while the partial one waits for a read. If a client read it and overwrote it meanwhile,
-  // a resubmission after a restart would revert that. So reads of the range wait for the reply.
-  struct CompoundWrite {
-    uint64_t offset = 0;
-    uint64_t end_offset = 0;
-    std::vector<Callback<Status>> waiting_reads;
-  };
-
-  // Returns the callback that replaces `done`.
-  Callback<Status> TrackCompoundWrite(uint64_t offset, uint64_t end_offset, Callback<Status> done) {
-    const auto position = compound_writes_.insert(compound_writes_.end(), {offset, end_offset});
-    return [this, position, done = std::move(done)](Status status) mutable {
-      std::vector<Callback<Status>> waiting_reads = std::move(position->waiting_reads);
-      compound_writes_.erase(position);
-      done(std::move(status));
-      for (Callback<Status>& start_read : waiting_reads) start_read({});
-    };
-  }
-
   void StartRead(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
     const uint64_t first_block = offset / kBlockSize;
     const uint64_t block_count = DivideRoundingUp(offset + size, kBlockSize) - first_block;
@@ -202,6 +178,29 @@ class ByteWriter final : public Writer {
     }
   }
 
+  void StartWrite(uint64_t offset, const Buffer& data, Callback<Status>&& done) {
+    const auto slice = [&](uint64_t start, uint64_t size) {
+      Buffer payload = data.Slice(start - offset, size);
+      if (data.size() > kMaxSharedPayloadSize) payload.Compact();
+      return payload;
+    };
+    const auto make_entry = [&](BlockRange blocks) {
+      return MakeWriteEntry(blocks.first,
+                            slice(blocks.first * kBlockSize, blocks.count * kBlockSize));
+    };
+    SplitWrite(offset, data.size(), kMaxEntryBlocks, slice, make_entry, std::move(done));
+  }
+
+  void StartWriteZeroes(uint64_t offset, uint64_t size, Callback<Status>&& done) {
+    const auto make_zeros = [](uint64_t, uint64_t length) {
+      return Buffer::AllocateZeroed(length);
+    };
+    const auto make_entry = [](BlockRange blocks) {
+      return LogEntry{.kind = EntryKind::kZero, .blocks = blocks};
+    };
+    SplitWrite(offset, size, kMaxRangeBlocks, make_zeros, make_entry, std::move(done));
+  }
+
   void CheckRange(uint64_t offset, uint64_t size) const {
     WALBD_CHECK(size > 0 && offset <= GetSize() && size <= GetSize() - offset);
   }
@@ -210,14 +209,10 @@ class ByteWriter final : public Writer {
   // a partial first and last block with `make_patch(offset, size)`.
   void SplitWrite(uint64_t offset, uint64_t size, uint64_t max_entry_blocks, auto make_patch,
                   auto make_entry, Callback<Status>&& done) {
-    CheckRange(offset, size);
     const uint64_t end_offset = offset + size;
     const uint64_t head_end = std::min(RoundUp(offset, kBlockSize), end_offset);
     const uint64_t tail_offset = std::max(end_offset / kBlockSize * kBlockSize, head_end);
     if (offset < head_end || tail_offset < end_offset) {
-      if (offset / kBlockSize != (end_offset - 1) / kBlockSize) {
-        done = TrackCompoundWrite(offset, end_offset, std::move(done));
-      }
       StatusJoiner joiner(std::move(done));
       done = head_end < tail_offset ? joiner.MakeCallback() : nullptr;
       for (const auto& [start, end] :
@@ -239,7 +234,7 @@ class ByteWriter final : public Writer {
   StoreClient& client_;
   Replicator replicator_;
   PartialWriter partial_writer_;
-  std::list<CompoundWrite> compound_writes_;
+  WriteSequencer sequencer_;
   std::unique_ptr<Writer> release_writer_;
 };
 

@@ -12,6 +12,9 @@ constexpr size_t kDestination = kSecondGateway;
 // A volume that the source has attached and written block 0 of.
 class HandoverTest : public ScenarioTest {
  protected:
+  explicit HandoverTest(const ClusterOptions& options = {.volume_block_counts = {8}})
+      : scenario(GetParam(), options) {}
+
   void Run(Task<Result<VolumeLayout>> operation) {
     const Result<VolumeLayout> layout = scenario.GetSimulation().RunTask(std::move(operation));
     ASSERT_TRUE(layout) << layout.error().message;
@@ -48,10 +51,55 @@ class HandoverTest : public ScenarioTest {
     scenario.GetNetwork().Isolate(name);
     scenario.RunFor(10s);
     scenario.ReadBlock(destination, 0);
+    scenario.RunFor(stabilization_time);
     scenario.GetNetwork().HealAll();
   }
 
-  Scenario scenario{GetParam(), {.volume_block_counts = {8}}};
+  // The source dies when a resend from its first pending entry would have sent only one patch.
+  void ExpectNoRevertedPatchAfterTheSourceDies() {
+    Start();
+    Client& destination = scenario.Attach(kDestination);
+    source.session.Submit({RequestKind::kWrite, {0, 1}});  // The writer caches the block.
+    scenario.WaitUntilIdle(source);
+    source.session.Submit({RequestKind::kWrite, {0, 1}});
+    for (int index = 0; index < 16; ++index) scenario.BeginWrite(source, 1);
+    source.session.Submit({RequestKind::kWrite, {1, 2}});
+    CutOffSourceUntilMaintenance(destination);
+    const auto read_patch = [&] {
+      destination.session.Submit({RequestKind::kRead, {1, 2}});
+      scenario.WaitUntilIdle(destination);
+      return destination.session.GetLastReadContent();
+    };
+    const std::string& name = scenario.GetGateway(kSource).GetName();
+    scenario.GetNetwork().Isolate(name);
+    const uint64_t patch_id = read_patch();
+    ASSERT_NE(patch_id, first_write_id);
+
+    scenario.GetNetwork().HealAll();
+    scenario.GetNetwork().SetBandwidth(name, 100 * kBlockSize);
+    scenario.GetNetwork().GetOptions().max_segment_bytes = kBlockSize;
+    WaitUntilSourceAdoptsLog();
+    scenario.RunFor(80ms);
+    scenario.GetNetwork().Isolate(name);
+    scenario.GetGateway(kSource).Kill();
+    EXPECT_EQ(read_patch(), patch_id);
+    scenario.GetNetwork().SetBandwidth(name, kGiB);
+    End();
+  }
+
+  void WaitUntilSourceAdoptsLog() {
+    const auto count_adoptions = [this] {
+      return scenario.GetEventCount("writer.entries_adopted") +
+             scenario.GetEventCount("writer.entries_resent");
+    };
+    const uint64_t earlier_count = count_adoptions();
+    scenario.WaitUntil("the source adopts a log or stops", [&] {
+      return count_adoptions() > earlier_count || source.session.HasEnded();
+    });
+  }
+
+  Duration stabilization_time{};  // From a maintenance writer's read to the source's return.
+  Scenario scenario;
   CheckedVolume& volume = scenario.GetVolume();
   Client& source = scenario.Attach(kSource);
   const uint64_t first_write_id = scenario.WriteBlock(source, 0);
@@ -103,7 +151,42 @@ TEST_P(HandoverTest, DestinationReadsNoStaleDataFromAReplicaThatIsBehind) {
   End();
 }
 
-TEST_P(HandoverTest, P3DestinationReadsNoOlderVersionWhileTheSourceResends) {
+TEST_P(HandoverTest, P3DestinationSeesNoPatchRevertedAfterTheSourceDies) {
+  ExpectNoRevertedPatchAfterTheSourceDies();
+}
+
+TEST_P(HandoverTest, SourceCompletesOverlappingWritesAfterOtherWritersInterruptIt) {
+  Start();
+  Client& destination = scenario.Attach(kDestination);
+  scenario.BeginWrite(source, 0);
+  scenario.BeginWrite(source, 0);
+  source.session.Submit({RequestKind::kWrite, {1, 2}});
+  for (int interruption_count = 0; interruption_count < 3; ++interruption_count) {
+    CutOffSourceUntilMaintenance(destination);
+    WaitUntilSourceAdoptsLog();
+    ASSERT_FALSE(source.session.HasEnded());
+    ASSERT_EQ(source.session.GetPendingCount(), 3);
+  }
+  scenario.WaitUntilIdle(source);
+  EXPECT_EQ(scenario.GetEventCount("writer.entries_resent"), 0);
+  scenario.ReadBlock(destination, 0);
+  End();
+}
+
+// Replicas of the first format version forget an epoch once a later one is stable. The source then
+// cannot tell which of its entries the adopted log holds, and resends all.
+class ShortHistoryHandoverTest : public HandoverTest {
+ protected:
+  ShortHistoryHandoverTest()
+      : HandoverTest({.initial_format_version = kFirstFormatVersion,
+                      .controller_count = 0,
+                      .volume_block_counts = {8}}) {
+    stabilization_time = 10s;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortHistoryHandoverTest, ScenarioTest::GetSeeds());
+
+TEST_P(ShortHistoryHandoverTest, P3DestinationReadsNoOlderVersionWhileTheSourceResends) {
   Start();
   Client& destination = scenario.Attach(kDestination);
   scenario.WriteBlock(source, 0);
@@ -124,7 +207,7 @@ TEST_P(HandoverTest, P3DestinationReadsNoOlderVersionWhileTheSourceResends) {
   End();
 }
 
-TEST_P(HandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend) {
+TEST_P(ShortHistoryHandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend) {
   Start();
   Client& destination = scenario.Attach(kDestination);
   for (const uint64_t second_block : {1, 0}) {
@@ -145,7 +228,7 @@ TEST_P(HandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend)
   End();
 }
 
-TEST_P(HandoverTest, P3SourceCompletesPatchesThatTheDestinationMayHaveRead) {
+TEST_P(ShortHistoryHandoverTest, P3SourceCompletesPatchesThatTheDestinationMayHaveRead) {
   Start();
   Client& destination = scenario.Attach(kDestination);
   source.session.Submit({RequestKind::kWrite, {0, 1}});  // The writer caches the block.
@@ -162,28 +245,9 @@ TEST_P(HandoverTest, P3SourceCompletesPatchesThatTheDestinationMayHaveRead) {
   End();
 }
 
-TEST_P(HandoverTest, P3DestinationSeesNoPatchRevertedWhileTheSourceResends) {
-  Start();
-  Client& destination = scenario.Attach(kDestination);
-  source.session.Submit({RequestKind::kWrite, {0, 1}});  // The writer caches the block.
-  scenario.WaitUntilIdle(source);
-  source.session.Submit({RequestKind::kWrite, {0, 1}});
-  // The journals admit only a part of these at a time, so the two patches commit separately.
-  for (uint64_t index = 0; index < kJournalBlocks / 2; ++index) scenario.BeginWrite(source, 1);
-  source.session.Submit({RequestKind::kWrite, {1, 2}});
-  CutOffSourceUntilMaintenance(destination);
-  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().max_latency = 20ms;
-  bool has_seen_patch = false;
-  for (int read_count = 0; source.session.GetPendingCount() > 0; ++read_count) {
-    ASSERT_LT(read_count, 10'000);
-    destination.session.Submit({RequestKind::kRead, {1, 2}});
-    scenario.WaitUntilIdle(destination);
-    const bool has_patch = destination.session.GetLastReadContent() != first_write_id;
-    ASSERT_TRUE(has_patch || !has_seen_patch);
-    has_seen_patch = has_patch;
-  }
-  EXPECT_FALSE(source.session.HasEnded());
-  End();
+TEST_P(ShortHistoryHandoverTest, P3DestinationSeesNoPatchRevertedAfterTheSourceDies) {
+  ExpectNoRevertedPatchAfterTheSourceDies();
+  EXPECT_GT(scenario.GetEventCount("writer.entries_resent"), 0);
 }
 
 TEST_P(HandoverTest, FirstWriteTakesTheVolumeAndBarsTheSourceUntilTheEnd) {

@@ -105,6 +105,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.attach_after_handover",
       "writer.attach_backoff",
       "writer.destination_registered",
+      "writer.entries_adopted",
       "writer.entries_resent",
       "writer.fenced",
       "writer.handed_over",

@@ -151,16 +151,50 @@ TEST_P(SessionTest, ConnectedPlainClientKeepsItsVolumeWhenAllNodesRestart) {
   }
 }
 
-TEST_P(SessionTest, ReadWaitsForAnOverlappingWriteWithAPartialBlock) {
+TEST_P(SessionTest, ReadWaitsWhileAnOverlappingWriteReadsItsPartialBlock) {
   Scenario scenario(GetParam());
   Client& client = scenario.Attach(kFirstGateway);
-  bool is_write_complete = false;
-  client.session.Submit({RequestKind::kWrite, {0, kCellsPerBlock + 1}},
-                        [&] { is_write_complete = true; });
-  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)},
-                        [&] { EXPECT_TRUE(is_write_complete); });
+  scenario.WriteBlock(client, 1);
+  // Block 1 leaves the memory of the writer and the stores.
+  scenario.WriteBlocks(client, 2, 1024, 2);
+  scenario.RunFor(20s);
+  const TimePoint delay_end_time = scenario.GetSimulation().GetTime() + 100ms;
+  for (NodeHost& node : scenario.GetNodes()) {
+    node.GetDisk().GetOptions().get_extra_delay = [&simulation = scenario.GetSimulation(),
+                                                   delay_end_time](DiskOperation operation,
+                                                                   uint64_t, uint64_t) {
+      return operation == DiskOperation::kRead && simulation.GetTime() < delay_end_time ? 1s : 0s;
+    };
+  }
+  client.session.Submit({RequestKind::kWrite, {0, kCellsPerBlock + 1}});
+  scenario.RunFor(100ms);
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+  scenario.RunFor(100ms);
+  EXPECT_EQ(client.session.GetPendingCount(), 2);
   scenario.WaitUntilIdle(client);
-  EXPECT_EQ(client.session.GetCompletedCount(), 2);
+}
+
+// A resubmission of the first write would revert the second, had a read returned that.
+TEST_P(SessionTest, WriteIsNotReadBeforeAnEarlierOverlappingWriteWithAPartialBlockCompletes) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  bool is_first_write_complete = false;
+  client.session.Submit({RequestKind::kWrite, {0, kCellsPerBlock + 1}},
+                        [&] { is_first_write_complete = true; });
+  client.session.Submit({RequestKind::kWrite, CellRange::FromBlocks(0)},
+                        [&] { EXPECT_TRUE(is_first_write_complete); });
+  const uint64_t last_write_id = scenario.BeginWrite(client, 0);
+  bool has_read_last_write = false;
+  std::function<void()> submit_read = [&] {
+    client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)}, [&] {
+      has_read_last_write = client.session.GetLastReadContent() == last_write_id;
+      EXPECT_TRUE(!has_read_last_write || is_first_write_complete);
+      if (!has_read_last_write) submit_read();
+    });
+  };
+  submit_read();
+  scenario.WaitUntil("a read returns the last write", [&] { return has_read_last_write; });
+  scenario.WaitUntilIdle(client);
 }
 
 }  // namespace

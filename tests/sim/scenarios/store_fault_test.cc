@@ -59,6 +59,23 @@ TEST_P(StoreFaultTest, S7FileSystemFillsUnderOneStoreAndThenUnderAll) {
   scenario.WaitUntilIdle(client);
 }
 
+TEST_P(StoreFaultTest, S7ReadCompletesWhileAnOverlappingUnalignedWriteWaitsForSpace) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {8 * kJournalBlocks}});
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().SetFileSystemFull(true);
+  for (uint64_t block = 2; block < 4 * kJournalBlocks; ++block) scenario.BeginWrite(client, block);
+  client.session.Submit({RequestKind::kWrite, {0, kCellsPerBlock + 1}});
+  scenario.RunFor(20s);
+  bool has_read = false;
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)}, [&] { has_read = true; });
+  scenario.WaitUntil("the read completes", [&] { return has_read; });
+  EXPECT_EQ(client.session.GetLastReadContent(), write_id);
+
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().SetFileSystemFull(false);
+  scenario.WaitUntilIdle(client);
+}
+
 TEST_P(StoreFaultTest, S8DiscardsRaceWithCrashAndResyncOnFullStore) {
   ClusterOptions options{.volume_block_counts = {}};
   options.node.disk_size = 48 * kMiB;

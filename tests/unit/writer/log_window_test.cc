@@ -11,8 +11,9 @@ namespace {
 
 class LogWindowTest : public testing::Test {
  protected:
-  void StartEpoch(uint64_t epoch, uint64_t seq) {
-    window_.StartEpoch({.position = {epoch, seq}, .kind = EntryKind::kEpochStart}, {});
+  void StartEpoch(uint64_t epoch, uint64_t seq, size_t adopted_count = 0) {
+    window_.StartEpoch({.position = {epoch, seq}, .kind = EntryKind::kEpochStart}, {},
+                       adopted_count);
   }
   void PushZero(uint64_t block) {
     window_.Push({.kind = EntryKind::kZero, .blocks = {block, 1}},
@@ -38,6 +39,55 @@ TEST_F(LogWindowTest, NewEpochRenumbersOnlyTheEntriesThatAwaitAQuorum) {
   EXPECT_EQ(window_.GetRequest(5).entry.position, (LogPosition{2, 5}));
   window_.CompleteThrough(5, {});
   EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10, 11}));
+}
+
+// Epoch 1 has the entries of blocks 10 to 13 at seqs 2 to 5, of which the first has completed.
+class AdoptedEntryTest : public LogWindowTest {
+ protected:
+  AdoptedEntryTest() {
+    StartEpoch(1, 1);
+    for (const uint64_t block : {10, 11, 12, 13}) PushZero(block);
+    while (window_.CountUnnumbered() > 0) window_.NumberNext(1, {});
+    window_.CompleteThrough(2, {});
+  }
+};
+
+TEST_F(AdoptedEntryTest, CountEndsAtTheNextEpochOrTheLastSeq) {
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}}, 2), 0);
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}}, 5), 3);
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}, {2, 4}, {3, 5}}, 5), 1);
+}
+
+TEST_F(AdoptedEntryTest, CountIsUnknownWithoutAMatchingEpochOrWithAnImpossibleSeq) {
+  EXPECT_EQ(window_.CountAdoptedEntries({{2, 4}}, 4), std::nullopt);
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}}, 1), std::nullopt);
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}}, 6), std::nullopt);
+}
+
+TEST_F(AdoptedEntryTest, AdoptedEntriesCompleteWithTheEpochStart) {
+  StartEpoch(2, 5, 2);
+  EXPECT_EQ(window_.GetLastSeq(), 6);
+  EXPECT_EQ(window_.GetRequest(6).entry.blocks.first, 13);
+  EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10}));
+  window_.CompleteThrough(5, {});
+  EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10, 11, 12}));
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}, {2, 5}}, 5), 0);
+}
+
+TEST_F(AdoptedEntryTest, AdoptedEntryIsResentIfTheNextLogLacksIt) {
+  StartEpoch(2, 5, 2);
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}, {2, 5}}, 6), 3);
+  ASSERT_EQ(window_.CountAdoptedEntries({{1, 1}}, 3), 1);
+  StartEpoch(3, 4, 1);
+  EXPECT_EQ(window_.GetRequest(5).entry.blocks.first, 12);
+  EXPECT_EQ(window_.GetCost(3, 6), 2);
+  window_.CompleteThrough(6, {});
+  EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10, 11, 12, 13}));
+}
+
+TEST_F(AdoptedEntryTest, PartialResendHidesTheEntriesOfTheEarlierEpoch) {
+  StartEpoch(3, 7);
+  EXPECT_EQ(window_.CountAdoptedEntries({{1, 1}, {2, 6}, {3, 7}}, 8), 1);
 }
 
 TEST_F(LogWindowTest, UncommittedEpochStartIsNotSentAgain) {
