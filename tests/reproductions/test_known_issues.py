@@ -59,6 +59,7 @@ EXPECTED_FAILURES = [
     ("store/resync_after_discard", 40, RACY),
     ("store/row14_full_file_system", 40, STRICT),
     ("store/scrub_forgets_position", 40, STRICT),
+    ("store/scrub_skips_checksum_pages", 25, STRICT),
     ("store/slow_replica_stays_behind", 40, RACY),
     ("store/unreadable_disk_stays_current", 40, RACY),
     ("stress/confined_gateway_disconnected_by_reads", 40, RACY),
