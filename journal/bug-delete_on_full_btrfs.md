@@ -1,6 +1,6 @@
 # A deletion cannot complete on a full btrfs
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -10,7 +10,11 @@ full.
 **Cause.** The discard waits until the deletion is durable in the journal. On a copy-on-write file system,
 that overwrite needs space.
 
-**Fix.** No fix has been tried yet. One option: set `FS_NOCOW_FL` on a new store file.
+**Fix.** A node sets `FS_NOCOW_FL` on a store file that it creates, so journal writes need no space.
 
-**Test.** `tests/reproductions/store/delete_on_full_btrfs.py`, which is expected to fail. The result depends
-on timing, so a pass does not fail the suite.
+**What remains.** The flag cannot be set on a file that has data, so files of earlier releases are still affected. So is a file
+with a snapshot.
+
+**Cost.** btrfs neither checksums nor compresses such a file. The store has its own checksums.
+
+**Tests.** `test_full_btrfs.py`. For what remains, `tests/reproductions/store/delete_on_full_btrfs.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A deletion never completes on a full file system
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,7 +11,7 @@ does not help.
 **Cause.** An idle flusher starts a round that removes the replica from the list that the early discard
 searches. That round's checkpoint needs a new block of the sparse checkpoint log.
 
-**Fix.** No fix has been tried yet. One option: also discard the freed extents of pending rounds, or keep the
-log's next part allocated.
+**Fix.** A removed replica stays on a second list until the checkpoint of its removal is durable, and the early discard
+searches that list too.
 
-**Test.** `tests/reproductions/store/delete_on_full_idle_store.py`, which is expected to fail.
+**Test.** `DeviceFaultTest.S7DeletionReturnsSpaceIfItsCheckpointFindsNone`.

@@ -1,6 +1,6 @@
 # A deleted volume's journal entries fill the file system again
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,7 +10,7 @@ exits 0. Seconds later every other volume's writes wait again.
 **Cause.** The deleted replica is discarded once. The flusher then flushes its backlog, and preallocates
 extents for it, before it reaches the deletion.
 
-**Fix.** No fix has been tried yet. One option: skip a replica's writes once its deletion is durable.
+**Fix.** The flusher writes and preallocates nothing for a replica that has been discarded. The discard is repeated while
+writes find no space, which covers the round that was already planned.
 
-**Test.** `tests/reproductions/store/deleted_volume_refills_disk.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Test.** `DeviceFaultTest.S7BacklogOfADiscardedReplicaIsNotWritten`.

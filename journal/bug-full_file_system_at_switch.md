@@ -1,6 +1,6 @@
 # A store of release 0.1 on a full file system never opens after the switch
 
-Status: open
+Status: fixed
 
 Found by a model that tested upgrades and node management.
 
@@ -11,7 +11,8 @@ delete` cannot free them.
 **Cause.** The header's property records are holes in a store of 0.1. `StoreHeader::Repair` retries ENOSPC
 without a limit, and both the start and the close wait for it.
 
-**Fix.** No fix has been tried yet. One option: allocate the records when the store is first opened, and delay
-the switch until then.
+**Fix.** Neither a start nor a stop waits for a write of the header that has found the file system full. The store serves at its
+old version, as it did before the restart, and raises it when there is space. A stop whose journal has no room for its record
+fails after 5 s, which leaves the store as a crash does.
 
-**Test.** `tests/reproductions/upgrade/full_file_system_at_switch.py`, which is expected to fail.
+**Test.** `FullFileSystemTest.StoreOfVersion1OpensAndClosesBeforeItsVersionRises`.

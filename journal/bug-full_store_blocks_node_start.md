@@ -1,6 +1,6 @@
 # One full store keeps a node's other stores down
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,7 +10,9 @@ the node's healthy disks loses a copy, and `status` says only "Connection refuse
 **Cause.** `DiskStore::Boot` retries ENOSPC without a limit, and the node serves no store until all have
 opened.
 
-**Fix.** No fix has been tried yet. One option: serve each store as soon as it opens.
+**Fix.** Open stores wait at most 10 s for one that recovers, which is registered without a failure and so counts as unreachable.
+They wait 60 s for one whose id is not yet read or admitted, which is registered as failed. Each serves when it has opened.
 
-**Test.** `tests/reproductions/store/full_store_blocks_node_start.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Cost.** A node can report that it is ready before all of its stores serve.
+
+**Test.** `NodeTest.StoreServesWhileAnotherIsOpening`.

@@ -1,6 +1,6 @@
 # A hung disk is never replaced
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -10,6 +10,10 @@ store stays `up`, and a drain of it never ends. After an approved stop of a seco
 **Cause.** The store still answers surveys, and an idle volume's replica on it is not behind. Nothing reports
 the age of a store's oldest device request.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A store tracks the age of its oldest read, write or sync. From 15 s on, its status reply names the fault, and a survey
+counts the store as unreachable. `safe-to-stop`, drains, placement and replacement then treat it like a node that is down.
+Failing the store was rejected: a brief stall of storage that several nodes share would then need a restart of each.
 
-**Test.** `tests/reproductions/store/hung_disk_maintenance.py`, which is expected to fail.
+**Cost.** A disk is found hung only once it has a request. Below format version 2, replies cannot carry the fault.
+
+**Tests.** `FaultyDeviceTest.HungDeviceIsReportedAndReplaced` and `DeviceThatRecoversKeepsItsReplicaWithoutARestart`.

@@ -1,6 +1,6 @@
 # After a gateway restart, a full file system blocks reads
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -10,7 +10,10 @@ gateway restarts, and then wait.
 **Cause.** By reading: the full store refuses the uncommitted entries that precede the new epoch's start, so
 the attach never commits.
 
-**Fix.** No fix has been tried yet. One option: let those entries use the journal's reserve.
+**Fix.** On a full file system, the uncommitted entries that a new writer inherits may fill the journal to 15/16 in place of 7/8.
+With a journal of 512 MiB or more, that is room for a whole window of one volume.
 
-**Test.** `tests/reproductions/store/reads_hang_on_full_file_system.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**What remains.** The attach still waits if those entries exceed that room, or if the full store also lacks committed entries.
+
+**Tests.** `StoreFaultTest.S7NewClientReadsWithOneNodeDownAndOneFileSystemFull`. For what remains,
+`tests/reproductions/store/reads_hang_on_full_file_system.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # A restart during a deletion leaves the space allocated
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -10,7 +10,10 @@ release 0.1, a deletion of a large thin volume also gave up after 10 s, which ha
 
 **Cause.** Freed extents are discarded from a queue in memory, and recovery marks them free without a discard.
 
-**Fix.** No fix has been tried yet. One option: discard the free extents in the background after a start.
+**Fix.** After a start, a store finds with `SEEK_DATA` the free extents that still take space in its file, and discards them in the
+background. That also returns what earlier releases leaked.
 
-**Test.** `tests/reproductions/store/restart_leaks_deleted_space.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**What remains.** A deletion is still reported only when its extents are discarded, one at a time, so the command can time out.
+On a block device, which cannot list its allocated ranges, extents whose discard a restart interrupted are free but not trimmed.
+
+**Test.** `DeviceFaultTest.RestartDuringADeletionReturnsTheSpace`. No test shows the timeout, which depends on the disk's speed.

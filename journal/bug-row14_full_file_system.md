@@ -1,6 +1,6 @@
 # `status` misses several causes of blocked I/O
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -12,8 +12,8 @@ which no test shows.
 **Cause.** Health is computed only from the replicas' positions, which are sampled at different times, as the
 command's own host sees them.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A store reports that its file system is full, or that it is overcommitted and full. `status` then warns, and is
+`degraded` (`FaultyDeviceTest.FullFileSystemIsReportedUntilItHasSpace`). The other causes remain.
 
-**Test.** `tests/reproductions/store/row14_full_file_system.py` and
-`tests/reproductions/field/status_misses_full_etcd.py` and
+**Test.** `tests/reproductions/field/status_misses_full_etcd.py` and
 `tests/reproductions/field/status_misses_gateway_path.py`, which are expected to fail.

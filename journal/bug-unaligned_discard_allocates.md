@@ -1,6 +1,6 @@
 # Unaligned discards allocate extents
 
-Status: open
+Status: fixed
 
 Found by a model that tested durability.
 
@@ -11,6 +11,6 @@ waited, with `Health: ok`.
 **Cause.** `ApplyPatches` writes a partial block even if the result is all zeros, and each such write maps an
 extent of 4 MiB.
 
-**Fix.** No fix has been tried yet. One option: append a zero entry for a block of zeros.
+**Fix.** A patched block that is all zeros becomes a zero entry.
 
-**Test.** `tests/reproductions/durability/unaligned_discard_allocates.py`, which is expected to fail.
+**Test.** `StoreFaultTest.UnalignedDiscardOfAHoleAllocatesNothing`.

@@ -1,6 +1,6 @@
 # A disk that fails every read counts as healthy
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -10,7 +10,7 @@ has two readable copies, and is never repaired.
 **Cause.** Each failure counts as one damaged block, which the repairer rewrites successfully. Nothing
 concludes that the disk has failed.
 
-**Fix.** No fix has been tried yet.
+**Fix.** After a read error, a store reads its superblocks every second until one is readable. After 15 s it reports a
+fault, as for a [hung disk](bug-hung_disk_maintenance.md).
 
-**Test.** `tests/reproductions/store/unreadable_disk_stays_current.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Tests.** `FaultyDeviceTest.UnreadableDeviceIsReportedAndReplaced` and `BadSectorsDoNotMakeTheDeviceUnreadable`.

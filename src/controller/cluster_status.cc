@@ -47,7 +47,14 @@ void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Topology& 
     for (const StoreRecord& store_record : record.stores) {
       const StoreStatus& store =
           node.stores.emplace_back(GetStoreStatus(store_record, record.name, topology, survey));
-      if (store.statistics) continue;
+      if (store.statistics) {
+        const std::string& cause = survey.FindReply(store_record.store.store_id)->space_shortage;
+        if (cause.empty()) continue;
+        status.health = Health::kDegraded;
+        status.warnings.push_back(fmt::format("writes to the store of {} at {} wait for space: {}",
+                                              record.name, store_record.store.address, cause));
+        continue;
+      }
       if (store_record.is_refused) {
         status.health = Health::kDegraded;
         status.warnings.push_back(store_record.failure);

@@ -102,6 +102,11 @@ class StoreQueries {
       last_reply_time_ = loop_.GetTime();
       std::ranges::sort(reply->replicas, {}, &ReplicaStatus::replica_id);
     }
+    // Its replicas cannot serve, although an idle one looks current.
+    if (reply && !reply->device_fault.empty()) {
+      reply =
+          MakeError(ErrorCode::kUnavailable, "store at {}: {}", store.address, reply->device_fault);
+    }
     survey_.replies.at(store.store_id) = std::move(reply);
     live_request_count_ -= is_node_live ? 1 : 0;
     request_ended_.NotifyAll();

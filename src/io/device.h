@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -32,6 +33,9 @@ class Device {
   // A hint that the range will be written, so that a file system can allocate it in one piece. It
   // changes no content.
   virtual void Preallocate(uint64_t /*offset*/, uint64_t /*size*/) {}
+  // Returns the first offset from `offset` on at which a sparse file has data. Returns nothing if
+  // there is none, or if the device cannot tell. The call may block.
+  virtual std::optional<uint64_t> FindAllocatedOffset(uint64_t /*offset*/) { return std::nullopt; }
   // Durably zeroes the bytes after GetSize(), which a disk has if its size is not a multiple of
   // 4 KiB. The call blocks, and no other operation may be in flight.
   virtual Status ErasePartialBlock() { return {}; }

@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "base/units.h"
@@ -80,6 +81,15 @@ Result<uint64_t> GetBlockDeviceSize(const DeviceFile& file) {
   return size;
 }
 
+// With copy-on-write, as on btrfs, a journal write needs free space, so a full file system could
+// not record a deletion. The flag takes effect only on an empty file. Other file systems refuse it.
+void DisableCopyOnWrite(int descriptor) {
+  int flags = 0;
+  if (::ioctl(descriptor, FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  std::ignore = ::ioctl(descriptor, FS_IOC_SETFLAGS, &flags);
+}
+
 Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
                               std::optional<uint64_t> create_size) {
   if (S_ISBLK(status.st_mode)) return GetBlockDeviceSize(file);
@@ -91,6 +101,7 @@ Result<uint64_t> GetOrSetSize(const DeviceFile& file, const struct stat& status,
     return std::unexpected(std::move(synced.error()));
   }
   if (status.st_size != 0 || !create_size) return status.st_size;
+  DisableCopyOnWrite(file.descriptor.Get());
   if (::ftruncate(file.descriptor.Get(), static_cast<off_t>(*create_size)) != 0 ||
       ::fsync(file.descriptor.Get()) != 0) {
     return MakeSystemError(errno,

@@ -66,6 +66,15 @@ void FileDeviceBase::Preallocate(uint64_t offset, uint64_t size) {
       {.type = Type::kPreallocate, .offset = offset, .size = size, .done = [](const Status&) {}});
 }
 
+std::optional<uint64_t> FileDeviceBase::FindAllocatedOffset(uint64_t offset) {
+  // A file system that does not track holes reports the whole file as data.
+  const off_t hole_offset = ::lseek(GetDescriptor(), 0, SEEK_HOLE);
+  if (hole_offset < 0 || std::cmp_greater_equal(hole_offset, file_.size)) return std::nullopt;
+  const off_t data_offset = ::lseek(GetDescriptor(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data_offset < 0) return std::nullopt;
+  return data_offset;
+}
+
 Status FileDeviceBase::ErasePartialBlock() {
   const int descriptor = GetDescriptor();
   const auto offset = static_cast<off_t>(file_.size);

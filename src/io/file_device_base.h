@@ -49,6 +49,7 @@ class FileDeviceBase : public Device {
   void Sync(Callback<Status> done) final;
   void Discard(uint64_t offset, uint64_t size, Callback<Status> done) final;
   void Preallocate(uint64_t offset, uint64_t size) final;
+  std::optional<uint64_t> FindAllocatedOffset(uint64_t offset) final;
   Status ErasePartialBlock() final;
 
   // `operation` has been validated.

@@ -43,6 +43,9 @@ class VolatileCacheDevice final : public Device {
         completions_(loop) {}
 
   uint64_t GetSize() const override { return backing_->GetSize(); }
+  std::optional<uint64_t> FindAllocatedOffset(uint64_t offset) override {
+    return backing_->FindAllocatedOffset(offset);
+  }
   Status ErasePartialBlock() override { return backing_->ErasePartialBlock(); }
 
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {

@@ -11,6 +11,22 @@
 #include "metadata/node_name.h"
 
 namespace walbd {
+namespace {
+
+// How long the stores that are ready wait for one that recovers, and for one that is not admitted.
+constexpr Duration kRecoveryTimeout = 10s;
+constexpr Duration kAdmissionTimeout = 60s;
+
+// A store that recovers is listed without a failure, so that its replicas are not replaced at once.
+// The id of a store that is not admitted may be another node's.
+StoreRecord MakeStoreRecord(const StoreReport& report) {
+  if (report.is_admitted || !report.record.failure.empty()) return report.record;
+  const std::string& address = report.record.store.address;
+  return {.store = {.address = address},
+          .failure = fmt::format("the store at {} is still being read or formatted", address)};
+}
+
+}  // namespace
 
 NodeCoordinator::NodeCoordinator(EventLoop& loop, KeyValueStore& metadata, std::string name,
                                  std::string rack, size_t store_count, CommandSender send_command)
@@ -63,7 +79,7 @@ Task<Status> NodeCoordinator::Stop() {
 }
 
 Task<> NodeCoordinator::Run() {
-  while (HasStoreInPhase(StorePhase::kIdentifying)) co_await changed_.Wait();
+  co_await WaitForStores(StorePhase::kIdentifying, StorePhase::kIdentified);
   // Checked before registering, so that a second process does not replace the first one's record.
   Status status = CheckStoresAreUsable();
   if (status) {
@@ -72,10 +88,8 @@ Task<> NodeCoordinator::Run() {
     status = co_await WaitUntilNodeNameIsFree(metadata_, std::move(record));
   }
   if (status) {
-    for (size_t index = 0; index < reports_.size(); ++index) {
-      send_command_(index, StoreCommand::kOpen);
-    }
-    while (HasStoreInPhase(StorePhase::kIdentified)) co_await changed_.Wait();
+    OpenIdentifiedStores();
+    co_await WaitForStores(StorePhase::kIdentified, StorePhase::kOpened);
     status = CheckStoresAreUsable();
   }
   if (status) {
@@ -85,11 +99,38 @@ Task<> NodeCoordinator::Run() {
   start_status_ = status;
   changed_.NotifyAll();
   while (status) {
+    OpenIdentifiedStores();
     if (HasStoreInPhase(StorePhase::kOpened)) {
       co_await PublishAndServe();
     } else {
       UpdateAgent();
       co_await changed_.Wait();
+    }
+  }
+}
+
+Task<> NodeCoordinator::WaitForStores(StorePhase phase, StorePhase next_phase) {
+  while (HasStoreInPhase(phase) && !HasStoreInPhase(next_phase) && CheckStoresAreUsable())
+    co_await changed_.Wait();
+  const auto awaits_admission = [phase](const StoreReport& report) {
+    return report.phase == phase && !report.is_admitted;
+  };
+  for (const TimePoint start_time = loop_.GetTime(); HasStoreInPhase(phase);) {
+    const Duration timeout =
+        std::ranges::any_of(reports_, awaits_admission) ? kAdmissionTimeout : kRecoveryTimeout;
+    if (loop_.GetTime() >= start_time + timeout || !CheckStoresAreUsable()) break;
+    co_await changed_.Wait(start_time + timeout - loop_.GetTime());
+  }
+}
+
+void NodeCoordinator::OpenIdentifiedStores() {
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    if (reports_[index].phase != StorePhase::kIdentified || !opening_indexes_.insert(index).second)
+      continue;
+    if (const Status usable = CheckStoresAreUsable(); usable) {
+      send_command_(index, StoreCommand::kOpen);
+    } else {
+      spdlog::error("{}", usable.error().message);
     }
   }
 }
@@ -133,10 +174,13 @@ Status NodeCoordinator::CheckStoresAreUsable() const {
 
 void NodeCoordinator::UpdateAgent() {
   NodeRecord record = {.name = record_.name, .rack = record_.rack};
-  for (const StoreReport& report : reports_) record.stores.push_back(report.record);
-  // A store that opens after a failure is registered anew, with its capacity and boot count.
+  for (const StoreReport& report : reports_) record.stores.push_back(MakeStoreRecord(report));
+  // A store that opens late or after a failure is registered anew, with its capacity and boot
+  // count.
   const auto is_same_store = [](const StoreRecord& current, const StoreRecord& earlier) {
-    return current.store == earlier.store && (earlier.failure.empty() || !current.failure.empty());
+    return current.store == earlier.store && current.reservable_bytes == earlier.reservable_bytes &&
+           current.is_refused == earlier.is_refused &&
+           (earlier.failure.empty() || !current.failure.empty());
   };
   const bool has_same_stores = std::ranges::equal(record.stores, record_.stores, is_same_store);
   if (has_same_stores) {

@@ -13,6 +13,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,9 +36,9 @@ class NodeCoordinator {
 
   void HandleReport(size_t store_index, const StoreReport& report);
 
-  // Resumes when the node is registered and each store serves or has failed. It fails if no store
-  // is usable, if another process has a store's device or address, or if two stores are copies of
-  // each other. Only Stop may follow a failure.
+  // Resumes when the node is registered and each store serves, has failed, or is far slower to open
+  // than another. It fails if no store is usable, if another process has a store's device or
+  // address, or if two stores are copies of each other. Only Stop may follow a failure.
   Task<Status> WaitUntilStarted();
   // Resumes when another node has become the holder of a store that served here, which has stopped.
   // Only Stop may follow, and it returns the cause.
@@ -48,6 +49,9 @@ class NodeCoordinator {
 
  private:
   Task<> Run();
+  // Waits until no store is in `phase`, or for a limited time once another is in `next_phase`.
+  Task<> WaitForStores(StorePhase phase, StorePhase next_phase);
+  void OpenIdentifiedStores();
   Task<> PublishAndServe();
   Status CheckStoresAreUsable() const;
   void UpdateAgent();
@@ -58,7 +62,8 @@ class NodeCoordinator {
   KeyValueStore& metadata_;
   CommandSender send_command_;
   std::vector<StoreReport> reports_;
-  NodeRecord record_;  // As `agent_` has it.
+  std::set<size_t> opening_indexes_;  // Of the stores that were sent kOpen.
+  NodeRecord record_;                 // As `agent_` has it.
   std::unique_ptr<NodeAgent> agent_;
   std::optional<Status> start_status_;
   std::optional<Error> supersession_;

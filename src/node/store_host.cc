@@ -180,6 +180,7 @@ Task<Status> StoreHost::ClaimStoreId() {
       co_await AdmitStore(peers_, metadata_, *device_, claimant);
   if (admission && admission->refusal.empty()) {
     report_.claim = admission->claim;
+    if (!std::exchange(report_.is_admitted, true)) report_timer_.Defer();
     report_.record.boot_count = admission->claim.boot_count;
     options_.store.published_progress = admission->published_progress;
     co_return Status();

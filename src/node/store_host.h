@@ -43,7 +43,8 @@ struct StoreReport {
   StorePhase phase = StorePhase::kIdentifying;
   StoreRecord record;  // The store id is 0 if the device holds no store that this node may use.
   std::optional<StoreProgress> progress;
-  StoreClaim claim;  // Valid once there is progress.
+  StoreClaim claim;          // Valid once there is progress.
+  bool is_admitted = false;  // This node may use the store id.
 
   bool operator==(const StoreReport&) const = default;
 };

@@ -101,11 +101,17 @@ struct GetStatusReply {
   std::vector<ReplicaStatus> replicas;    // Unknown ids are omitted.
   uint64_t recent_blocks_per_second = 0;  // Written and read, averaged over minutes.
   uint32_t certificate_digest = 0;  // Of the CertificateList whose revocations the store enforces.
+  std::string device_fault;         // Empty unless the store's device is hung or unreadable.
+  std::string space_shortage;       // Empty unless writes wait until an operator frees space.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.statistics, self.replicas, self.recent_blocks_per_second);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(8, self.certificate_digest); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(8, self.certificate_digest);
+    visit(30, self.device_fault);
+    visit(31, self.space_shortage);
+  }
 };
 
 struct GetStatusRequest {

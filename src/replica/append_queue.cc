@@ -39,7 +39,11 @@ Status AppendQueue::Push(LogEntry&& entry, bool is_payload_verified) {
 }
 
 bool AppendQueue::TryAppend(const LogEntry& entry) {
-  if (core_.is_resetting || !core_.log.TryAdmit(entry)) return false;
+  if (core_.is_resetting) return false;
+  const bool is_inherited =
+      entry.position.epoch < writer_epoch_ && entry.position.seq > core_.known_commit_seq;
+  if (!(is_inherited ? core_.log.TryAdmitInherited(entry) : core_.log.TryAdmit(entry)))
+    return false;
   core_.log.Append(entry);
   if (entry.position.seq <= core_.known_commit_seq) ApplyCommit();
   return true;

@@ -23,7 +23,7 @@ void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
 
 ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options)
     : context_(loop, store, options),
-      scrubber_(loop, replicas_, options),
+      scrubber_(loop, store, replicas_, options),
       monitor_(context_, replicas_) {}
 
 Status ReplicaSet::Load() {
@@ -235,6 +235,8 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   reply.recent_blocks_per_second =
       load_meter_.UpdateRate(context_.GetLoop().GetTime(),
                              reply.statistics.appended_blocks + reply.statistics.read_blocks);
+  reply.device_fault = context_.GetStore().DescribeDeviceFault();
+  reply.space_shortage = context_.GetStore().DescribeSpaceShortage();
   reply.certificate_digest =
       ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));
   if (request.replica_ids) std::ranges::sort(*request.replica_ids);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/codec.h"
 #include "replica/block_data.h"
 
 namespace walbd {
@@ -11,16 +12,21 @@ namespace {
 
 constexpr uint64_t kBatchBlocks = 64;
 constexpr Duration kMaxFirstPassDelay = 60s;
+constexpr Duration kMinSaveInterval = 1s;
+constexpr Duration kMaxSaveInterval = 5min;
 
 }  // namespace
 
-Scrubber::Scrubber(EventLoop& loop, const ReplicaMap& replicas, const ReplicaOptions& options)
+Scrubber::Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
+                   const ReplicaOptions& options)
     : loop_(loop),
+      store_(store),
       replicas_(replicas),
       interval_(std::max<Duration>(options.scrub_interval, 100ms)),
       limiter_(loop, options.scrub_bytes_per_second, kBatchBlocks * kBlockSize),
-      next_pass_time_(loop.GetTime() + std::min(interval_, kMaxFirstPassDelay)),
-      start_replica_id_(loop.GenerateRandom()) {
+      next_pass_time_(loop.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
+  if (!Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
+    start_position_ = {.replica_id = loop.GenerateRandom()};
   if (options.scrub_bytes_per_second > 0) tasks_.Spawn(ScrubRepeatedly());
 }
 
@@ -34,19 +40,39 @@ Task<> Scrubber::ScrubRepeatedly() {
   while (true) {
     for (; !remaining_replica_ids_.empty(); remaining_replica_ids_.pop_back()) {
       const auto replica = replicas_.find(remaining_replica_ids_.back());
-      if (replica != replicas_.end()) co_await ScrubReplica(*replica->second);
+      if (replica == replicas_.end()) continue;
+      Position position = {.replica_id = replica->first};
+      if (position.replica_id == start_position_.replica_id)
+        position.block = std::exchange(start_position_.block, 0);
+      co_await ScrubReplica(*replica->second, position);
     }
     co_await Sleep(loop_, next_pass_time_ - loop_.GetTime());
+    save_time_ = loop_.GetTime();
     next_pass_time_ = loop_.GetTime() + interval_;
     for (const auto& [id, replica] : replicas_) remaining_replica_ids_.push_back(id);
     std::ranges::sort(remaining_replica_ids_, std::greater(),
-                      [this](uint64_t id) { return id - start_replica_id_; });
+                      [this](uint64_t id) { return id - start_position_.replica_id; });
+    // The pass ends with the blocks that it skips at its start.
+    if (start_position_.block > 0)
+      remaining_replica_ids_.insert(remaining_replica_ids_.begin(), start_position_.replica_id);
   }
 }
 
-Task<> Scrubber::ScrubReplica(Replica& replica) {
+// A restart repeats at most an eighth of the work since the previous one.
+void Scrubber::SavePositionIfDue(Position position) {
+  const TimePoint now = loop_.GetTime();
+  if (now - save_time_ < std::clamp((now - start_time_) / 8, kMinSaveInterval, kMaxSaveInterval) ||
+      store_.GetFormatVersion() < kExtensibleFormatVersion) {
+    return;
+  }
+  save_time_ = now;
+  store_.SetProperty(StoreProperty::kScrubPosition, Encode(position), [] {});
+}
+
+Task<> Scrubber::ScrubReplica(Replica& replica, Position position) {
   ReplicaCore& core = replica.GetCore();
-  for (uint64_t page_block = 0; page_block < core.GetBlockCount() && core.CanServeData();) {
+  for (uint64_t page_block = position.block;
+       page_block < core.GetBlockCount() && core.CanServeData();) {
     const BlockList page = co_await core.ListAllocatedBlocks(page_block);
     page_block = page.end_block;
     std::vector<BlockRange> batch;
@@ -63,6 +89,7 @@ Task<> Scrubber::ScrubReplica(Replica& replica) {
         if (!data.damaged_indexes.empty()) loop_.CountEvent("replica.scrub_found_damage");
         replica.GetRepairer().AddDamagedBlocks(batch, data);
         batch.clear();
+        SavePositionIfDue({position.replica_id, block + 1});
       }
     }
   }

@@ -10,6 +10,7 @@
 #include "replica/bandwidth_limiter.h"
 #include "replica/replica.h"
 #include "replica/replica_options.h"
+#include "store/store.h"
 
 namespace walbd {
 
@@ -19,23 +20,35 @@ using ReplicaMap = absl::btree_map<uint64_t, std::unique_ptr<Replica>>;
 // while the other copies are still intact.
 class Scrubber {
  public:
-  Scrubber(EventLoop& loop, const ReplicaMap& replicas, const ReplicaOptions& options);
+  Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
+           const ReplicaOptions& options);
 
   // Call it after a replica was removed from the map, before returning to the event loop.
   void OnReplicaDeleted(uint64_t replica_id);
 
  private:
+  struct Position {
+    uint64_t replica_id = 0;
+    uint64_t block = 0;
+
+    static void VisitFields(auto& self, auto& visit) { visit(self.replica_id, self.block); }
+  };
+
   Task<> ScrubRepeatedly();
-  Task<> ScrubReplica(Replica& replica);
+  Task<> ScrubReplica(Replica& replica, Position position);
+  void SavePositionIfDue(Position position);
 
   EventLoop& loop_;
+  Store& store_;
   const ReplicaMap& replicas_;
   const Duration interval_;
   BandwidthLimiter limiter_;
   TimePoint next_pass_time_;
-  // Each pass starts at this id and wraps around. It is random because the position is not
-  // persisted, and a pass over a large store may take longer than the time between restarts.
-  const uint64_t start_replica_id_;
+  const TimePoint start_time_ = loop_.GetTime();
+  TimePoint save_time_;  // Of the last saved position, or of the start of the pass.
+  // Each pass starts at this replica and wraps around, and the first one at this block. The replica
+  // is random if the store has no saved position.
+  Position start_position_;
   std::vector<uint64_t> remaining_replica_ids_;  // Of this pass. The last one is being scrubbed.
   TaskGroup tasks_;
 };

@@ -100,6 +100,9 @@ Task<> Checkpointer::FinishRounds() {
     }
     RoundResult finished = std::move(round);
     pending_.pop_front();
+    // No discard of these replicas may be queued after the job that frees their extents.
+    for (uint64_t count = 0; count < finished.removed_replica_count; ++count)
+      core_.uncheckpointed_removals.pop_front();
     if (finished.freed_extents.isEmpty()) {
       RunCallbacks(finished);
     } else {

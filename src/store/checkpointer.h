@@ -29,6 +29,9 @@ class Checkpointer {
 
   // Encodes the checkpoint from the replicas' base state. No other round may run meanwhile.
   Task<> Add(RoundResult round);
+  void DiscardFreeExtents() {
+    reclaimer_.DiscardFreeExtents([this] { on_finished_(); });
+  }
   size_t GetPendingCount() const { return pending_.size(); }
   // Of the last sync and checkpoint write.
   Duration GetLastDuration() const { return last_duration_; }

@@ -211,10 +211,7 @@ Task<bool> ChecksumTable::Load(uint32_t extent, bool accepts_read_error) {
 
 Task<bool> ChecksumTable::WaitAfterReadError(uint32_t& failure_count) {
   loop_.CountEvent("store.compaction_read_retry");
-  const Buffer block = Buffer::Allocate(kBlockSize);
-  bool is_device_readable = false;
-  for (const uint64_t offset : kSuperblockOffsets)
-    is_device_readable |= co_await device_.ReadAndWait(offset, block);
+  const bool is_device_readable = co_await device_.IsSuperblockReadable();
   if (!is_device_readable) {
     failure_count = 0;
     first_error_time_.reset();

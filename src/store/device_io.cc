@@ -9,6 +9,8 @@ namespace walbd {
 namespace {
 
 constexpr Duration kNoSpaceRetryDelay = 200ms;
+constexpr Duration kFaultTimeout = 15s;
+constexpr Duration kProbeInterval = 1s;
 constexpr size_t kMaxConcurrentRewrites = 32;
 
 }  // namespace
@@ -56,38 +58,68 @@ StoreDevice::StoreDevice(EventLoop& loop, std::unique_ptr<Device> device)
 
 void StoreDevice::Read(uint64_t offset, const Buffer& destination,
                        Callback<UnreadableOffsets> done) {
-  device_->Read(offset, destination,
-                [this, offset, destination, done = std::move(done)](const Status& status) mutable {
-                  if (error_) return;
-                  if (status) return done({});
-                  if (destination.size() == kBlockSize)
-                    return RetryBlockRead(offset, destination, std::move(done));
-                  // Halving the range keeps the blocks around a bad sector.
-                  const size_t half = destination.size() / kBlockSize / 2 * kBlockSize;
-                  Read(offset, destination.Slice(0, half),
-                       [this, offset, destination, half,
-                        done = std::move(done)](UnreadableOffsets first) mutable {
-                         Read(offset + half, destination.Slice(half, destination.size() - half),
-                              [first = std::move(first),
-                               done = std::move(done)](const UnreadableOffsets& second) mutable {
-                                first.insert(first.end(), second.begin(), second.end());
-                                done(std::move(first));
-                              });
-                       });
-                });
+  const uint64_t bucket_id = request_ages_.StartRequest(loop_.GetTime());
+  device_->Read(
+      offset, destination,
+      [this, offset, destination, bucket_id, done = std::move(done)](const Status& status) mutable {
+        request_ages_.FinishRequest(bucket_id);
+        if (error_) return;
+        if (status) return done({});
+        if (destination.size() == kBlockSize)
+          return RetryBlockRead(offset, destination, std::move(done));
+        // Halving the range keeps the blocks around a bad sector.
+        const size_t half = destination.size() / kBlockSize / 2 * kBlockSize;
+        Read(offset, destination.Slice(0, half),
+             [this, offset, destination, half,
+              done = std::move(done)](UnreadableOffsets first) mutable {
+               Read(offset + half, destination.Slice(half, destination.size() - half),
+                    [first = std::move(first),
+                     done = std::move(done)](const UnreadableOffsets& second) mutable {
+                      first.insert(first.end(), second.begin(), second.end());
+                      done(std::move(first));
+                    });
+             });
+      });
 }
 
 void StoreDevice::RetryBlockRead(uint64_t offset, const Buffer& destination,
                                  Callback<UnreadableOffsets> done) {
-  device_->Read(offset, destination,
-                [this, offset, destination, done = std::move(done)](const Status& status) mutable {
-                  if (error_) return;
-                  if (status) return done({});
-                  loop_.CountEvent("store.read_error");
-                  unreadable_blocks_.add(offset / kBlockSize);
-                  std::ranges::fill(destination.span(), 0);
-                  done({offset});
-                });
+  const uint64_t bucket_id = request_ages_.StartRequest(loop_.GetTime());
+  device_->Read(
+      offset, destination,
+      [this, offset, destination, bucket_id, done = std::move(done)](const Status& status) mutable {
+        request_ages_.FinishRequest(bucket_id);
+        if (error_) return;
+        if (status) return done({});
+        loop_.CountEvent("store.read_error");
+        unreadable_blocks_.add(offset / kBlockSize);
+        std::ranges::fill(destination.span(), 0);
+        if (probe_task_.GetTaskCount() == 0) probe_task_.Spawn(ProbeUntilReadable());
+        done({offset});
+      });
+}
+
+Task<bool> StoreDevice::IsSuperblockReadable() {
+  for (const uint64_t offset : kSuperblockOffsets) {
+    const bool is_readable = co_await ReadAndWait(offset, Buffer::Allocate(kBlockSize));
+    if (is_readable) co_return true;
+  }
+  co_return false;
+}
+
+Task<> StoreDevice::ProbeUntilReadable() {
+  const TimePoint start_time = loop_.GetTime();
+  for (bool is_readable = false; !is_readable;) {
+    co_await Sleep(loop_, kProbeInterval);
+    is_readable = co_await IsSuperblockReadable();
+    unreadable_duration_ = is_readable ? Duration::zero() : loop_.GetTime() - start_time;
+  }
+}
+
+std::string StoreDevice::DescribeFault() const {
+  if (const Duration age = request_ages_.GetMaxAge(loop_.GetTime()); age >= kFaultTimeout)
+    return fmt::format("its device has not completed a request for {} s", age / 1s);
+  return unreadable_duration_ >= kFaultTimeout ? "its device fails every read" : "";
 }
 
 bool StoreDevice::HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const {
@@ -114,8 +146,10 @@ void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
   } else {
     ++unsynced_in_flight_count_;
   }
+  write->age_bucket_id = request_ages_.StartRequest(loop_.GetTime());
   device_->Write(request.offset, request.data, request.durability,
                  [this, flush_id, write = std::move(write)](Status status) mutable {
+                   request_ages_.FinishRequest(write->age_bucket_id);
                    if (error_) return;
                    if (flush_id) {
                      FinishFlush(*flush_id);
@@ -125,6 +159,8 @@ void StoreDevice::Submit(std::unique_ptr<PendingWrite> write) {
                    if (!status && status.error().code == ErrorCode::kNoSpace)
                      return OnNoSpace(std::move(write), status.error());
                    if (!status) return Fail(std::move(status.error()));
+                   if (write->is_waiting_for_space)
+                     no_space_offsets_.erase(no_space_offsets_.find(write->offset));
                    if (!flush_id && !write->is_rewrite)
                      unsynced_writes_.AddWrite(write->offset, std::move(write->data));
                    write->done();
@@ -137,6 +173,7 @@ void StoreDevice::OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& er
     spdlog::warn("{}; retrying", error.message);
     retry_timer_.Start(kNoSpaceRetryDelay);
   }
+  if (!std::exchange(write->is_waiting_for_space, true)) no_space_offsets_.insert(write->offset);
   const bool is_flush = write->durability == Device::Durability::kOnCompletion;
   delayed_writes_.push_back(std::move(write));
   if (!is_flush || (unsynced_writes_.IsEmpty() && unsynced_in_flight_count_ == 0)) return;
@@ -175,7 +212,9 @@ Task<> StoreDevice::Sync() {
 
 Task<> StoreDevice::SyncAndWaitForFlushes() {
   const uint64_t flush_id = StartFlush();
+  const uint64_t bucket_id = request_ages_.StartRequest(loop_.GetTime());
   Status status = co_await SyncDevice(*device_);
+  request_ages_.FinishRequest(bucket_id);
   if (!status) Fail(std::move(status.error()));
   FinishFlush(flush_id);
   for (const uint64_t end_id = next_flush_id_; !flush_ids_.empty() && flush_ids_.front() < end_id;)

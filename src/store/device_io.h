@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <array>
@@ -8,12 +9,14 @@
 #include <memory>
 #include <optional>
 #include <roaring/roaring64map.hh>
+#include <string>
 #include <vector>
 
 #include "base/task.h"
 #include "io/device.h"
 #include "io/event_loop.h"
 #include "store/operation_counter.h"
+#include "store/request_age_tracker.h"
 #include "store/superblock.h"
 #include "store/unsynced_writes.h"
 
@@ -61,6 +64,8 @@ class StoreDevice {
   // Whether any Read so far has returned zeros for an unreadable block in this range of `region`.
   bool HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const;
   bool HasReadErrors() const { return !unreadable_blocks_.isEmpty(); }
+  // False if every copy is unreadable, which indicates a fault of the whole device.
+  Task<bool> IsSuperblockReadable();
   // The write is durable when it completes.
   void WriteRing(RingRegion region, uint64_t position, BufferList data, Callback<> done);
 
@@ -73,6 +78,12 @@ class StoreDevice {
   void SetFailureHandler(Callback<Error> on_failure);
   // The handler runs before each retry of the writes that found the file system full.
   void SetNoSpaceHandler(Callback<> on_no_space) { on_no_space_ = std::move(on_no_space); }
+  // Whether a write that starts below `end_offset` has found the file system full and is pending.
+  bool IsWaitingForSpace(uint64_t end_offset = UINT64_MAX) const {
+    return !no_space_offsets_.empty() && *no_space_offsets_.begin() < end_offset;
+  }
+  // See Store::DescribeDeviceFault.
+  std::string DescribeFault() const;
 
  private:
   struct PendingWrite {
@@ -81,8 +92,12 @@ class StoreDevice {
     Device::Durability durability = Device::Durability::kAfterSync;
     Callback<> done;
     bool is_rewrite = false;
+    bool is_waiting_for_space = false;
+    uint64_t age_bucket_id = 0;
   };
 
+  // Runs from a read error until a superblock is readable.
+  Task<> ProbeUntilReadable();
   void RetryBlockRead(uint64_t offset, const Buffer& destination, Callback<UnreadableOffsets> done);
   void Submit(std::unique_ptr<PendingWrite> write);
   void OnNoSpace(std::unique_ptr<PendingWrite> write, const Error& error);
@@ -98,6 +113,9 @@ class StoreDevice {
   Callback<Error> on_failure_;
   Callback<> on_no_space_;
   std::deque<std::unique_ptr<PendingWrite>> delayed_writes_;
+  absl::btree_multiset<uint64_t> no_space_offsets_;
+  RequestAgeTracker request_ages_;  // Of reads, writes and syncs. A discard may be slow.
+  Duration unreadable_duration_{};
   Roaring64Map unreadable_blocks_;
   UnsyncedWrites unsynced_writes_;
   size_t unsynced_in_flight_count_ = 0;
@@ -113,6 +131,7 @@ class StoreDevice {
   Timer failure_timer_;
   std::unique_ptr<Device> device_;
   TaskGroup tasks_;
+  TaskGroup probe_task_;
 };
 
 }  // namespace walbd

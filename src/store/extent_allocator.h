@@ -27,9 +27,12 @@ class ExtentAllocator {
   uint32_t Allocate() {
     WALBD_CHECK(free_count_ > 0);
     const uint32_t extent = free_extents_.minimum();
-    free_extents_.remove(extent);
-    --free_count_;
+    MarkUsed(extent);
     return extent;
+  }
+  void MarkUsed(uint32_t extent) {
+    WALBD_CHECK(free_extents_.removeChecked(extent));
+    --free_count_;
   }
   void Free(uint32_t extent) {
     WALBD_CHECK(free_extents_.addChecked(extent));

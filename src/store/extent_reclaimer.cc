@@ -9,11 +9,36 @@ void ExtentReclaimer::Add(Roaring extents, Callback<> done) {
 }
 
 void ExtentReclaimer::DiscardDeletedReplicas() {
-  for (const auto& replica : core_.replicas) {
-    if (replica->is_deleted && replica->deletion_position <= core_.journal.GetDurablePosition() &&
-        !std::exchange(replica->is_discarded, true)) {
-      Enqueue(DiscardReplica(replica));
+  // Writes and preallocations that were planned before a discard may have taken the space again.
+  const bool may_repeat = jobs_.empty();
+  for (const auto* replicas : {&core_.uncheckpointed_removals, &core_.replicas}) {
+    for (const auto& replica : *replicas) {
+      if (replica->is_deleted && replica->deletion_position <= core_.journal.GetDurablePosition() &&
+          (!std::exchange(replica->is_discarded, true) || may_repeat)) {
+        Enqueue(DiscardReplica(replica));
+      }
     }
+  }
+}
+
+Task<> ExtentReclaimer::ScanFreeExtents(std::function<void()> on_freed) {
+  const Superblock& superblock = core_.superblock;
+  ExtentAllocator& allocator = core_.allocator;
+  for (uint32_t extent = 0; extent < superblock.extent_count; ++extent) {
+    if (!allocator.IsFree(extent)) continue;
+    co_await Sleep(core_.loop, Duration::zero());
+    const std::optional<uint64_t> offset =
+        core_.device.GetRawDevice().FindAllocatedOffset(superblock.GetExtentOffset(extent));
+    if (!offset || *offset >= superblock.GetExtentOffset(superblock.extent_count)) break;
+    extent = static_cast<uint32_t>((*offset - superblock.GetExtentOffset(0)) / kExtentSize);
+    if (!allocator.IsFree(extent)) continue;
+    if (allocator.GetFreeCount() <= core_.GetUnusedSpillReserve()) break;
+    allocator.MarkUsed(extent);
+    co_await Discard(extent);
+    allocator.Free(extent);
+    core_.loop.CountEvent("store.free_extent_discarded");
+    core_.WakeBlockedReplicas();
+    on_freed();
   }
 }
 
@@ -41,7 +66,7 @@ Task<> ExtentReclaimer::DiscardReplica(std::shared_ptr<ReplicaRecord> replica) {
   const ExtentMap& extents = replica->extents;
   for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1))
     co_await Discard(extents.Find(*index)->extent);
-  if (replica->on_deleted) std::exchange(replica->on_deleted, nullptr)();
+  replica->ReportDeletion();
 }
 
 void ExtentReclaimer::Enqueue(Task<> job) {

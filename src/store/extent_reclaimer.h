@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <roaring/roaring.hh>
 
@@ -22,8 +23,14 @@ class ExtentReclaimer {
   // For a full file system, on which the flusher cannot reach a deletion. Discards the blocks of
   // each replica whose deletion is durable in the journal, and reports the deletion as done.
   void DiscardDeletedReplicas();
+  // Discards, in the background, the free extents that still take space, as after a restart with
+  // queued jobs. Each is allocated meanwhile, and `on_freed` runs when it is free again.
+  void DiscardFreeExtents(std::function<void()> on_freed) {
+    scan_task_.Spawn(ScanFreeExtents(std::move(on_freed)));
+  }
 
  private:
+  Task<> ScanFreeExtents(std::function<void()> on_freed);
   Task<> FreeAndNotify(Roaring extents, Callback<> done);
   Task<> DiscardReplica(std::shared_ptr<ReplicaRecord> replica);
   Task<> Discard(uint32_t extent);
@@ -33,6 +40,7 @@ class ExtentReclaimer {
   StoreCore& core_;
   std::deque<Task<>> jobs_;
   TaskGroup tasks_;
+  TaskGroup scan_task_;
 };
 
 }  // namespace walbd

@@ -67,7 +67,8 @@ void FlushRound::AddReplica(ReplicaRecord& replica) {
   if (!std::exchange(replica.is_in_round, true)) work_.push_back({&replica});
 }
 
-// A deleted replica is flushed like any other until here: a crash could still bring it back.
+// A deleted replica is flushed like any other until here, because a crash could still bring it
+// back. Only the blocks of one that ExtentReclaimer has discarded are not written.
 Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
   const ExtentMap& extents = replica.extents;
   for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1)) {
@@ -84,7 +85,8 @@ Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
   ++core_.removed_replica_count;
   ++result_.removed_replica_count;
   result_.checkpoint.deleted_replica_ids.push_back(replica.id);
-  if (replica.on_deleted) AddCallback(std::move(replica.on_deleted));
+  AddCallback([replica = replica.shared_from_this()] { replica->ReportDeletion(); });
+  core_.uncheckpointed_removals.push_back(replica.shared_from_this());
   core_.replicas.remove(replica.shared_from_this());
 }
 
@@ -228,12 +230,13 @@ void FlushRound::PlanWrite(ReplicaRecord& replica, uint64_t block, uint32_t chec
     replica.base.changes.mappings.push_back({logical_index, mapped.extent});
     updates.push_back({mapped.extent, 0, kExtentBlocks, kHoleChecksum});
   }
-  if (mapped.write_count == kPreallocationWriteCount - 1)
+  if (mapped.write_count == kPreallocationWriteCount - 1 && !replica.is_discarded)
     core_.device.Preallocate(core_.superblock.GetExtentOffset(mapped.extent), kExtentSize);
   if (mapped.write_count < kPreallocationWriteCount) ++mapped.write_count;
   updates.push_back({mapped.extent, index, 1, checksum});
   if (!discarded_extents_.isEmpty()) discarded_extents_.remove(mapped.extent);
-  if (source != nullptr) AddBlockWrite(mapped.extent, index, *source, source_offset);
+  if (source != nullptr && !replica.is_discarded)
+    AddBlockWrite(mapped.extent, index, *source, source_offset);
 }
 
 void FlushRound::AddBlockWrite(uint32_t extent, uint64_t index, const Buffer& source,
@@ -273,6 +276,7 @@ Task<> FlushRound::PlanSpill(ReplicaWork& work) {
         base.spill.extents.push_back(core_.allocator.Allocate());
         ++core_.spill_extent_count;
       }
+      if (work.replica->is_discarded) continue;
       AddBlockWrite(base.spill.extents.back(), slot % kExtentBlocks, entry.payload, offset);
     }
   }

@@ -56,6 +56,7 @@ Flusher::Flusher(StoreCore& core, uint32_t flusher_count)
 
 void Flusher::Start() {
   is_started_ = true;
+  checkpointer_.DiscardFreeExtents();
   OnRequest();
 }
 

@@ -70,6 +70,9 @@ class ReplicaLog {
   // fair throttle, journal space, block-region space and kMaxUnstableBlocks. An epoch start is
   // always admitted.
   virtual bool TryAdmit(const LogEntry& entry) = 0;
+  // The same for an entry that an epoch start waits for. On a full file system it may use a part of
+  // the journal's reserve, so that a new writer can still read.
+  virtual bool TryAdmitInherited(const LogEntry& entry) = 0;
   // `entry` was just admitted, is valid, has verified checksums and has the next seq. Its payload,
   // which need not be aligned, is copied or kept. Appends of one loop iteration share a journal
   // write.

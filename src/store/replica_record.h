@@ -120,6 +120,9 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   bool TryFreeEntry(uint64_t min_journal_position);
   // Passes `damaged_blocks` to the observer, if there is one.
   void ReportDamagedBlocks();
+  void ReportDeletion() {
+    if (on_deleted) std::exchange(on_deleted, nullptr)();
+  }
 
   const uint64_t id;
   ReplicaLog::Observer* observer = nullptr;

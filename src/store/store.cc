@@ -20,6 +20,8 @@ namespace {
 // A snapshot with every replica's spill at its limit still fits in a quarter of the checkpoint log.
 constexpr uint64_t kCheckpointLogBytesPerReplica = 512 * kKiB;
 
+constexpr Duration kCloseNoSpaceTimeout = 5s;
+
 class DiskStore final : public Store {
  public:
   DiskStore(EventLoop& loop, std::unique_ptr<Device> device, const Superblock& superblock,
@@ -44,6 +46,8 @@ class DiskStore final : public Store {
             .durable_position = core_.journal.GetDurablePosition() + progress_offset_};
   }
   StoreStatistics GetStatistics() const override;
+  std::string DescribeDeviceFault() const override { return core_.device.DescribeFault(); }
+  std::string DescribeSpaceShortage() const override;
   const DurationHistogram& GetJournalWriteLatency() const override {
     return core_.journal.GetWriteLatency();
   }
@@ -79,8 +83,16 @@ class DiskStore final : public Store {
     flusher_.Start();
   }
   Task<Status> JournalStoreRecord(RecordKind kind, uint64_t value);
+  Task<> FailWhenOutOfSpace() {
+    do {
+      co_await Sleep(core_.loop, kCloseNoSpaceTimeout);
+    } while (!core_.device.IsWaitingForSpace());
+    core_.device.Fail({ErrorCode::kNoSpace, "cannot record a clean stop: the file system is full"});
+  }
   Task<Status> RecordClose() {
-    co_await header_.WaitUntilDurable();
+    TaskGroup timeout_task;
+    timeout_task.Spawn(FailWhenOutOfSpace());
+    co_await header_.WaitUntilDurableOrOutOfSpace();
     co_return co_await JournalStoreRecord(RecordKind::kClose, 0);
   }
 
@@ -140,7 +152,8 @@ Task<Status> DiskStore::Boot(StoreOptions options) {
   const Status erased = co_await EraseSignaturesInUnusedSpace(core_.device.GetRawDevice(),
                                                               core_.superblock, core_.allocator);
   if (!erased) co_return erased;
-  co_await header_.Repair(options.min_format_version);
+  header_.StartRepair(options.min_format_version);
+  co_await header_.WaitUntilDurableOrOutOfSpace();
 
   const JournalState& state = recovered->state;
   const StoreProgress expected = options.published_progress.value_or(StoreProgress());
@@ -206,6 +219,13 @@ StoreStatistics DiskStore::GetStatistics() const {
   statistics.throttle_delay_ns = core_.throttle.GetTotalDelay().count();
   statistics.flusher_busy_ns = flusher_.GetBusyTime().count();
   return statistics;
+}
+
+std::string DiskStore::DescribeSpaceShortage() const {
+  if (core_.device.IsWaitingForSpace()) return "its file system is full";
+  const bool is_full = core_.allocator.GetFreeCount() <= core_.GetUnusedSpillReserve() &&
+                       core_.GetReservedExtentCount() > core_.superblock.extent_count;
+  return is_full ? "it is overcommitted and full" : "";
 }
 
 std::vector<ReplicaLog*> DiskStore::GetReplicas() {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/duration_histogram.h"
@@ -39,7 +40,8 @@ struct StoreOptions {
   uint32_t flusher_count = 32;
   // Replicas may reserve this multiple of the capacity.
   double overcommit_ratio = 1.0;
-  // A store of a lower format version is raised to this one. A format writes the first version.
+  // A store of a lower format version is raised to this one: by Open, or as soon as its file system
+  // has space. A format writes the first version.
   uint32_t min_format_version = kFirstFormatVersion;
   // Whether recovery may give up for good what it cannot read. If not, Open fails with kUnavailable
   // and loses nothing, so it can be repeated.
@@ -72,6 +74,11 @@ class Store {
   virtual StoreIdentity GetIdentity() const = 0;
   virtual StoreProgress GetProgress() const = 0;
   virtual StoreStatistics GetStatistics() const = 0;
+  // Returns an empty string unless the device has been hung or unreadable for several seconds. Such
+  // a fault loses nothing and may end, so the store stays open.
+  virtual std::string DescribeDeviceFault() const = 0;
+  // Returns why writes wait until an operator frees space, or an empty string.
+  virtual std::string DescribeSpaceShortage() const = 0;
   // From the submission of each journal write to its completion.
   virtual const DurationHistogram& GetJournalWriteLatency() const = 0;
   // False if the previous boot ended without Close.
@@ -103,7 +110,9 @@ class Store {
   // its blocks has been returned, on a full file system too.
   virtual void DeleteReplica(uint64_t replica_id, Callback<> done) = 0;
 
-  // Makes every mutation durable and records a clean stop. No mutation may follow the call.
+  // Makes every mutation durable and records a clean stop. No mutation may follow the call. A
+  // property for which the file system has no space keeps its old value. Fails with kNoSpace if the
+  // journal waits for space, which leaves the store as a crash does.
   virtual Task<Status> Close() = 0;
 };
 

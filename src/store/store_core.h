@@ -51,6 +51,8 @@ struct StoreCore {
   DirtyMap::Table dirty_table;
   // In order of creation. A deleted replica stays until the flusher has passed its deletion.
   std::list<std::shared_ptr<ReplicaRecord>> replicas;
+  // Those that have left `replicas`, until the checkpoint of their removal is durable.
+  std::list<std::shared_ptr<ReplicaRecord>> uncheckpointed_removals;
   StoreDevice device;
   StoreHeader header{loop, device, superblock};
   ChecksumTable checksums;

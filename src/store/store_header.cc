@@ -10,13 +10,15 @@ namespace {
 
 using Properties = std::vector<std::vector<uint8_t>>;
 
+constexpr Duration kNoSpacePollInterval = 200ms;
 constexpr uint64_t kPropertiesMagic = 0x5250'6462'6c61'77ULL;  // "walbdPR"
 constexpr std::array<uint64_t, 2> kPropertiesOffsets = {kSuperblockOffsets[1] + kBlockSize,
                                                         kRootOffsets[1] + kBlockSize};
 constexpr uint64_t kMaxPropertiesSize = kHeaderRegionSize - kPropertiesOffsets[1];
 static_assert(kPropertiesOffsets[0] + kMaxPropertiesSize <= kRootOffsets[1]);
 static_assert(GetMaxPropertySize(StoreProperty::kHolder) +
-                  GetMaxPropertySize(StoreProperty::kRevocations) + kBlockSize <=
+                  GetMaxPropertySize(StoreProperty::kRevocations) +
+                  GetMaxPropertySize(StoreProperty::kScrubPosition) + kBlockSize <=
               kMaxPropertiesSize);
 
 // Returns nothing if the copy is torn, damaged, or left from an earlier format.
@@ -90,7 +92,10 @@ Task<> StoreHeader::Repair(uint32_t version) {
 }
 
 void StoreHeader::RaiseFormatVersion(uint32_t version) {
-  if (version <= std::max(requested_version_, GetFormatVersion())) return;
+  if (version > std::max(requested_version_, GetFormatVersion())) StartRepair(version);
+}
+
+void StoreHeader::StartRepair(uint32_t version) {
   requested_version_ = version;
   ScheduleWrite([] {});
 }
@@ -113,11 +118,9 @@ void StoreHeader::SetProperty(StoreProperty key, ByteSpan value, Callback<> done
   ScheduleWrite(std::move(done));
 }
 
-Task<> StoreHeader::WaitUntilDurable() {
-  if (tasks_.GetTaskCount() == 0) co_return;
-  Future<> durable;
-  ScheduleWrite(durable.MakeCallback());
-  co_await durable;
+Task<> StoreHeader::WaitUntilDurableOrOutOfSpace() {
+  while (tasks_.GetTaskCount() > 0 && !device_.IsWaitingForSpace(kHeaderRegionSize))
+    co_await raised_.Wait(kNoSpacePollInterval);
 }
 
 void StoreHeader::ScheduleWrite(Callback<> done) {
@@ -131,6 +134,7 @@ Task<> StoreHeader::RunWrites() {
     co_await Repair(requested_version_);
     for (Callback<>& callback : callbacks) callback();
   }
+  raised_.NotifyAll();
 }
 
 }  // namespace walbd

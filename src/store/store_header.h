@@ -26,7 +26,7 @@ class StoreHeader {
   // Reads the properties. It writes nothing.
   Task<Status> Load();
   // Rewrites the copies that are damaged or outdated, and raises the version to at least `version`.
-  Task<> Repair(uint32_t version);
+  void StartRepair(uint32_t version);
 
   // The following have the contracts of the methods of Store.
   uint32_t GetFormatVersion() const { return superblock_.format_version; }
@@ -35,10 +35,11 @@ class StoreHeader {
   ByteSpan GetProperty(StoreProperty key) const;
   void SetProperty(StoreProperty key, ByteSpan value, Callback<> done);
 
-  // Resumes when the earlier calls have completed.
-  Task<> WaitUntilDurable();
+  // Resumes when the earlier calls have completed, or wait for space in the file system.
+  Task<> WaitUntilDurableOrOutOfSpace();
 
  private:
+  Task<> Repair(uint32_t version);
   void ScheduleWrite(Callback<> done);
   Task<> RunWrites();
 
@@ -47,7 +48,7 @@ class StoreHeader {
   uint32_t requested_version_ = 0;
   std::vector<std::vector<uint8_t>> properties_;  // Indexed by StoreProperty.
   std::vector<Callback<>> pending_callbacks_;     // They wait for the next write.
-  Condition raised_;
+  Condition raised_;                              // Also notified when `tasks_` becomes empty.
   TaskGroup tasks_;
 };
 

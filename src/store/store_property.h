@@ -8,10 +8,16 @@
 namespace walbd {
 
 // A small durable value of a whole store. The number of each is part of the disk format.
-enum class StoreProperty : uint8_t { kHolder, kRevocations, kLast = kRevocations };
+enum class StoreProperty : uint8_t {
+  kHolder,
+  kRevocations,
+  kScrubPosition,
+  kLast = kScrubPosition
+};
 
 // The properties share one record of 252 KiB.
 constexpr size_t GetMaxPropertySize(StoreProperty key) {
+  if (key == StoreProperty::kScrubPosition) return 64;
   return key == StoreProperty::kRevocations ? 240 * kKiB : 4 * kKiB;
 }
 

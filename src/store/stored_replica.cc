@@ -59,7 +59,7 @@ void StoredReplica::Delete(Callback<> done) {
   flusher_.OnRequest();
 }
 
-bool StoredReplica::TryAdmit(const LogEntry& entry) {
+bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
   const uint32_t cost = entry.GetCost();
   if (cost == 0) return true;
   if (record_.unstable_cost + cost > kMaxUnstableBlocks) {
@@ -72,7 +72,8 @@ bool StoredReplica::TryAdmit(const LogEntry& entry) {
   } else if (entry.kind == EntryKind::kWrite && !core_.CanMapExtents(record_, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
   } else {
-    return core_.throttle.TryAdmit(record_, cost);
+    return (may_use_reserve && core_.throttle.FitsInReserve(cost)) ||
+           core_.throttle.TryAdmit(record_, cost);
   }
   core_.BlockReplica(record_);
   return false;

@@ -37,7 +37,12 @@ class StoredReplica final : public ReplicaLog {
   ByteSpan GetMetadata() const override { return record_.settings.metadata; }
   bool IsSuspect() const override { return record_.settings.is_suspect; }
 
-  bool TryAdmit(const LogEntry& entry) override;
+  bool TryAdmit(const LogEntry& entry) override {
+    return TryAdmitEntry(entry, /*may_use_reserve=*/false);
+  }
+  bool TryAdmitInherited(const LogEntry& entry) override {
+    return TryAdmitEntry(entry, /*may_use_reserve=*/core_.device.IsWaitingForSpace());
+  }
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
   void Commit(uint64_t seq) override;
@@ -78,6 +83,8 @@ class StoredReplica final : public ReplicaLog {
   }
 
  private:
+  bool TryAdmitEntry(const LogEntry& entry, bool may_use_reserve);
+
   StoreCore& core_;
   Flusher& flusher_;
   ReplicaRecord& record_;

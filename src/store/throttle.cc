@@ -50,6 +50,10 @@ bool Throttle::HasSpace() const {
   return journal_.GetHead() - journal_.GetTail() < journal_size_ / 8 * 7;
 }
 
+bool Throttle::FitsInReserve(uint32_t cost) const {
+  return journal_.GetHead() + cost * kBlockSize - journal_.GetTail() < journal_size_ / 16 * 15;
+}
+
 double Throttle::GetFill() const {
   const uint64_t size = journal_.GetHead() - std::max(journal_.GetTail(), flush_position_);
   return static_cast<double>(size) / static_cast<double>(journal_size_);

@@ -23,6 +23,8 @@ class Throttle {
 
   // If it returns false, the replica's observer is called when it is the replica's turn.
   bool TryAdmit(ReplicaRecord& replica, uint32_t cost);
+  // Whether an entry of `cost` leaves half of the space that TryAdmit keeps for control records.
+  bool FitsInReserve(uint32_t cost) const;
   void Remove(ReplicaRecord& replica);
   uint32_t GetWindowBlocks() const;
 

@@ -4,12 +4,19 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/zero_check.h"
 
 namespace walbd {
 namespace {
 
 // Enough for a few logs that rewrite their tail block.
 constexpr size_t kMaxCachedBlocks = 8;
+
+// A zero entry needs no extent, so an unaligned discard does not allocate space for a hole.
+LogEntry MakeBlockEntry(uint64_t block, Buffer content) {
+  if (!IsAllZero(content.span())) return MakeWriteEntry(block, std::move(content));
+  return {.kind = EntryKind::kZero, .blocks = {.first = block, .count = 1}};
+}
 
 }  // namespace
 
@@ -55,7 +62,7 @@ void PartialWriter::ForgetBlocks(const LogEntry& entry) {
     const uint64_t block = position->first;
     std::vector<Patch> patches = position->second.TakePatches();
     if (!patches.empty()) {
-      replicator_.Append(MakeWriteEntry(block, GetBlockContent(entry, block)),
+      replicator_.Append(MakeBlockEntry(block, GetBlockContent(entry, block)),
                          JoinCallbacks(std::move(patches)));
     }
     position = blocks_.erase(position);
@@ -80,7 +87,7 @@ void PartialWriter::ApplyPatches(uint64_t block, const Buffer& content,
   for (const Patch& patch : patches) {
     std::copy_n(patch.data.data(), patch.data.size(), patched.data() + patch.offset);
   }
-  replicator_.Append(MakeWriteEntry(block, patched), JoinCallbacks(std::move(patches)),
+  replicator_.Append(MakeBlockEntry(block, patched), JoinCallbacks(std::move(patches)),
                      /*is_patch=*/true);
   blocks_[block] = {.content = patched};
   std::erase(cached_blocks_, block);

@@ -13,6 +13,8 @@ from full_file_system import *
 def main():
     with Cluster(start=False) as cluster:
         mount_store_file_systems(cluster, 500, "btrfs")
+        for name in cluster.nodes:  # A file that is not empty keeps copy-on-write.
+            run("truncate", "-s", "2G", cluster.path(name, "disk", "store0.img"), check=True)
         cluster.up()
         cluster.create("old", "900M")
         handle = cluster.connect("old")

@@ -6,6 +6,7 @@ restarted, and a new client reads the first block.
 
 Expected ("reads work on a full file system"): the read returns the block, as before the restart.
 Actual: it gets no data until space is freed, although two replicas are up and hold the block.
+The journal is so small that the waiting write exceeds its reserve.
 With --control the gateway is not restarted.
 """
 from full_file_system import *
@@ -24,7 +25,7 @@ def read_first_block(cluster, timeout):
 
 
 def main():
-    with Cluster(start=False) as cluster:
+    with Cluster(journal="4M", start=False) as cluster:
         mount_store_file_systems(cluster, 200)
         cluster.up()
         cluster.create("volume", "256M")

@@ -92,6 +92,13 @@ class Disk::SimulatedDevice final : public Device {
     Start(offset, size, {.type = DiskOperation::kDiscard, .done = std::move(done)});
   }
 
+  std::optional<uint64_t> FindAllocatedOffset(uint64_t offset) override {
+    const std::vector<uint64_t> indexes =
+        disk_.image_.ListAllocatedBlocks(offset / kBlockSize, disk_.size_ / kBlockSize);
+    if (indexes.empty()) return std::nullopt;
+    return indexes.front() * kBlockSize;
+  }
+
   size_t GetPendingOperationCount() const { return operations_.size(); }
 
   // Abandons the pending operations. Their callbacks are kept until the device is destroyed.

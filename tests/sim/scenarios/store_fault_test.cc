@@ -267,5 +267,51 @@ TEST_P(StoreFaultTest, S11UncommittedTailOutlastsTenJournalWraps) {
   }
 }
 
+TEST_P(StoreFaultTest, S7NewClientReadsWithOneNodeDownAndOneFileSystemFull) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {8 * kJournalBlocks}});
+  Client& writer = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(writer, 0);
+  scenario.GetNode(kA).Kill();
+  scenario.GetNode(kB).GetDisk().SetFileSystemFull(true);
+  for (uint64_t block = 1; writer.session.GetPendingCount() == 0; scenario.RunFor(1s)) {
+    for (int count = 0; count < 16; ++count) scenario.BeginWrite(writer, block++);
+  }
+  scenario.GetGateway(kFirstGateway).Kill();
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway, AttachMode::kForced), 0), write_id);
+}
+
+TEST_P(StoreFaultTest, UnalignedDiscardOfAHoleAllocatesNothing) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  CellRange cells = CellRange::FromBlocks(0, 4);
+  ++cells.begin;
+  client.session.Submit({RequestKind::kWriteZeroes, cells}, [] {});
+  scenario.WaitUntilIdle(client);
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.FetchStatistics(kA).allocated_bytes, 0);
+}
+
+TEST_P(StoreFaultTest, S9ScrubReachesTheEndOfAReplicaAcrossRestarts) {
+  ClusterOptions options{.volume_block_counts = {2048}};
+  options.node.replica.scrub_interval = 1s;
+  options.node.replica.scrub_bytes_per_second = 256 * kKiB;  // A pass takes 32 s.
+  Scenario scenario(GetParam(), options);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, 2046);
+  const uint64_t write_id = scenario.WriteBlock(client, 2046);
+  scenario.RunFor(2s);
+  Disk& disk = scenario.GetNode(kC).GetDisk();
+  for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
+    if (GetTaggedWriteId(ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize))) == write_id)
+      disk.FlipBit(offset + 100);
+  }
+  for (int restart_count = 0; restart_count < 6; ++restart_count) {
+    scenario.GetNode(kC).Kill();
+    scenario.StartNodes({kC});
+    scenario.RunFor(12s);
+  }
+  EXPECT_GT(scenario.GetEventCount("replica.scrub_found_damage"), 0);
+}
+
 }  // namespace
 }  // namespace walbd::sim

@@ -410,5 +410,31 @@ TEST_F(NodeTest, DamagedStoreIsKeptAfterEtcdLostItsData) {
   EXPECT_EQ(node->GetPhase(), StorePhase::kDamaged);
 }
 
+TEST_F(NodeTest, StoreServesWhileAnotherIsOpening) {
+  const std::vector disks = {&AddDisk(), &AddDisk()};
+  std::unique_ptr<SimulatedNode> node = StartNode(disks);
+  const StoreAddress slow_store = node->GetStore(0);
+  // The first read identifies the store, and the first sync starts its recovery.
+  for (const auto slow_operation : {sim::DiskOperation::kSync, sim::DiskOperation::kRead}) {
+    node.reset();
+    disks[0]->GetOptions().get_extra_delay = [slow_operation, delay = Duration(3min)](
+                                                 auto operation, uint64_t, uint64_t) mutable {
+      return operation == slow_operation ? std::exchange(delay, {}) : Duration::zero();
+    };
+    node = CreateNode(disks);
+    simulation.RunFor(2min);
+    EXPECT_EQ(node->GetPhase(1), StorePhase::kServing);
+    if (slow_operation == sim::DiskOperation::kSync) {
+      // An unlisted or failed store would have its replicas replaced at once.
+      EXPECT_EQ(ListNodes().at(0).record.stores[0].store, slow_store);
+      EXPECT_EQ(ListNodes().at(0).record.stores[0].failure, "");
+    }
+    simulation.RunFor(2min);
+    EXPECT_TRUE(GetStatus(slow_store));
+    EXPECT_EQ(ListNodes().at(0).record.stores[0].failure, "");
+    EXPECT_GT(ListNodes().at(0).record.stores[0].reservable_bytes, 0U);
+  }
+}
+
 }  // namespace
 }  // namespace walbd

@@ -296,5 +296,66 @@ TEST_F(DeviceFaultTest, R9OldCopyOfTheDiskMakesReplicasSuspect) {
   EXPECT_GT(harness.store->GetProgress().boot_count, published.boot_count);
 }
 
+TEST_F(DeviceFaultTest, S7DeletionReturnsSpaceIfItsCheckpointFindsNone) {
+  harness.Flush(GetLog());
+  harness.WaitUntilDrained();
+  const uint64_t block_index = harness.FindBlock(harness.GetBlockRegion(), 11) / kBlockSize;
+  harness.disk.SetFileSystemFull(true);
+  bool is_deleted = false;
+  harness.store->DeleteReplica(1, [&is_deleted] { is_deleted = true; });
+  harness.simulation.RunFor(5s);
+  EXPECT_TRUE(is_deleted);
+  EXPECT_FALSE(harness.disk.GetImage().IsAllocated(block_index));
+}
+
+TEST_F(DeviceFaultTest, S7BacklogOfADiscardedReplicaIsNotWritten) {
+  harness.WaitUntilDrained();
+  harness.disk.SetFileSystemFull(true);
+  for (uint64_t block = 0; block < 256; block += 8)
+    harness.AppendStable(GetLog(), MakeWrite({block, 8}, 100 + block));
+  harness.DeleteReplica(1);
+  uint64_t written_size = 0;
+  harness.disk.GetOptions().get_extra_delay = [&](DiskOperation type, uint64_t offset,
+                                                  uint64_t size) {
+    if (type == DiskOperation::kWrite && offset >= harness.GetBlockRegion().offset)
+      written_size += size;
+    return Duration::zero();
+  };
+  harness.disk.SetFileSystemFull(false);
+  harness.WaitUntilDrained();
+  harness.disk.GetOptions().get_extra_delay = nullptr;
+  EXPECT_LE(written_size, 64 * kBlockSize);  // Only the round that was waiting for space.
+}
+
+TEST_F(DeviceFaultTest, RestartDuringADeletionReturnsTheSpace) {
+  harness.AppendStable(harness.CreateReplica(2, 4096), MakeWrite({0, 1}, 20));
+  harness.WaitUntilDrained();
+  const uint64_t block_index = harness.FindBlock(harness.GetBlockRegion(), 11) / kBlockSize;
+  harness.DeleteReplica(1);
+  harness.Kill();
+  // The state after a stop between the deletion's checkpoint and the discard.
+  harness.disk.WriteBytes(block_index * kBlockSize, MakeBlockData(11, 1).payload.span());
+  harness.Restart();
+  harness.simulation.RunFor(5s);
+  EXPECT_FALSE(harness.disk.GetImage().IsAllocated(block_index));
+  EXPECT_THAT(harness.Read(harness.GetReplica(2), {0, 1}), ElementsAre(20));
+  EXPECT_EQ(harness.store->GetStatistics().allocated_bytes, kExtentSize);
+}
+
+TEST(FullFileSystemTest, StoreOfVersion1OpensAndClosesBeforeItsVersionRises) {
+  StoreHarness harness({.format_version = kFirstFormatVersion});
+  harness.AppendStable(harness.CreateReplica(1, 4096), MakeWrite({0, 1}, 10));
+  harness.disk.SetFileSystemFull(true);
+  harness.store_options.min_format_version = kFormatVersion;
+  harness.Restart();
+  EXPECT_TRUE(harness.simulation.RunTask(harness.store->Close()));
+  harness.Restart();
+  EXPECT_EQ(harness.store->GetFormatVersion(), kFirstFormatVersion);
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 1}), ElementsAre(10));
+  harness.disk.SetFileSystemFull(false);
+  harness.simulation.RunFor(5s);
+  EXPECT_EQ(harness.store->GetFormatVersion(), kFormatVersion);
+}
+
 }  // namespace
 }  // namespace walbd

@@ -1,0 +1,100 @@
+// Stores that answer requests while their device hangs, fails every read or has no space.
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/random_run/disk_damager.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class FaultyDeviceTest : public ScenarioTest {
+ protected:
+  FaultyDeviceTest() {
+    scenario.WriteBlocks(client, 0, 64);
+    scenario.RunFor(5s);
+  }
+  void TearDown() override { node.Kill(); }
+
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options{.node_count = 4, .controller = {.node_down_timeout = 30s}};
+    options.node.replica.scrub_interval = 1s;
+    return options;
+  }
+
+  void DelayWrites(Duration delay) {
+    node.GetDisk().GetOptions().get_extra_delay = [delay](DiskOperation type, uint64_t, uint64_t) {
+      return type == DiskOperation::kWrite ? delay : Duration::zero();
+    };
+  }
+  bool HasReplicaOnNode() {
+    const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+    return std::ranges::any_of(layout.members, [this](const Member& member) {
+      return member.store.address == node.GetAddress();
+    });
+  }
+  ClusterStatus FetchStatus() {
+    return scenario.GetSimulation().RunTask(GetClusterStatus(scenario.GetAdminAccess())).value();
+  }
+
+  Scenario scenario{GetParam(), MakeOptions()};
+  NodeHost& node = scenario.GetMemberNode(scenario.GetLayout(scenario.GetVolume()).members[0]);
+  Client& client = scenario.Attach(kFirstGateway);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultyDeviceTest, ScenarioTest::GetSeeds());
+
+TEST_P(FaultyDeviceTest, HungDeviceIsReportedAndReplaced) {
+  DelayWrites(1h);
+  scenario.WriteBlock(client, 0);
+  scenario.RunFor(20s);
+  EXPECT_THAT(FetchStatus().warnings, ElementsAre(HasSubstr("has not completed a request")));
+  scenario.RunFor(1min);
+  EXPECT_FALSE(HasReplicaOnNode());
+}
+
+TEST_P(FaultyDeviceTest, UnreadableDeviceIsReportedAndReplaced) {
+  node.GetDisk().GetOptions().read_error_probability = 1;
+  scenario.RunFor(20s);
+  const ClusterStatus status = FetchStatus();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_THAT(status.warnings, ElementsAre(HasSubstr("fails every read")));
+  scenario.RunFor(1min);
+  EXPECT_FALSE(HasReplicaOnNode());
+}
+
+TEST_P(FaultyDeviceTest, DeviceThatRecoversKeepsItsReplicaWithoutARestart) {
+  DelayWrites(25s);
+  node.GetDisk().GetOptions().read_error_probability = 1;
+  scenario.WriteBlock(client, 0);
+  scenario.RunFor(20s);
+  node.ClearDiskFaults();
+  node.GetDisk().GetOptions().read_error_probability = 0;
+  scenario.RunFor(1min);
+  EXPECT_TRUE(HasReplicaOnNode());
+  EXPECT_EQ(FetchStatus().health, Health::kOk);
+}
+
+TEST_P(FaultyDeviceTest, BadSectorsDoNotMakeTheDeviceUnreadable) {
+  for (const uint64_t offset : ListBlockOffsets(node.GetDisk(), BlockClass::kGuestData))
+    node.GetDisk().MarkUnreadable(offset);
+  scenario.RunFor(20s);
+  EXPECT_GT(scenario.GetEventCount("store.read_error"), 0);
+  EXPECT_EQ(FetchStatus().health, Health::kOk);
+}
+
+TEST_P(FaultyDeviceTest, FullFileSystemIsReportedUntilItHasSpace) {
+  node.GetDisk().SetFileSystemFull(true);
+  scenario.WriteBlock(client, 100);
+  scenario.RunFor(20s);
+  EXPECT_THAT(FetchStatus().warnings, ElementsAre(HasSubstr("its file system is full")));
+  node.GetDisk().SetFileSystemFull(false);
+  scenario.RunFor(5s);
+  EXPECT_THAT(FetchStatus().warnings, IsEmpty());
+}
+
+}  // namespace
+}  // namespace walbd::sim
