@@ -31,6 +31,17 @@ bool IsOwned(const std::unique_ptr<MemberSession>& member) {
   return member->IsRejectedFor(RejectionReason::kOwned);
 }
 
+bool IsNotGranted(const std::unique_ptr<MemberSession>& member) {
+  return member->IsRejectedFor(RejectionReason::kNotGranted);
+}
+
+bool MayAcceptSession(const MemberSession& member) {
+  return member.GetState() != State::kUnreachable &&
+         !member.IsRejectedFor(RejectionReason::kNotGranted) &&
+         !member.IsRejectedFor(RejectionReason::kUnknownReplica) &&
+         !member.IsRejectedFor(RejectionReason::kSuspect);
+}
+
 bool IsHeldByEstablishedOwner(const MemberSession& member) {
   return member.IsRejectedFor(RejectionReason::kOwned) &&
          member.GetRejection()->is_owner_established;
@@ -111,6 +122,15 @@ void Attacher::Evaluate() {
           fmt::format(
               "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
               options_.layout.name, options_.owner_name)});
+    return;
+  }
+  // A member that missed a handover keeps this session's claim, and the new owner may need that
+  // member for its quorum.
+  if (committed_epoch_ != 0 && may_hold_claims_ && std::ranges::any_of(members_, IsNotGranted) &&
+      !HasQuorum([](auto& member) { return MayAcceptSession(member); })) {
+    loop_.CountEvent("writer.ungranted_claims_released");
+    handler_.OnAttachStarted();
+    BackOff();
     return;
   }
   // An unverified member may have forgotten a later promise, so it follows only an epoch that the

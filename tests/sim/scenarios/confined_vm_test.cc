@@ -68,6 +68,24 @@ class ConfinedVmTest : public VmScenarioTest {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ConfinedVmTest, ScenarioTest::GetSeeds());
 
+TEST_P(ConfinedVmTest, SourceReleasesTheReplicaThatMissedATakeover) {
+  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+  scenario.GetControllers().front().Kill();
+  OpenHandover(kSecondGateway);
+  scenario.RunFor(1s);
+  scenario.Partition(kFirstGateway, {kA, kC});
+  scenario.Partition(kSecondGateway, {kB});
+  Client& destination = scenario.Attach(kSecondGateway, AttachMode::kForced);
+  scenario.WriteBlock(destination, 0);
+  scenario.GetNode(kC).Kill();
+  scenario.RunFor(15s);
+  scenario.GetNetwork().HealAll();
+  const uint64_t write_id = scenario.WriteBlock(destination, 0);
+  EXPECT_EQ(scenario.ReadBlock(destination, 0), write_id);
+  scenario.StartNodes({kC});
+  CloseHandover();
+}
+
 TEST_P(ConfinedVmTest, ReplicaThatMissedAHandoverFollowsARecordWithItsDestination) {
   VirtualMachine& source = StartVm(kFirstGateway);
   Write(source);
