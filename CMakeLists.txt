@@ -37,6 +37,7 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
 find_library(ROARING_LIBRARY roaring REQUIRED)
 
@@ -66,7 +67,8 @@ walbd_add_component(gateway walbd_metadata walbd_writer)
 
 walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus-cpp::pull)
 
-walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
+walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd
+                    PkgConfig::zstd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")
 set_source_files_properties(src/metadata/record_codec.cc PROPERTIES

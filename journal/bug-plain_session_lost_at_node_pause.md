@@ -1,6 +1,6 @@
 # A pause of the nodes gives a connected plain client's volume to another gateway
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,6 +10,8 @@ although its gateway was never silent. After a pause of 3 s the other client is 
 **Cause.** The silence timeout closes the connections to the stores, which ends the claims. A replica
 [reserves itself](bug-plain_session_lost_at_node_restart.md) for the last session only when its store starts.
 
-**Fix.** No fix has been tried yet. One option: reserve the replica also after a stall of its store's loop.
+**Fix.** A store checks its clock each second. After a gap of 3 s it reserves its replicas for 2 s, as after a clean start.
 
-**Test.** `tests/cluster/test_paused_nodes_keep_session.py`, which is expected to fail. The result depends on timing, so a pass does not fail the suite.
+**Cost.** A new client may wait 2 s after such a pause. A partition still looks like a silent gateway.
+
+**Tests.** `SessionTest.ConnectedPlainClientKeepsItsVolumeWhenAllNodesPause`, and `tests/cluster/test_paused_nodes_keep_session.py`.

@@ -29,6 +29,7 @@ build_packages=(
   libtomlplusplus-dev
   liburing-dev
   libxxhash-dev
+  libzstd-dev
   ninja-build
   nlohmann-json3-dev
   pkg-config

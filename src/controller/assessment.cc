@@ -268,6 +268,17 @@ bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberS
       [&](size_t index) { return includes_member(volume.members[index]); });
 }
 
+bool MayHaveReturningClient(const VolumeStatus& volume) {
+  const auto is_reserved = [](const MemberStatus& member) {
+    return member.replica && member.replica->is_reserved;
+  };
+  const auto is_unreserved = [](const MemberStatus& member) {
+    return member.replica && !member.replica->is_reserved;
+  };
+  return !volume.owner_name && std::ranges::any_of(volume.members, is_reserved) &&
+         !HasQuorum(volume, is_unreserved);
+}
+
 bool HasVerifiedQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&)) {
   return volume.record.layout.HasVerifiedQuorum(
       [&](size_t index) { return includes_member(volume.members[index]); },

@@ -57,6 +57,9 @@ bool IsDeletionPrepared(const VolumeStatus& volume);
 // Whether every member but a learner can serve.
 bool AreVotersServing(const VolumeStatus& volume);
 bool HasQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
+// Whether a connected plain client may lack its claims because the nodes have just restarted or
+// resumed. This ends by itself within seconds.
+bool MayHaveReturningClient(const VolumeStatus& volume);
 // See VolumeLayout::HasVerifiedQuorum.
 bool HasVerifiedQuorum(const VolumeStatus& volume, bool (*includes_member)(const MemberStatus&));
 // Whether the members that are not lost form a quorum, and one may have a complete copy.

@@ -17,6 +17,7 @@ namespace {
 // Longer than an attach waits for a store that restarted uncleanly.
 constexpr Duration kAttachTimeout = 30s;
 // How long a gateway may take to end the record of a VM that has just exited.
+constexpr Duration kReturningClientTimeout = 15s;  // Twice the longest reservation.
 constexpr Duration kReleaseTimeout = 2s;
 constexpr Duration kReleasePollInterval = 50ms;
 constexpr int kMaxSettlementAttempts = 5;
@@ -185,7 +186,8 @@ Status CheckNoPendingHandover(const VolumeStatus& volume, const GrantRemoval& re
 
 Status CheckDetachable(const VolumeStatus& volume, const GrantRemoval& removal) {
   const std::optional<std::string> owner = DescribeOwner(volume);
-  if (removal.gateway_name.empty() ? !owner : !IsUsedByGateway(volume, removal.gateway_name)) {
+  if (!MayHaveReturningClient(volume) &&
+      (removal.gateway_name.empty() ? !owner : !IsUsedByGateway(volume, removal.gateway_name))) {
     return CheckNoPendingHandover(volume, removal);
   }
   return MakeError(ErrorCode::kConflict,
@@ -209,6 +211,8 @@ bool HasCoveredGrant(const VolumeSettings& settings, const GrantRemoval& removal
 
 Task<Result<VolumeLayout>> DetachWithoutForce(ClusterAccess cluster, std::string name,
                                               GrantRemoval removal) {
+  const Status waited = co_await WaitForReturningClient(cluster, name);
+  if (!waited) co_return std::unexpected(waited.error());
   Result<VolumeStatus> volume = co_await WaitUntilDetachable(cluster, name, removal);
   if (!volume) co_return std::unexpected(volume.error());
   // An interrupted detach is settled even if this one is refused.
@@ -339,9 +343,22 @@ Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
   return DetachWithoutForce(cluster, std::move(name), {options.gateway_name.value_or("")});
 }
 
+Task<Status> WaitForReturningClient(ClusterAccess cluster, std::string name) {
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kReturningClientTimeout;
+  for (;; co_await Sleep(loop, kReleasePollInterval)) {
+    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    if (!MayHaveReturningClient(inspection->status) || loop.GetTime() >= deadline)
+      co_return Status();
+  }
+}
+
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume) {
   const Attachment* holder = volume.ownership.FindHolder();
-  return holder != nullptr ? FormatAttachment(*holder) : volume.owner_name;
+  if (holder != nullptr) return FormatAttachment(*holder);
+  if (MayHaveReturningClient(volume)) return "a client that may be reconnecting";
+  return volume.owner_name;
 }
 
 }  // namespace walbd

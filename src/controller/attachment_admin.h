@@ -49,6 +49,9 @@ struct DetachOptions {
 Task<Result<VolumeLayout>> DetachVolume(ClusterAccess cluster, std::string name,
                                         DetachOptions options);
 
+// Waits while MayHaveReturningClient holds, for a limited time.
+Task<Status> WaitForReturningClient(ClusterAccess cluster, std::string name);
+
 // Returns who has the volume, connected or not, such as "host1 (VM process 4242)".
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume);
 

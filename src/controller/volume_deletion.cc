@@ -96,6 +96,7 @@ Task<Result<std::optional<CheckedRecord>>> InspectDeletableVolume(ClusterAccess 
   EventLoop& loop = cluster.stores.GetLoop();
   Catalog catalog(cluster.metadata);
   const TimePoint deadline = loop.GetTime() + options.detach_timeout;
+  bool has_waited_for_client = false;
   while (true) {
     const Result<VolumeRecord> record = co_await catalog.GetVolume(name);
     if (!record) co_return std::unexpected(record.error());
@@ -116,6 +117,11 @@ Task<Result<std::optional<CheckedRecord>>> InspectDeletableVolume(ClusterAccess 
     if (record->state == VolumeState::kDeleting) co_return result;
     status = CheckDeletable(*checked, options);
     if (status) co_return result;
+    if (MayHaveReturningClient(volume) && !std::exchange(has_waited_for_client, true)) {
+      status = co_await WaitForReturningClient(cluster, name);
+      if (!status) co_return std::unexpected(status.error());
+      continue;
+    }
     if (!DescribeOwner(volume) || loop.GetTime() >= deadline)
       co_return std::unexpected(status.error());
     co_await Sleep(loop, kDetachPollInterval);

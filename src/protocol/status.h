@@ -116,6 +116,8 @@ struct ReplicaStatus {
   // Its disk may be a copy that lacks promises and writes which the original acknowledged. See
   // VolumeLayout::HasVerifiedQuorum.
   bool is_unverified = false;
+  // It may have lost a connected client's claim. See Replica::ReserveForLastSession.
+  bool is_reserved = false;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -139,6 +141,7 @@ struct ReplicaStatus {
     visit(13, self.allocated_bytes);
     visit(20, self.is_diverged);
     visit(21, self.is_unverified);
+    visit(60, self.is_reserved);
   }
 };
 

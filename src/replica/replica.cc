@@ -18,10 +18,6 @@ namespace {
 // Several times what a writer has outstanding.
 constexpr uint64_t kMaxReadingBlocks = 16384;
 constexpr size_t kMaxEncodedOwnershipSize = 4 * kKiB;
-// Several times the longest delay between a writer's attempts to reconnect.
-constexpr Duration kReservationTimeout = 2s;
-// A power cut closes no connection, so the writer reconnects only after its silence timeout.
-constexpr Duration kUncleanReservationTimeout = 7s;
 
 }  // namespace
 
@@ -76,7 +72,8 @@ ReplicaStatus Replica::GetStatus() const {
       .reserved_size_bytes = log.GetReservedBlockCount() * kBlockSize,
       .allocated_bytes = log.GetAllocatedBytes(),
       .is_diverged = IsDiverged(),
-      .is_unverified = core_.metadata.is_unverified};
+      .is_unverified = core_.metadata.is_unverified,
+      .is_reserved = core_.loop.GetTime() < reservation_deadline_};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -110,13 +107,11 @@ void Replica::MarkSuspect() {
 }
 
 // The ownership record protects a VM. A maintenance writer's epoch names the last client's session.
-void Replica::ReserveForLastSession() {
+void Replica::ReserveForLastSession(Duration timeout) {
   if (core_.metadata.ownership.attachment || core_.log.GetEpochs().empty()) return;
   reserved_session_id_ = core_.log.GetEpochs().back().session_id;
   if (reserved_session_id_ == 0) return;
-  const bool was_closed_cleanly = core_.context.GetStore().WasClosedCleanly();
-  reservation_deadline_ = core_.loop.GetTime() +
-                          (was_closed_cleanly ? kReservationTimeout : kUncleanReservationTimeout);
+  reservation_deadline_ = std::max(reservation_deadline_, core_.loop.GetTime() + timeout);
 }
 
 std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest& request) const {

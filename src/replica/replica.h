@@ -51,9 +51,9 @@ class Replica : private ReplicaLog::Observer {
   // It is suspect too, but is kept until an operator decides.
   bool IsDiverged() const { return core_.metadata.is_diverged && core_.log.IsSuspect(); }
 
-  // Called when the store starts. Claims do not survive that, so the last plain client gets time to
-  // claim the replica again before another client may.
-  void ReserveForLastSession();
+  // Called when the store starts or resumes. Claims do not survive that, so the last plain client
+  // has `timeout` to claim the replica again before another client may.
+  void ReserveForLastSession(Duration timeout);
   void OnAttach(const AttachRequest& request, const ReplyAddress& writer);
   // A message on the exchange that holds the claim.
   void OnWriterMessage(Message& message);

@@ -13,6 +13,14 @@
 namespace walbd {
 namespace {
 
+// Several times the longest delay between a writer's attempts to reconnect.
+constexpr Duration kReservationTimeout = 2s;
+// A power cut closes no connection, so the writer reconnects only after its silence timeout.
+constexpr Duration kUncleanReservationTimeout = 7s;
+constexpr Duration kPauseCheckInterval = 1s;
+// The shortest pause for which a writer may close its connection, if that was idle before.
+constexpr Duration kMinPauseDuration = 3s;
+
 constexpr size_t kMaxOwnerNameSize = 512;
 
 void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
@@ -24,7 +32,20 @@ void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
 ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options)
     : context_(loop, store, options),
       scrubber_(loop, store, replicas_, options),
-      monitor_(context_, replicas_) {}
+      monitor_(context_, replicas_) {
+  CheckForPause();
+}
+
+// The writers' silence timeout ends their claims during a pause of this process.
+void ReplicaSet::CheckForPause() {
+  const TimePoint now = context_.GetLoop().GetTime();
+  if (now - std::exchange(pause_check_time_, now) >= kMinPauseDuration) {
+    for (const auto& [replica_id, replica] : replicas_) {
+      replica->ReserveForLastSession(kReservationTimeout);
+    }
+  }
+  pause_check_timer_.Start(kPauseCheckInterval);
+}
 
 Status ReplicaSet::Load() {
   for (ReplicaLog* log : context_.GetStore().GetReplicas()) {
@@ -34,7 +55,8 @@ Status ReplicaSet::Load() {
                        log->GetReplicaId());
     }
     auto replica = std::make_unique<Replica>(context_, *log, std::move(metadata));
-    replica->ReserveForLastSession();
+    replica->ReserveForLastSession(
+        context_.GetStore().WasClosedCleanly() ? kReservationTimeout : kUncleanReservationTimeout);
     const uint64_t replica_id = replica->GetCore().GetReplicaId();
     replicas_[replica_id] = std::move(replica);
   }

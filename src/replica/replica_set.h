@@ -45,6 +45,7 @@ class ReplicaSet {
   // Applies the rules for gateways to a writer's request. Returns false to drop `request`.
   bool AdmitFromGateway(const auto& request, const ReplicaCore& core, const ReplyAddress& client);
   void HandleRollback(Replica& replica, const AttachRequest& request, const PeerIdentity& reporter);
+  void CheckForPause();
   Replica* FindReplica(uint64_t replica_id);
   // Sends an error to `client` if the replica does not exist, or is not granted to it.
   Replica* RequireReplica(uint64_t replica_id, const ReplyAddress& client);
@@ -57,6 +58,8 @@ class ReplicaSet {
   ConfinedLinks confined_links_{context_.GetLoop()};
   ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};
+  TimePoint pause_check_time_ = context_.GetLoop().GetTime();
+  Timer pause_check_timer_{context_.GetLoop(), [this] { CheckForPause(); }};
 };
 
 }  // namespace walbd

@@ -12,7 +12,6 @@ from harness.volume import connect
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the first attach wins")
 def test_other_gateway_is_refused_after_a_pause_of_the_nodes(cluster, volume):
     def try_other_gateway():
         try:

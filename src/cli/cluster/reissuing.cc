@@ -44,16 +44,20 @@ Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string
   const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
   for (const VolumeStatus& volume : cluster->volumes) {
-    const bool is_use_known =
-        HasQuorum(volume, [](const MemberStatus& member) { return member.replica.has_value(); });
+    const bool may_have_client = MayHaveReturningClient(volume);
+    const bool is_use_known = !may_have_client && HasQuorum(volume, [](const MemberStatus& member) {
+      return member.replica.has_value();
+    });
     for (const std::string& gateway_name : gateway_names) {
       const VolumeLayout& recorded = volume.record.layout;
       if (!is_use_known &&
           std::ranges::count(recorded.settings.granted_gateways, gateway_name) == 0) {
-        return MakeError(ErrorCode::kUnavailable,
-                         "cannot tell whether {} has volume {} attached, so no certificate was "
-                         "replaced: {}",
-                         gateway_name, recorded.name, volume.problem);
+        return MakeError(
+            ErrorCode::kUnavailable,
+            "cannot tell whether {} has volume {} attached, so no certificate was "
+            "replaced: {}",
+            gateway_name, recorded.name,
+            may_have_client ? "its nodes have just restarted; retry in 10 s" : volume.problem);
       }
       if (!IsUsedByGateway(volume, gateway_name)) continue;
       const Result<VolumeLayout> layout =

@@ -98,6 +98,14 @@ Status CheckVmdkExtents(const ChainedImage& image) {
                    image.path);
 }
 
+// `qemu-img check` rounds the file's size up to a sector, and the map of a VHDX has no offsets.
+Status CheckVhdxSize(const ChainedImage& image) {
+  if (image.qemu_driver != "vhdx") return {};
+  const DataFile file = MeasureFile(image.path);
+  return CheckRangeExists(file, 0,
+                          DivideRoundingUp(file.size_bytes.value_or(0), uint64_t{512}) * 512);
+}
+
 // `qemu-img map` joins adjacent ranges only within one file. A compressed cluster has no offset.
 // CheckQcowTables covers it, or it has a checksum.
 Status CheckMapEntry(const Json& entry, const std::vector<ChainedImage>& chain) {
@@ -143,6 +151,7 @@ Status CheckChain(const std::string& path, const std::string& qemu_driver) {
   for (const ChainedImage& image : chain) {
     if (Status intact = RunQemuCheck(image); !intact) return intact;
     if (Status intact = CheckQcowTables(image.path, image.qemu_driver); !intact) return intact;
+    if (Status intact = CheckVhdxSize(image); !intact) return intact;
     if (Status intact = CheckVmdkExtents(image); !intact) return intact;
   }
   return CheckDataExists(chain);

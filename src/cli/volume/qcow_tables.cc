@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <isa-l/igzip_lib.h>
 #include <unistd.h>
+#include <zstd.h>
 
 #include <bit>
 #include <memory>
@@ -98,9 +99,11 @@ class QcowChecker {
     }
     const auto bytes = ReadArray<uint8_t>(offset, file_size - offset);
     if (!bytes) return std::unexpected(bytes.error());
-    // zstd refuses a compressed block whose last byte is 0.
-    return (features_ & kZstdCompressionFeature) != 0 || InflatesToCluster(*bytes) ? Status()
-                                                                                   : exists;
+    const bool is_complete =
+        (features_ & kZstdCompressionFeature) != 0
+            ? ZSTD_isError(ZSTD_findFrameCompressedSize(bytes->data(), bytes->size())) == 0
+            : InflatesToCluster(*bytes);
+    return is_complete ? Status() : exists;
   }
 
   bool InflatesToCluster(std::vector<uint8_t> input) const {

@@ -54,6 +54,9 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
     }
     return arguments.settings.ApplyTo(settings);
   };
+  if (arguments.settings.is_read_only == true) {
+    if (Status waited = client.Run(WaitForReturningClient, arguments.name); !waited) return waited;
+  }
   const Result<VolumeLayout> layout = client.Run(UpdateSettings, arguments.name, edit);
   if (!layout) return std::unexpected(layout.error());
   return PrintLayout(layout, arguments,
