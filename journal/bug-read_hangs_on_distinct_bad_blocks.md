@@ -1,6 +1,6 @@
 # A read hangs if each replica has another bad block in its range
 
-Status: open
+Status: fixed
 
 Found by a model that tested repair and recovery.
 
@@ -9,6 +9,9 @@ intact copies and can be read alone. Sixteen such reads of 1 MiB stop all reads 
 
 **Cause.** `ReadDispatcher` drops a whole reply that has a damaged block, and retries without a limit.
 
-**Fix.** No fix has been tried yet. One option: merge the intact blocks of the replies.
+**Fix.** `BlockMerger` keeps the intact blocks of each reply, and the read completes when none is missing. A
+handover destination's quorum reads had the same mistake, and use it too. Blocks are linearizable one by one, so
+they may come from different replicas.
 
-**Test.** `tests/reproductions/leads/read_hangs_on_distinct_bad_blocks.py`, which is expected to fail.
+**Test.** `ReplicaReadTest.S9ReadMergesTheIntactBlocksOfSeveralReplicas` and
+`S9QuorumReadMergesTheIntactBlocksOfSeveralReplicas`.

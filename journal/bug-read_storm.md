@@ -1,6 +1,6 @@
 # Hedged reads feed an overload
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -11,7 +11,11 @@ reads/s. The test shows the multiplied traffic on a saturated link.
 **Cause.** A read that takes over 25 ms is also sent to the other replicas, with no budget, and the surplus
 reads are not cancelled.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The writer tracks how long the first member to answer a read took. If even that is long, every member
+is overloaded, so a read is hedged only after twice that time. One slow or paused member does not raise it,
+because another answers first. A fixed budget of hedges was rejected: a paused node needs all of its reads
+hedged at once.
 
-**Test.** `tests/reproductions/stress/read_storm.py`, which is expected to fail. The result depends on timing,
-so a pass does not fail the suite.
+**Cost.** A read that starts within a second of such an overload, and goes to a paused node, is hedged later.
+
+**Test.** `ReplicaReadTest.HedgedReadsDoNotMultiplyTheLoadOfASaturatedLink`.

@@ -1,6 +1,6 @@
 # A layout change freezes a volume on a busy link
 
-Status: open
+Status: fixed
 
 Found by a model that tested overload.
 
@@ -10,8 +10,8 @@ saturated 1 Gbit/s, one write of a resized volume waited 87 s.
 **Cause.** A new epoch takes two round trips through a queue that all volumes share. Its timeout ignores the
 measured latency, and each expiry starts it again.
 
-**Fix.** No fix has been tried yet. One option: let control messages pass the queue, and do not time out while
-acknowledgements arrive.
+**Fix.** The timeout of each step of a start includes twice the time that the promises took, which waited in
+the same queue. A new epoch still takes four round trips through that queue: control messages cannot pass a
+volume's own entries, and no scheduling among volumes was built.
 
-**Test.** `tests/reproductions/stress/reattach_starved_on_busy_link.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Test.** `SaturatedLinkTest.EpochStartsBehindTheWritesOfOtherVolumes`.

@@ -1,6 +1,6 @@
 # A missed discard is resynced as data
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,7 +9,10 @@ returning node works through the whole discarded range, although the volume is e
 
 **Cause.** The resync copies each changed block, and treats a hole like any other.
 
-**Fix.** No fix has been tried yet. One option: discard the ranges that the source does not list as allocated.
+**Fix.** For each run of at least 1 MiB of changed blocks, the resync asks the source which are allocated. It
+discards those of the others that it holds, by ranges, and copies only the rest. Releases 0.1 and 0.2 answer
+that request too.
 
-**Test.** `tests/reproductions/store/resync_after_discard.py`, which is expected to fail. The result depends
-on timing, so a pass does not fail the suite.
+**Cost.** One more request for up to 128 MiB of such runs that hold data.
+
+**Test.** `ResyncSpaceTest.DiscardedBlocksDoNotCountTowardTheRateLimit`.

@@ -1,6 +1,6 @@
 # A resync waits for space that it would free
 
-Status: open
+Status: fixed
 
 Found by a model that tested the clients' histories under faults.
 
@@ -11,6 +11,9 @@ are about half full. When another node stops, the volume hangs.
 **Cause.** The copy runs in block order. A block that needs an extent waits ahead of the holes that would free
 some.
 
-**Fix.** No fix has been tried yet. One option: discard the source's holes first.
+**Fix.** A resync [first discards the source's holes](bug-resync_after_discard.md) in runs of changed blocks of
+1 MiB and more. If it [runs out of space](bug-stuck_resync_blocks_other_resyncs.md) anyway, its next attempt
+looks up every changed block. Doing that always would list a large volume's whole allocation for a few
+scattered writes.
 
-**Test.** `tests/reproductions/history/resync_deadlocks_on_space.py`, which is expected to fail.
+**Test.** `ResyncDiscardTest.S8ResyncFreesTheSpaceThatItsCopiesNeed`.

@@ -1,6 +1,6 @@
 # A resync times out on its own queue
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,7 +9,9 @@ several times as long as its data needs, or does not end.
 
 **Cause.** It keeps 32 MiB of reads in flight, and each one's timeout includes its time in that queue.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The timeout of a resync's or repair's request counts from the last payload bytes that its connection
+received, for up to two minutes. That covers links down to about 300 KiB/s.
 
-**Test.** `tests/reproductions/stress/resync_times_out_on_slow_link.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Cost.** A resync stays with a slow source that keeps sending.
+
+**Test.** `SlowLinkTest.ResyncTransfersEachBlockOnce`.

@@ -1,6 +1,6 @@
 # A slow link counts as a silent one
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,7 +9,7 @@ frame has arrived, and the write is sent again.
 
 **Cause.** The silence timeout counts whole frames, and not received bytes.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A stream reports the arrival of part of a frame through `OnPartialReceive`, also across the relay from
+a network thread, and the channel restarts its silence timeout.
 
-**Test.** `tests/reproductions/stress/slow_link_closes_connection.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Test.** `SlowLinkTest.FrameThatOutlastsTheSilenceTimeoutArrives`.

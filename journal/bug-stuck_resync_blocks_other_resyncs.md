@@ -1,6 +1,6 @@
 # A resync that waits for space blocks the store's others
 
-Status: open
+Status: fixed
 
 Found by a model that tested repair and recovery.
 
@@ -10,6 +10,9 @@ stays at 0%, and hangs when another node stops.
 **Cause.** Each batch keeps its share of the store's 32 MiB resync limit while it waits for an extent, and one
 resync can hold all of it.
 
-**Fix.** No fix has been tried yet. One option: fail such a batch, and retry it later.
+**Fix.** The attempt fails within 100 ms, which releases its share. It logs one warning, and resumes at its
+cursor after a delay that doubles up to 5 s.
 
-**Test.** `tests/reproductions/leads/stuck_resync_blocks_other_resyncs.py`, which is expected to fail.
+**Cost.** Each retry reads up to 32 MiB from the source again.
+
+**Test.** `ResyncSpaceTest.ResyncWithoutSpaceDoesNotBlockAnother`.

@@ -1,6 +1,6 @@
 # One waiting read slows every later one
 
-Status: open
+Status: fixed
 
 Found by a model that tested the clients' histories under faults.
 
@@ -9,7 +9,8 @@ memory. After 40 s a read cost 6 to 15 times the gateway's processor time, and e
 
 **Cause.** `ReadDispatcher` removes completed reads only from the front of its queue, and scans all of them.
 
-**Fix.** No fix has been tried yet. One option: move a read that waits long into a separate map.
+**Fix.** The reads are in a map by id, which each leaves when it completes.
 
-**Test.** `tests/reproductions/history/waiting_read_slows_gateway.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Cost.** One allocation for each read.
+
+**Test.** `ReplicaReadTest.WaitingReadRetainsNoCompletedReads`.

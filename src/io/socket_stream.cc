@@ -224,6 +224,13 @@ void SocketStream::Flush() {
 }
 
 void SocketStream::Receive() {
+  const size_t previous_size = receive_buffer_.GetSize();
+  ReadSocket();
+  const size_t size = receive_buffer_.GetSize();
+  if (CanReceive() && size > previous_size && size < required_size_) handler_->OnPartialReceive();
+}
+
+void SocketStream::ReadSocket() {
   if (tls_session_) {
     Status status = tls_session_->Receive(socket_, receive_buffer_, required_size_);
     if (!status && !HasReceivedCloseNotify()) Close(std::move(status.error()));

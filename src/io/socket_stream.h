@@ -84,6 +84,7 @@ class SocketStream final : public Stream {
   void ScheduleFlush();
   void Flush();
   void Receive();
+  void ReadSocket();
   // Brings the handler and the poller up to date with the state. It may destroy the stream.
   void NotifyHandler();
   // Closes the socket. OnClosed follows once the handler has seen the bytes already received.

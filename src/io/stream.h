@@ -29,6 +29,8 @@ class StreamHandler {
   // Replaces OnReceive for a message whose payload a StreamRelay has verified and copied to
   // aligned memory that holds only payloads. `header` is the rest of the message.
   virtual void OnVerifiedMessage(ByteSpan /*header*/, Buffer /*payload*/) { WALBD_CHECK(false); }
+  // Bytes have arrived, but fewer than OnReceive requires. It must not use or destroy the stream.
+  virtual void OnPartialReceive() {}
   // The send queue has become empty.
   virtual void OnSendQueueEmpty() {}
   // The connection failed or the peer closed it. This is the last callback.

@@ -23,6 +23,7 @@ constexpr size_t kInputOverheadBytes = 256;
 constexpr size_t kInlineOutputSize = 72;
 // Holds the header of a write of up to 16 KiB. A larger one is allocated.
 constexpr size_t kInlineHeaderSize = 96;
+constexpr Duration kPartialReceiveInterval = 100ms;
 
 struct Input {
   size_t GetCost() const { return message_bytes + kInputOverheadBytes; }
@@ -202,6 +203,12 @@ class StreamRelay::Lane {
       }
       return consumption;
     }
+    void OnPartialReceive() override {
+      const TimePoint now = lane_.network_.GetTime();
+      if (now - partial_receive_time_ < kPartialReceiveInterval) return;
+      partial_receive_time_ = now;
+      RunOnProxy([](Proxy& proxy) { proxy.GetHandler().OnPartialReceive(); });
+    }
     void OnSendQueueEmpty() override { PublishWrittenBytes(); }
     void OnClosed(const Error& error) override {
       RunOnProxy([error](Proxy& proxy) { proxy.ReportClose(error); });
@@ -251,6 +258,7 @@ class StreamRelay::Lane {
     const uint64_t id_;
     const std::unique_ptr<Stream> stream_;
     bool has_received_ = false;
+    TimePoint partial_receive_time_;  // When the owner was last notified of one.
     uint64_t queued_total_bytes_ = 0;
     const std::shared_ptr<ByteCount> written_bytes_;
   };

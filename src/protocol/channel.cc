@@ -71,6 +71,11 @@ void Channel::OnVerifiedMessage(ByteSpan prefix, Buffer payload) {
   handler_.OnMessage(header->tag, message);
 }
 
+void Channel::OnPartialReceive() {
+  silent_interval_count_ = 0;
+  transfer_time_ = loop_.GetTime();
+}
+
 void Channel::RecordArrival(bool ends_inside_frame) {
   silent_interval_count_ = 0;
   const TimePoint now = loop_.GetTime();
@@ -103,6 +108,7 @@ StreamHandler::Consumption Channel::DeliverFrames(const Buffer& data) {
       break;
     }
     offset += header->GetFrameSize();
+    if (header->payload_size > 0) transfer_time_ = loop_.GetTime();
     if (!std::holds_alternative<Heartbeat>(message)) {
       handler_.OnMessage(header->tag, message);
     } else if (!is_client_ && GetQueuedBytes() == 0) {

@@ -50,6 +50,8 @@ class Channel : private StreamHandler {
   void OmitExtensions() { omits_extensions_ = true; }
 
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
+  // Returns when a payload, or a part of a frame, last arrived.
+  TimePoint GetTransferTime() const { return transfer_time_; }
   // `meter` outlives the channel.
   void SetIngressMeter(IngressMeter& meter) { ingress_meter_ = &meter; }
 
@@ -65,6 +67,7 @@ class Channel : private StreamHandler {
  private:
   Consumption OnReceive(const Buffer& data) override;
   void OnVerifiedMessage(ByteSpan prefix, Buffer payload) override;
+  void OnPartialReceive() override;
   void RecordArrival(bool ends_inside_frame);
   // Fails the channel, and returns nothing, if the header is malformed or the frame too large.
   std::optional<FrameHeader> ParseHeader(ByteSpan bytes);
@@ -83,6 +86,7 @@ class Channel : private StreamHandler {
   bool omits_extensions_ = false;
   int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
+  TimePoint transfer_time_;
   IngressMeter* ingress_meter_ = nullptr;
   std::optional<TimePoint> partial_frame_start_;
   Timer heartbeat_timer_;

@@ -10,6 +10,8 @@
 namespace walbd {
 namespace {
 
+constexpr Duration kMaxQueueTime = 120s;
+
 std::unique_ptr<Stream> ConnectToStore(EventLoop& loop, const std::string& address) {
   std::unique_ptr<Stream> stream = loop.Connect(address);
   stream->Authenticate(kStoreClientAuthentication);
@@ -121,10 +123,16 @@ StoreLink& StoreClient::GetLink(const StoreAddress& store) {
 }
 
 Task<Result<Message>> StoreClient::CallUntyped(StoreAddress store, Message request,
-                                               Duration timeout) {
+                                               Duration timeout, TimeoutStart timeout_start) {
   ReplyWaiter waiter;
   Exchange exchange(*this, store, waiter);
+  const TimePoint max_start_time = loop_.GetTime() + kMaxQueueTime;
   Timer timer(loop_, [&] {
+    if (timeout_start == TimeoutStart::kLastTransfer && exchange.channel_ != nullptr) {
+      const TimePoint deadline =
+          std::min(exchange.channel_->GetTransferTime(), max_start_time) + timeout;
+      if (deadline > loop_.GetTime()) return timer.Start(deadline - loop_.GetTime());
+    }
     waiter.OnBroken({ErrorCode::kTimeout, fmt::format("store at {}: no reply within {} ms",
                                                       store.address, timeout / 1ms)});
   });

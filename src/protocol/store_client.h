@@ -20,6 +20,11 @@ class StoreLink;
 // exchanges with it, opened on first use and closed when unused. It outlives its exchanges.
 class StoreClient {
  public:
+  enum class TimeoutStart : uint8_t {
+    kRequest,
+    kLastTransfer,  // For up to two minutes, payload for any call restarts the timeout.
+  };
+
   StoreClient(EventLoop& loop, uint64_t cluster_id);
   ~StoreClient();
 
@@ -32,9 +37,10 @@ class StoreClient {
   // kPermissionDenied if a certificate or role was refused. After any error, the store may still
   // execute the request.
   template <typename Request>
-  Task<Result<typename Request::Reply>> Call(StoreAddress store, Request request,
-                                             Duration timeout) {
-    Result<Message> reply = co_await CallUntyped(std::move(store), std::move(request), timeout);
+  Task<Result<typename Request::Reply>> Call(StoreAddress store, Request request, Duration timeout,
+                                             TimeoutStart timeout_start = TimeoutStart::kRequest) {
+    Result<Message> reply =
+        co_await CallUntyped(std::move(store), std::move(request), timeout, timeout_start);
     if (!reply) co_return std::unexpected(std::move(reply.error()));
     if (auto* typed = std::get_if<typename Request::Reply>(&*reply)) co_return std::move(*typed);
     co_return MakeError(ErrorCode::kCorruption, "unexpected reply type {}", reply->index());
@@ -44,7 +50,8 @@ class StoreClient {
   friend class Exchange;
   friend class StoreLink;
 
-  Task<Result<Message>> CallUntyped(StoreAddress store, Message request, Duration timeout);
+  Task<Result<Message>> CallUntyped(StoreAddress store, Message request, Duration timeout,
+                                    TimeoutStart timeout_start);
   StoreLink& GetLink(const StoreAddress& store);
 
   EventLoop& loop_;
@@ -79,6 +86,7 @@ class Exchange {
   TimePoint GetAcknowledgementTime() const;
 
  private:
+  friend class StoreClient;
   friend class StoreLink;
 
   Handler& handler_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "protocol/validation.h"
@@ -19,6 +20,24 @@ constexpr uint64_t kMaxScannedBlocks = 16384;  // For one batch, including the s
 constexpr Duration kCursorSaveInterval = 100ms;
 constexpr Duration kMaxBatchDelay = 10s;
 constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kSpaceCheckInterval = 100ms;
+// A shorter run of changed blocks is cheaper to read than to look up in the source's allocation.
+constexpr uint64_t kMinHoleRunBlocks = 256;
+// Bounds what one write of holes adds to a checkpoint.
+constexpr uint64_t kMaxDiscardBlocks = 65536;
+
+std::optional<uint64_t> FindNextBlock(const Roaring& blocks, uint64_t first_block) {
+  if (blocks.isEmpty() || first_block > blocks.maximum()) return std::nullopt;
+  auto position = blocks.begin();
+  position.equalorlarger(static_cast<uint32_t>(first_block));
+  return *position;
+}
+
+Roaring MakeBlockSet(const BlockList& list) {
+  Roaring blocks;
+  for (const BlockRange& range : list.ranges) AddRange(blocks, range);
+  return blocks;
+}
 
 }  // namespace
 
@@ -32,10 +51,11 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
       copier_(core.log.CreateCopier()),
       min_commit_seq_(core.log.GetCommitSeq()) {}
 
-Task<Result<LogPosition>> BlockCopy::Run() {
+Task<Result<LogPosition>> BlockCopy::Run(bool has_lacked_space) {
   Status status;
   if (record_.start_seq > record_.base.seq) status = co_await ListBlocks();
-  if (status) status = co_await CopyBlocks();
+  if (status) status = co_await DiscardHoles(has_lacked_space ? 1 : kMinHoleRunBlocks);
+  if (status) status = co_await CopyUntilOutOfSpace();
   if (!status) co_return std::unexpected(std::move(status.error()));
   std::vector<BlockRange> no_blocks;
   const Result<ReadBlocksReply> reply =
@@ -49,17 +69,11 @@ Task<Result<LogPosition>> BlockCopy::Run() {
 Task<Status> BlockCopy::ListBlocks() {
   bool is_incremental = true;
   for (uint64_t block = record_.cursor_block; block < core_.GetBlockCount();) {
-    ListBlocksRequest request{.replica_id = source_.replica_id,
-                              .min_commit_seq = record_.start_seq,
-                              .first_block = block,
-                              .changed_after_seq = record_.base.seq};
-    const Result<ListBlocksReply> reply =
-        co_await core_.context.GetPeers().Call(source_.store, std::move(request), kPeerTimeout);
+    const ListBlocksRequest request{.min_commit_seq = record_.start_seq,
+                                    .first_block = block,
+                                    .changed_after_seq = record_.base.seq};
+    const Result<ListBlocksReply> reply = co_await ListSourceBlocks(request);
     if (!reply) co_return std::unexpected(reply.error());
-    if (!IsValidBlockList(reply->blocks, block, core_.GetBlockCount())) {
-      co_return MakeError(ErrorCode::kCorruption, "block list from {} is out of range",
-                          source_.store.address);
-    }
     for (const BlockRange& range : reply->blocks.ranges) AddRange(blocks_to_copy_, range);
     is_incremental = is_incremental && reply->is_incremental;
     block = reply->blocks.end_block;
@@ -73,14 +87,96 @@ Task<Status> BlockCopy::ListBlocks() {
     block = list.end_block;
   }
   blocks_to_copy_ |= own_blocks_;
+  co_return Status();
+}
+
+Task<Result<ListBlocksReply>> BlockCopy::ListSourceBlocks(ListBlocksRequest request) {
+  request.replica_id = source_.replica_id;
+  Result<ListBlocksReply> reply = co_await core_.CallPeer(source_, request);
+  if (reply && !IsValidBlockList(reply->blocks, request.first_block, core_.GetBlockCount())) {
+    co_return MakeError(ErrorCode::kCorruption, "block list from {} is out of range",
+                        source_.store.address);
+  }
+  co_return reply;
+}
+
+// Holes come first, because the copies may need the extents that they free.
+Task<Status> BlockCopy::DiscardHoles(uint64_t min_run_blocks) {
+  Roaring candidates;
+  for (auto block = FindNextBlock(blocks_to_copy_, 0); block;) {
+    const BlockList runs =
+        ListRanges(blocks_to_copy_, *block, core_.GetBlockCount(), kMaxBlockListRanges);
+    for (const BlockRange& run : runs.ranges) {
+      if (run.count >= min_run_blocks) AddRange(candidates, run);
+    }
+    block = FindNextBlock(blocks_to_copy_, runs.end_block);
+    if (block) co_await Sleep(core_.loop, Duration::zero());
+  }
+  const Result<Roaring> holes = co_await FindSourceHoles(std::move(candidates));
+  if (!holes) co_return std::unexpected(holes.error());
+  if (holes->isEmpty()) co_return Status();
+  // The writes of an earlier attempt must be checkpointed before the allocation is relied on.
+  std::vector<BlockRange> no_blocks;
+  co_await WriteBlocks(std::move(no_blocks), BlockData());
+  for (auto block = FindNextBlock(*holes, 0); block;) {
+    const BlockList allocated = co_await core_.ListAllocatedBlocks(*block);
+    co_await DiscardBlocks(MakeBlockSet(allocated) & *holes);
+    block = FindNextBlock(*holes, allocated.end_block);
+  }
+  blocks_to_copy_ -= *holes;
+  co_return Status();
+}
+
+Task<Result<Roaring>> BlockCopy::FindSourceHoles(Roaring candidates) {
+  for (auto block = FindNextBlock(candidates, 0); block;) {
+    const ListBlocksRequest request{.min_commit_seq = min_commit_seq_, .first_block = *block};
+    const Result<ListBlocksReply> reply = co_await ListSourceBlocks(request);
+    if (!reply) co_return std::unexpected(reply.error());
+    candidates -= MakeBlockSet(reply->blocks);
+    block = FindNextBlock(candidates, reply->blocks.end_block);
+  }
+  co_return std::move(candidates);
+}
+
+Task<> BlockCopy::DiscardBlocks(Roaring blocks) {
+  for (auto block = FindNextBlock(blocks, 0); block;) {
+    const uint64_t end_block = std::min(*block + kMaxDiscardBlocks, core_.GetBlockCount());
+    BlockList batch = ListRanges(blocks, *block, end_block, kBatchBlocks);
+    block = FindNextBlock(blocks, batch.end_block);
+    const BandwidthLimiter::Permit permit =
+        co_await core_.context.GetResyncLimiter().Acquire(kBatchBlocks * kBlockSize);
+    BlockData data;
+    data.checksums.resize(CountBlocks(batch.ranges), kHoleChecksum);
+    co_await WriteBlocks(std::move(batch.ranges), std::move(data));
+  }
+}
+
+// Batches that waited for space would keep their permits, which the store's other resyncs need.
+Task<Status> BlockCopy::CopyUntilOutOfSpace() {
+  std::optional<Status> result;
+  Condition finished(core_.loop);
+  TaskGroup tasks;
+  tasks.Spawn(RunCopy(result, finished));
+  while (!result) {
+    if (copier_->IsWaitingForSpace()) {
+      core_.loop.CountEvent("replica.resync_out_of_space");
+      co_return MakeError(ErrorCode::kNoSpace, "the store has no free extent");
+    }
+    co_await finished.Wait(kSpaceCheckInterval);
+  }
+  co_return std::move(*result);
+}
+
+Task<> BlockCopy::RunCopy(std::optional<Status>& result, Condition& finished) {
+  result = co_await CopyBlocks();
+  finished.NotifyAll();
+}
+
+Task<Status> BlockCopy::CopyBlocks() {
   progress_.remaining_blocks = blocks_to_copy_.cardinality();
   progress_.initial_blocks = progress_.remaining_blocks;
   progress_.start_time = core_.loop.GetTime();
   progress_.total_blocks = std::max(progress_.total_blocks, progress_.remaining_blocks);
-  co_return Status();
-}
-
-Task<Status> BlockCopy::CopyBlocks() {
   struct PendingBatch {
     Future<Status> result;
     uint64_t end_block = 0;
@@ -223,8 +319,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
   request.replica_id = source_.replica_id;
   request.min_commit_seq = min_commit_seq_;
   request.ranges = ranges;
-  const Result<HashBlocksReply> reply =
-      co_await core_.context.GetPeers().Call(source_.store, std::move(request), kPeerTimeout);
+  const Result<HashBlocksReply> reply = co_await core_.CallPeer(source_, std::move(request));
   if (!reply) co_return std::unexpected(reply.error());
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);
   if (reply->hashes.size() != blocks.size()) {

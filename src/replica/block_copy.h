@@ -34,11 +34,20 @@ class BlockCopy {
   // Returns a committed position that no copied block is newer than. The copies are durable. A
   // block that is damaged on the source is read from another voter. It is copied as damaged only if
   // every voter has just reported that block as damaged or has no copy. Otherwise the attempt
-  // fails.
-  Task<Result<LogPosition>> Run();
+  // fails. It fails with kNoSpace instead of waiting for a free extent. `has_lacked_space` says
+  // that an earlier attempt did, and makes this one discard every hole before it copies.
+  Task<Result<LogPosition>> Run(bool has_lacked_space);
 
  private:
   Task<Status> ListBlocks();
+  Task<Result<ListBlocksReply>> ListSourceBlocks(ListBlocksRequest request);
+  // Discards the source's holes in the runs of at least `min_run_blocks` blocks to copy, and
+  // removes them from that set.
+  Task<Status> DiscardHoles(uint64_t min_run_blocks);
+  Task<Result<Roaring>> FindSourceHoles(Roaring candidates);
+  Task<> DiscardBlocks(Roaring blocks);
+  Task<Status> CopyUntilOutOfSpace();
+  Task<> RunCopy(std::optional<Status>& result, Condition& finished);
   Task<Status> CopyBlocks();
   Task<> WaitForCommittedEntries();
   Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,

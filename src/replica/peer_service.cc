@@ -59,6 +59,8 @@ Task<Result<ListBlocksReply>> PeerService::Answer(ListBlocksRequest request) {
     if (changed) reply.blocks = std::move(*changed);
   }
   if (!reply.is_incremental) reply.blocks = co_await core_.ListAllocatedBlocks(request.first_block);
+  status = CheckCanServeData();  // A resync may have started to discard blocks.
+  if (!status) co_return std::unexpected(std::move(status.error()));
   co_return reply;
 }
 

@@ -63,8 +63,7 @@ Task<Result<ReadBlocksReply>> ReplicaCore::ReadFromPeer(Member source,
   ReadBlocksRequest request{.replica_id = source.replica_id,
                             .min_commit_seq = min_commit_seq,
                             .ranges = std::move(ranges)};
-  Result<ReadBlocksReply> reply =
-      co_await context.GetPeers().Call(source.store, std::move(request), kPeerTimeout);
+  Result<ReadBlocksReply> reply = co_await CallPeer(source, std::move(request));
   if (reply && !IsValidBlockData(reply->data, block_count)) {
     co_return MakeError(ErrorCode::kCorruption, "malformed blocks from {}", source.store.address);
   }

@@ -12,6 +12,8 @@
 
 namespace walbd {
 
+inline constexpr Duration kPeerTimeout = 3s;
+
 // The state that the parts of one replica share.
 struct ReplicaCore {
   ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
@@ -37,6 +39,12 @@ struct ReplicaCore {
   // Returns false if `predicate` is still false after `timeout`. It is tested whenever `changed` is
   // notified.
   Task<bool> WaitUntil(std::move_only_function<bool()> predicate, Duration timeout);
+  // The replies of a store's resyncs share one queue, in which they may wait long.
+  template <typename Request>
+  auto CallPeer(const Member& peer, Request request) {
+    return context.GetPeers().Call(peer.store, std::move(request), kPeerTimeout,
+                                   StoreClient::TimeoutStart::kLastTransfer);
+  }
   // Returns validated blocks from `source`, at least as new as `min_commit_seq`.
   Task<Result<ReadBlocksReply>> ReadFromPeer(Member source, std::vector<BlockRange> ranges,
                                              uint64_t min_commit_seq);
@@ -57,7 +65,5 @@ struct ReplicaCore {
   // Notified when the log advances or the state above changes.
   Condition changed;
 };
-
-inline constexpr Duration kPeerTimeout = 3s;
 
 }  // namespace walbd

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/backoff.h"
 #include "base/codec.h"
 #include "replica/log_matching.h"
 
@@ -12,6 +13,7 @@ namespace walbd {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMaxSpaceRetryDelay = 5s;
 
 }  // namespace
 
@@ -93,18 +95,25 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   size_t peer_index =
       std::ranges::find(first_peers, source_replica_id, &Member::replica_id) - first_peers.begin();
   LogPosition end_position;
+  bool has_lacked_space = false;
+  Backoff space_retry_delay(kRetryDelay, kMaxSpaceRetryDelay);
   for (;; ++peer_index) {
     if (core_.log.IsSuspect()) co_return;  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
     const Member& source = peers[peer_index % peers.size()];
     BlockCopy copy(core_, repairer_, source, GetRecord(), progress_);
-    const Result<LogPosition> result = co_await copy.Run();
+    const Result<LogPosition> result = co_await copy.Run(has_lacked_space);
     if (result) {
       end_position = *result;
       break;
     }
     spdlog::debug("volume {}: resync: {}", core_.metadata.layout.name, result.error().message);
-    co_await Sleep(core_.loop, kRetryDelay);
+    const bool lacks_space = result.error().code == ErrorCode::kNoSpace;
+    if (lacks_space && !std::exchange(has_lacked_space, true)) {
+      spdlog::warn("volume {}: the resync of replica {:016x} waits for free space in the store",
+                   core_.metadata.layout.name, core_.GetReplicaId());
+    }
+    co_await Sleep(core_.loop, lacks_space ? space_retry_delay.TakeDelay() : kRetryDelay);
   }
   co_await WaitUntilStable(end_position);
   core_.metadata.resync.reset();

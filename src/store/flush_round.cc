@@ -306,16 +306,19 @@ void FlushRound::PlanCopies(ReplicaWork& work) {
     const uint32_t* checksum = copy.data.checksums.data();
     size_t offset = 0;
     for (const BlockRange& range : copy.ranges) {
+      BlockRange holes{.first = range.first};
       for (uint64_t block = range.first; block < range.GetEnd(); ++block, ++checksum) {
         if (copy.copier->overwritten_blocks.contains(static_cast<uint32_t>(block))) {
           core_.loop.CountEvent("store.copy_dropped");
         } else if (*checksum == kHoleChecksum) {
-          PlanDiscard(replica, {block, 1});
+          if (holes.GetEnd() != block) PlanDiscard(replica, std::exchange(holes, {.first = block}));
+          ++holes.count;
         } else {
           PlanCopiedBlock(replica, block, *checksum, copy.data.payload, offset);
         }
         if (*checksum != kHoleChecksum) offset += kBlockSize;
       }
+      PlanDiscard(replica, holes);
     }
   }
 }

@@ -43,6 +43,8 @@ class ReplicaLog {
     virtual ~Copier() = default;
     // True if a write of `block` would be dropped.
     virtual bool IsOverwritten(uint64_t block) const = 0;
+    // True if the oldest outstanding write needs more extents than the store has free.
+    virtual bool IsWaitingForSpace() const = 0;
     // `data` describes the blocks of `ranges`, which may be empty, and has no damaged_indexes. A
     // block that fails its checksum is stored as damaged. A hole discards its block. `done` runs
     // when the writes are durable and checkpointed. Many calls may be outstanding.

@@ -7,7 +7,8 @@ namespace {
 
 class StoredCopier final : public ReplicaLog::Copier {
  public:
-  StoredCopier(ReplicaRecord& record, Flusher& flusher) : record_(record), flusher_(flusher) {
+  StoredCopier(const StoreCore& core, ReplicaRecord& record, Flusher& flusher)
+      : core_(core), record_(record), flusher_(flusher) {
     state_->base_seq = record_.stable_seq;
     record_.copiers.push_back(state_);
   }
@@ -22,6 +23,12 @@ class StoredCopier final : public ReplicaLog::Copier {
     return state_->overwritten_blocks.contains(static_cast<uint32_t>(block));
   }
 
+  bool IsWaitingForSpace() const override {
+    if (record_.copy_requests.empty()) return false;
+    const BlockCopyRequest& request = record_.copy_requests.front();
+    return request.copier == state_ && !core_.CanMapExtents(record_, request.GetWrittenRanges());
+  }
+
   void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) override {
     if (!data.payload.IsAlignedForDirectIo()) data.payload = Buffer::CopyFrom(data.payload.span());
     record_.copy_requests.push_back({state_, std::move(ranges), std::move(data), std::move(done)});
@@ -29,6 +36,7 @@ class StoredCopier final : public ReplicaLog::Copier {
   }
 
  private:
+  const StoreCore& core_;
   ReplicaRecord& record_;
   Flusher& flusher_;
   std::shared_ptr<CopierState> state_ = std::make_shared<CopierState>();
@@ -139,7 +147,7 @@ void StoredReplica::ResetLog(uint64_t base_seq, EpochHistory epochs, ByteSpan me
 }
 
 std::unique_ptr<ReplicaLog::Copier> StoredReplica::CreateCopier() {
-  return std::make_unique<StoredCopier>(record_, flusher_);
+  return std::make_unique<StoredCopier>(core_, record_, flusher_);
 }
 
 }  // namespace walbd

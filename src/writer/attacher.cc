@@ -303,8 +303,10 @@ void Attacher::AdoptHighestLog() {
     return std::tuple(member->GetPromise().last_position, !member->GetPromise().is_resyncing);
   };
   const MemberSession* source = nullptr;
+  promise_latency_ = {};
   for (const auto& member : members_) {
     if (!(can_avoid ? is_preferred(*member) : member->HasPromised())) continue;
+    promise_latency_ = std::max(promise_latency_, member->GetPromiseLatency());
     if (source == nullptr || get_rank(member.get()) > get_rank(source)) source = member.get();
   }
   WALBD_CHECK(source != nullptr);
@@ -359,7 +361,7 @@ void Attacher::AdoptHighestLog() {
                      .session_id = decision->state.last_session_id,
                      .generation = options_.layout.generation});
   phase_ = Phase::kStarting;
-  phase_timer_.Start(start_timeout_.GetDelay());
+  phase_timer_.Start(GetStartTimeout());
   handler_.OnLogAdopted(epochs_, adopted_count.value_or(0));
   FollowPromisedMembers();
 }
@@ -382,7 +384,7 @@ void Attacher::OnPhaseTimer() {
       return member.IsFollowing() && member.GetProgress().durable_seq >= GetEpoch().first_seq;
     };
     if (HasQuorum(has_start_entry)) {
-      phase_timer_.Start(start_timeout_.GetDelay());  // Only the end of a resync is missing.
+      phase_timer_.Start(GetStartTimeout());  // Only the end of a resync is missing.
       return;
     }
     loop_.CountEvent("writer.start_timeout");

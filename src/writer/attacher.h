@@ -64,7 +64,7 @@ class Attacher {
   // A member's attach state changed.
   void ScheduleEvaluation() { evaluation_timer_.Defer(); }
   // A member's log grew while the phase was kStarting.
-  void OnStartProgress() { phase_timer_.Start(start_timeout_.GetDelay()); }
+  void OnStartProgress() { phase_timer_.Start(GetStartTimeout()); }
   void OnStartCommitted();
 
  private:
@@ -77,6 +77,8 @@ class Attacher {
   void AdoptHighestLog();
   void FollowPromisedMembers();
   void OnPhaseTimer();
+  // Each step of a start waits in the same queues as the promises did.
+  Duration GetStartTimeout() const { return start_timeout_.GetDelay() + 2 * promise_latency_; }
   // Whether a member refuses the proposed ownership record if it comes from a confined gateway.
   bool MayMembersIgnoreRecord() const;
   void YieldClaims();
@@ -125,6 +127,7 @@ class Attacher {
   std::optional<TimePoint> quorum_time_;
   Backoff contention_timeout_;
   Backoff start_timeout_;
+  Duration promise_latency_{};  // The highest among the promises when the log was adopted.
   Backoff layout_check_delay_;
   std::optional<Error> stop_error_;
   Timer evaluation_timer_;

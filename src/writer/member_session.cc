@@ -84,6 +84,7 @@ void MemberSession::SendAttach() {
   // A store of kFirstFormatVersion accepts no extension.
   request_.committed = promise_.can_save_ownership ? committed_ : LogPosition();
   state_ = State::kRequested;
+  request_time_ = client_.GetLoop().GetTime();
   exchange_->Send(request_);
 }
 
@@ -209,6 +210,7 @@ void MemberSession::OnPromise(AttachReply& reply) {
   }
   if (acknowledged_.epoch != request_.epoch) acknowledged_ = {.epoch = request_.epoch, .seq = 0};
   promise_ = std::move(reply);
+  promise_latency_ = client_.GetLoop().GetTime() - request_time_;
   state_ = State::kPromised;
   handler_.OnAttachEvent(*this);
 }

@@ -58,6 +58,8 @@ class MemberSession : private Exchange::Handler {
   }
   // Valid from kPromised on.
   const AttachReply& GetPromise() const { return promise_; }
+  // The time from the request to that promise.
+  Duration GetPromiseLatency() const { return promise_latency_; }
   // The last report. Only its stable_seq is meaningful unless the member is following.
   const Progress& GetProgress() const { return progress_; }
   bool HasPromised() const { return state_ >= State::kPromised; }
@@ -133,6 +135,8 @@ class MemberSession : private Exchange::Handler {
   AttachRequest request_;
   Rejection rejection_;
   AttachReply promise_;
+  TimePoint request_time_;
+  Duration promise_latency_{};
   Progress progress_;
   LogPosition acknowledged_;
   LogPosition committed_;

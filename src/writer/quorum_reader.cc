@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/checksum.h"
 #include "protocol/validation.h"
+#include "writer/block_merger.h"
 
 namespace walbd {
 namespace {
@@ -55,16 +55,6 @@ Task<> SampleMember(SampleState& state, size_t index) {
   state.changed.NotifyAll();
 }
 
-// `output` is zeroed, and has the size of the blocks of `data`.
-void CopyBlocks(const BlockData& data, const Buffer& output) {
-  const uint8_t* input = data.payload.data();
-  for (size_t index = 0; index < data.checksums.size(); ++index) {
-    if (data.checksums[index] == kHoleChecksum) continue;
-    std::copy_n(input, kBlockSize, output.data() + index * kBlockSize);
-    input += kBlockSize;
-  }
-}
-
 struct ChunkRead {
   ReadBlocksRequest request;
   size_t pending_count = 0;
@@ -90,7 +80,8 @@ Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRan
                              .ranges = {blocks},
                              .is_for_client = true},
                  .changed = Condition(client.GetLoop())};
-  std::vector<size_t> damaged_copy_counts(blocks.count);
+  BlockMerger merger(std::move(output));
+  size_t reply_count = 0;
   TaskGroup calls;
   for (size_t next_index = 0; next_index < sample.sources.size() || read.pending_count > 0;) {
     if (next_index < sample.sources.size()) {
@@ -99,14 +90,11 @@ Task<Status> ReadChunk(StoreClient& client, const QuorumSample& sample, BlockRan
     }
     if (read.pending_count > 0) co_await read.changed.Wait(kHedgeDelay);
     for (const BlockData& data : std::exchange(read.replies, {})) {
-      if (data.damaged_indexes.empty()) {
-        CopyBlocks(data, output);
-        co_return Status();
-      }
-      for (const uint32_t index : data.damaged_indexes) {
-        if (++damaged_copy_counts.at(index) < sample.sources.size()) continue;
+      merger.AddReply(data);
+      if (merger.GetMissingIndexes().empty()) co_return Status();
+      if (++reply_count == sample.sources.size()) {
         co_return MakeError(ErrorCode::kCorruption, "block {} is damaged on all replicas",
-                            blocks.first + index);
+                            blocks.first + merger.GetMissingIndexes().front());
       }
     }
   }

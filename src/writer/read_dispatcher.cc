@@ -17,6 +17,7 @@ constexpr Duration kMaxHedgeDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // How long a member that needed hedging is used only as a last resort.
 constexpr Duration kAvoidancePeriod = 200ms;
+constexpr Duration kServiceTimeLifetime = 1s;
 
 uint8_t GetMask(size_t member_index) { return static_cast<uint8_t>(1U << member_index); }
 
@@ -54,10 +55,9 @@ ReadDispatcher::ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, Memb
       hedge_timer_(loop, [this] { Hedge(); }) {}
 
 ReadDispatcher::Read& ReadDispatcher::Enqueue(ReadKind kind, BlockRange blocks) {
-  Read& read = reads_.emplace_back();
+  Read& read = reads_.try_emplace(reads_.end(), next_id_++)->second;
   read.kind = kind;
   read.blocks = blocks;
-  ++pending_count_;
   dispatch_timer_.Defer();
   return read;
 }
@@ -77,10 +77,11 @@ void ReadDispatcher::SetEnabled(bool is_enabled) {
     return;
   }
   // New ids make the replies to the earlier attempts unrecognizable.
-  first_read_id_ += reads_.size();
-  std::erase_if(reads_, [](const Read& read) { return read.IsDone(); });
-  for (Read& read : reads_) read.attempt = {};
-  sent_count_ = 0;
+  first_unsent_id_ = next_id_;
+  for (auto& [read_id, read] : std::exchange(reads_, {})) {
+    read.attempt = {};
+    reads_.emplace_hint(reads_.end(), next_id_++, std::move(read));
+  }
   sent_cost_ = 0;
   unconfirmed_count_ = 0;
   loads_ = {};
@@ -106,20 +107,20 @@ MemberSession* ReadDispatcher::SelectMember(uint64_t min_seq, MemberMask exclude
 }
 
 void ReadDispatcher::Dispatch() {
-  if (!is_enabled_ || sent_count_ == reads_.size() || sent_cost_ >= kMaxSentBlocks) return;
+  if (!is_enabled_ || first_unsent_id_ == next_id_ || sent_cost_ >= kMaxSentBlocks) return;
   MemberSession* reader = SelectMember(marks_.commit_seq, 0);
   if (reader == nullptr) return;  // OnProgress tries again.
   ++confirmation_round_;
   const TimePoint now = loop_.GetTime();
   const Duration hedge_delay = GetHedgeDelay();
-  for (; sent_count_ < reads_.size() && sent_cost_ < kMaxSentBlocks; ++sent_count_) {
-    Read& read = reads_[sent_count_];
+  for (; first_unsent_id_ < next_id_ && sent_cost_ < kMaxSentBlocks; ++first_unsent_id_) {
+    Read& read = reads_.at(first_unsent_id_);
     read.attempt.commit_seq = marks_.commit_seq;
     read.attempt.confirmation_round = confirmation_round_;
     read.attempt.start_time = now;
     read.attempt.hedge_time = now + hedge_delay;
     sent_cost_ += read.GetCost();
-    Send(first_read_id_ + sent_count_, read, *reader);
+    Send(first_unsent_id_, read, *reader);
   }
   MemberMask confirmers = GetMask(reader->GetIndex());
   while (!layout_.HasQuorum([&](size_t index) { return (confirmers & GetMask(index)) != 0; })) {
@@ -133,6 +134,7 @@ void ReadDispatcher::Dispatch() {
 
 void ReadDispatcher::Send(uint64_t read_id, Read& read, MemberSession& member) {
   read.attempt.asked |= GetMask(member.GetIndex());
+  read.attempt.send_times[member.GetIndex()] = loop_.GetTime();
   ++loads_[member.GetIndex()].unanswered_count;
   member.SendRead({.read_id = read_id,
                    .commit_seq = read.attempt.commit_seq,
@@ -154,10 +156,11 @@ void ReadDispatcher::OnReply(MemberSession& member, Message& reply) {
   const uint64_t read_id = data_reply != nullptr ? data_reply->read_id : allocation_reply->read_id;
   uint32_t& unanswered_count = loads_[member.GetIndex()].unanswered_count;
   if (unanswered_count > 0) --unanswered_count;
-  if (read_id - first_read_id_ >= sent_count_) return;
-  Read& read = reads_[read_id - first_read_id_];
+  const auto position = reads_.find(read_id);
+  if (position == reads_.end()) return;
+  Read& read = position->second;
   const MemberMask mask = GetMask(member.GetIndex());
-  if (read.IsDone() || (read.attempt.asked & mask) == 0) return;
+  if ((read.attempt.asked & mask) == 0) return;
   read.attempt.asked &= ~mask;
   read.attempt.confirmed |= mask;
   if (!read.HasAnswer()) {
@@ -175,10 +178,11 @@ void ReadDispatcher::OnReply(MemberSession& member, Message& reply) {
       return;
     }
     ++unconfirmed_count_;
+    RecordServiceTime(loop_.GetTime() - read.attempt.send_times[member.GetIndex()]);
   }
   if (!IsConfirmed(read)) return;
-  Complete(read);
-  RemoveDoneReads();
+  Complete(position);
+  ScheduleDispatch();
 }
 
 void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockData& data) {
@@ -188,13 +192,18 @@ void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockDa
     attempt.data = ExpandHoles(data);
     return;
   }
-  // Members repair each other, so the read fails only if one block is damaged on all of them.
-  if (attempt.damaged == 0) attempt.damaged_indexes = data.damaged_indexes;
+  if (!attempt.merger) {
+    attempt.merger = std::make_unique<BlockMerger>(
+        Buffer::AllocateZeroed(size_t{read.blocks.count} * kBlockSize));
+  }
+  attempt.merger->AddReply(data);
+  const std::vector<uint32_t>& missing_indexes = attempt.merger->GetMissingIndexes();
+  if (missing_indexes.empty()) {
+    loop_.CountEvent("writer.read_merged");
+    attempt.data = BufferList{attempt.merger->GetOutput()};
+    return;
+  }
   attempt.damaged |= GetMask(member.GetIndex());
-  std::erase_if(attempt.damaged_indexes, [&data](uint32_t index) {
-    return !std::ranges::binary_search(data.damaged_indexes, index);
-  });
-  if (attempt.damaged_indexes.empty()) attempt.damaged = 0;
   const auto may_have_block = [&attempt](const auto& other) {
     return other->GetMember().role != MemberRole::kLearner &&
            (attempt.damaged & GetMask(other->GetIndex())) == 0;
@@ -202,7 +211,7 @@ void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockDa
   if (std::ranges::any_of(members_, may_have_block)) return;
   attempt.data =
       MakeError(ErrorCode::kCorruption, "block {} of volume {} is damaged on all replicas",
-                read.blocks.first + attempt.damaged_indexes.front(), layout_.name);
+                read.blocks.first + missing_indexes.front(), layout_.name);
 }
 
 bool ReadDispatcher::IsConfirmed(const Read& read) const {
@@ -214,40 +223,45 @@ bool ReadDispatcher::IsConfirmed(const Read& read) const {
   });
 }
 
-void ReadDispatcher::Complete(Read& read) {
+void ReadDispatcher::Complete(ReadMap::iterator position) {
+  const ReadMap::node_type node = reads_.extract(position);
+  Read& read = node.mapped();
   mean_latency_ += (loop_.GetTime() - read.attempt.start_time - mean_latency_) / 64;
   sent_cost_ -= read.GetCost();
-  --pending_count_;
   --unconfirmed_count_;
   if (read.attempt.data) {
-    std::exchange(read.on_data, nullptr)(std::move(*read.attempt.data));
+    read.on_data(std::move(*read.attempt.data));
   } else if (read.attempt.allocation) {
-    std::exchange(read.on_allocation, nullptr)(std::move(*read.attempt.allocation));
+    read.on_allocation(std::move(*read.attempt.allocation));
   }
 }
 
-void ReadDispatcher::RemoveDoneReads() {
-  for (; sent_count_ > 0 && reads_.front().IsDone(); --sent_count_, ++first_read_id_) {
-    reads_.pop_front();
-  }
-  if (sent_count_ < reads_.size()) dispatch_timer_.Defer();
+void ReadDispatcher::ScheduleDispatch() {
+  if (first_unsent_id_ < next_id_) dispatch_timer_.Defer();
 }
 
 void ReadDispatcher::OnProgress(const MemberSession& member) {
   const uint64_t round = member.GetProgress().confirmation_round;
-  for (size_t index = 0; index < sent_count_ && unconfirmed_count_ > 0; ++index) {
-    Read& read = reads_[index];
-    if (read.attempt.confirmation_round > round) break;
-    if (!read.IsDone() && read.HasAnswer() && IsConfirmed(read)) Complete(read);
+  for (auto position = reads_.begin(); position != reads_.end() && unconfirmed_count_ > 0;) {
+    const uint64_t read_id = position->first;
+    const Read& read = position->second;
+    if (read_id >= first_unsent_id_ || read.attempt.confirmation_round > round) break;
+    if (read.HasAnswer() && IsConfirmed(read)) {
+      Complete(position);
+      position = reads_.upper_bound(read_id);  // The callback may have changed `reads_`.
+    } else {
+      ++position;
+    }
   }
-  RemoveDoneReads();
+  ScheduleDispatch();
 }
 
 void ReadDispatcher::OnMemberLost(const MemberSession& member) {
   loads_[member.GetIndex()] = {};
-  if (sent_count_ == 0) return;
-  for (size_t index = 0; index < sent_count_; ++index) {
-    Read::Attempt& attempt = reads_[index].attempt;
+  if (sent_cost_ == 0) return;
+  for (auto& [read_id, read] : reads_) {
+    if (read_id >= first_unsent_id_) break;
+    Read::Attempt& attempt = read.attempt;
     attempt.asked &= ~GetMask(member.GetIndex());
     if (attempt.asked == 0) attempt.hedge_time = loop_.GetTime();
   }
@@ -256,6 +270,20 @@ void ReadDispatcher::OnMemberLost(const MemberSession& member) {
 
 Duration ReadDispatcher::GetHedgeDelay() const {
   return std::clamp(4 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+void ReadDispatcher::RecordServiceTime(Duration service_time) {
+  const TimePoint now = loop_.GetTime();
+  if (now - service_time > service_time_expiry_) service_time_ = {};
+  service_time_ = std::max(service_time, service_time_ * 3 / 4);
+  service_time_expiry_ = now + kServiceTimeLifetime;
+}
+
+// If even the first answers are slow, all members are overloaded, and a hedge would add to that.
+bool ReadDispatcher::IsWithinServiceTime(const Read& read) const {
+  const Read::Attempt& attempt = read.attempt;
+  return attempt.asked != 0 && attempt.start_time < service_time_expiry_ &&
+         loop_.GetTime() - std::ranges::max(attempt.send_times) < 2 * service_time_;
 }
 
 void ReadDispatcher::Retry(uint64_t read_id, Read& read) {
@@ -272,10 +300,9 @@ void ReadDispatcher::Hedge() {
   const TimePoint now = loop_.GetTime();
   std::optional<TimePoint> next_time;
   bool is_any_late = false;
-  for (size_t index = 0; index < sent_count_; ++index) {
-    Read& read = reads_[index];
+  for (auto& [read_id, read] : reads_) {
+    if (read_id >= first_unsent_id_) break;
     Read::Attempt& attempt = read.attempt;
-    if (read.IsDone()) continue;
     if (attempt.hedge_time <= now) {
       is_any_late = true;
       for (const auto& member : members_) {
@@ -287,7 +314,7 @@ void ReadDispatcher::Hedge() {
           load.avoided_until = now + kAvoidancePeriod;
         }
       }
-      if (!read.HasAnswer()) Retry(first_read_id_ + index, read);
+      if (!read.HasAnswer() && !IsWithinServiceTime(read)) Retry(read_id, read);
       // Without a quorum, the answer waits for its confirmation indefinitely.
       if (attempt.data && *attempt.data) std::ranges::for_each(**attempt.data, &Buffer::Compact);
       attempt.hedge_time =

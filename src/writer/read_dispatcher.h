@@ -2,11 +2,12 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
+#include <map>
+#include <memory>
 #include <optional>
-#include <vector>
 
 #include "io/event_loop.h"
+#include "writer/block_merger.h"
 #include "writer/copy_deferral.h"
 #include "writer/member_session.h"
 
@@ -34,7 +35,7 @@ class ReadDispatcher {
   // The member stopped following, and will not answer what it was sent.
   void OnMemberLost(const MemberSession& member);
 
-  size_t CountPendingReads() const { return pending_count_; }
+  size_t CountPendingReads() const { return reads_.size(); }
 
  private:
   using MemberMask = uint8_t;
@@ -50,21 +51,23 @@ class ReadDispatcher {
       uint64_t confirmation_round = 0;
       TimePoint start_time;
       TimePoint hedge_time;
+      std::array<TimePoint, kMaxMemberCount> send_times;
       MemberMask asked = 0;     // Members that have yet to answer.
       MemberMask answered = 0;  // Members whose answer was unusable, in this pass.
       MemberMask confirmed = 0;
-      MemberMask damaged = 0;                 // Members that reported damage.
-      std::vector<uint32_t> damaged_indexes;  // Common to those members.
+      MemberMask damaged = 0;               // Members that reported damage.
+      std::unique_ptr<BlockMerger> merger;  // Of their replies.
       std::optional<Result<BufferList>> data;
       std::optional<BlockList> allocation;
     } attempt;
 
-    bool IsDone() const { return !on_data && !on_allocation; }
     bool HasAnswer() const { return attempt.data || attempt.allocation; }
     uint32_t GetCost() const {
       return kind == ReadKind::kData ? blocks.count : kAllocationReadCost;
     }
   };
+
+  using ReadMap = std::map<uint64_t, Read>;  // By id.
 
   struct MemberLoad {
     uint32_t unanswered_count = 0;
@@ -80,8 +83,11 @@ class ReadDispatcher {
   MemberSession* SelectMember(uint64_t min_seq, MemberMask excluded);
   void AcceptData(Read& read, const MemberSession& member, BlockData& data);
   bool IsConfirmed(const Read& read) const;
-  void Complete(Read& read);
-  void RemoveDoneReads();
+  void Complete(ReadMap::iterator position);
+  void ScheduleDispatch();
+  void RecordServiceTime(Duration service_time);
+  // Whether `read` may just be waiting in a queue that is as long as those of the other members.
+  bool IsWithinServiceTime(const Read& read) const;
   void Hedge();
   void Retry(uint64_t read_id, Read& read);
   Duration GetHedgeDelay() const;
@@ -92,15 +98,17 @@ class ReadDispatcher {
   const LogMarks& marks_;
   CopyDeferral& deferral_;
   bool is_enabled_ = false;
-  std::deque<Read> reads_;  // By id. The first `sent_count_` have been sent.
-  uint64_t first_read_id_ = 1;
-  size_t sent_count_ = 0;
-  size_t pending_count_ = 0;
+  ReadMap reads_;
+  uint64_t first_unsent_id_ = 1;  // The reads from this id to `next_id_` have not been sent.
+  uint64_t next_id_ = 1;
   size_t unconfirmed_count_ = 0;  // Reads that have an answer and wait for confirmations.
   uint64_t sent_cost_ = 0;
   uint64_t confirmation_round_ = 0;
   std::array<MemberLoad, kMaxMemberCount> loads_;
   Duration mean_latency_{};
+  // A decaying maximum of the time in which the first member to answer a read has answered it.
+  Duration service_time_{};
+  TimePoint service_time_expiry_;
   Timer dispatch_timer_;
   Timer hedge_timer_;
 };

@@ -211,6 +211,9 @@ void Socket::Receive() {
     peer->unread_sent_bytes_ -= arrived_bytes_.size;
     peer->ScheduleTransmit();
   }
+  if (arrived_bytes_.size > 0 && read_bytes_.size + arrived_bytes_.size < required_bytes_) {
+    handler_->OnPartialReceive();
+  }
   arrived_bytes_.MoveTo(read_bytes_, arrived_bytes_.size);
   while (CanReceive() && read_bytes_.size >= required_bytes_) CallOnReceive();
   if (CanReceive() && close_error_) {

@@ -115,5 +115,47 @@ TEST_F(SharedLinkTest, ReplicaWithHalfTheBandwidthRejoinsAfterAPause) {
   EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
 }
 
+TEST(SlowLinkTest, FrameThatOutlastsTheSilenceTimeoutArrives) {
+  constexpr uint64_t kBytesPerSecond = 100 * kKiB;
+  Scenario scenario(0, {.network = {.max_segment_bytes = 16 * kKiB}});
+  Client& client = scenario.Attach(kFirstGateway);
+  const std::string& gateway_name = scenario.GetGateway(kFirstGateway).GetName();
+  scenario.GetNetwork().SetBandwidth(gateway_name, kBytesPerSecond);
+  for (const RequestKind kind : {RequestKind::kWrite, RequestKind::kRead}) {
+    client.session.Submit({kind, CellRange::FromBlocks(0, kWriteBlocks)});
+    scenario.WaitUntilIdle(client);
+  }
+  scenario.GetNetwork().SetBandwidth(gateway_name, kFastBytesPerSecond);
+}
+
+TEST(SlowLinkTest, ResyncTransfersEachBlockOnce) {
+  constexpr uint64_t kVolumeSize = 24 * kMiB;
+  Scenario scenario(0, {.volume_block_counts = {kVolumeSize / kBlockSize},
+                        .network = {.max_segment_bytes = 32 * kKiB}});
+  scenario.ForceResync(scenario.Attach(kFirstGateway), kC);
+  scenario.GetNetwork().SetIngressBandwidth("node2", kMiB);
+  scenario.StartNodes({kC});
+  scenario.RunFor(kVolumeSize / kMiB * 1250ms);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_ended"), 1);
+  scenario.GetNetwork().SetIngressBandwidth("node2", kGiB);
+}
+
+// The volumes' queued writes delay each message to a store by 2 s.
+class SaturatedLinkTest : public BulkWriteTest {
+ protected:
+  SaturatedLinkTest() : BulkWriteTest(1, 64 * kMiB, kFastBytesPerSecond) {}
+};
+
+TEST_F(SaturatedLinkTest, EpochStartsBehindTheWritesOfOtherVolumes) {
+  ASSERT_TRUE(scenario_.GetSimulation().RunTask(scenario_.AddVolume(kWriteBlocks)));
+  const std::string& gateway_name = scenario_.GetGateway(kFirstGateway).GetName();
+  scenario_.GetNetwork().SetBandwidth(gateway_name, 8 * kMiB);
+  StartWrites();
+  scenario_.RunFor(1s);
+  scenario_.Attach(kFirstGateway, AttachMode::kClient, {}, kVolumeCount);
+  EXPECT_EQ(scenario_.GetEventCount("writer.start_timeout"), 0);
+  scenario_.GetNetwork().SetBandwidth(gateway_name, kFastBytesPerSecond);
+}
+
 }  // namespace
 }  // namespace walbd::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/log_entry.h"
+
+namespace walbd {
+
+// Collects the intact blocks of several replicas' replies to one read.
+class BlockMerger {
+ public:
+  // `output` is zeroed, and has the size of the read's blocks.
+  explicit BlockMerger(Buffer output);
+
+  // Copies the missing blocks that are intact in `data`, which has passed IsValidBlockData.
+  void AddReply(const BlockData& data);
+
+  // The ascending indexes of the blocks that were damaged in every reply.
+  const std::vector<uint32_t>& GetMissingIndexes() const { return missing_indexes_; }
+  const Buffer& GetOutput() const { return output_; }
+
+ private:
+  Buffer output_;
+  std::vector<uint32_t> missing_indexes_;
+};
+
+}  // namespace walbd

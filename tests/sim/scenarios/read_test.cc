@@ -1,0 +1,114 @@
+// Reads from replicas that have damaged blocks or are overloaded.
+
+#include <malloc.h>
+
+#include <functional>
+
+#include "tests/sim/random_run/disk_damager.h"
+#include "tests/sim/scenarios/scenario.h"
+#include "writer/quorum_reader.h"
+
+namespace walbd::sim {
+namespace {
+
+class ReplicaReadTest : public ScenarioTest {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicaReadTest, ScenarioTest::GetSeeds());
+
+// Every read of `block` fails, even after a repair, until the disk's faults are cleared.
+void FailBlockReads(NodeHost& node, uint64_t block) {
+  Disk& disk = node.GetDisk();
+  std::vector<uint64_t> offsets = ListBlockOffsets(disk, BlockClass::kGuestData);
+  std::erase_if(offsets, [&](uint64_t offset) {
+    return GetTaggedBlock(ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize))) != block;
+  });
+  ASSERT_FALSE(offsets.empty());
+  disk.GetOptions().get_extra_delay = [&disk, offsets](DiskOperation operation, uint64_t start,
+                                                       uint64_t size) {
+    for (const uint64_t offset : offsets) {
+      if (operation == DiskOperation::kRead && offset - start < size) disk.FailNextReads(offset, 1);
+    }
+    return Duration::zero();
+  };
+}
+
+// Makes block i unreadable on node i.
+Client& AttachWithDistinctBadBlocks(Scenario& scenario) {
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, 4);
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB, kC}) FailBlockReads(scenario.GetNode(index), index);
+  return client;
+}
+
+TEST_P(ReplicaReadTest, S9ReadMergesTheIntactBlocksOfSeveralReplicas) {
+  Scenario scenario(GetParam());
+  Client& client = AttachWithDistinctBadBlocks(scenario);
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0, 8)});
+  scenario.WaitUntilIdle(client);
+  EXPECT_GT(scenario.GetEventCount("writer.unusable_read_reply"), 0);
+}
+
+TEST_P(ReplicaReadTest, S9QuorumReadMergesTheIntactBlocksOfSeveralReplicas) {
+  Scenario scenario(GetParam());
+  AttachWithDistinctBadBlocks(scenario);
+  StoreClient& store_client = scenario.GetAdmin().GetStoreClient();
+  const QuorumSample sample = scenario.GetSimulation().RunTask(
+      SampleQuorum(store_client, scenario.GetLayout(scenario.GetVolume())));
+  const Result<Buffer> data =
+      scenario.GetSimulation().RunTask(ReadAfterBarrier(store_client, sample, 0, 4 * kBlockSize));
+  ASSERT_TRUE(data);
+  for (uint64_t block = 0; block < 4; ++block) {
+    EXPECT_EQ(GetTaggedBlock(ReadContentTag(data->data() + block * kBlockSize)), block);
+  }
+}
+
+TEST_P(ReplicaReadTest, WaitingReadRetainsNoCompletedReads) {
+  constexpr size_t kReadCount = 10'000;
+  bool is_read_complete = false;
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  scenario.WriteBlocks(client, 8, kJournalBlocks);  // Block 0 is no longer in memory.
+  scenario.RunFor(5s);
+  scenario.GetNode(kC).Kill();
+  const auto measure_heap_growth = [&] {
+    const size_t initial_bytes = mallinfo2().uordblks;
+    for (size_t index = 0; index < kReadCount; ++index) {
+      is_read_complete = false;
+      client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(1)},
+                            [&is_read_complete] { is_read_complete = true; });
+      scenario.WaitUntil("block 1 is read", [&] { return is_read_complete; });
+    }
+    return std::max(mallinfo2().uordblks, initial_bytes) - initial_bytes;
+  };
+  const size_t baseline_bytes = measure_heap_growth();
+  for (const size_t index : {kA, kB}) FailBlockReads(scenario.GetNode(index), 0);
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+  EXPECT_LT(measure_heap_growth(), baseline_bytes + 50 * kReadCount);
+  EXPECT_FALSE(client.workload.IsIdle());
+}
+
+TEST_P(ReplicaReadTest, HedgedReadsDoNotMultiplyTheLoadOfASaturatedLink) {
+  constexpr uint64_t kBytesPerSecond = 8 * kMiB;
+  constexpr uint64_t kReadBlocks = 32;
+  constexpr uint64_t kReadCount = 512;
+  uint64_t submitted_count = 0;
+  std::function<void()> submit_read;
+  Scenario scenario(GetParam(), {.network = {.max_segment_bytes = 32 * kKiB}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, kReadBlocks);
+  scenario.GetNetwork().SetIngressBandwidth(scenario.GetGateway(kFirstGateway).GetName(),
+                                            kBytesPerSecond);
+  submit_read = [&] {
+    if (++submitted_count > kReadCount) return;
+    client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0, kReadBlocks)}, submit_read);
+  };
+  const TimePoint start_time = scenario.GetSimulation().GetTime();
+  for (int slot = 0; slot < 16; ++slot) submit_read();
+  scenario.WaitUntilIdle(client);
+  const Duration transfer_time = kReadCount * kReadBlocks * kBlockSize / kBytesPerSecond * 1s;
+  EXPECT_LT(scenario.GetSimulation().GetTime() - start_time, transfer_time * 5 / 4);
+}
+
+}  // namespace
+}  // namespace walbd::sim
