@@ -118,6 +118,8 @@ struct ReplicaStatus {
   bool is_unverified = false;
   // It may have lost a connected client's claim. See Replica::ReserveForLastSession.
   bool is_reserved = false;
+  // Its resync needs a block that is damaged on the source, from a voter that does not supply it.
+  bool is_resync_blocked = false;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -141,6 +143,7 @@ struct ReplicaStatus {
     visit(13, self.allocated_bytes);
     visit(20, self.is_diverged);
     visit(21, self.is_unverified);
+    visit(22, self.is_resync_blocked);
     visit(60, self.is_reserved);
   }
 };

@@ -1,5 +1,7 @@
 #include "replica/block_copy.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
 #include <numeric>
@@ -53,7 +55,7 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
 
 Task<Result<LogPosition>> BlockCopy::Run(bool has_lacked_space) {
   Status status;
-  if (record_.start_seq > record_.base.seq) status = co_await ListBlocks();
+  if (record_.start_seq > record_.GetProvenSeq()) status = co_await ListBlocks();
   if (status) status = co_await DiscardHoles(has_lacked_space ? 1 : kMinHoleRunBlocks);
   if (status) status = co_await CopyUntilOutOfSpace();
   if (!status) co_return std::unexpected(std::move(status.error()));
@@ -71,7 +73,7 @@ Task<Status> BlockCopy::ListBlocks() {
   for (uint64_t block = record_.cursor_block; block < core_.GetBlockCount();) {
     const ListBlocksRequest request{.min_commit_seq = record_.start_seq,
                                     .first_block = block,
-                                    .changed_after_seq = record_.base.seq};
+                                    .changed_after_seq = record_.GetProvenSeq()};
     const Result<ListBlocksReply> reply = co_await ListSourceBlocks(request);
     if (!reply) co_return std::unexpected(reply.error());
     for (const BlockRange& range : reply->blocks.ranges) AddRange(blocks_to_copy_, range);
@@ -80,7 +82,7 @@ Task<Status> BlockCopy::ListBlocks() {
   }
   core_.loop.CountEvent(is_incremental ? "replica.resync_incremental" : "replica.resync_full");
   // A new replica may hold the blocks of the one that seeded it, which no record of changes covers.
-  const bool lists_own_blocks = !is_incremental || record_.base.seq == 0;
+  const bool lists_own_blocks = !is_incremental || record_.GetProvenSeq() == 0;
   for (uint64_t block = record_.cursor_block; lists_own_blocks && block < core_.GetBlockCount();) {
     const BlockList list = co_await core_.ListAllocatedBlocks(block);
     for (const BlockRange& range : list.ranges) AddRange(own_blocks_, range);
@@ -263,7 +265,20 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
                        ranges.front().first, source_.store.address, peer.store.address,
                        damaged.error().message);
   }
-  if (!status) co_return status;
+  // A block that is copied only because the log is unproven is kept if no peer supplies it.
+  if (record_.IsBaseUnproven()) {
+    Result<std::vector<BlockRange>> changed = co_await FindChangedBlocks(std::move(ranges));
+    if (!changed) co_return std::unexpected(std::move(changed.error()));
+    ranges = std::move(*changed);
+    if (ranges.empty()) co_return Status();
+  }
+  if (!status) {
+    if (!std::exchange(progress_.unavailable_block, ranges.front().first)) {
+      spdlog::warn("volume {}: the resync of replica {:016x} waits: {}", core_.metadata.layout.name,
+                   core_.GetReplicaId(), status.error().message);
+    }
+    co_return status;
+  }
   BlockData data;
   data.checksums.resize(CountBlocks(ranges), kHoleChecksum);
   data.damaged_indexes.resize(data.checksums.size());
@@ -271,6 +286,26 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   repairer_.AddDamagedBlocks(ranges, data);
   co_await WriteBlocks(std::move(ranges), MaterializeDamage(data));
   co_return Status();
+}
+
+Task<Result<std::vector<BlockRange>>> BlockCopy::FindChangedBlocks(std::vector<BlockRange> ranges) {
+  std::vector<BlockRange> changed_ranges;
+  Roaring page_blocks;
+  uint64_t page_end_block = 0;
+  for (const uint64_t block : ExpandRanges(ranges)) {
+    if (block >= page_end_block) {
+      const ListBlocksRequest request{.min_commit_seq = record_.start_seq,
+                                      .first_block = block,
+                                      .changed_after_seq = record_.base.seq};
+      const Result<ListBlocksReply> reply = co_await ListSourceBlocks(request);
+      if (!reply) co_return std::unexpected(reply.error());
+      if (!reply->is_incremental) co_return ranges;
+      page_blocks = MakeBlockSet(reply->blocks);
+      page_end_block = reply->blocks.end_block;
+    }
+    if (page_blocks.contains(static_cast<uint32_t>(block))) AppendBlock(changed_ranges, block);
+  }
+  co_return changed_ranges;
 }
 
 Task<Result<std::vector<BlockRange>>> BlockCopy::CopyIntactBlocks(Member peer,
@@ -339,6 +374,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
 
 void BlockCopy::SaveCursor(uint64_t cursor_block) {
   record_.cursor_block = cursor_block;
+  if (progress_.unavailable_block < cursor_block) progress_.unavailable_block.reset();
   if (core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
   cursor_save_time_ = core_.loop.GetTime();
   core_.SaveMetadata();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <roaring/roaring.hh>
 #include <vector>
 
@@ -14,6 +15,8 @@ namespace walbd {
 struct CopyProgress {
   uint64_t total_blocks = 0;
   uint64_t remaining_blocks = 0;
+  // A block that is damaged on the source, for which the copy waits for another voter.
+  std::optional<uint64_t> unavailable_block;
   // Of the current attempt.
   TimePoint start_time;
   uint64_t initial_blocks = 0;
@@ -53,6 +56,8 @@ class BlockCopy {
   Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
                    Callback<Status> done);
   Task<Status> CopyDamagedBlocks(std::vector<BlockRange> ranges);
+  // Returns the blocks of `ranges` that the source may have changed since the base.
+  Task<Result<std::vector<BlockRange>>> FindChangedBlocks(std::vector<BlockRange> ranges);
   // Copies the blocks of `ranges` that are intact on `peer`, and returns the others.
   Task<Result<std::vector<BlockRange>>> CopyIntactBlocks(Member peer,
                                                          std::vector<BlockRange> ranges);

@@ -73,7 +73,8 @@ ReplicaStatus Replica::GetStatus() const {
       .allocated_bytes = log.GetAllocatedBytes(),
       .is_diverged = IsDiverged(),
       .is_unverified = core_.metadata.is_unverified,
-      .is_reserved = core_.loop.GetTime() < reservation_deadline_};
+      .is_reserved = core_.loop.GetTime() < reservation_deadline_,
+      .is_resync_blocked = resyncer_.GetProgress().unavailable_block.has_value()};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {
@@ -95,8 +96,12 @@ bool Replica::IsRolledBack(const AttachRequest& request) const {
   const ReplicaMetadata& metadata = core_.metadata;
   if (core_.log.IsSuspect() || request.layout.generation < metadata.layout.generation) return false;
   const uint64_t last_seq = core_.log.GetLastPosition().seq;
+  // MatchLog cuts an unproven log at its commit seq, and matches it only after it has restarted.
+  const bool is_log_cut = metadata.resync && metadata.resync->IsBaseUnproven() &&
+                          metadata.matched_epoch < metadata.promised_epoch;
   return LogPosition{metadata.promised_epoch, last_seq} < request.acknowledged ||
-         LogPosition{metadata.matched_epoch, last_seq} < request.committed ||
+         LogPosition{metadata.matched_epoch, is_log_cut ? UINT64_MAX : last_seq} <
+             request.committed ||
          HasReplacedEntry(metadata.matched_epochs, request.committed);
 }
 

@@ -12,11 +12,15 @@ namespace walbd {
 
 // Present from the moment a replica is marked for resync until its blocks are complete.
 struct ResyncRecord {
-  // The end of its committed log when it was marked. It stays fixed until the resync ends.
+  // The end of its committed log when it was marked. It stays fixed until the resync ends. The
+  // epoch is 0 if that log is empty, or is not proven to be a prefix of the writer's.
   LogPosition base;
   // Its log continues without a gap from this seq. The changes in (base.seq, start_seq] are copied.
   uint64_t start_seq = 0;
   uint64_t cursor_block = 0;  // The copies below this block are durable.
+
+  uint64_t GetProvenSeq() const { return base.epoch == 0 ? 0 : base.seq; }
+  bool IsBaseUnproven() const { return GetProvenSeq() < base.seq; }
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.base, self.start_seq, self.cursor_block);

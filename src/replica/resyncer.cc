@@ -51,12 +51,13 @@ void Resyncer::Start(uint64_t start_seq, EpochHistory epochs, uint64_t source_re
   tasks_.Spawn(RestartLog(start_seq, std::move(epochs), source_replica_id));
 }
 
-// The replica then votes with an empty log, like a learner. `epoch` was committed without it, so
-// every quorum has a member with a higher log than it had.
+// The replica then votes with a log of epoch 0, like a learner. `epoch` was committed without it,
+// so every quorum has a member with a higher log than it had.
 void Resyncer::StartWithoutBase(const EpochRecord& epoch) {
   Start(epoch.first_seq, {epoch}, 0);
-  GetRecord() = {.start_seq = core_.log.GetLastPosition().seq};
-  core_.resync_base = LogPosition();
+  const LogPosition base{.epoch = 0, .seq = GetRecord().base.seq};
+  GetRecord() = {.base = base, .start_seq = core_.log.GetLastPosition().seq};
+  core_.resync_base = base;
   core_.SaveMetadata();
 }
 

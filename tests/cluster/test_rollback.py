@@ -83,7 +83,11 @@ def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volum
     blocks = dict(read_nonzero_blocks(path))
     payload_offset = min(offset for offset, block in blocks.items() if block == NEW_CONTENT)
     copy_store(image_path, path)
+    # A batch with a commit mark may lie between the two writes.
+    first_offset = min(offset for offset, block in blocks.items() if block == OLD_CONTENT)
     with path.open("r+b") as store:
-        store.seek(payload_offset - BLOCK_SIZE)
-        store.write(blocks[payload_offset - BLOCK_SIZE] + bytes(512) + NEW_CONTENT[512:])
+        store.seek(first_offset)
+        for offset in range(first_offset, payload_offset, BLOCK_SIZE):
+            store.write(blocks[offset])
+        store.write(bytes(512) + NEW_CONTENT[512:])
     check_read_while_node1_is_away(cluster, volume)

@@ -23,6 +23,7 @@ constexpr size_t kMaxListedNames = 4;
 enum class ProblemKind : uint8_t {
   kLostQuorum,
   kInterruptedRecovery,
+  kResyncBlocked,
   kNoQuorum,
   kSingleCopy,
   kDiverged,
@@ -50,12 +51,15 @@ constexpr std::string_view kReplacement =
     "The controller replaces them, which needs space on a node without a replica of the volume.";
 
 // Indexed by ProblemKind.
-constexpr std::array<ProblemText, 18> kProblemTexts{{
+constexpr std::array<ProblemText, 19> kProblemTexts{{
     {"Volumes that have lost two replicas",
      "Restart the node of a failed store, or restore a disk. If neither helps, run `walbd volume "
      "force-recover NAME`, which can lose writes."},
     {"Volumes in a forced recovery",
      "If it was interrupted, run `walbd volume force-recover NAME` again."},
+    {"Resyncs that wait for a damaged block",
+     "Only the volume's third replica may have it intact. Bring back that node or its disk. If the "
+     "disk is lost and the volume is unavailable, run `walbd volume force-recover NAME`."},
     {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
     {"Volumes with one current replica", "They are repaired first."},
     {"Diverged replicas",
@@ -187,7 +191,8 @@ class Diagnoser {
       case MemberCondition::kBehind:
         return ProblemKind::kBehind;
       case MemberCondition::kResyncing:
-        return ProblemKind::kResyncing;
+        return member.replica && member.replica->is_resync_blocked ? ProblemKind::kResyncBlocked
+                                                                   : ProblemKind::kResyncing;
       case MemberCondition::kUnreachable:
         if (maintenance_nodes_.contains(member.node_name)) return ProblemKind::kInMaintenance;
         return replaced_nodes_.contains(member.node_name) ? ProblemKind::kReplaced

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/member_requests.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -152,6 +153,28 @@ TEST_P(LogProofTest, ReplicaThatMissedSeveralEpochsDoesNotCompareEveryBlock) {
   scenario.StartNodes({kC});
   CheckHealthBecomesOk(scenario);
   EXPECT_EQ(scenario.GetEventCount("replica.log_unproven"), 0);
+}
+
+TEST_P(LogProofTest, SlowRestartOfAnUnprovenLogIsNoRollback) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kB).Kill();
+  scenario.WriteBlock(client, 0);
+  scenario.GetNode(kC).Kill();  // It has acknowledged the write, and not learned of its commit.
+  scenario.StartNodes({kB});
+  for (size_t index = 0; index < kManyEpochCount; ++index) {
+    VolumeRecord record = FetchVolumeStatus(scenario).record;
+    record.layout.AdvanceMembership();
+    ASSERT_TRUE(
+        scenario.GetSimulation().RunTask(CommitVolumeRecord(scenario.GetAdminAccess(), record)));
+    scenario.RunFor(2s);
+  }
+  DiskOptions& disk_options = scenario.GetNode(kC).GetDisk().GetOptions();
+  disk_options.min_latency = disk_options.max_latency = 50ms;
+  scenario.StartNodes({kC});
+  CheckHealthBecomesOk(scenario);
+  EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
+  EXPECT_EQ(scenario.GetEventCount("replica.rollback_detected"), 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A resync whose sources have damaged blocks.
 
 #include "controller/member_requests.h"
+#include "replica/replica_metadata.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -34,6 +35,7 @@ void ExpectResyncWaitsForB(Scenario& scenario, Client& client, uint64_t write_id
   scenario.GetNode(kB).Kill();
   scenario.RunFor(60s);
   EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
+  EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().is_resync_blocked);
   scenario.StartNodes({kB});
   EXPECT_EQ(scenario.ReadBlock(client, kLateBlock), write_id);
 }
@@ -80,6 +82,54 @@ TEST_P(ResyncDamageTest, S9BlockListBeyondTheOldSizeDoesNotExcludeAPeer) {
   scenario.GetNetwork().HealAll();
   scenario.GetControllers().front().Start();
   ExpectResyncWaitsForB(scenario, client, write_id);
+}
+
+// Stops C for more epochs than its peers remember. Returns the id of a write of block 0 that it
+// has.
+uint64_t StopCForManyEpochs(Scenario& scenario) {
+  const uint64_t write_id = scenario.WriteAndDetach();
+  scenario.GetNode(kC).BeginStop();
+  for (size_t index = 0; index < kMaxSavedEpochCount + 4; ++index) {
+    scenario.RunFor(100ms);
+    scenario.Attach(kFirstGateway).session.Close();
+  }
+  scenario.RunFor(1s);
+  return write_id;
+}
+
+// The restart drops the entries that the node has in memory.
+void RestartWithDamagedBlock(Scenario& scenario, size_t node_index, uint64_t block) {
+  NodeHost& node = scenario.GetNode(node_index);
+  node.BeginStop();
+  scenario.WaitUntil("a node stops", [&node] { return !node.IsRunning(); });
+  DamageBlock(node, block);
+  scenario.StartNodes({node_index});
+}
+
+TEST_P(ResyncDamageTest, S9ReplicaWithAnUnprovenLogKeepsTheLastIntactCopy) {
+  Scenario scenario(GetParam());
+  const uint64_t write_id = StopCForManyEpochs(scenario);
+  for (const size_t index : {kA, kB}) RestartWithDamagedBlock(scenario, index, 0);
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("C ends its resync",
+                     [&] { return scenario.GetEventCount("replica.resync_ended") > 0; });
+  EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9ReplicaWithAnUnprovenLogDoesNotKeepAnOutdatedCopy) {
+  Scenario scenario(GetParam());
+  StopCForManyEpochs(scenario);
+  const uint64_t write_id = scenario.WriteAndDetach();
+  RestartWithDamagedBlock(scenario, kA, 0);
+  for (const char* peer : {"node0", "node2"}) scenario.GetNetwork().Partition("node1", peer);
+  scenario.StartNodes({kC});
+  scenario.RunFor(30s);
+  EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
+  scenario.GetNetwork().HealAll();
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
 }
 
 }  // namespace

@@ -73,6 +73,13 @@ TEST(DiagnosisTest, UnreachableNodeSaysWhenItsReplacementStarts) {
   EXPECT_THAT(get_action(), HasSubstr("timeout has passed"));
 }
 
+TEST(DiagnosisTest, BlockedResyncNamesForcedRecovery) {
+  ClusterStatus cluster;
+  AddVolume(cluster, "target", MemberCondition::kResyncing).members[0].replica =
+      ReplicaStatus{.is_resync_blocked = true};
+  EXPECT_THAT(DiagnoseCluster(cluster).problems.at(0).action, HasSubstr("force-recover"));
+}
+
 TEST(DiagnosisTest, ReplicaThatIsTooSlowIsNotListedAsResyncing) {
   ClusterStatus cluster;
   AddVolume(cluster, "slow", MemberCondition::kResyncing).members[0].replica =
