@@ -172,11 +172,13 @@ RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cl
 }
 
 // An address changes only once the store has answered there. A node without a lease may have lost
-// the store to an adoption that it has not heard of.
+// the store to an adoption that it has not heard of. A writer needs the address of a missing
+// replica too: see VolumeLayout::HasVerifiedQuorum.
 RepairPlan PlanAddressUpdate(const VolumeStatus& volume, const Topology& topology) {
   const auto get_address = [&](const MemberStatus& member) -> const StoreAddress& {
     const StoreLocation* location = topology.FindStore(member.member.store.store_id);
-    return member.replica && location->is_node_live ? location->record.store : member.member.store;
+    const bool has_answered = member.replica || member.condition == MemberCondition::kMissing;
+    return has_answered && location->is_node_live ? location->record.store : member.member.store;
   };
   const auto has_moved = [&](const MemberStatus& member) {
     return get_address(member) != member.member.store;

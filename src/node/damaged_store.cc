@@ -81,6 +81,7 @@ bool HasIntactQuorum(const VolumeLayout& layout, const ReplicasById& replicas) {
     const auto entry = replicas.find(layout.members[index].replica_id);
     if (entry == replicas.end() || entry->second.damaged_block_count > 0) return false;
     const ReplicaStatus& replica = entry->second;
+    if (replica.is_unverified) return false;  // It may lack writes that the damaged store has.
     return replica.state == ReplicaState::kFollowing ||
            (replica.state == ReplicaState::kIdle && replica.last_position == newest_position);
   });

@@ -33,7 +33,6 @@ EXPECTED_FAILURES = [
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
     ("history/resync_waits_for_wiped_disk", 5, RACY),
-    ("history/unproven_replica_marked_suspect", 60, RACY),
     ("leads/etcd_authentication_delayed_after_loss", 120, RACY),
     ("leads/recovery_refused_beside_stuck_resync", 95, STRICT),
     ("leads/recovery_refused_beside_suspect_copies", 30, STRICT),

@@ -64,7 +64,10 @@ class Disk {
   // Only that write reports the failure, with `code`.
   void FailNextFlush(ErrorCode code) { next_flush_error_ = code; }
   // Undoes a FailNextSync or FailNextWrite that has not taken effect.
-  void CancelFailures() { fails_next_sync_ = fails_next_write_ = false; }
+  void CancelFailures() {
+    fails_next_sync_ = fails_next_write_ = false;
+    read_failure_counts_.clear();
+  }
   // While full, a write that includes a never written or discarded block fails with kNoSpace.
   void SetFileSystemFull(bool is_full) { is_file_system_full_ = is_full; }
 

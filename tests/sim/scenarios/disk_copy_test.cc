@@ -5,6 +5,7 @@
 #include "controller/catalog_rebuild.h"
 #include "controller/store_adoption.h"
 #include "metadata/registration.h"
+#include "node/damaged_store.h"
 #include "tests/sim/cluster/disk_copies.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -371,6 +372,25 @@ TEST(MovedDiskTest, R17MovedDiskCountsBesideASuspectPeer) {
   scenario.GetNode(kB).GetDisk().RestoreSnapshot(old_image);
   scenario.StartNodes({kA, kB});
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST(MovedDiskTest, R17MovedDiskDoesNotMakeAnotherStoreRedundant) {
+  Scenario scenario(/*seed=*/1);
+  scenario.WriteAndDetach();
+  const uint64_t store_id = scenario.GetNode(kB).GetReport().record.store.store_id;
+  const auto check_redundancy = [&] {
+    return scenario.GetSimulation().RunTask(CheckStoreIsRedundant(
+        scenario.GetAdmin().GetStoreClient(), scenario.GetAdmin().GetMetadata(), store_id));
+  };
+  scenario.GetNode(kB).Kill();
+  ASSERT_TRUE(check_redundancy());
+  scenario.GetNode(kA).Kill();
+  scenario.GetNode(kA).ReplaceFile();
+  scenario.StartNodes({kA});
+  scenario.RunFor(10s);
+  const Status status = check_redundancy();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("has no quorum without it"));
 }
 
 TEST(MovedDiskTest, R17AdoptionBeforeTheFormatSwitchNeedsForce) {

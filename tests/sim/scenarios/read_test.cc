@@ -22,13 +22,7 @@ void FailBlockReads(NodeHost& node, uint64_t block) {
     return GetTaggedBlock(ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize))) != block;
   });
   ASSERT_FALSE(offsets.empty());
-  disk.GetOptions().get_extra_delay = [&disk, offsets](DiskOperation operation, uint64_t start,
-                                                       uint64_t size) {
-    for (const uint64_t offset : offsets) {
-      if (operation == DiskOperation::kRead && offset - start < size) disk.FailNextReads(offset, 1);
-    }
-    return Duration::zero();
-  };
+  for (const uint64_t offset : offsets) disk.FailNextReads(offset, UINT32_MAX);
 }
 
 // Makes block i unreadable on node i.

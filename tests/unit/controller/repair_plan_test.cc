@@ -301,6 +301,15 @@ TEST(RepairPlan, AddressChangesOnlyForAStoreThatAnswers) {
   EXPECT_EQ(builder.Plan().action, kNone) << "without a quorum";
 }
 
+// A writer counts an unverified replica only after that store has answered it too.
+TEST(RepairPlan, AddressChangesForAStoreThatLacksItsReplica) {
+  PlanBuilder builder("V0c V1m V2c", true);
+  builder.nodes[1].record.stores[0].store.address = "moved";
+  const RepairPlan plan = builder.Plan();
+  ASSERT_EQ(plan.action, kUpdateAddresses);
+  EXPECT_EQ(plan.members[1].store.address, "moved");
+}
+
 TEST(RepairPlan, FailedOrUnlistedStoreIsReplacedWithoutATimeout) {
   PlanBuilder builder("V0c V1c V2u", true);
   builder.nodes[2].record.stores[0].failure = "sync failed";
