@@ -1,6 +1,6 @@
 # `node adopt` does not fence a volume that has no record
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -11,6 +11,11 @@ a read returns old data.
 **Cause.** `FenceOldHolder` fences only the volumes whose record lists the store. The claim counts as fenced all the same, so
 `MayBeCopy` does not mark the disk as unverified.
 
-**Fix.** No fix has been tried yet. One option: refuse, as `safe-to-stop` does, while an unrecorded layout lists the store.
+**Fix.** Without `--force`, `adopt` refuses while a layout without a current record lists the store, or a volume on it is being created or
+deleted. If two other nodes do not answer, they may hide such a volume, so the disk starts as unverified. `cluster reissue` had the same
+omission, and refuses too.
 
-**Test.** `test_adoption_without_record.py` in `tests/cluster`, which is expected to fail.
+**Cost.** The operator must run `catalog rebuild` first.
+
+**Tests.** `DiskCopyTest.R17AdoptionDoesNotSkipAVolumeWithoutARecord`, `test_adoption_without_record.py` and
+`test_reissue_waits_for_the_records_that_etcd_has_lost`.

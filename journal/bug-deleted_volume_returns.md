@@ -16,7 +16,11 @@ etcd, a volume that was deleted since the backup is listed again.
 
 - A deletion that reached no store left no trace outside etcd. After the loss, the disks are those of a volume that was never deleted, which must be restored.
 - A restored record lists the volume again: as unavailable if its replicas are gone, and usable if two were down at the deletion. Missing replicas do not prove a deletion, because
-  an old disk image lacks them too, so nothing is removed on that evidence. Stores that keep a list of deleted volume ids would fix this case. That was not tried.
+  an old disk image lacks them too, so nothing is removed on that evidence.
+
+A list of deleted volume ids on each store was considered, and not built. It cannot keep the volume from being used: while the one store that took part is down, etcd and the
+other two are exactly as before the deletion, and that volume must serve. When the store returns, acting on its list would delete writes that were acknowledged since.
+The list could only remove the record of a volume that has no replica left, which returns no data, and which `volume delete` removes.
 
 **Cost.** A volume with a replica on an old disk image from before its creation is also restored only by its id.
 

@@ -1,6 +1,6 @@
 # With many gateways, etcd stays open long after a loss of its data
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -10,7 +10,8 @@ gateway's certificate could write any key for 47 s after etcd restarted empty. W
 **Cause.** `ApplyAccessPolicy` creates each gateway's user, one request at a time, before it enables
 authentication.
 
-**Fix.** No fix has been tried yet. One option: enable authentication as soon as the fixed users exist.
+**Fix.** It enables authentication as soon as the five fixed users exist.
 
-**Test.** `tests/reproductions/leads/etcd_authentication_delayed_after_loss.py`, which is expected to fail.
-The result depends on timing, so a pass does not fail the suite.
+**Cost.** etcd refuses each gateway until its user exists, so that gateway attaches no volume meanwhile. Attached volumes keep working.
+
+**Test.** `test_authentication_is_enabled_before_the_gateways_users_are_created`.

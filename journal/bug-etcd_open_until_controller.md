@@ -11,6 +11,7 @@ after the backup.
 
 **Cause.** etcd starts with authentication off, and only a controller [turns it on](tls-authentication.md).
 
-**Fix.** No fix has been tried yet.
+**Fix.** None exists within walbd. etcd keeps that switch and its users in the data that was lost or restored, and no setting overrides them. It serves clients before any
+process can send it a request. A running controller [ends the exposure](bug-etcd_authentication_delayed_after_loss.md) within seconds.
 
 **Test.** `tests/reproductions/field/etcd_open_until_controller.py`, which is expected to fail.

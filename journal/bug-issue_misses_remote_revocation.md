@@ -1,6 +1,6 @@
 # `cluster issue` refuses a name that was revoked without `--dir`
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -9,6 +9,6 @@ then refuses the name with "already exists".
 
 **Cause.** For those roles `IssueCertificates` reads only the directory's `certificates.txt`, which lacks the revocation.
 
-**Fix.** No fix has been tried yet. One option: read etcd's list before refusing a name.
+**Fix.** Before it refuses a name, the command reads etcd's list, unless `--offline` is given or etcd does not answer.
 
-**Test.** `test_issue_after_revocation.py` in `tests/cluster`, which is expected to fail.
+**Test.** `test_issue_after_revocation.py`.

@@ -14,8 +14,12 @@ replicas made it merely degraded.
 health, and without waiting for a running repair.
 
 **What remains.** Until a controller has reached one recovered replica, a client can attach to the discarded ones, and its writes are lost at the
-adoption. The restored record and both replicas are then exactly what they were before the recovery, which never reached them. To refuse, an attach would need the
-third replica or every other store, so no volume would serve with one node down.
+adoption. The restored record and both replicas are then exactly what they were before the recovery, which never reached them. No process can tell this state from that of a
+volume with one node down, which must serve:
+
+- The recovery cannot leave a mark on a reachable party. Its marks are in etcd, which forgets them, and on stores that may all be down.
+- etcd does not show a restore. A copy of its data directory has the same cluster id, term and revisions as the original had.
+- To refuse, an attach would need the third replica or every other store, so no volume would serve with one node down.
 
 **Cost.** One pass over the replicas in each survey.
 

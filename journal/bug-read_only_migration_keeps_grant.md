@@ -1,6 +1,6 @@
 # The handover of a read-only disk never counts as complete
 
-Status: open
+Status: fixed
 
 Found by a model that tested deployment and access control.
 
@@ -12,8 +12,9 @@ migrated guest's reads wait.
 **Cause.** A read-only destination is not recorded and never writes, so `SettleHandover` takes the handover
 for cancelled.
 
-**Fix.** No fix has been tried yet. One option: record a read-only destination, and complete the handover when
-it outlives the source.
+**Fix.** A gateway lists its read-only VMs in its record in etcd (`controller/read_only_vms.h`). The handover is complete if such a
+destination has outlived the source. While both run it stays unsettled, and both grants remain.
 
-**Test.** `tests/reproductions/field/read_only_migration_keeps_grant.py` and
-`tests/reproductions/field/read_only_migration_loses_grant.py`, which are expected to fail.
+**Cost.** A write to etcd when a read-only VM attaches or exits. A gateway of 0.2 lists none, so the destination's must be upgraded.
+
+**Test.** `test_read_only_migration_grants.py`.

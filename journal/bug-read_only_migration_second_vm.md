@@ -12,7 +12,7 @@ A read-only session in standby has neither a record nor a claim.
 - The gateway refuses other VMs while a read-only VM is the connected destination.
 
 A client on another gateway can still write before `handover end`, and the read-only VM then loses its disk. Claiming the volume whenever no source is
-connected was rejected: a restart of the source's gateway would take the disk from the running source. The remaining fix is to record read-only VMs, which
-would also settle their grants (`read_only_migration_loses_grant`, `read_only_migration_keeps_grant`).
+connected was rejected: a restart of the source's gateway would take the disk from the running source. The remaining fix is to record read-only VMs
+on the replicas.
 
 Tests: `tests/cluster/test_vm_read_only_handover.py`. Its expected failure shows what remains.

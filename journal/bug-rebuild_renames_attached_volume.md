@@ -1,6 +1,6 @@
 # `catalog rebuild` renames a running VM's volume
 
-Status: open
+Status: fixed
 
 Found by a model that tested backup and restore.
 
@@ -11,7 +11,8 @@ command renames the volume back.
 **Cause.** The restored record of a deleted volume holds the name, so `AssignFreeNames` renames the live one.
 The gateway finds a VM's volume only by name.
 
-**Fix.** No fix has been tried yet. One option: refuse to rename an attached volume, and let the gateway look
-it up by id.
+**Fix.** A volume with a connected client is never renamed, and takes the name first among several ids. The same holds for one with a
+recorded VM, unless the name belongs to a volume that has replicas. Such a VM cannot reconnect in any case, and only a restored
+record lets an operator end its attachment.
 
-**Test.** `tests/reproductions/backup/rebuild_renames_attached_volume.py`, which is expected to fail.
+**Tests.** `CatalogRebuildTest.VolumeOfAVmIsNotRenamedForAnOutdatedRecord` and `VolumeWithAClientKeepsItsNameAmongSeveralIds`.

@@ -1,6 +1,6 @@
 # `force-recover` with a restored record discards replicas that it does not name
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -10,6 +10,9 @@ When the three intact replicas return they are discarded, and reads return the f
 
 **Cause.** `PlanForcedRecovery` checks only the record's members for a quorum that does not answer. `delete` checks every store.
 
-**Fix.** No fix has been tried yet. One option: use the check of `CheckRecord`.
+**Fix.** Both commands use `DescribeSilentQuorum`. If any two nodes do not answer, the plan names them, says that their replicas are
+discarded too, and needs `--client-stopped`.
 
-**Test.** `test_recovery_from_outdated_record.py` in `tests/cluster`, which is expected to fail.
+**Cost.** The flag is also needed if those nodes never had the volume. Nothing shows that while they are down.
+
+**Test.** `test_recovery_from_outdated_record.py`.

@@ -1,6 +1,6 @@
 # A denied etcd read leaves an exited VM attached
 
-Status: open
+Status: fixed
 
 Found by a model that tested durability.
 
@@ -10,6 +10,8 @@ VM, also after a gateway restart, and other VMs wait.
 
 **Cause.** `VmTracker` takes any denial for an ended grant, and removes the VM from its list.
 
-**Fix.** No fix has been tried yet. One option: give up only if the layout was read and lacks the grant.
+**Fix.** The gateway retries after every error. Only the replicas decide that it has no grant, because a restored record can lack one too.
 
-**Test.** `tests/reproductions/durability/release_abandoned_after_etcd_restore.py`, which is expected to fail.
+**Cost.** A revoked gateway retries every 10 s until it is reissued.
+
+**Test.** `test_attachment_of_a_vm_that_exits_while_etcd_lacks_the_gateways_user_ends`.

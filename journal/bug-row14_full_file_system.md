@@ -1,19 +1,22 @@
-# `status` misses several causes of blocked I/O
+# `status` missed several causes of blocked I/O
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
-**Symptom.** `status` does not report full file systems, a full etcd or a gateway's lost path. Under load it
-can show `degraded` without a fault. It says `ok` or "replaying" while writes wait for space or a gateway
-reaches no quorum, and while etcd is at its quota. Under load it sometimes shows `degraded` for one sample,
-which no test shows.
+**Symptom.** `status` said `ok` or "replaying" while writes waited for space or a gateway reached no quorum, and while etcd was at its quota.
+`--check` also passed without a controller.
 
-**Cause.** Health is computed only from the replicas' positions, which are sampled at different times, as the
-command's own host sees them.
+**Cause.** Health was computed only from the replicas' positions, as the command's own host sees them.
 
-**Fix.** A store reports that its file system is full, or that it is overcommitted and full. `status` then warns, and is
-`degraded` (`FaultyDeviceTest.FullFileSystemIsReportedUntilItHasSpace`). The other causes remain.
+**Fix.** Each party reports what only it can see, and each report makes `status` `degraded`:
 
-**Test.** `tests/reproductions/field/status_misses_full_etcd.py` and
-`tests/reproductions/field/status_misses_gateway_path.py`, which are expected to fail.
+- A store reports that its file system is full, or that it is overcommitted and full.
+- A gateway lists in its record the volumes whose attach or request has waited 5 s (`gateway/stall_monitor.h`). `WalbdVolumeStalled` fires too.
+- `status` and the controllers read etcd's alarms, for `WalbdEtcdAlarm`.
+
+`--check` fails unless a controller leads.
+
+**Cost.** A gateway samples its sessions every 2 s, and writes to etcd when the set of stalled volumes changes.
+
+**Tests.** `FaultyDeviceTest.FullFileSystemIsReportedUntilItHasSpace`, `test_status.py` and `test_controller_exports_the_alarm_of_a_full_etcd`.

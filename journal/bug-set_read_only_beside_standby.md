@@ -1,6 +1,6 @@
 # `set --read-only` is accepted while a handover's plain destination is connected
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,7 +10,6 @@ connected client, and `volume delete` is refused here too.
 **Cause.** A standby session has no claim and no record, as in [the same bug of
 `detach`](bug-detach_closes_handover_destination.md).
 
-**Fix.** No fix has been tried yet. One option: refuse while a handover is open.
+**Fix.** The command refuses while a handover is open and not complete.
 
-**Test.** `test_volume_of_a_connected_destination_stays_writable` in `tests/cluster/test_plain_client_handover.py`, which is
-expected to fail.
+**Test.** `test_volume_of_a_connected_destination_stays_writable`.

@@ -1,6 +1,6 @@
 # WalbdRequestsStalled cannot fire at the default scrape interval
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -9,6 +9,8 @@ for minutes, and the alert stays inactive.
 
 **Cause.** Its rate has a range of one minute, which then holds a single sample.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The range is 3 minutes. The alert waits 4 minutes, so that a single slow request does not fire it.
 
-**Test.** `tests/reproductions/field/stalled_requests_alert_cannot_fire.py`, which is expected to fail.
+**Cost.** It fires 2 minutes later. `WalbdVolumeStalled` fires after 1 minute.
+
+**Test.** The series with an interval of 61 s in `tests/cluster/alerts_test.yml`.

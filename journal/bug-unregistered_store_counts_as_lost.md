@@ -1,6 +1,6 @@
 # After a loss of etcd, an unreachable node's store counts as a lost disk
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -11,6 +11,9 @@ their disks as replaced or removed, and advises `force-recover`. That succeeds w
 **Cause.** `ObserveMember` gives `kStoreLost` to every store that no node record lists. `DescribeUnfencedQuorum`, `CheckDeletable`
 and `ListSilentNodes` assume that such a store cannot return.
 
-**Fix.** No fix has been tried yet. One option: count a store as lost only if a registered node has its address, or etcd has its holder.
+**Fix.** Unless a node lists another store at its address, such a member counts as one that may return (`MayReturn`), and `status` says
+that its node may not have registered.
 
-**Test.** `test_unregistered_nodes.py` in `tests/cluster`, which is expected to fail.
+**Cost.** The options are also needed if the lost disks' successors have other addresses.
+
+**Test.** `test_unregistered_nodes.py`.

@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No controller has surveyed the cluster, so nothing is repaired"
+      - alert: WalbdEtcdAlarm
+        expr: max by (job) (walbd_etcd_alarms) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd refuses writes, so nothing is repaired"
       - alert: WalbdMassOutage
         expr: max by (job) (walbd_cluster_mass_outage) == 1
         for: 2m
@@ -66,9 +72,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A writer's log conflicts with committed data on {{ $labels.process }}"
+      - alert: WalbdVolumeStalled
+        expr: walbd_gateway_stalled_volumes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes on {{ $labels.process }} wait for their replicas"
+      # The range holds two samples at a scrape interval of 1 minute. One slow request does not outlast `for`.
       - alert: WalbdRequestsStalled
-        expr: rate(walbd_events_total{event="gateway.slow_request"}[1m]) > 0
-        for: 2m
+        expr: rate(walbd_events_total{event="gateway.slow_request"}[3m]) > 0
+        for: 4m
         labels: {severity: critical}
         annotations:
           summary: "Requests on {{ $labels.process }} wait for more than a second"

@@ -29,7 +29,8 @@ std::string DescribeOutcome(const UnrecordedVolume& volume) {
       return "a store no longer has its replica, as after a deletion with --ignore-unreachable; "
              "pass its id to restore it";
     case RebuildOutcome::kNameConflict:
-      return "another volume has its name; pass its id to restore it";
+      return "another volume has its name; delete that one if it is outdated, or pass this id, "
+             "which renames this volume unless it is in use";
     default:
       return volume.error;
   }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "controller/read_only_vms.h"
+
 namespace walbd {
 namespace {
 
@@ -33,6 +35,20 @@ MemberCondition GetCondition(const ReplicaStatus& replica) {
   if (state == ReplicaState::kResyncing) return MemberCondition::kResyncing;
   return state == ReplicaState::kReplaying || replica.is_unverified ? MemberCondition::kBehind
                                                                     : MemberCondition::kCurrent;
+}
+
+// Returns the store of a node in maintenance that is listed at the address of the unlisted `store`
+// and has failed to answer there, or null. It may be a duplicate's, and prove no change of disks.
+const StoreLocation* FindSilentSuccessor(const StoreAddress& store, const Topology& topology,
+                                         const Survey& survey) {
+  for (const auto& [store_id, reply] : survey.replies) {
+    const StoreLocation* location = reply ? nullptr : topology.FindStore(store_id);
+    if (location != nullptr && location->node_mode.is_in_maintenance &&
+        location->record.store.address == store.address) {
+      return location;
+    }
+  }
+  return nullptr;
 }
 
 bool IsFollowing(const ReplicaStatus& replica) {
@@ -91,6 +107,10 @@ std::string_view DescribeMissingQuorum(const VolumeStatus& volume) {
   if (HasMemberOnFailedStore(volume)) {
     return "it has no quorum: restart the node of the failed store, which may restore it";
   }
+  if (FindMember(volume, &MemberStatus::is_unregistered) != nullptr) {
+    return "its quorum is lost: start the nodes that are not registered, restore a disk, or run "
+           "force-recover";
+  }
   return "its quorum is lost: restore a disk, or run force-recover";
 }
 
@@ -143,7 +163,16 @@ MemberStatus ObserveMember(const Member& member, const Topology& topology, const
   MemberStatus status{.member = member, .condition = MemberCondition::kStoreLost};
   const uint64_t store_id = member.store.store_id;
   const StoreLocation* location = topology.FindStore(store_id);
-  if (location == nullptr) return status;
+  if (location == nullptr) {
+    if (const StoreLocation* successor = FindSilentSuccessor(member.store, topology, survey)) {
+      status.node_name = successor->node_name;
+      status.condition = MemberCondition::kUnreachable;
+    }
+    status.is_unregistered = std::ranges::none_of(topology.GetStores(), [&](const auto& entry) {
+      return entry.second.record.store.address == member.store.address;
+    });
+    return status;
+  }
   status.node_name = location->node_name;
   if (!location->record.failure.empty()) {
     status.condition = MemberCondition::kStoreFailed;
@@ -210,6 +239,11 @@ bool IsIntact(const MemberStatus& member) {
 
 bool IsUnreachable(const MemberStatus& member) {
   return member.condition == MemberCondition::kUnreachable;
+}
+
+bool MayReturn(const MemberStatus& member) {
+  return IsUnreachable(member) || member.condition == MemberCondition::kStoreFailed ||
+         member.is_unregistered;
 }
 
 bool IsLost(const MemberStatus& member) { return !CanVote(member) && !IsUnreachable(member); }
@@ -336,6 +370,7 @@ std::string DescribeMember(const MemberStatus& member) {
                   role == MemberRole::kVoter ? "" : std::string(GetMemberRoleName(role)) + " ",
                   member.node_name.empty() ? member.member.store.address : member.node_name,
                   kConditionTexts.at(std::to_underlying(member.condition)).predicate);
+  if (member.is_unregistered) text += ", or its node has not registered since a loss of etcd";
   if (!member.replica) return text;
   const ReplicaStatus& replica = *member.replica;
   if (member.condition == MemberCondition::kResyncing && replica.resync_total_blocks > 0) {
@@ -366,6 +401,8 @@ Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord
   Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
   co_await ConfirmFollowers(cluster.stores, *topology, survey);
   VolumeStatus status = AssessVolume(record, *topology, survey);
+  const Status read = co_await ReadReadOnlyVms(cluster.metadata, status);
+  if (!read) co_return std::unexpected(read.error());
   co_return VolumeInspection{std::move(*topology), std::move(survey), std::move(status)};
 }
 

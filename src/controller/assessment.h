@@ -32,6 +32,8 @@ bool CanVoteUnderRecord(const MemberStatus& member);
 // It is current and undamaged, and has no conflicting layout. Only such a replica is redundancy.
 bool IsIntact(const MemberStatus& member);
 bool IsUnreachable(const MemberStatus& member);
+// It does not answer, but its disk may be intact, and may even serve a client.
+bool MayReturn(const MemberStatus& member);
 // It will never vote again, or not without an operator.
 bool IsLost(const MemberStatus& member);
 // It repeatedly fails to catch up with its writer, although it may be current at the moment.

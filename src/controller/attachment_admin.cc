@@ -154,7 +154,7 @@ Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
 Task<Result<VolumeLayout>> CommitSettlement(ClusterAccess cluster, VolumeLayout layout) {
   bool has_destination = false;
   const SettingsEditor observe = [&](const VolumeStatus& volume, VolumeSettings& /*settings*/) {
-    has_destination = volume.ownership.destination.has_value();
+    has_destination = HasPendingDestination(volume);
     return Status();
   };
   // An attach that starts between the two steps postpones the settlement.

@@ -71,7 +71,9 @@ class CatalogRebuilder {
 
     std::map<uint64_t, NewestReplica> replicas = FindNewestReplicas(topology_, survey_);
     for (const VolumeRecord& record : *records) {
-      replicas.erase(record.layout.volume_id);
+      if (replicas.erase(record.layout.volume_id) == 0) {
+        names_without_replicas_.insert(record.layout.name);
+      }
       taken_names_.insert(record.layout.name);
     }
     std::erase_if(replicas, [&](const auto& entry) {
@@ -104,6 +106,13 @@ class CatalogRebuilder {
     const VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
     const VolumeStatus status = AssessVolume(record, topology_, survey_);
     volume.owner_name = status.owner_name.value_or("");
+    // Only an operator can end a VM's record here, and that needs the volume's record. So the VM
+    // counts only if the name's holder has no replica, and deleting that loses nothing.
+    if (status.owner_name || (status.ownership.FindHolder() != nullptr &&
+                              (!taken_names_.contains(volume.layout.name) ||
+                               names_without_replicas_.contains(volume.layout.name)))) {
+      used_volume_ids_.insert(volume.layout.volume_id);
+    }
     bool has_absent_store = false;
     for (const MemberStatus& member : status.members) {
       volume.replica_count += member.replica ? 1 : 0;
@@ -148,10 +157,18 @@ class CatalogRebuilder {
     }
   }
 
+  // A gateway finds a client's volume by name, so a volume that is in use is never renamed.
   void AssignFreeNames() {
     for (UnrecordedVolume& volume : volumes_) {
+      if (used_volume_ids_.contains(volume.layout.volume_id) &&
+          !taken_names_.insert(volume.layout.name).second) {
+        volume.outcome = RebuildOutcome::kNameConflict;
+      }
+    }
+    for (UnrecordedVolume& volume : volumes_) {
       VolumeLayout& layout = volume.layout;
-      if (volume.outcome != RebuildOutcome::kRestored || taken_names_.insert(layout.name).second) {
+      if (volume.outcome != RebuildOutcome::kRestored ||
+          used_volume_ids_.contains(layout.volume_id) || taken_names_.insert(layout.name).second) {
         continue;
       }
       const std::string suffix = fmt::format(".{:016x}", layout.volume_id);
@@ -192,6 +209,8 @@ class CatalogRebuilder {
   // By volume id: the members that answer, if the record skips generations.
   std::map<uint64_t, std::vector<Member>> layout_recipients_;
   std::set<std::string> taken_names_;
+  std::set<std::string> names_without_replicas_;  // Of records, among the stores that answered.
+  std::set<uint64_t> used_volume_ids_;
   std::vector<UnrecordedVolume> volumes_;
 };
 

@@ -43,7 +43,7 @@ struct RebuildOptions {
   // replaces that member, at once if its store is not registered.
   bool ignores_absent_stores = false;
   // If not empty, restores these volumes only, whatever is left of them. One whose name is taken
-  // gets its id as a suffix.
+  // gets its id as a suffix, unless it is in use.
   std::vector<uint64_t> volume_ids;
 };
 

@@ -68,8 +68,8 @@ void AddNodes(const std::vector<Registered<NodeRecord>>& nodes, const Topology& 
 }
 
 // `volumes` are in ascending order of name.
-void AddWaitingVms(const std::vector<Registered<GatewayRecord>>& gateways,
-                   std::span<VolumeStatus> volumes) {
+void AddGatewayReports(const std::vector<Registered<GatewayRecord>>& gateways,
+                       std::span<VolumeStatus> volumes) {
   const auto get_name = [](const VolumeStatus& volume) -> const std::string& {
     return volume.record.layout.name;
   };
@@ -78,6 +78,14 @@ void AddWaitingVms(const std::vector<Registered<GatewayRecord>>& gateways,
     for (const WaitingVm& vm : gateway.waiting_vms) {
       for (VolumeStatus& volume : std::ranges::equal_range(volumes, vm.volume_name, {}, get_name)) {
         if (volume.record.layout.volume_id == vm.volume_id) volume.waiting_vms.push_back(vm);
+      }
+    }
+    for (const auto& [name, cause] : gateway.stalled_volumes) {
+      for (VolumeStatus& volume : std::ranges::equal_range(volumes, name, {}, get_name)) {
+        // That wait is a problem of the attachment, which is reported by itself.
+        const std::optional<HandoverDestination>& destination = volume.ownership.destination;
+        if (destination && destination->awaits_switchover) continue;
+        volume.stall_causes[gateway.name] = cause;
       }
     }
   }
@@ -175,6 +183,15 @@ Task<> OpenStoreConnections(ClusterAccess cluster) {
 
 }  // namespace
 
+Health GetServiceHealth(const ClusterStatus& cluster) {
+  Health health = cluster.etcd_alarms.empty() ? Health::kOk : Health::kDegraded;
+  for (const VolumeStatus& volume : cluster.volumes) {
+    health = std::max(
+        {health, volume.health, volume.stall_causes.empty() ? Health::kOk : Health::kDegraded});
+  }
+  return health;
+}
+
 Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string name) {
   Result<VolumeInspection> inspection = co_await InspectVolume(cluster, std::move(name));
   if (!inspection) co_return std::unexpected(inspection.error());
@@ -182,7 +199,7 @@ Task<Result<VolumeStatus>> GetVolumeStatus(ClusterAccess cluster, std::string na
   Catalog catalog(cluster.metadata);
   const auto gateways = co_await catalog.ListGateways();
   if (!gateways) co_return std::unexpected(gateways.error());
-  AddWaitingVms(*gateways, {&inspection->status, 1});
+  AddGatewayReports(*gateways, {&inspection->status, 1});
   co_return std::move(inspection->status);
 }
 
@@ -196,6 +213,9 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   if (!gateways) co_return std::unexpected(gateways.error());
   auto name_conflicts = co_await ListGatewayNameConflicts(cluster.metadata);
   if (!name_conflicts) co_return std::unexpected(name_conflicts.error());
+  auto alarms = co_await cluster.metadata.ListAlarms();
+  // Some releases of etcd answer only its root role.
+  if (!alarms && IsTransient(alarms.error())) co_return std::unexpected(alarms.error());
   co_await OpenStoreConnections(cluster);
   const EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint store_deadline = loop.GetTime() + kStoreTimeout;
@@ -214,6 +234,7 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
                        .gateways = std::move(*gateways),
                        .replacement_delays = std::move(*replacement_delays)};
   status.warnings = std::move(*name_conflicts);
+  if (alarms) status.etcd_alarms = std::move(*alarms);
   if (!status.controller_name) {
     status.warnings.emplace_back("no controller is running, so no replica will be replaced");
   }
@@ -228,11 +249,9 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   }
   co_await ReassessVolumes(cluster, topology, status.volumes);
   co_await DropDeletedVolumes(catalog, status.volumes);
-  for (const VolumeStatus& volume : status.volumes) {
-    status.health = std::max(status.health, volume.health);
-  }
   WarnOfSharedRacks(topology, status);
-  AddWaitingVms(status.gateways, status.volumes);
+  AddGatewayReports(status.gateways, status.volumes);
+  status.health = std::max(status.health, GetServiceHealth(status));
   co_return status;
 }
 

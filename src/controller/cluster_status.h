@@ -3,6 +3,7 @@
 // The health of volumes and of the cluster, as the stores report it at the time of asking.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -47,6 +48,9 @@ struct MemberStatus {
   bool has_conflicting_layout = false;   // It has the record's generation with other content.
   // Its store has kFirstFormatVersion and a peer's has a later one, so a writer may not count it.
   bool has_outdated_store = false;
+  // It is kStoreLost, and no node lists its address either. After a loss of etcd, it may be
+  // running.
+  bool is_unregistered = false;
 };
 
 struct VolumeStatus {
@@ -58,6 +62,11 @@ struct VolumeStatus {
   std::optional<std::string> owner_name;  // Of the client session, if it is attached.
   OwnershipRecord ownership;              // The newest that a member has. It outlasts that session.
   std::vector<WaitingVm> waiting_vms;     // As their running gateways publish them.
+  // See controller/read_only_vms.h. AssessVolume sets neither.
+  bool has_read_only_destination = false;
+  bool has_read_only_source = false;
+  // Each says what a running gateway's requests wait for, by the gateway's name. It is untrusted.
+  std::map<std::string, std::string> stall_causes;
   // Sums over the members that are resyncing.
   uint64_t resync_total_blocks = 0;
   uint64_t resync_remaining_blocks = 0;
@@ -86,7 +95,8 @@ struct UnrecordedReplica {
 };
 
 struct ClusterStatus {
-  Health health = Health::kOk;  // The worst of the volumes. An unrecorded replica degrades it.
+  // The worst of the volumes. An unrecorded replica, a stall or an alarm of etcd degrades it.
+  Health health = Health::kOk;
   // Stores that do not answer or have failed, and a missing controller. They change `health` only
   // through their effect on volumes.
   std::vector<std::string> warnings;
@@ -96,6 +106,10 @@ struct ClusterStatus {
   std::vector<VolumeStatus> volumes;  // By name. It omits those being created or deleted.
   ReplacementDelays replacement_delays;
   std::vector<UnrecordedReplica> unrecorded_replicas;  // By volume id.
+  std::vector<std::string> etcd_alarms;
 };
+
+// The part of a cluster's health that `volumes` and `etcd_alarms` determine.
+Health GetServiceHealth(const ClusterStatus& cluster);
 
 }  // namespace walbd

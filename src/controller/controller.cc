@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kLeaderTimeToLive = 5s;
 constexpr Duration kCampaignInterval = 1s;
+constexpr Duration kAlarmPollInterval = 10s;
 // A leader that cannot reach etcd for this long stops, so that its maintenance writers do not keep
 // volumes from its successor.
 constexpr Duration kConfirmationTimeout = 3 * kLeaderTimeToLive;
@@ -26,12 +27,15 @@ class ElectedController final : public Controller {
         upgrader_(std::in_place, cluster.metadata),
         confirmation_timer_(loop_, [this] { StopLeading(); }) {
     tasks_.Spawn(RunCampaign());
+    tasks_.Spawn(PollEtcdAlarms());
   }
 
   bool IsLeader() const override { return scheduler_ != nullptr; }
   std::optional<LeaderSummary> GetSummary() const override {
     return scheduler_ ? scheduler_->GetSummary() : std::nullopt;
   }
+
+  size_t GetEtcdAlarmCount() const override { return etcd_alarm_count_; }
 
   Task<Status> Stop() override {
     tasks_.CancelAll();
@@ -55,6 +59,14 @@ class ElectedController final : public Controller {
       if (is_elected) *is_elected ? StartLeading() : StopLeading();
       if (is_elected.value_or(false)) co_await PublishChangedDelays();
       co_await Sleep(loop_, kCampaignInterval);
+    }
+  }
+
+  // It does not wait for the registration or an election, which both fail during an alarm.
+  Task<> PollEtcdAlarms() {
+    for (;; co_await Sleep(loop_, kAlarmPollInterval)) {
+      const Result<std::vector<std::string>> alarms = co_await cluster_.metadata.ListAlarms();
+      if (alarms) etcd_alarm_count_ = alarms->size();
     }
   }
 
@@ -141,6 +153,7 @@ class ElectedController final : public Controller {
   Revision elected_revision_ = 0;
   Revision yielded_revision_ = 0;  // Of the key of another controller with the same name.
   std::optional<ReplacementDelays> published_delays_;  // Absent while the outcome is unknown.
+  size_t etcd_alarm_count_ = 0;
   std::unique_ptr<RepairScheduler> scheduler_;
   Timer confirmation_timer_;
   TaskGroup tasks_;

@@ -49,6 +49,8 @@ class Controller {
   virtual bool IsLeader() const = 0;
   // Absent unless it leads and has completed a survey.
   virtual std::optional<LeaderSummary> GetSummary() const = 0;
+  // As of the last time that etcd answered.
+  virtual size_t GetEtcdAlarmCount() const = 0;
   // Stops all work and makes one attempt to resign, so that another controller leads at once.
   virtual Task<Status> Stop() = 0;
 };

@@ -12,6 +12,7 @@
 #include "controller/member_requests.h"
 #include "controller/newer_layouts.h"
 #include "controller/placement.h"
+#include "controller/record_check.h"
 #include "metadata/keys.h"
 #include "protocol/recovery_epoch.h"
 
@@ -127,13 +128,12 @@ Task<Status> CheckReportIsConclusive(KeyValueStore& metadata, const MemberStatus
 // Nothing can fence a quorum that does not answer. Even if its nodes are stopped, they may return
 // before the client's gateway reads the new record. Returns an empty string without such a quorum.
 std::string DescribeUnfencedQuorum(const VolumeStatus& volume) {
-  const auto may_return = [](const MemberStatus& member) {
-    return IsUnreachable(member) || member.condition == MemberCondition::kStoreFailed;
-  };
-  if (!HasQuorum(volume, may_return)) return "";
+  if (!HasQuorum(volume, MayReturn)) return "";
   std::vector<std::string> names;
   for (const MemberStatus& member : volume.members) {
-    if (may_return(member)) names.push_back("node " + member.node_name);
+    if (!MayReturn(member)) continue;
+    names.push_back(member.is_unregistered ? member.member.store.address
+                                           : "node " + member.node_name);
   }
   return fmt::format("those on {} cannot be fenced, and may be running or return",
                      absl::StrJoin(names, ", "));
@@ -334,6 +334,13 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   plan.survivor_position = survivor->replica->last_position;
   plan.description = DescribePlan(volume, former_members, *survivor);
   plan.unfenced_client_reason = DescribeUnfencedQuorum(volume);
+  if (const std::string silent_quorum = DescribeSilentQuorum(volume, *topology, survey);
+      !silent_quorum.empty() && plan.unfenced_client_reason.empty()) {
+    plan.unfenced_client_reason = silent_quorum + " if etcd was restored from a backup";
+    plan.description += fmt::format(
+        "If etcd was restored from a backup, start the nodes first: {}, which are discarded too.\n",
+        silent_quorum);
+  }
   const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
   if (!is_reservable) co_return std::unexpected(is_reservable.error());
   const Status placed =

@@ -17,6 +17,19 @@ bool MayEndGrant(const VolumeStatus& volume, const Handover& handover,
   });
 }
 
+bool HasSource(const VolumeStatus& volume, const Handover& handover) {
+  const std::optional<Attachment>& attachment = volume.ownership.attachment;
+  return volume.has_read_only_source ||
+         (attachment && attachment->gateway_name != handover.destination_name) ||
+         volume.owner_name.value_or(handover.destination_name) != handover.destination_name;
+}
+
+// A read-only destination never writes, so it has the volume once it has outlived the source.
+bool IsComplete(const VolumeStatus& volume, const Handover& handover) {
+  return volume.ownership.HasCompleted(handover) ||
+         (volume.has_read_only_destination && !HasSource(volume, handover));
+}
+
 void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
                        VolumeSettings& settings) {
   const std::optional<Attachment>& attachment = volume.ownership.attachment;
@@ -29,10 +42,10 @@ void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
 }
 
 void SettleHandover(const VolumeStatus& volume, VolumeSettings& settings) {
-  if (!settings.unsettled_handover || volume.ownership.destination) return;
+  if (!settings.unsettled_handover || HasPendingDestination(volume)) return;
   const Handover handover = std::move(*settings.unsettled_handover);
   settings.unsettled_handover.reset();
-  if (volume.ownership.HasCompleted(handover)) {
+  if (IsComplete(volume, handover)) {
     RemoveOtherGrants(settings, handover.destination_name);
   } else {
     ApplyCancellation(volume, handover, settings);
@@ -61,6 +74,12 @@ bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
   });
 }
 
+bool HasPendingDestination(const VolumeStatus& volume) {
+  const std::optional<Handover>& handover = volume.record.layout.settings.unsettled_handover;
+  return volume.ownership.destination ||
+         (handover && volume.has_read_only_destination && !IsComplete(volume, *handover));
+}
+
 bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
   return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
 }
@@ -73,7 +92,7 @@ void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name
 void CloseHandover(const VolumeStatus& volume, VolumeSettings& settings) {
   std::optional<Handover> handover = std::exchange(settings.handover, std::nullopt);
   if (!handover || !MayEndGrant(volume, *handover, settings)) return;
-  if (volume.ownership.HasCompleted(*handover) && HasStartedPromisedEpoch(volume)) {
+  if (IsComplete(volume, *handover) && HasStartedPromisedEpoch(volume)) {
     RemoveOtherGrants(settings, handover->destination_name);
   } else {
     // The destination can take the volume until a quorum has these settings.
@@ -84,7 +103,7 @@ void CloseHandover(const VolumeStatus& volume, VolumeSettings& settings) {
 bool CanSettleGrants(const VolumeStatus& volume) {
   const VolumeSettings& settings = volume.record.layout.settings;
   return (settings.unsettled_detach ||
-          (settings.unsettled_handover && !volume.ownership.destination)) &&
+          (settings.unsettled_handover && !HasPendingDestination(volume))) &&
          HasStartedPromisedEpoch(volume);
 }
 

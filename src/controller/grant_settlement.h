@@ -23,6 +23,9 @@ namespace walbd {
 // of that epoch then outranks that of every other replica.
 bool HasStartedPromisedEpoch(const VolumeStatus& volume);
 
+// Whether a destination's VM, recorded or read-only, still runs beside its source.
+bool HasPendingDestination(const VolumeStatus& volume);
+
 // Whether a client of the gateway is connected to the volume, or one of its VMs is recorded.
 bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name);
 

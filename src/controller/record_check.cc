@@ -85,6 +85,18 @@ Task<Result<VolumeRecord>> FetchNewerRecord(StoreClient& client, VolumeRecord re
   co_return record;
 }
 
+std::string DescribeSilentQuorum(const VolumeStatus& volume, const Topology& topology,
+                                 const Survey& survey) {
+  if (HasQuorum(volume, CanVoteUnderRecord)) return "";
+  std::vector<std::string> names = ListSilentNodes(topology, survey);
+  for (const MemberStatus& member : volume.members) {
+    if (member.is_unregistered) names.push_back(member.member.store.address);
+  }
+  if (names.size() < kQuorumSize) return "";
+  return fmt::format("stores of {} do not answer, and may hold its current replicas",
+                     absl::StrJoin(names, ", "));
+}
+
 Task<Result<std::optional<CheckedRecord>>> CheckRecord(ClusterAccess cluster, VolumeRecord record) {
   Result<VolumeInspection> inspection = co_await InspectRecord(cluster, record);
   if (!inspection) co_return std::unexpected(inspection.error());
@@ -101,12 +113,7 @@ Task<Result<std::optional<CheckedRecord>>> CheckRecord(ClusterAccess cluster, Vo
     if (!rewritten) co_return std::unexpected(rewritten.error());
     co_return std::nullopt;
   }
-  std::string uncertainty;
-  if (const auto names = ListSilentNodes(topology, inspection->survey);
-      !is_confirmed && names.size() >= kQuorumSize) {
-    uncertainty = fmt::format("stores of {} do not answer, and may hold its current replicas",
-                              absl::StrJoin(names, ", "));
-  }
+  std::string uncertainty = DescribeSilentQuorum(inspection->status, topology, inspection->survey);
   co_return CheckedRecord{std::move(*inspection), is_confirmed, std::move(uncertainty)};
 }
 

@@ -18,6 +18,11 @@ bool IsAheadOfRecord(const ReplicaStatus& replica, const VolumeRecord& record);
 Task<Result<VolumeRecord>> FetchNewerRecord(StoreClient& client, VolumeRecord record,
                                             Member source);
 
+// Names the silent nodes, if they could hold a quorum of a layout that etcd has lost. Otherwise
+// returns an empty string. Unless a quorum confirms `volume`'s record, `survey` asked every store.
+std::string DescribeSilentQuorum(const VolumeStatus& volume, const Topology& topology,
+                                 const Survey& survey);
+
 // A record that no store that answers is ahead of.
 struct CheckedRecord {
   VolumeInspection inspection;

@@ -1,11 +1,15 @@
 #include "controller/store_adoption.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "controller/current_record.h"
 #include "controller/member_requests.h"
+#include "controller/unrecorded_replicas.h"
 #include "io/concurrency.h"
 #include "metadata/store_holder.h"
 
@@ -93,9 +97,59 @@ Task<Status> CheckFenceIsEffective(ClusterAccess cluster, StoreAdoption adoption
                       *version);
 }
 
-Task<Status> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption) {
+// Fails if the store has a replica of a volume that `status` omits or has an outdated record of.
+Task<Status> CheckVolumesAreListed(ClusterAccess cluster, const ClusterStatus& status,
+                                   uint64_t store_id) {
+  std::set<uint64_t> store_ids = {store_id};
+  const std::vector<std::string> names =
+      co_await ListUnrecordedVolumesOnStores(cluster.stores, status, std::move(store_ids));
+  if (!names.empty()) {
+    co_return MakeError(ErrorCode::kUnavailable,
+                        "etcd has no record, or an outdated one, of volumes {}; run `walbd catalog "
+                        "rebuild` first",
+                        fmt::join(names, ", "));
+  }
+  Catalog catalog(cluster.metadata);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  const auto is_on_store = [&](const Member& member) { return member.store.store_id == store_id; };
+  const auto get_name = [](const VolumeStatus& volume) -> const std::string& {
+    return volume.record.layout.name;
+  };
+  for (const VolumeRecord& record : *records) {
+    // A deletion can be canceled, and a creation can complete.
+    if (std::ranges::any_of(record.layout.members, is_on_store) &&
+        !std::ranges::binary_search(status.volumes, record.layout.name, {}, get_name)) {
+      co_return MakeError(ErrorCode::kUnavailable, "volume {} is being created or deleted",
+                          record.layout.name);
+    }
+  }
+  co_return Status();
+}
+
+// Whether both peers of a volume without a record could be among the stores that did not answer.
+bool MayMissVolume(const ClusterStatus& status, uint64_t store_id) {
+  const auto is_silent_peer = [&](const StoreStatus& store) {
+    return !store.statistics && store.record.store.store_id != store_id;
+  };
+  const auto may_be_peer = [&](const NodeStatus& node) {
+    return std::ranges::any_of(node.stores, is_silent_peer) &&
+           std::ranges::none_of(node.stores, [&](const StoreStatus& store) {
+             return store.record.store.store_id == store_id;
+           });
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(status.nodes, may_be_peer),
+                                kReplicaCount - 1);
+}
+
+// Returns whether the fence is known to cover every volume of the store.
+Task<Result<bool>> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption) {
   const Result<ClusterStatus> status = co_await GetClusterStatus(cluster);
   if (!status) co_return std::unexpected(status.error());
+  if (!adoption.is_forced) {
+    const Status listed = co_await CheckVolumesAreListed(cluster, *status, adoption.store.store_id);
+    if (!listed) co_return std::unexpected(listed.error());
+  }
   std::vector<std::string> names;
   for (const VolumeStatus& volume : status->volumes) {
     const bool has_member = std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
@@ -116,9 +170,9 @@ Task<Status> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption) {
   };
   co_await RunConcurrently(cluster.stores.GetLoop(), names.size(), kMaxConcurrency, fence_volume);
   for (const Status& result : results) {
-    if (!result && !adoption.is_forced) co_return result;
+    if (!result && !adoption.is_forced) co_return std::unexpected(result.error());
   }
-  co_return Status();
+  co_return !adoption.is_forced && !MayMissVolume(*status, adoption.store.store_id);
 }
 
 }  // namespace
@@ -137,7 +191,9 @@ Task<Status> AdoptStore(ClusterAccess cluster, StoreAdoption adoption) {
   Status status = co_await CheckHolderIsDown(cluster, store_id, *holder);
   if (!status) co_return status;
   if (!adoption.is_forced) status = co_await CheckFenceIsEffective(cluster, adoption, *holder);
-  if (status) status = co_await FenceOldHolder(cluster, adoption);
+  Result<bool> is_fenced = false;
+  if (status) is_fenced = co_await FenceOldHolder(cluster, adoption);
+  if (!is_fenced) status = std::unexpected(is_fenced.error());
   if (!status) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "cannot fence {}: {}. If that node is powered off and this disk is its "
@@ -151,7 +207,7 @@ Task<Status> AdoptStore(ClusterAccess cluster, StoreAdoption adoption) {
       .address = adoption.store.address,
       .boot_count = std::max(holder->claim.boot_count, holder->progress.boot_count) + 1,
       .adoption_count = holder->claim.adoption_count + 1,
-      .is_fenced = !adoption.is_forced};
+      .is_fenced = *is_fenced};
   status =
       co_await CommitStoreClaim(cluster.metadata, store_id, *holder, adoption.node_name, claim);
   if (status || status.error().code != ErrorCode::kConflict) co_return status;

@@ -121,13 +121,19 @@ Task<std::vector<std::string>> ListUnrecordedVolumesOn(StoreClient& client,
     if (std::ranges::count(node_names, node.name) == 0) continue;
     for (const StoreStatus& store : node.stores) store_ids.insert(store.record.store.store_id);
   }
-  const auto is_on_nodes = [&](const Member& member) {
+  return ListUnrecordedVolumesOnStores(client, status, std::move(store_ids));
+}
+
+Task<std::vector<std::string>> ListUnrecordedVolumesOnStores(StoreClient& client,
+                                                             const ClusterStatus& status,
+                                                             std::set<uint64_t> store_ids) {
+  const auto is_on_stores = [&](const Member& member) {
     return store_ids.contains(member.store.store_id);
   };
   std::set<uint64_t> stored_volume_ids;
   std::vector<const UnrecordedReplica*> newest_replicas;
   for (const UnrecordedReplica& replica : status.unrecorded_replicas) {
-    if (is_on_nodes(replica.member)) stored_volume_ids.insert(replica.volume_id);
+    if (is_on_stores(replica.member)) stored_volume_ids.insert(replica.volume_id);
     if (newest_replicas.empty() || newest_replicas.back()->volume_id != replica.volume_id) {
       newest_replicas.push_back(&replica);
     } else if (replica.generation > newest_replicas.back()->generation) {
@@ -147,7 +153,7 @@ Task<std::vector<std::string>> ListUnrecordedVolumesOn(StoreClient& client,
     if (!layout) {
       volume_names.push_back(fmt::format("{:016x}", volume_id));
     } else if (stored_volume_ids.contains(volume_id) ||
-               std::ranges::any_of(layout->members, is_on_nodes)) {
+               std::ranges::any_of(layout->members, is_on_stores)) {
       volume_names.push_back(layout->name);
     }
   }

@@ -2,6 +2,7 @@
 
 // Replicas that the records in etcd do not account for, after it has lost data or was restored.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,5 +22,9 @@ Task<Result<std::vector<UnrecordedReplica>>> FindUnrecordedReplicas(
 Task<std::vector<std::string>> ListUnrecordedVolumesOn(StoreClient& client,
                                                        const ClusterStatus& status,
                                                        std::vector<std::string> node_names);
+// The same for the stores `store_ids`.
+Task<std::vector<std::string>> ListUnrecordedVolumesOnStores(StoreClient& client,
+                                                             const ClusterStatus& status,
+                                                             std::set<uint64_t> store_ids);
 
 }  // namespace walbd

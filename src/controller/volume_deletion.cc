@@ -68,10 +68,8 @@ Status CheckDeletable(const CheckedRecord& checked, const DeleteOptions& options
   const VolumeStatus& volume = checked.inspection.status;
   Status status = options.is_forced ? Status() : CheckDetached(volume, options.ignores_unreachable);
   if (!status || options.ignores_unreachable) return status;
-  // Without a quorum, a member that is unreachable or on a failed store may know of the client.
-  const bool is_known =
-      HasQuorum(volume, CanVote) ||
-      (FindMember(volume, IsUnreachable) == nullptr && !HasMemberOnFailedStore(volume));
+  // Without a quorum, a member that does not answer may know of the client.
+  const bool is_known = HasQuorum(volume, CanVote) || FindMember(volume, MayReturn) == nullptr;
   if (is_known && checked.uncertainty.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "cannot tell whether volume {} is attached: {}",
                    volume.record.layout.name, is_known ? checked.uncertainty : volume.problem);

@@ -9,6 +9,7 @@
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/move_planner.h"
+#include "controller/read_only_vms.h"
 #include "controller/record_check.h"
 #include "controller/volume_resize.h"
 
@@ -85,8 +86,13 @@ Task<Status> VolumeRepair::Run() {
                    [this](const auto& request) { return context_.outages.IsDown(request.first); });
     const Survey survey = co_await SurveyStores(context_.cluster.stores,
                                                 context_.cache.GetTopology(), std::move(requests));
+    VolumeStatus volume = AssessVolume(record_, context_.cache.GetTopology(), survey);
+    if (record_.layout.settings.unsettled_handover) {
+      const Status read = co_await ReadReadOnlyVms(context_.cluster.metadata, volume);
+      // The handover then stays unsettled, and the rest of the repair continues.
+      if (!read) volume.has_read_only_destination = volume.has_read_only_source = true;
+    }
     const Topology& topology = context_.cache.GetTopology();
-    VolumeStatus volume = AssessVolume(record_, topology, survey);
     for (MemberStatus& member : volume.members) {
       if (full_replica_ids_.contains(member.member.replica_id) ||
           member.member == stalled_learner_) {

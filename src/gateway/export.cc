@@ -136,7 +136,21 @@ ExportSample Export::GetSample() const {
   for (const Connection& entry : connections_) {
     sample.outstanding_count += entry.connection->GetOutstandingCount();
   }
+  if (IsStalled()) sample.stall_cause = writer_->DescribeState();
   return sample;
+}
+
+bool Export::IsStalled() const {
+  if (!writer_) return false;
+  const TimePoint max_start_time = loop_.GetTime() - kStallThreshold;
+  if (!views_) {
+    return !handles_.empty() &&
+           handles_.begin()->second.retry_deadline - kAttachRetryTimeout < max_start_time;
+  }
+  return views_->restricted.GetQueuedCount() == 0 &&
+         std::ranges::any_of(connections_, [&](const Connection& entry) {
+           return entry.connection->HasRequestOlderThan(max_start_time);
+         });
 }
 
 size_t Export::CountClients() const {

@@ -43,6 +43,7 @@ struct ExportSample {
   ClientTotals totals;
   uint64_t outstanding_count = 0;
   uint64_t lag_entry_count = 0;  // See Writer::CountLaggingEntries.
+  std::string stall_cause;       // Empty unless an attach or a request has waited kStallThreshold.
 };
 
 // One session of a volume on one thread: a writer and the client connections that share it. The
@@ -66,6 +67,7 @@ class Export : private ExportConnection::Owner {
   // How long a refused attach is retried: the previous owner's release may still be in transit.
   static constexpr Duration kAttachRetryTimeout = 2s;
   static constexpr Duration kDrainTimeout = 10s;
+  static constexpr Duration kStallThreshold = 5s;
   // Of handles and open connections. Closed connections do not count, so that a client can replace
   // its own: by the invariant, the replacements buffer no requests until those have drained.
   static constexpr size_t kMaxConnectionCount = 256;
@@ -141,6 +143,8 @@ class Export : private ExportConnection::Owner {
   // Returns the number of handles and open connections.
   size_t CountClients() const;
   size_t CountWritableConnections() const;
+  // A wait for the rate limit is no stall.
+  bool IsStalled() const;
   void ReportActivity(VolumeActivity& activity);
   void CreateWriter();
   void OnAttachRefused(const Error& error);

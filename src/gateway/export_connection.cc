@@ -102,6 +102,12 @@ ExportConnection::Request ExportConnection::RemoveRequest(size_t index) {
   return request;
 }
 
+bool ExportConnection::HasRequestOlderThan(TimePoint time) const {
+  return GetOutstandingCount() > 0 && std::ranges::any_of(requests_, [&](const Request& request) {
+           return request.kind != RequestKind::kUnused && request.start_time < time;
+         });
+}
+
 void ExportConnection::ReportSlowRequest() {
   if (GetOutstandingCount() == 0) return;
   const Request& oldest = *std::ranges::min_element(requests_, {}, [](const Request& request) {

@@ -97,6 +97,7 @@ class ExportConnection {
   bool IsClosed() const { return is_closed_; }
   size_t GetOutstandingCount() const { return requests_.size() - free_indexes_.size(); }
   bool HasOutstandingWrite() const;
+  bool HasRequestOlderThan(TimePoint time) const;
 
  protected:
   enum class RequestKind : uint8_t { kUnused, kRead, kWrite, kZeroing, kBlockStatus };

@@ -43,13 +43,15 @@ bool IsCatalogUnreachable(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
 }
 
-// etcd denies a gateway's reads only after the revocation of its certificate. The code
-// kPermissionDenied does not show that, because a failed TLS handshake has it too.
+// etcd denies a gateway's reads if it lacks the gateway's user. The code kPermissionDenied does not
+// show that, because a failed TLS handshake has it too.
 Error ExplainCatalogError(Error error) {
   if (!error.message.contains("etcdserver: permission denied")) return error;
-  return {error.code, fmt::format("the gateway's certificate is revoked; `walbd cluster reissue "
-                                  "GATEWAY` makes a new one ({})",
-                                  error.message)};
+  return {error.code,
+          fmt::format("the gateway's certificate is revoked; `walbd cluster reissue "
+                      "GATEWAY` makes a new one. After a loss or a restore of etcd, wait "
+                      "for a controller instead ({})",
+                      error.message)};
 }
 
 }  // namespace
@@ -218,7 +220,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
 }
 
 Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm) {
-  Result<VolumeLayout> layout = co_await LookUpLayout(name);
+  // The replicas decide on the grant, because a restored record may lack it.
+  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name);
+  if (Status same = layout ? CheckVolumeId(*layout, name.volume_id) : Status(); !same) {
+    layout = std::unexpected(std::move(same.error()));
+  }
   if (!layout) {
     const Result<bool> is_deleted = co_await catalog_.HasTombstone(name.volume_id);
     co_return is_deleted.value_or(false) ? Status() : std::unexpected(std::move(layout.error()));

@@ -55,7 +55,8 @@ class ExportRouter final : public ExportProvider {
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name, bool may_be_cached = true);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
-  // `name.volume_id` is nonzero. Returns success if the volume has been deleted.
+  // `name.volume_id` is nonzero. Returns success if the volume has been deleted, or if its replicas
+  // do not grant it to this gateway.
   Task<Status> EndAttachment(ExportName name, VmIdentity vm);
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.

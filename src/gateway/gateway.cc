@@ -12,6 +12,7 @@
 #include "gateway/export_router.h"
 #include "gateway/loop_worker.h"
 #include "gateway/nbd/server.h"
+#include "gateway/stall_monitor.h"
 #include "gateway/vhost_user/server.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "gateway/vm_tracker.h"
@@ -95,7 +96,7 @@ class ThreadedGateway final : public Gateway {
     std::vector<ExportWorker*> workers;
     workers.reserve(workers_.size());
     for (const auto& worker : workers_) workers.push_back(worker.get());
-    router_.emplace(loop, store, std::move(workers), options.is_confined ? options.name : "");
+    router_.emplace(loop, store, workers, options.is_confined ? options.name : "");
     record_ = {.name = options.name,
                .nbd_addresses = options.nbd_addresses,
                .vhost_user_directory = options.vhost_user_directory,
@@ -112,11 +113,16 @@ class ThreadedGateway final : public Gateway {
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
     registration_.emplace(loop, store, record_, own_process);
+    stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
+      record_.stalled_volumes = std::move(volumes);
+      registration_->UpdateRecord(record_);
+    });
     co_await registration_->WaitUntilRegistered();
     co_return Status();
   }
 
   Task<> Stop() override {
+    stall_monitor_.reset();
     nbd_server_.reset();
     vhost_user_sockets_.reset();
     vhost_user_server_.reset();
@@ -141,6 +147,11 @@ class ThreadedGateway final : public Gateway {
                      fmt::format("vms-{:016x}-{}.json", cluster_id, options.name)};
     tracker_options.on_waiting_changed = [this](std::vector<WaitingVm> waiting_vms) {
       record_.waiting_vms = std::move(waiting_vms);
+      if (registration_) registration_->UpdateRecord(record_);
+    };
+    tracker_options.on_read_only_vms_listed = [this](std::vector<ReadOnlyVm> vms) {
+      if (vms == record_.read_only_vms) return;
+      record_.read_only_vms = std::move(vms);
       if (registration_) registration_->UpdateRecord(record_);
     };
     tracker_options.on_save_state_changed = [this](bool is_failing) {
@@ -198,6 +209,7 @@ class ThreadedGateway final : public Gateway {
   std::optional<vhost_user::Server> vhost_user_server_;
   std::unique_ptr<vhost_user::SocketDirectory> vhost_user_sockets_;
   std::optional<Registration> registration_;
+  std::optional<StallMonitor> stall_monitor_;
 };
 
 }  // namespace

@@ -72,17 +72,42 @@ Result<std::vector<std::string>> ReadEmulatorArguments(uint32_t process_id) {
   return is_emulator ? arguments : std::vector<std::string>();
 }
 
-// Whether `argument` is a socket's path or an NBD disk that has `volume_name` as a whole word.
-bool NamesVolume(std::string_view argument, std::string_view volume_name) {
-  if (!argument.contains("nbd") && !argument.contains(".sock")) return false;
+// Whether an NBD export name follows `prefix`: as an option, a JSON member or the path of a URI.
+bool PrecedesExportName(std::string_view prefix) {
+  const std::string_view key = prefix.substr(0, prefix.find_last_not_of(" \t\n\"':=") + 1);
+  if (key.size() < prefix.size() && (key.ends_with("export") || key.ends_with("exportname"))) {
+    return true;
+  }
+  const size_t scheme_end = prefix.rfind("://");
+  return scheme_end != std::string_view::npos && prefix.ends_with('/') &&
+         prefix.find_first_of("/?,", scheme_end + 3) == prefix.size() - 1;
+}
+
+// Whether `option` and `argument` define a character device that connects to a socket.
+bool IsClientSocket(std::string_view option, const std::string& argument) {
+  const std::string options = argument + ",";
+  return (option == "-chardev" || option == "--chardev") && !options.contains(",server,") &&
+         !options.contains(",server=on,");
+}
+
+// Whether `argument`, which follows `option`, is an NBD disk or a vhost-user socket of the volume.
+bool NamesVolume(std::string_view option, const std::string& argument,
+                 std::string_view volume_name) {
   const auto is_name_character = [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
   };
-  for (size_t index = argument.find(volume_name); index != std::string_view::npos;
+  const bool is_nbd = argument.contains("nbd");
+  const bool is_socket = IsClientSocket(option, argument);
+  for (size_t index = argument.find(volume_name); index != std::string::npos;
        index = argument.find(volume_name, index + 1)) {
-    const std::string_view rest = argument.substr(index + volume_name.size());
-    if ((index == 0 || !is_name_character(argument[index - 1])) &&
-        (rest.empty() || !is_name_character(rest.front()) || rest.starts_with(".sock"))) {
+    const std::string_view prefix = std::string_view(argument).substr(0, index);
+    const std::string_view rest = std::string_view(argument).substr(index + volume_name.size());
+    if (is_nbd && (rest.empty() || !is_name_character(rest.front())) &&
+        PrecedesExportName(prefix)) {
+      return true;
+    }
+    if (is_socket && !prefix.empty() && !is_name_character(prefix.back()) &&
+        (rest.starts_with(".sock") || rest.starts_with('@'))) {
       return true;
     }
   }
@@ -140,10 +165,11 @@ class LinuxProcessMonitor final : public ProcessMonitor {
       return argument == "-incoming" || argument == "--incoming";
     });
     if (incoming == arguments->end() || incoming + 1 == arguments->end()) return DiskOrigin::kNew;
-    const auto is_disk = [&](const std::string& argument) {
-      return &argument != &incoming[1] && NamesVolume(argument, volume_name);
-    };
-    if (std::ranges::any_of(*arguments, is_disk)) return DiskOrigin::kIncoming;
+    for (auto option = arguments->begin(); option + 1 != arguments->end(); ++option) {
+      if (option != incoming && NamesVolume(*option, option[1], volume_name)) {
+        return DiskOrigin::kIncoming;
+      }
+    }
     return incoming[1] == "defer" && IsInDeferredSetup(process_id) ? DiskOrigin::kUnknown
                                                                    : DiskOrigin::kNew;
   }

@@ -84,6 +84,7 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
   for (const VmDisk& disk : saved_disks_) {
     AddEntry(disk)->interruption = Entry::Interruption::kAnyFrontEnd;
   }
+  PublishReadOnlyVms();
 }
 
 VmTracker::~VmTracker() = default;
@@ -451,8 +452,7 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   std::string logged_message;
   for (Backoff backoff = kEndBackoff; !disk.is_read_only;) {
     const Status status = co_await router_.EndAttachment(name, disk.vm);
-    // A gateway loses its grant only together with its attachment.
-    if (status || status.error().code == ErrorCode::kPermissionDenied) break;
+    if (status) break;
     if (std::exchange(logged_message, status.error().message) != status.error().message) {
       spdlog::warn("volume {}: cannot end the attachment of process {}: {}", disk.volume_name,
                    disk.vm.process_id, logged_message);
@@ -481,6 +481,7 @@ Task<> VmTracker::WaitUntilSaved() {
 
 void VmTracker::Save() {
   saved_.NotifyAll();
+  PublishReadOnlyVms();
   std::vector<VmDisk> disks(entries_.size());
   std::ranges::transform(entries_, disks.begin(), &Entry::disk);
   if (disks == saved_disks_ && save_error_.empty()) return;
@@ -496,6 +497,16 @@ void VmTracker::Save() {
   if (std::exchange(save_error_, error) == error) return;
   if (!status) spdlog::warn("the list of VMs is not saved: {}", error);
   options_.on_save_state_changed(!status);
+}
+
+void VmTracker::PublishReadOnlyVms() {
+  std::vector<ReadOnlyVm> vms;
+  for (const std::shared_ptr<Entry>& entry : entries_) {
+    const VmDisk& disk = entry->disk;
+    if (!disk.last_writer_session_id || disk.is_released || entry->IsOver()) continue;
+    vms.push_back({disk.volume_id, disk.handover_generation});
+  }
+  options_.on_read_only_vms_listed(std::move(vms));
 }
 
 void VmTracker::PublishWaitingVms() {

@@ -37,6 +37,8 @@ class VmTracker final : public ExportProvider {
     std::filesystem::path list_path;
     // Called when the set of VMs that were refused at their last attempt changes.
     std::function<void(std::vector<WaitingVm>)> on_waiting_changed;
+    // Called with the running VMs that have attached read-only, at least whenever they change.
+    std::function<void(std::vector<ReadOnlyVm>)> on_read_only_vms_listed = [](const auto&) {};
     // Called when saving the list starts or stops failing.
     std::function<void(bool is_failing)> on_save_state_changed = [](bool) {};
     // Optional. Returns the replicas' record, if a quorum answers.
@@ -93,6 +95,7 @@ class VmTracker final : public ExportProvider {
   Task<> WaitUntilSaved();
   void Save();
   void PublishWaitingVms();
+  void PublishReadOnlyVms();
 
   EventLoop& loop_;
   ExportRouter& router_;

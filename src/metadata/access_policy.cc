@@ -123,6 +123,11 @@ std::vector<Account> ListAccounts(const CertificateList& certificates) {
   return accounts;
 }
 
+bool IsNamedGatewayAccount(const Account& account) {
+  return account.GetUser().starts_with(kLegacyGatewayUser) &&
+         account.GetUser() != kLegacyGatewayUser;
+}
+
 Task<Result<std::set<std::string>>> ListUsers(EtcdTransport& transport) {
   const Result<std::string> reply =
       co_await transport.Call("Auth/UserList", "", EtcdTransport::Resend::kAlways);
@@ -187,16 +192,25 @@ Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
   }
   Status status = co_await SendRequests(**transport, std::move(deletions));
   std::erase_if(accounts, is_revoked);
+  std::erase_if(accounts, [&](const Account& account) {
+    return users->contains(account.GetUser()) &&
+           std::ranges::binary_search(markers->entries, account.GetMarkerKey(), {}, &KeyValue::key);
+  });
+  // Hundreds of gateways' users take a minute, for which etcd must not admit every certificate.
   for (const Account& account : accounts) {
-    const bool is_complete =
-        users->contains(account.GetUser()) &&
-        std::ranges::binary_search(markers->entries, account.GetMarkerKey(), {}, &KeyValue::key);
-    if (status && !is_complete) status = co_await CreateAccount(store, **transport, account);
+    if (status && !IsNamedGatewayAccount(account)) {
+      status = co_await CreateAccount(store, **transport, account);
+    }
   }
-  if (!status) co_return status;
   // etcd 3.4 cannot be asked whether authentication is on, and this changes nothing if it is.
   std::vector<Request> enabling = {{"Auth/AuthEnable", ""}};
-  co_return co_await SendRequests(**transport, std::move(enabling));
+  if (status) status = co_await SendRequests(**transport, std::move(enabling));
+  for (const Account& account : accounts) {
+    if (status && IsNamedGatewayAccount(account)) {
+      status = co_await CreateAccount(store, **transport, account);
+    }
+  }
+  co_return status;
 }
 
 }  // namespace walbd

@@ -1,5 +1,7 @@
 #include "metadata/etcd_client.h"
 
+#include <absl/strings/ascii.h>
+
 #include <utility>
 
 #include "io/concurrency.h"
@@ -45,6 +47,7 @@ constexpr uint32_t kLeaseReplyGrantedTimeToLive = 4;
 constexpr uint32_t kLeaseReplyKeys = 5;
 constexpr uint32_t kListedLeases = 2;
 constexpr uint32_t kListedLeaseId = 1;
+constexpr uint32_t kStatusErrors = 8;
 constexpr uint32_t kWatchCreate = 1;
 constexpr uint32_t kWatchStartRevision = 3;
 constexpr uint32_t kWatchCanceled = 4;
@@ -126,6 +129,15 @@ Result<std::vector<LeaseId>> ParseLeaseListReply(const ProtobufView& reply) {
 Result<Duration> ParseKeylessLeaseReply(const ProtobufView& reply) {
   if (!reply.GetBytes(field::kLeaseReplyKeys).empty()) return Duration::zero();
   return std::chrono::seconds(reply.GetInteger(field::kLeaseReplyGrantedTimeToLive));
+}
+
+// The errors also include a missing leader.
+Result<std::vector<std::string>> ParseAlarms(const ProtobufView& reply) {
+  std::vector<std::string> alarms;
+  for (const std::string& error : reply.GetStrings(field::kStatusErrors)) {
+    if (error.contains("alarm")) alarms.emplace_back(absl::StripAsciiWhitespace(error));
+  }
+  return alarms;
 }
 
 Status IgnoreReply(const ProtobufView& /*reply*/) { return {}; }
@@ -258,6 +270,10 @@ class EtcdClient final : public KeyValueStore {
       if (*reply == time_to_live) ++count;
     }
     co_return count;
+  }
+
+  Task<Result<std::vector<std::string>>> ListAlarms() override {
+    return Call("Maintenance/Status", "", ParseAlarms, Resend::kAlways);
   }
 
   Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override {

@@ -29,6 +29,10 @@ Task<Result<std::vector<KeyValue>>> KeyValueStore::ReadKeys(std::vector<std::str
   co_return entries;
 }
 
+Task<Result<std::vector<std::string>>> KeyValueStore::ListAlarms() {
+  co_return std::vector<std::string>();
+}
+
 Task<Result<RangePage>> KeyValueStore::ReadPrefix(std::string prefix) {
   RangeRequest request{prefix, GetPrefixEnd(prefix), kPageEntryCount};
   Result<RangePage> result = co_await ReadRange(request);

@@ -94,6 +94,9 @@ class KeyValueStore {
   // for each lease of the store.
   virtual Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) = 0;
 
+  // Describes the active alarms, such as that of the space quota. Each makes writes fail.
+  virtual Task<Result<std::vector<std::string>>> ListAlarms();
+
   // Reports, in order, each change after `after_revision` to a key that starts with `prefix`.
   // Returns why it cannot continue: a failed connection, or compaction of the history.
   virtual Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) = 0;

@@ -15,7 +15,7 @@ NodeAgent::NodeAgent(EventLoop& loop, KeyValueStore& store, NodeRecord record,
       record_(std::move(record)),
       on_superseded_(std::move(on_superseded)),
       changed_(loop),
-      registration_(loop, store, record_, [this] { return CheckClaims(); }) {
+      registration_(loop, store, record_, [this] { return CheckRecordIsOwn(); }) {
   tasks_.Spawn(RunPublisher());
 }
 
@@ -144,6 +144,22 @@ Task<Status> NodeAgent::ReadProgressRecord() {
   progress_.claims = std::move(published->claims);
   progress_revision_ = entry->revision;
   co_return Status{};
+}
+
+// A duplicate with the same advertised address can register while the node restarts.
+Task<Status> NodeAgent::CheckRecordIsOwn() {
+  const Status are_held = co_await CheckClaims();
+  if (!are_held) co_return are_held;
+  const Status status = co_await CheckNodeAddresses(store_, record_);
+  if (status || status.error().code != ErrorCode::kAlreadyExists) co_return status;
+  loop_.CountEvent("node.duplicate_found");
+  holding_status_ = status;
+  held_stores_.clear();
+  for (const StoreRecord& store : record_.stores) {
+    yielded_store_ids_.insert(store.store.store_id);
+    on_superseded_(store.store.store_id, status.error());
+  }
+  co_return status;
 }
 
 // A claim that etcd lacks, and that no other supersedes, is written again by the next publication.

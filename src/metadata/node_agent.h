@@ -26,8 +26,8 @@ class NodeAgent {
  public:
   static constexpr Duration kPublishInterval = 1s;
 
-  // Another node now holds a store that has not failed here. The node's record is not written
-  // again.
+  // Another node now holds a store that has not failed here, or this node's name and address. The
+  // node's record is not written again.
   using SupersessionHandler = std::move_only_function<void(uint64_t store_id, const Error& error)>;
 
   // `record` has a valid name and lists every store that the node has opened, fewer than
@@ -61,6 +61,7 @@ class NodeAgent {
   Task<> RunPublisher();
   Task<Status> PublishProgress();
   Task<Status> ReadProgressRecord();
+  Task<Status> CheckRecordIsOwn();
   Task<Status> CheckClaims();
   Task<> WatchPublisherKey(uint64_t store_id);
   void OnPublisherRevision(uint64_t store_id, Revision revision);

@@ -72,6 +72,18 @@ Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue ent
   co_return MakeUsedNameError(record, holder->stores.front().store.address);
 }
 
+Task<Status> CheckNodeAddresses(KeyValueStore& store, NodeRecord record) {
+  const Result<KeyValue> entry = co_await store.Get(keys::kNodePrefix + record.name);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) co_return Status{};
+  NodeRecord holder = DecodeRecord<NodeRecord>(*entry).value_or(NodeRecord());
+  // A restored record may list a store that has since moved to another node, with its address.
+  std::erase_if(holder.stores, [&](const StoreRecord& held) {
+    return !HaveCommonAddress(record, {.stores = {held}});
+  });
+  co_return co_await CheckUnlistedStoresAreDown(store, record, holder);
+}
+
 Task<Status> WaitUntilNameIsFree(EventLoop& loop, NameCheck check) {
   std::optional<TimePoint> deadline;
   while (true) {

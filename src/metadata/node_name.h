@@ -17,6 +17,10 @@ namespace walbd {
 // `entry` is the node key of `record`'s name. Fails with kAlreadyExists if another node holds it.
 Task<Status> CheckNodeName(KeyValueStore& store, NodeRecord record, KeyValue entry);
 
+// Fails with kAlreadyExists if a store that `record` would unlist answers at one of the addresses
+// of `record`. That address then belongs to the other node.
+Task<Status> CheckNodeAddresses(KeyValueStore& store, NodeRecord record);
+
 using NameCheck = std::function<Task<Status>()>;
 
 // Repeats `check` for as long as etcd is unreachable, and while it fails with kAlreadyExists until

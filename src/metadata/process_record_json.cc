@@ -83,6 +83,13 @@ Json FormatFields(const GatewayRecord& record) {
   if (!record.legacy_certificate_name.empty()) {
     json["legacy_certificate"] = record.legacy_certificate_name;
   }
+  for (const ReadOnlyVm& vm : record.read_only_vms) {
+    json["read_only_vms"].push_back(
+        {{"volume_id", FormatId(vm.volume_id)}, {"handover_generation", vm.handover_generation}});
+  }
+  for (const StalledVolume& volume : record.stalled_volumes) {
+    json["stalled_volumes"].push_back({{"volume", volume.volume_name}, {"cause", volume.cause}});
+  }
   for (const WaitingVm& vm : record.waiting_vms) {
     json["waiting_vms"].push_back({{"volume", vm.volume_name},
                                    {"volume_id", FormatId(vm.volume_id)},
@@ -104,6 +111,18 @@ void ParseFields(JsonView json, GatewayRecord& record) {
   if (const auto name = FindField(json, "legacy_certificate")) {
     record.legacy_certificate_name = ParseString(*name);
     RequireValid(ValidateName("certificate", record.legacy_certificate_name));
+  }
+  if (const auto vms = FindField(json, "read_only_vms")) {
+    for (const JsonView vm : ParseArray(*vms)) {
+      record.read_only_vms.push_back(
+          {ParseId(GetField(vm, "volume_id")), ParseUnsigned(GetField(vm, "handover_generation"))});
+    }
+  }
+  if (const auto volumes = FindField(json, "stalled_volumes")) {
+    for (const JsonView volume : ParseArray(*volumes)) {
+      record.stalled_volumes.push_back({std::string(ParseString(GetField(volume, "volume"))),
+                                        std::string(ParseString(GetField(volume, "cause")))});
+    }
   }
   const auto waiting_vms = FindField(json, "waiting_vms");
   if (!waiting_vms) return;

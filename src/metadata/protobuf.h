@@ -49,10 +49,10 @@ class ProtobufView {
   }
   ProtobufView GetMessage(uint32_t field) const { return ProtobufView(GetBytes(field)); }
   std::vector<ProtobufView> GetMessages(uint32_t field) const {
-    std::vector<ProtobufView> messages;
-    protozero::pbf_reader reader = CreateReader();
-    while (reader.next(field, kBytesType)) messages.emplace_back(TakeBytes(reader));
-    return messages;
+    return ListValues<ProtobufView>(field);
+  }
+  std::vector<std::string> GetStrings(uint32_t field) const {
+    return ListValues<std::string>(field);
   }
 
  private:
@@ -61,6 +61,13 @@ class ProtobufView {
   static std::string_view TakeBytes(protozero::pbf_reader& reader) {
     const protozero::data_view bytes = reader.get_view();
     return {bytes.data(), bytes.size()};
+  }
+  template <typename T>
+  std::vector<T> ListValues(uint32_t field) const {
+    std::vector<T> values;
+    protozero::pbf_reader reader = CreateReader();
+    while (reader.next(field, kBytesType)) values.emplace_back(TakeBytes(reader));
+    return values;
   }
   protozero::pbf_reader CreateReader() const { return {bytes_.data(), bytes_.size()}; }
 

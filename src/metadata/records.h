@@ -70,6 +70,14 @@ struct NodeRecord {
   bool operator==(const NodeRecord&) const = default;
 };
 
+// A volume whose attach or requests wait for its replicas. See gateway/stall_monitor.h.
+struct StalledVolume {
+  std::string volume_name;
+  std::string cause;  // The state of the writer and of each replica when the stall was found.
+
+  bool operator==(const StalledVolume&) const = default;
+};
+
 // It remains while the gateway is down.
 struct GatewayRecord {
   std::string name;
@@ -79,6 +87,8 @@ struct GatewayRecord {
   bool is_vm_list_unsaved = false;  // The last write of gateway/vm_list.h's file failed.
   // The name in its certificate, if that is of release 0.1. Releases 0.1 and 0.2 leave it empty.
   std::string legacy_certificate_name;
+  std::vector<StalledVolume> stalled_volumes;
+  std::vector<ReadOnlyVm> read_only_vms;  // Release 0.2 lists none.
 
   bool operator==(const GatewayRecord&) const = default;
 };

@@ -20,4 +20,12 @@ struct WaitingVm {
   bool operator==(const WaitingVm&) const = default;
 };
 
+// A VM's read-only disk, which the volume's ownership record omits.
+struct ReadOnlyVm {
+  uint64_t volume_id = 0;
+  uint64_t handover_generation = 0;  // Of the handover that it was the destination of, or 0.
+
+  bool operator==(const ReadOnlyVm&) const = default;
+};
+
 }  // namespace walbd

@@ -23,6 +23,8 @@ void SampleHealth(const HealthSummary& summary, MetricSet& metrics) {
 void SampleController(const Controller& controller, TimePoint now, MetricSet& metrics) {
   metrics.AddGauge({"walbd_controller_leader", "1 if this controller leads the cluster"}, {},
                    controller.IsLeader());
+  metrics.AddGauge({"walbd_etcd_alarms", "Alarms that make etcd refuse writes"}, {},
+                   controller.GetEtcdAlarmCount());
   const std::optional<LeaderSummary> summary = controller.GetSummary();
   if (!summary) return;
   SampleHealth(summary->health, metrics);

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <string>
 #include <utility>
@@ -35,6 +36,9 @@ void SampleExports(const ExportTable& table, bool exports_volume_series, MetricS
     if (exports_volume_series) SampleVolume(sample, metrics);
   }
   metrics.AddGauge({"walbd_gateway_volumes", "Volumes with a session"}, {}, samples.size());
+  const auto is_stalled = [](const ExportSample& sample) { return !sample.stall_cause.empty(); };
+  metrics.AddGauge({"walbd_gateway_stalled_volumes", "Volumes that wait for their replicas"}, {},
+                   static_cast<size_t>(std::ranges::count_if(samples, is_stalled)));
   metrics.AddGauge({"walbd_gateway_outstanding_requests", "Requests that await their reply"}, {},
                    sum.outstanding_count);
   metrics.AddGauge({"walbd_gateway_replica_lag_entries",

@@ -147,6 +147,45 @@ tests:
           - exp_labels: {severity: critical, job: walbd, process: gateway0, event: gateway.slow_request}
             exp_annotations:
               summary: "Requests on gateway0 wait for more than a second"
+  # Prometheus's default scrape interval, with evaluations between the samples. gateway1 has one slow request.
+  - interval: 61s
+    input_series:
+      - series: walbd_events_total{job="walbd",process="gateway0",event="gateway.slow_request"}
+        values: 1x59 1+6x70
+      - series: walbd_events_total{job="walbd",process="gateway1",event="gateway.slow_request"}
+        values: 1x95 2x30
+    alert_rule_test:
+      - {alertname: WalbdRequestsStalled, eval_time: 55m}
+      - alertname: WalbdRequestsStalled
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: walbd, process: gateway0, event: gateway.slow_request}
+            exp_annotations:
+              summary: "Requests on gateway0 wait for more than a second"
+  - interval: 1m
+    input_series:
+      - series: walbd_gateway_stalled_volumes{job="walbd",process="gateway0"}
+        values: 0x59 2x70
+    alert_rule_test:
+      - {alertname: WalbdVolumeStalled, eval_time: 55m}
+      - alertname: WalbdVolumeStalled
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: walbd, process: gateway0}
+            exp_annotations:
+              summary: "2 volumes on gateway0 wait for their replicas"
+  - interval: 1m
+    input_series:
+      - series: walbd_etcd_alarms{job="walbd",process="controller0"}
+        values: 0x59 1x70
+    alert_rule_test:
+      - {alertname: WalbdEtcdAlarm, eval_time: 55m}
+      - alertname: WalbdEtcdAlarm
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: walbd}
+            exp_annotations:
+              summary: "etcd refuses writes, so nothing is repaired"
   - interval: 1m
     input_series:
       - series: walbd_gateway_request_duration_seconds_bucket{job="walbd",process="gateway0",operation="write",le="0.016384"}

@@ -10,8 +10,7 @@ from harness.etcd import run_etcdctl
 from harness.volume import connect
 
 
-@pytest.mark.parametrize("has_record", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the fence covers only recorded volumes"))])
+@pytest.mark.parametrize("has_record", [True, False])
 def test_adopted_copy_loses_no_write(new_cluster, directory, has_record):
     cluster = new_cluster
     cluster.configure(nodes=4)
@@ -45,12 +44,11 @@ def test_adopted_copy_loses_no_write(new_cluster, directory, has_record):
     address = cluster.read_config("node3")["node"]["stores"][0]["listen"]
     adoption = cluster.run("node", "adopt", store_id, "--node", "node3", "--address", address,
                            check=False)
-    if adoption.returncode != 0:
-        assert not has_record, adoption
-        return
+    if not has_record:
+        assert adoption.returncode == 1 and "catalog rebuild" in adoption.stderr, adoption
+        cluster.run("catalog", "rebuild", "--ignore-absent-stores")
+        cluster.run("node", "adopt", store_id, "--node", "node3", "--address", address)
     cluster.start("node3")
     cluster.kill("node1")
-    if cluster.run("catalog", "rebuild", "--ignore-absent-stores", check=False).returncode != 0:
-        return
     with connect(uri) as handle:
         assert handle.pread(1, 0) == b"b"

@@ -308,3 +308,23 @@ def test_second_gateway_of_one_name_is_refused(cluster):
     cluster.stop("gateway1")
     cluster.wait_until(lambda: not has_warning(), "gateway0 has its name again")
     assert "gateway0/nbd.sock" in read_persistent_keys(cluster)["/walbd/gateways/gateway0"]
+
+
+def test_blank_duplicate_that_registers_during_a_restart_exits(cluster):
+    cluster.start("node4")  # It could take node0's replica.
+    replica_ids = list_replica_ids(cluster)
+    address = get_address(cluster, "node0")
+    with cluster.edit_config("node3") as config:
+        config["node"]["name"] = "node0"
+        config["node"]["stores"][0]["advertise"] = address
+    cluster.run("node", "maintenance", "start", "node0")
+    cluster.stop("node0")
+    cluster.start("node3")
+    cluster.allow_exit("node3")
+    assert sorted(replica["condition"] for replica in cluster.get_status()["volumes"][0]["replicas"]
+                  ) == ["current", "current", "unreachable"]
+    cluster.start("node0")
+    cluster.wait_for_exit("node3")
+    assert "node name node0 is used" in cluster.read_log("node3")
+    wait_until_healthy_on(cluster, NODES)
+    assert list_replica_ids(cluster) == replica_ids

@@ -5,8 +5,7 @@ import pytest
 from harness.access import run_as
 
 
-@pytest.mark.parametrize("holder", ["", pytest.param("alice", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it reads only the directory's certificate list"))])
+@pytest.mark.parametrize("holder", ["", "alice"])
 def test_revoked_name_is_issued_again(cluster, holder):
     cluster.run("cluster", "issue", "admin", "alice", "--dir", cluster.directory)
     command = ("cluster", "issue", "nbd-client", "host7", "--dir", cluster.directory)

@@ -37,8 +37,7 @@ def test_nbd_port_is_open_only_on_request(cluster, volume):
 @pytest.mark.parametrize("command", ["up", "start"])
 @pytest.mark.cluster_options(nbd_tcp=True)
 def test_nbd_port_of_a_directory_of_release_0_1_closes(cluster, command):
-    layout_path = cluster.directory / "dev.toml"
-    layout_path.write_text(layout_path.read_text().replace("nbd_tcp = true\n", ""))
+    (cluster.directory / "nbd-tcp").unlink()
     with cluster.edit_config("gateway0") as config:
         config["gateway"]["threads"] = 3
     assert is_nbd_port_open(cluster)
@@ -50,6 +49,14 @@ def test_nbd_port_of_a_directory_of_release_0_1_closes(cluster, command):
     assert not is_nbd_port_open(cluster)
     config["gateway"]["listen"] = ["unix:nbd.sock"]
     assert cluster.read_config("gateway0") == config
+
+
+def test_nbd_port_of_a_directory_of_release_0_2_stays_open(cluster):
+    with (cluster.directory / "dev.toml").open("a") as file:
+        file.write("nbd_tcp = true\n")
+    for _ in range(2):
+        run_dev_up(cluster)
+        assert is_nbd_port_open(cluster)
 
 
 @pytest.mark.root

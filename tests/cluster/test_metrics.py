@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import BLOCK_SIZE, NODES
+from harness.etcd import run_etcdctl
 from harness.processes import TIMEOUT_SECONDS, run_command, start_child, stop_child
 from harness.volume import connect
 
@@ -157,3 +158,16 @@ def test_server_whose_metrics_address_is_taken_exits_with_the_cause(new_cluster)
                                  check=False)
     assert result.returncode == 1
     assert f"metrics_listen address {address}: it is in use" in result.stderr
+
+
+def test_controller_exports_the_alarm_of_a_full_etcd(new_cluster):
+    enable_metrics(new_cluster)
+    with (new_cluster.directory / "etcd0" / "etcd.yml").open("a") as file:
+        file.write(f"quota-backend-bytes: {2 << 20}\n")
+    new_cluster.start_all()
+    assert re.search(r"^walbd_etcd_alarms\S* 0$", fetch_text(new_cluster, "controller0"), re.M)
+    new_cluster.wait_until(lambda: "space exceeded" in run_etcdctl(
+        new_cluster, "", "put", "/filler", "x" * 100_000).stderr, "etcd raises its alarm")
+    new_cluster.wait_until(
+        lambda: re.search(r"^walbd_etcd_alarms\S* 1$", fetch_text(new_cluster, "controller0"),
+                          re.M), "the controller exports the alarm")

@@ -253,3 +253,26 @@ def test_only_a_reboot_proves_the_exit_of_a_hidden_vm_whose_id_is_reused(new_clu
     vm_host.control_gateway("start")
     vm_host.wait_for_attachment(None)
     vm_host.boot_guest(arguments, SECOND_PID)
+
+
+def test_no_role_reaches_the_files_of_another_through_proc(new_cluster, hypervisor):
+    """Each unit keeps its sandbox, and runs a script instead of walbd."""
+    roles = ("controller", "gateway", "node")
+    hypervisor.write_file("/probe", """
+        cat /proc/[0-9]*/root/etc/walbd/*/role 2>/dev/null | sort -u
+        ls /run/walbd >/dev/null 2>&1 && echo sockets
+        exit 0""")
+    for role in roles:
+        hypervisor.write_file(f"/etc/walbd/{role}/role", f"{role}\n")
+        hypervisor.write_unit(f"walbd-{role}.service.d/zz_probe.conf", f"""[Service]
+            Type=exec
+            ExecStart=
+            ExecStart=/bin/sleep infinity
+            ExecReload=/bin/sh /probe
+            StandardOutput=append:/{role}.log""")
+    hypervisor.boot()
+    for action in ("start", "reload"):
+        for role in ("gateway", "controller", "node"):
+            hypervisor.run("systemctl", action, f"walbd-{role}")
+    assert {role: (hypervisor.root / f"{role}.log").read_text().split() for role in roles} == {
+        "controller": ["controller"], "gateway": ["gateway", "sockets"], "node": ["node"]}

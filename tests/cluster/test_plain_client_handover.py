@@ -80,7 +80,7 @@ def test_destination_writes_a_free_volume_after_the_end(cluster, hosts, writes_a
         raise AssertionError("the gateway closed the connection") from error
 
 
-@parametrize_trigger("is_in_standby", "a standby session has no claim")
+@pytest.mark.parametrize("is_in_standby", [False, True])
 def test_volume_of_a_connected_destination_stays_writable(cluster, hosts, is_in_standby):
     destination = connect_to_destination(hosts)
     if not is_in_standby:

@@ -10,8 +10,7 @@ from harness.volume import connect
 
 
 @pytest.mark.cluster_options(nodes=7)
-@pytest.mark.parametrize("restores_etcd", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the record's members count as silent"))])
+@pytest.mark.parametrize("restores_etcd", [False, True])
 def test_silent_members_are_not_discarded(cluster, directory, restores_etcd):
     def list_member_nodes():
         info = json.loads(cluster.run("volume", "info", "db", "--json").stdout)

@@ -13,8 +13,7 @@ from harness.network import Network
 
 @pytest.mark.root
 @pytest.mark.parametrize("command", ["force-recover", "delete"])
-@pytest.mark.parametrize("loses_etcd", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an unregistered store counts as a lost disk"))])
+@pytest.mark.parametrize("loses_etcd", [False, True])
 def test_quorum_that_serves_a_client_is_not_discarded(new_cluster, resources, command, loses_etcd):
     cluster = new_cluster
     cluster.configure(nodes=5)

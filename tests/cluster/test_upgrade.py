@@ -489,3 +489,10 @@ def test_vm_that_is_paused_throughout_the_upgrade_gets_its_attachment(upgrade, h
     hosts.wait_for_attachment("gateway0", vm)
     vm.execute("cont")
     assert vm.read(0) == "a"
+
+
+def test_node_returns_to_release_0_1_after_dev_up_with_nbd_tcp(upgrade):
+    upgrade.cluster.run_dev("up", "--nbd-tcp")
+    upgrade.cluster.stop("node0")
+    upgrade.start_old("node0")
+    assert upgrade.get_releases()["node0"] == "0.1"

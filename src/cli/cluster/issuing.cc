@@ -234,6 +234,15 @@ Status CheckAuthorityIsReplaceable(const Config& config) {
   return {};
 }
 
+// Only etcd has a revocation that was made without the cluster directory. It may be unreachable.
+void MergeRecordedCertificates(const Config& config, CertificateList& list) {
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (!client) return;
+  const Result<RecordedCertificates> recorded =
+      (*client)->GetLoop().RunTask(ReadCertificates((*client)->GetAccess().metadata));
+  if (recorded) list.Merge(recorded->list);
+}
+
 // Returns null if the gateways must be enrolled later, as before etcd's first start.
 std::unique_ptr<ClusterClient> ConnectForEnrollment(const Config& config,
                                                     const IssueOptions& issue) {
@@ -329,10 +338,15 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
   Result<CertificateList> list =
       client ? CollectCertificatesForIssue(*client) : ReadCertificateFile(options.directory);
   if (!list) return std::unexpected(list.error());
-  for (const Holder& holder : *holders) {
-    Status is_free = CheckNameIsFree(options.directory / holder.subject.name, issue.role, *list);
-    if (!is_free) return is_free;
-  }
+  const auto check_names = [&]() -> Status {
+    for (const Holder& holder : *holders) {
+      Status is_free = CheckNameIsFree(options.directory / holder.subject.name, issue.role, *list);
+      if (!is_free) return is_free;
+    }
+    return {};
+  };
+  if (!client && !issue.is_offline && !check_names()) MergeRecordedCertificates(*config, *list);
+  if (Status are_free = check_names(); !are_free) return are_free;
 
   const std::string cluster_section = FormatClusterSection(
       config->cluster_id, config->initial_format_version, config->etcd.endpoints);

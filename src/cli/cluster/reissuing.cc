@@ -43,6 +43,11 @@ Result<Reissue> PlanReissue(const ClusterDirectoryOptions& options, const std::s
 Status GrantAttachedVolumes(ClusterClient& client, const std::vector<std::string>& gateway_names) {
   const Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
   if (!cluster) return std::unexpected(cluster.error());
+  if (!cluster->unrecorded_replicas.empty()) {
+    return MakeError(ErrorCode::kUnavailable,
+                     "cannot tell which volumes are attached, so no certificate was replaced: etcd "
+                     "lacks the current record of some; run `walbd catalog rebuild`");
+  }
   for (const VolumeStatus& volume : cluster->volumes) {
     const bool may_have_client = MayHaveReturningClient(volume);
     const bool is_use_known = !may_have_client && HasQuorum(volume, [](const MemberStatus& member) {

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <sys/un.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <string>
 #include <utility>
 
@@ -164,7 +166,9 @@ Result<DevLayout> LoadDevLayout(const fs::path& directory) {
     table.ReadInteger("controllers", layout.controller_count, 1, kMaxDevControllerCount);
     table.ReadBoolean("encrypt_local", layout.encrypt_local);
     table.ReadBoolean("connection_per_volume", layout.connection_per_volume);
-    table.ReadBoolean("nbd_tcp", layout.nbd_tcp);
+    std::error_code ignored_error;
+    layout.nbd_tcp = fs::exists(layout.GetNbdTcpFlagPath(), ignored_error);
+    table.ReadBoolean("nbd_tcp", layout.nbd_tcp);  // Release 0.2 writes it.
     table.ReadInteger("base_port", layout.base_port, 1, UINT16_MAX);
     table.ReadSize("journal_size", layout.journal_size, kMinJournalSize);
     table.ReadSize("store_size", layout.store_size, kMinJournalSize);
@@ -187,9 +191,14 @@ Status SaveDevLayout(const DevLayout& layout) {
       layout.stores_per_node, layout.gateway_count, layout.base_port, layout.journal_size,
       layout.store_size, layout.volatile_cache, layout.nodes_per_rack, layout.etcd_member_count,
       layout.controller_count, layout.encrypt_local);
+  const fs::path flag_path = layout.GetNbdTcpFlagPath();
+  if (layout.nbd_tcp) {
+    if (Status written = WriteTextFile(flag_path, ""); !written) return written;
+  } else if (::unlink(flag_path.c_str()) != 0 && errno != ENOENT) {
+    return MakeFileError("remove", flag_path);
+  }
   return WriteTextFile(layout.GetLayoutPath(),
-                       text + FormatFlag("nbd_tcp", layout.nbd_tcp) +
-                           FormatFlag("connection_per_volume", layout.connection_per_volume));
+                       text + FormatFlag("connection_per_volume", layout.connection_per_volume));
 }
 
 DevProcesses ListDevProcesses(const DevLayout& layout) {

@@ -42,6 +42,8 @@ struct DevLayout {
   // False if the path of that gateway's NBD socket would be too long.
   bool FitsNbdSocket(uint32_t gateway_index) const;
   std::filesystem::path GetLayoutPath() const { return directory / "dev.toml"; }
+  // It exists if `nbd_tcp` is set. Release 0.1 refuses a dev.toml that has such a key.
+  std::filesystem::path GetNbdTcpFlagPath() const { return directory / "nbd-tcp"; }
   std::filesystem::path GetClientConfigPath() const { return directory / "walbd.toml"; }
 };
 

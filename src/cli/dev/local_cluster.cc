@@ -189,7 +189,7 @@ Status StartLocalCluster(const fs::path& directory, const DevUpOptions& options,
   if (is_new) layout = MakeNewLayout(fs::canonical(directory), options);
   if (!layout) return std::unexpected(layout.error());
 
-  std::vector<fs::path> created_paths = {layout->GetLayoutPath()};
+  std::vector<fs::path> created_paths = {layout->GetLayoutPath(), layout->GetNbdTcpFlagPath()};
   const uint32_t old_port_count = is_new ? 0 : layout->GetPortCount();
   Status status = ApplyOptions(options, is_new, *layout);
   if (status) status = ValidateLayout(*layout);

@@ -1,5 +1,6 @@
 #include "cli/status/diagnosis.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -18,6 +19,7 @@ namespace walbd {
 namespace {
 
 constexpr size_t kMaxListedNames = 4;
+constexpr size_t kMaxCauseSize = 1024;
 
 // In descending order of severity.
 enum class ProblemKind : uint8_t {
@@ -53,7 +55,8 @@ constexpr std::string_view kReplacement =
 // Indexed by ProblemKind.
 constexpr std::array<ProblemText, 19> kProblemTexts{{
     {"Volumes that have lost two replicas",
-     "Restart the node of a failed store, or restore a disk. If neither helps, run `walbd volume "
+     "Restart the node of a failed or unregistered store, or restore a disk. If neither helps, run "
+     "`walbd volume "
      "force-recover NAME`, which can lose writes."},
     {"Volumes in a forced recovery",
      "If it was interrupted, run `walbd volume force-recover NAME` again."},
@@ -109,6 +112,12 @@ class Diagnoser {
   }
 
   Diagnosis Finish() && {
+    if (!cluster_.etcd_alarms.empty()) {
+      diagnosis_.problems.push_back(
+          {fmt::format("etcd refuses writes: {}", fmt::join(cluster_.etcd_alarms, ", ")),
+           "No volume can be changed or repaired. For NOSPACE, run `etcdctl defrag` on each member "
+           "or raise its quota, then `etcdctl alarm disarm`."});
+    }
     if (!cluster_.unrecorded_replicas.empty()) {
       diagnosis_.problems.push_back(
           {fmt::format("Replicas whose volume has no record in etcd, or an outdated one: {}",
@@ -118,6 +127,7 @@ class Diagnoser {
     for (size_t index = 0; index < occurrences_.size(); ++index) {
       if (occurrences_[index].count > 0) AddProblem(index);
     }
+    AddStallProblem();
     std::ranges::move(ListAttachmentProblems(cluster_), std::back_inserter(diagnosis_.problems));
     const HealthSummary& summary = diagnosis_.summary;
     RepairProgress& repair = diagnosis_.repair;
@@ -232,6 +242,25 @@ class Diagnoser {
     if (kind_index == std::to_underlying(ProblemKind::kUnreachable)) {
       diagnosis_.problems.back().action += " " + DescribeReplacementDelay(names);
     }
+  }
+
+  void AddStallProblem() {
+    std::vector<std::string> items;
+    std::string first_cause;
+    for (const VolumeStatus& volume : cluster_.volumes) {
+      for (const auto& [gateway_name, cause] : volume.stall_causes) {
+        if (items.empty()) first_cause = cause.substr(0, kMaxCauseSize);
+        items.push_back(fmt::format("{} on {}", volume.record.layout.name, gateway_name));
+      }
+    }
+    const size_t count = items.size();
+    if (count == 0) return;
+    items.resize(std::min(count, kMaxListedNames));
+    diagnosis_.problems.push_back(
+        {fmt::format("Volumes whose requests wait in a gateway: {} ({}{})", count,
+                     fmt::join(items, ", "), count > items.size() ? " and more" : ""),
+         fmt::format("Check the gateway's paths to the stores. The first reported: {}",
+                     absl::CHexEscape(first_cause))});
   }
 
   std::string DescribeReplacementDelay(const NameSet& node_names) const {

@@ -28,8 +28,12 @@ Status ShowStatus(ClusterClient& client, const StatusArguments& arguments) {
     fmt::print("{}\n{}{}", FormatClusterStatus(*cluster), FormatGatewayAccess(*certificates),
                FormatVersions(*format));
   }
-  if (!arguments.checks_health || cluster->health == Health::kOk) return {};
-  return MakeError(ErrorCode::kUnavailable, "health is {}", GetHealthName(cluster->health));
+  if (!arguments.checks_health) return {};
+  if (cluster->health != Health::kOk) {
+    return MakeError(ErrorCode::kUnavailable, "health is {}", GetHealthName(cluster->health));
+  }
+  if (!cluster->controller_name) return MakeError(ErrorCode::kUnavailable, "no controller leads");
+  return {};
 }
 
 Status ListNodes(ClusterClient& client, const StatusArguments& arguments) {
@@ -47,7 +51,8 @@ void AddStatusCommands(CommandLine& command_line) {
 
   CLI::App& status = *root.add_subcommand("status", "Show the health of the cluster");
   AddJsonFlag(status, arguments->prints_json);
-  status.add_flag("--check", arguments->checks_health, "Exit with 1 unless the health is ok");
+  status.add_flag("--check", arguments->checks_health,
+                  "Exit with 1 unless the health is ok and a controller leads");
   SetClusterAction(command_line, status, arguments, ShowStatus);
 
   CLI::App& list = *root.get_subcommand("node")->add_subcommand("list", "List nodes and stores");

@@ -21,10 +21,7 @@ bool IsHidden(const VolumeStatus& volume) {
 Result<ClusterStatus> GetVisibleClusterStatus(ClusterClient& client) {
   Result<ClusterStatus> cluster = client.Run(GetClusterStatus);
   if (!cluster || std::erase_if(cluster->volumes, IsHidden) == 0) return cluster;
-  cluster->health = Health::kOk;
-  for (const VolumeStatus& volume : cluster->volumes) {
-    cluster->health = std::max(cluster->health, volume.health);
-  }
+  cluster->health = GetServiceHealth(*cluster);
   return cluster;
 }
 

@@ -52,6 +52,15 @@ Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
                        "volume {} is attached by {}, whose writes would fail; detach it first",
                        arguments.name, *owner);
     }
+    // A destination's client that has only read has neither a claim nor a record.
+    if (arguments.settings.is_read_only == true && !settings.is_read_only && settings.handover &&
+        !volume.ownership.HasCompletedHandover(settings)) {
+      return MakeError(
+          ErrorCode::kConflict,
+          "volume {0} is being handed over to {1}, which may have a client; run `walbd "
+          "volume handover end {0}` first",
+          arguments.name, settings.handover->destination_name);
+    }
     return arguments.settings.ApplyTo(settings);
   };
   if (arguments.settings.is_read_only == true) {

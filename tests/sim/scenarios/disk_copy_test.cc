@@ -4,6 +4,7 @@
 
 #include "controller/catalog_rebuild.h"
 #include "controller/store_adoption.h"
+#include "metadata/keys.h"
 #include "metadata/registration.h"
 #include "node/damaged_store.h"
 #include "tests/sim/cluster/disk_copies.h"
@@ -336,6 +337,31 @@ TEST_P(DiskCopyTest, R17AdoptionAtTheHoldersAddressNeedsForce) {
       scenario.GetSimulation().RunTask(AdoptStore(scenario.GetAdminAccess(), adoption));
   ASSERT_FALSE(adopted);
   EXPECT_THAT(adopted.error().message, AllOf(HasSubstr("same address"), HasSubstr("--force")));
+}
+
+TEST_P(DiskCopyTest, R17AdoptionDoesNotSkipAVolumeWithoutARecord) {
+  NodeHost& copy = copies.CopyMachine(original, /*keeps_node_name=*/false);
+  CutOff(original, copy);
+  scenario.RunFor(kLeaseTimeout);
+  KeyValueStore& metadata = scenario.GetAdmin().GetMetadata();
+  Transaction removal;
+  const RangePage page =
+      scenario.GetSimulation().RunTask(metadata.ReadPrefix(keys::kVolumePrefix)).value();
+  removal.mutations.push_back({page.entries.at(0).key, std::nullopt});
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(metadata.Commit(removal)));
+  const Status adopted = copies.AdoptStore(copy);
+  ASSERT_FALSE(adopted);
+  EXPECT_THAT(adopted.error().message, HasSubstr("catalog rebuild"));
+
+  // While both peers are down, nothing shows that the volume exists.
+  for (const size_t index : {kB, kC}) scenario.GetNode(index).Kill();
+  ASSERT_TRUE(copies.AdoptStore(copy));
+  original.Kill();
+  for (const size_t index : {kB, kC}) ExpectStart(scenario.GetNode(index));
+  ExpectStart(copy);
+  EXPECT_EQ(scenario.GetEventCount("node.store_unverified"), 1);
+  RebuildCatalog();
+  ExpectLastWriteIsRead();
 }
 
 TEST_P(DiskCopyTest, R17FencedAdoptionCanBeRepeated) {

@@ -90,6 +90,36 @@ TEST_F(CatalogRebuildTest, TwoIntactVolumesOfOneNameAreLeftToTheOperator) {
   EXPECT_FALSE(Await(RebuildCatalog(cluster_, {.volume_ids = {layout.volume_id}})));
 }
 
+TEST_F(CatalogRebuildTest, VolumeOfAVmIsNotRenamedForAnOutdatedRecord) {
+  ASSERT_TRUE(Create("vm"));
+  const MemoryKeyValueServer::Snapshot snapshot = server_.TakeSnapshot();
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  const VolumeLayout layout = Create("vm").value();
+  server_.Restore(snapshot);
+  for (const Member& member : layout.members) {
+    GetReplica(member).status.ownership = {.epoch = 1, .attachment = Attachment{"gateway0"}};
+  }
+  EXPECT_THAT(Rebuild({.volume_ids = {layout.volume_id}}), ElementsAre(kNameConflict));
+  ASSERT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  EXPECT_THAT(Rebuild({.volume_ids = {layout.volume_id}}), ElementsAre(kRestored));
+  EXPECT_EQ(LookUp("vm").value(), layout);
+}
+
+TEST_F(CatalogRebuildTest, VolumeWithAClientKeepsItsNameAmongSeveralIds) {
+  const VolumeLayout first = Create("vm").value();
+  DeleteLeavingReplicas(first, 3);
+  const VolumeLayout second = Create("vm").value();
+  for (const VolumeLayout* attached : {&first, &second}) {
+    LoseMetadata();
+    ReplicaStatus& status = GetReplica(attached->members[0]).status;
+    status.has_client_owner = true;
+    EXPECT_THAT(Rebuild({.volume_ids = {first.volume_id, second.volume_id}}),
+                ElementsAre(kRestored, kRestored));
+    EXPECT_EQ(LookUp("vm")->volume_id, attached->volume_id);
+    status.has_client_owner = false;
+  }
+}
+
 TEST_F(CatalogRebuildTest, AbsentStoreNeedsTheOptionAndAQuorumAndSkipsGenerations) {
   ASSERT_TRUE(Create("vm"));
   LoseMetadata();

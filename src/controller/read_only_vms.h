@@ -1,0 +1,15 @@
+#pragma once
+
+// A read-only VM is not in the ownership record, and has no claim while it is a handover's
+// destination. Only its gateway's record shows it, also while that gateway is down.
+
+#include "base/task.h"
+#include "controller/cluster_status.h"
+
+namespace walbd {
+
+// Sets `has_read_only_destination` and `has_read_only_source`, from the records of the granted
+// gateways. It reads nothing unless the volume has an open or unsettled handover.
+Task<Status> ReadReadOnlyVms(KeyValueStore& metadata, VolumeStatus& volume);
+
+}  // namespace walbd

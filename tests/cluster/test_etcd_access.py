@@ -1,0 +1,55 @@
+"""etcd's users after a loss or a restore of its data."""
+
+import shutil
+
+import pytest
+
+from harness.access import is_admitted_by_etcd, start_confined_cluster
+from harness.etcd import run_etcdctl
+from harness.processes import assert_fails, run_command
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    return start_confined_cluster(new_cluster)
+
+
+def test_authentication_is_enabled_before_the_gateways_users_are_created(cluster):
+    cluster.kill("etcd0")
+    config_path = cluster.directory / "etcd0" / "etcd.yml"
+    config_path.write_text(config_path.read_text().replace("log-level: error", "log-level: info"))
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    log_size = len(cluster.read_log("etcd0"))
+    cluster.start("etcd0")
+
+    def read_complete_log():
+        log = cluster.read_log("etcd0")[log_size:].lower()
+        return log if "enabled authentication" in log and "gateway:gateway0" in log else None
+
+    log = cluster.wait_until(read_complete_log, "the controller has applied the policy")
+    assert log.index("enabled authentication") < log.index("gateway:gateway0")
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_attachment_of_a_vm_that_exits_while_etcd_lacks_the_gateways_user_ends(cluster, hosts):
+    hosts.run_volume("attach", "--to", "gateway0")
+    vm = hosts.start_owner()
+    cluster.stop("controller0")
+    subject = run_command("openssl", "x509", "-noout", "-subject", "-nameopt", "multiline",
+                          "-in", cluster.directory / "gateway0" / "cert.pem").stdout
+    user = subject.split("commonName")[1].split()[1]
+    run_etcdctl(cluster, "", "user", "delete", user, check=True)
+    assert not is_admitted_by_etcd(cluster, "gateway0")
+    vm.kill()
+    cluster.wait_until(lambda: "cannot end the attachment" in cluster.read_log("gateway0"),
+                       "gateway0 has failed to read the volume's record")
+    cluster.start("controller0")
+    hosts.wait_until_free()
+
+
+def test_reissue_waits_for_the_records_that_etcd_has_lost(cluster, volume):
+    run_etcdctl(cluster, "", "del", "--prefix", "/walbd/catalog/volumes/", check=True)
+    command = ("cluster", "reissue", "gateway0", "--dir", cluster.directory)
+    assert_fails(cluster.run(*command, check=False), "catalog rebuild")
+    cluster.run("catalog", "rebuild")
+    cluster.run(*command)
