@@ -23,15 +23,24 @@ def start_standby_vm(hosts, source):
     return destination
 
 
-@pytest.mark.parametrize("writes_first", [True, False], ids=["first_write", "source_exit"])
-def test_grant_moves_with_the_attachment(cluster, hosts, source, writes_first):
-    destination = start_standby_vm(hosts, source)
-    if writes_first:
+@pytest.mark.parametrize("step", ["first_write", "takeover", "source_exit"])
+def test_grant_moves_with_the_attachment(cluster, hosts, source, step):
+    if step == "first_write":
+        hosts.run_volume("handover", "start", "--to", "gateway1")
+        destination, uri = hosts.start_destination("gateway1")
+        cluster.wait_until(lambda: hosts.volume.get_info()["destination"], "it is recorded")
+        source.migrate_to(destination, uri)
+        assert destination.read(0) == "a"
+        hosts.write_after_migration(destination, 0, "b", source.kill)
+    else:
+        destination = start_standby_vm(hosts, source)
+    if step == "takeover":
         hosts.run_volume("takeover", "--to", "gateway1", "--yes")  # The source was paused.
         destination.write(0, "b")
     source.kill()
     hosts.run_volume("handover", "end")
     assert get_grants(cluster, hosts.volume.name) == ["gateway1"]
+    assert destination.read(0) == ("a" if step == "source_exit" else "b")
     destination.write(0, "c")
     hosts.wait_for_attachment("gateway1", destination)
     destination.kill()

@@ -62,7 +62,6 @@ class MigratingGuest:
         return self._stack.enter_context(contextlib.closing(guest))
 
     def start_destination(self, gateway):
-        self._gateway = gateway
         self._uri = f"unix:{self._directory}/migration{next(self._socket_indexes)}"
         self.destination = self._start_qemu(gateway, "-incoming", self._uri)
 
@@ -84,9 +83,9 @@ class MigratingGuest:
         print(self._front_end, "downtime:", self.migrate_until("completed")["downtime"], "ms")
         source, self.current = self.current, self.destination
         if self._front_end == "nbd":  # It has no switchover, so the writes wait for the source.
-            self._cluster.run("volume", "takeover", self._volume.name, "--to", self._gateway,
-                              "--yes")
-        self.wait_for_writes()
+            self._cluster.wait_until(self._volume.is_destination_waiting, "the writes wait")
+        else:
+            self.wait_for_writes()
         return source
 
     def wait_for_writes(self):
@@ -136,11 +135,32 @@ def test_guest_migrates_and_returns_while_gateways_restart(cluster, volume, star
             restart_gateways(cluster)
             guest.wait_for_writes()
         source = guest.migrate()
+        if front_end == "nbd":
+            cluster.run("volume", "takeover", volume.name, "--to", gateway, "--yes")
+            guest.wait_for_writes()
         if restarts_after:  # The source's QEMU also reconnects, and must not get the volume.
             restart_gateways(cluster)
             guest.wait_for_writes()
         assert volume.get_info()["owner"] == gateway
         source.close()
+        run_handover("end")
+    guest.check_content()
+
+
+def test_writes_of_a_migrated_nbd_guest_complete_when_the_source_exits(cluster, volume, start_guest,
+                                                                       run_handover, qemu_version):
+    guest = start_guest("nbd")
+    for source_gateway, gateway, restarts_gateways in [("gateway0", "gateway1", False),
+                                                       ("gateway1", "gateway0", True)]:
+        run_handover("start", "--to", gateway)
+        guest.start_destination(gateway)
+        source = guest.migrate()
+        if restarts_gateways:
+            restart_gateways(cluster)
+        assert volume.get_info()["owner"] == source_gateway
+        source.close()
+        guest.wait_for_writes()
+        assert volume.get_info()["owner"] == gateway
         run_handover("end")
     guest.check_content()
 

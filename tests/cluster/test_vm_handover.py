@@ -69,8 +69,7 @@ def test_attachment_moves_at_the_destinations_first_write(hosts, gateway):
     source.migrate_to(destination, uri)
     assert destination.read(0) == "b"
     hosts.wait_for_attachment("gateway0", source)
-    hosts.confirm_nbd_migration(gateway)
-    destination.write(0, "c")
+    hosts.write_after_migration(destination, 0, "c", lambda: hosts.confirm_nbd_migration(gateway))
     hosts.wait_for_attachment(gateway, destination)
 
     source.execute("cont")
@@ -459,9 +458,9 @@ def test_vm_that_boots_under_an_open_handover_is_no_destination(hosts, qemu_vers
     source.write(0, "b")
     destination, uri = hosts.start_destination(gateway)
     source.migrate_to(destination, uri)
-    hosts.confirm_nbd_migration(gateway)
-    destination.write(1, "c")
+    hosts.write_after_migration(destination, 1, "c", source.kill)
     assert destination.read(0) == "b"
+    hosts.wait_for_attachment(gateway, destination)
 
 
 @on_vhost_user

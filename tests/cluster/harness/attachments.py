@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import re
 from pathlib import Path
-from typing import Iterable, Iterator
+from typing import Callable, Iterable, Iterator
 
 import nbd
 
@@ -94,6 +94,25 @@ class VmHosts:
         """Lets the destination write while the source lives. vhost-user reports that by itself."""
         if self.front_end == "nbd":
             self.run_volume("takeover", "--to", gateway, "--yes")
+
+    def wait_until_completed_or_waiting(self, destination: ScriptedVm, request: int) -> bool:
+        """Returns whether `request`, the first write of `destination`, waits for the source."""
+        self.cluster.wait_until(
+            lambda: request in destination.list_completions()
+            or self.volume.is_destination_waiting(), "the write completes or waits")
+        return request not in destination.list_completions()
+
+    def write_after_migration(self, destination: ScriptedVm, block: int, character: str,
+                              stop_source: Callable[[], object]) -> None:
+        """Writes beside a source that ran until the migration. On vhost-user, the write completes
+        by itself. On NBD, which reports no switchover, it must wait for `stop_source`."""
+        request = destination.submit_write(block, character)
+        if self.front_end == "nbd":
+            assert self.wait_until_completed_or_waiting(destination, request)
+            destination.assert_blocked(request)
+            stop_source()
+        destination.wait_for(request)
+        assert destination.read(block) == character
 
     def assert_second_vm_is_refused(self, gateway: str, expected_reason: str) -> None:
         if self.front_end == "nbd":

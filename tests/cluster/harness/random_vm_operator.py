@@ -83,21 +83,44 @@ class RandomVmOperator:
         if is_paused:
             source.process.execute("stop")
         source.process.migrate_to(destination.process, uri)
-        may_lose_switchover = self._inject_fault() == self._restart_gateway
+        restarted_name = self._inject_fault()
         source_exits_first = self._choose_flag("the source exits before the destination writes")
         if source_exits_first:
             source.process.kill()
             self._end_handover()
             self._inject_fault()
-        elif is_paused or may_lose_switchover or source.front_end == "nbd":
-            self._hosts.run_volume("takeover", "--to", destination.gateway, "--yes")
         destination.process.execute("cont")
         self._owner = destination
+        is_source_alive = not source_exits_first
+        # A restart of the source's gateway can lose the report of the switchover. A vhost-user
+        # source that a restart has disconnected needs no report.
+        if is_source_alive and (source.front_end == "nbd" or is_paused
+                                or restarted_name == source.gateway):
+            is_source_alive = self._write_without_switchover(
+                source, must_wait=source.front_end == "nbd" or restarted_name is None)
         self._check_model()
-        if not source_exits_first:
+        if is_source_alive:
             source.process.execute("cont")
             self._fenced_vms.append(self._submit_blocked_write(source))
+        if not source_exits_first:
             self._end_handover()
+
+    def _write_without_switchover(self, source: TrackedVm, must_wait: bool) -> bool:
+        """Completes the destination's first write. Returns whether `source` is still alive."""
+        destination = self._owner.process
+        assert destination.read(0) == self._expected_character
+        self._expected_character = next(self._characters)
+        request = destination.submit_write(0, self._expected_character)
+        source_exits = self._choose_flag("the source exits if the write waits")
+        is_waiting = self._hosts.wait_until_completed_or_waiting(destination, request)
+        print(f"  the write waits: {is_waiting}")
+        assert is_waiting or not must_wait
+        if is_waiting and source_exits:
+            source.process.kill()
+        elif is_waiting:
+            self._hosts.run_volume("takeover", "--to", self._owner.gateway, "--yes")
+        destination.wait_for(request)
+        return not (is_waiting and source_exits)
 
     def _cancel_migration(self) -> None:
         destination, uri = self._start_destination()
@@ -141,20 +164,23 @@ class RandomVmOperator:
 
     # Faults and mistaken commands. None changes who has the volume.
 
-    def _inject_fault(self) -> Callable[[], None]:
+    def _inject_fault(self) -> str | None:
+        """Returns the name of the process that it restarted, if any."""
         return self._run_one_of(self._restart_gateway, self._restart_gateway, self._restart_server,
                                 self._run_refused_command, self._connect_plain_client)
 
-    def _restart_gateway(self) -> None:
+    def _restart_gateway(self) -> str:
         gateway = self._choose_gateway()
         self._random.choice([self._cluster.kill, self._cluster.stop])(gateway)
         self._cluster.start(gateway)
+        return gateway
 
-    def _restart_server(self) -> None:
+    def _restart_server(self) -> str:
         self._hosts.volume.wait_until_healthy()
         name = self._random.choice([*NODES, "controller0"])
         self._cluster.stop(name)
         self._cluster.start(name)
+        return name
 
     def _run_refused_command(self) -> None:
         command, *options = self._random.choice(
@@ -228,11 +254,10 @@ class RandomVmOperator:
         vm.blocked_request = vm.process.submit_write(0, "x")
         return vm
 
-    def _run_one_of(self, *functions: Callable[[], None]) -> Callable[[], None]:
+    def _run_one_of(self, *functions: Callable[[], str | None]) -> str | None:
         function = self._random.choice(functions)
         print(function.__name__)
-        function()
-        return function
+        return function()
 
     def _choose_flag(self, description: str) -> bool:
         is_chosen = self._random.random() < 0.5
