@@ -14,4 +14,4 @@ although its gateway was never silent. After a pause of 3 s the other client is 
 
 **Cost.** A new client may wait 2 s after such a pause. A partition still looks like a silent gateway.
 
-**Tests.** `SessionTest.ConnectedPlainClientKeepsItsVolumeWhenAllNodesPause`, and `tests/cluster/test_paused_nodes_keep_session.py`.
+**Test.** `tests/cluster/test_paused_nodes_keep_session.py`. A scenario in the simulator passed without the fix, and was dropped.

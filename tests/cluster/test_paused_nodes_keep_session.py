@@ -28,5 +28,8 @@ def test_other_gateway_is_refused_after_a_pause_of_the_nodes(cluster, volume):
             cluster.pause(*NODES)
             has_attached = executor.submit(try_other_gateway)
             time.sleep(8)  # Longer than a connection's silence timeout.
+            cluster.pause("gateway0")  # The other gateway reaches the nodes first.
             cluster.resume(*NODES)
+            time.sleep(0.6)
+            cluster.resume("gateway0")
         assert not has_attached.result()

@@ -151,22 +151,6 @@ TEST_P(SessionTest, ConnectedPlainClientKeepsItsVolumeWhenAllNodesRestart) {
   }
 }
 
-TEST_P(SessionTest, ConnectedPlainClientKeepsItsVolumeWhenAllNodesPause) {
-  Scenario scenario(GetParam());
-  Client& owner = scenario.Attach(kFirstGateway);
-  scenario.WriteBlock(owner, 0);
-  for (Duration pause = 7s; pause < 12s; pause += 700ms) {
-    for (NodeHost& node : scenario.GetNodes()) node.Pause();
-    scenario.RunFor(pause);
-    Client& competitor = scenario.BeginAttach(kSecondGateway);
-    for (NodeHost& node : scenario.GetNodes()) node.Resume();
-    scenario.WaitUntil("one session ends",
-                       [&] { return owner.session.HasEnded() || competitor.session.HasEnded(); });
-    ASSERT_FALSE(owner.session.HasEnded());
-    scenario.WriteBlock(owner, 0);
-  }
-}
-
 TEST_P(SessionTest, ReadWaitsWhileAnOverlappingWriteReadsItsPartialBlock) {
   Scenario scenario(GetParam());
   Client& client = scenario.Attach(kFirstGateway);
