@@ -49,6 +49,32 @@ class ConfinedVmTest : public VmScenarioTest {
     return vm;
   }
 
+  // Grants the volume to the first gateway while a detach runs. Returns the result of the detach.
+  Status GrantDuringDetach(bool waits_for_confirmation) {
+    scenario.GetControllers().front().Kill();
+    StopVm(StartVm(kFirstGateway));
+    // The command then waits for C, before it can commit an epoch.
+    scenario.GetNode(kC).Kill();
+    scenario.GetNode(kA).Kill();
+    scenario.StartNodes({kA});
+    TaskGroup command;
+    Status detached;
+    StartDetach(command, detached);
+    while (waits_for_confirmation && command.GetTaskCount() == 1 &&
+           scenario.FetchReplicaStatus(kA).value().owner_session_id == 0) {
+      scenario.RunFor(10ms);
+    }
+    EXPECT_EQ(command.GetTaskCount(), 1);
+    const SettingsEditor grant = [&](const VolumeStatus& status, VolumeSettings& settings) {
+      settings = status.record.layout.settings;  // As if the outcome were not final yet.
+      AddGrant(settings, GetGatewayName(kFirstGateway));
+      return Status();
+    };
+    EXPECT_TRUE(Run(UpdateSettings(GetAccess(), volume.name, grant)));
+    scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
+    return detached;
+  }
+
   // Only C, which is down afterwards, records a VM of the second gateway.
   void LeaveUnfinishedAttachOnNodeC() {
     scenario.GetControllers().front().Kill();
@@ -248,29 +274,18 @@ TEST_P(ConfinedVmTest, InterruptedDetachAdmitsNoVmUntilTheControllerSettlesIt) {
 }
 
 TEST_P(ConfinedVmTest, P8DetachFailsIfAGrantCancelsIt) {
-  scenario.GetControllers().front().Kill();
-  StopVm(StartVm(kFirstGateway));
-  // The command then waits for C, before it can commit an epoch.
-  scenario.GetNode(kC).Kill();
-  scenario.GetNode(kA).Kill();
-  scenario.StartNodes({kA});
-  TaskGroup command;
-  Status detached;
-  StartDetach(command, detached);
-  // Until it has confirmed its first change, the command would repeat that after the grant.
-  while (scenario.FetchReplicaStatus(kA).value().owner_session_id == 0) {
-    ASSERT_EQ(command.GetTaskCount(), 1);
-    scenario.RunFor(10ms);
-  }
-  const SettingsEditor grant = [&](const VolumeStatus& status, VolumeSettings& settings) {
-    settings = status.record.layout.settings;  // As if the outcome were not final yet.
-    AddGrant(settings, GetGatewayName(kFirstGateway));
-    return Status();
-  };
-  ASSERT_TRUE(Run(UpdateSettings(GetAccess(), volume.name, grant)));
-  scenario.WaitUntil("the command ends", [&] { return command.GetTaskCount() == 0; });
-  EXPECT_FALSE(detached);
+  EXPECT_FALSE(GrantDuringDetach(/*waits_for_confirmation=*/true));
   Write(StartVm(kFirstGateway));
+}
+
+// Until it has confirmed its first change, the command may repeat that after the grant.
+TEST_P(ConfinedVmTest, P8DetachThatRacesWithAGrantSucceedsOnlyIfItEndsTheGrant) {
+  if (GrantDuringDetach(/*waits_for_confirmation=*/false)) {
+    EXPECT_THAT(GetGrants(), IsEmpty());
+    ExpectRefusal(LaunchVm(kFirstGateway), ErrorCode::kPermissionDenied, "is not granted");
+  } else {
+    Write(StartVm(kFirstGateway));
+  }
 }
 
 TEST_P(ConfinedVmTest, ForcedDetachOutranksTheRecordOfAnUnfinishedAttach) {
