@@ -1,6 +1,6 @@
 # Stores disconnect a correct gateway under heavy reads
 
-Status: open
+Status: fixed
 
 Found by a model that tested overload.
 
@@ -11,7 +11,7 @@ request fails.
 **Cause.** Each volume may have 16 MiB of reads outstanding at each replica, and nothing bounds a gateway's
 total.
 
-**Fix.** No fix has been tried yet. One option: a read window for each store connection.
+**Fix.** A store declines a confined gateway's reads while its unread replies and its reads in progress, on all of its
+connections, exceed 256 MiB. The gateway tries another replica, or the same one later. The limit of 512 MiB is unchanged.
 
-**Test.** `tests/reproductions/stress/confined_gateway_disconnected_by_reads.py`, which is expected to fail.
-The result depends on timing, so a pass does not fail the suite.
+**Test.** `ConfinedGatewayTest.ReadsOfManyVolumesOverASlowLinkCloseNoConnection`.

@@ -1,6 +1,6 @@
 # One blocked write stalls a destination's reads
 
-Status: open
+Status: fixed
 
 Found by a model that tested the clients.
 
@@ -10,7 +10,8 @@ file systems, the source reads at once, and single reads at the destination took
 **Cause.** The read's barrier is the highest position of the first quorum that answers, which may be an entry
 that cannot commit.
 
-**Fix.** No fix has been tried yet. One option: use the lowest barrier of any quorum.
+**Fix.** The barrier is the lowest of any quorum. If it is not committed and the last member could lower it, the read waits up to
+50 ms for that member. That is the cost of each such read while a node is paused. If the third node is down, a read still waits for
+an entry that only one of the other two has, because the third may have acknowledged it.
 
-**Test.** `tests/reproductions/vm/destination_read_waits_for_blocked_write.py`, which is expected to fail. The
-result depends on timing, so a pass does not fail the suite.
+**Test.** `HandoverTest.DestinationReadsWhileAWriteWaitsForSpaceOnTwoNodes`.

@@ -67,7 +67,7 @@ uint32_t GetPeerProcessId(const FileDescriptor& socket) {
   return result == 0 ? credentials.pid : 0;
 }
 
-bool HasLocalTcpPeerClosed(const FileDescriptor& socket) {
+LocalTcpPeerState GetLocalTcpPeerState(const FileDescriptor& socket) {
   const auto [own_address, peer_address] = GetAddresses(socket);
   struct {
     nlmsghdr header;
@@ -76,7 +76,7 @@ bool HasLocalTcpPeerClosed(const FileDescriptor& socket) {
   inet_diag_sockid& id = request.query.id;
   if (!CopyEndpoint(own_address, id.idiag_dst, id.idiag_dport) ||
       !CopyEndpoint(peer_address, id.idiag_src, id.idiag_sport)) {
-    return false;
+    return LocalTcpPeerState::kOpen;
   }
   request.header = {.nlmsg_len = sizeof(request),
                     .nlmsg_type = SOCK_DIAG_BY_FAMILY,
@@ -91,10 +91,13 @@ bool HasLocalTcpPeerClosed(const FileDescriptor& socket) {
   } reply{};
   // The kernel answers inside the send. The reply's attributes are cut off.
   const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  return ::send(netlink.Get(), &request, sizeof(request), 0) == sizeof(request) &&
-         ::recv(netlink.Get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
-         reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
-         (reply.peer.idiag_state == TCP_FIN_WAIT1 || reply.peer.idiag_state == TCP_FIN_WAIT2);
+  const bool is_shut_down =
+      ::send(netlink.Get(), &request, sizeof(request), 0) == sizeof(request) &&
+      ::recv(netlink.Get(), &reply, sizeof(reply), MSG_DONTWAIT) == sizeof(reply) &&
+      reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
+      (reply.peer.idiag_state == TCP_FIN_WAIT1 || reply.peer.idiag_state == TCP_FIN_WAIT2);
+  if (!is_shut_down) return LocalTcpPeerState::kOpen;
+  return reply.peer.idiag_inode == 0 ? LocalTcpPeerState::kClosed : LocalTcpPeerState::kShutDown;
 }
 
 }  // namespace walbd

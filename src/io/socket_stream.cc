@@ -142,10 +142,31 @@ uint32_t SocketStream::GetPeerProcessId() const { return walbd::GetPeerProcessId
 
 bool SocketStream::HasPeerClosed() const {
   if (error_ || HasReceivedCloseNotify()) return true;
-  return HasPendingEvent(socket_, POLLRDHUP) || HasLocalTcpPeerClosed(socket_);
+  return HasPendingEvent(socket_, POLLRDHUP) ||
+         GetLocalTcpPeerState(socket_) != LocalTcpPeerState::kOpen;
 }
 
-bool SocketStream::HasPeerHungUp() const { return error_ || HasPendingEvent(socket_, 0); }
+// TCP shows a full close only after something has been sent. TLS libraries limit consecutive empty
+// records, so a peer gets one.
+bool SocketStream::PollPeerHangUp() {
+  if (error_ || HasPendingEvent(socket_, 0)) return true;
+  if (!HasPeerClosed()) return false;
+  if (GetLocalTcpPeerState(socket_) == LocalTcpPeerState::kClosed) return true;
+  if (tls_session_ && !HasUndeliveredBytes() && !std::exchange(is_hang_up_probe_sent_, true)) {
+    SendEmptyRecord();
+  }
+  return false;
+}
+
+bool SocketStream::HasUndeliveredBytes() const {
+  int unacknowledged_size = 0;
+  ::ioctl(socket_.Get(), SIOCOUTQ, &unacknowledged_size);
+  return unacknowledged_size > 0 || send_queue_.GetSize() > 0;
+}
+
+void SocketStream::SendEmptyRecord() {
+  if (tls_session_->Send(socket_, {}) < 0) Close(MakeConnectionError(errno).error());
+}
 
 bool SocketStream::IsUnixSocket() const {
   int domain = AF_UNSPEC;
@@ -164,11 +185,9 @@ bool SocketStream::StartProbe() {
 // acknowledges it, and a closed one answers with a reset.
 bool SocketStream::PollProbe() {
   if (HasPeerClosed()) return true;
-  int unacknowledged_size = 0;
-  ::ioctl(socket_.Get(), SIOCOUTQ, &unacknowledged_size);
-  if (unacknowledged_size > 0 || send_queue_.GetSize() > 0) return false;
+  if (HasUndeliveredBytes()) return false;
   if (std::exchange(is_probe_sent_, true)) return true;
-  if (tls_session_->Send(socket_, {}) < 0) Close(MakeConnectionError(errno).error());
+  SendEmptyRecord();
   return false;
 }
 

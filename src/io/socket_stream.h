@@ -56,7 +56,7 @@ class SocketStream final : public Stream {
   size_t GetQueuedBytes() const override { return CanSend() ? send_queue_.GetSize() : 0; }
   void SetReceivePaused(bool paused) override;
   bool HasPeerClosed() const override;
-  bool HasPeerHungUp() const override;
+  bool PollPeerHangUp() override;
   bool IsUnixSocket() const override;
   std::optional<PeerIdentity> GetTlsPeer() const override {
     return tls_session_ ? std::optional(peer_) : std::nullopt;
@@ -75,6 +75,9 @@ class SocketStream final : public Stream {
   bool HasReceivedCloseNotify() const {
     return tls_session_ && tls_session_->HasReceivedCloseNotify();
   }
+
+  bool HasUndeliveredBytes() const;
+  void SendEmptyRecord();
 
   Task<> RunConnect(std::string address);
   // Runs the handshake that Authenticate has requested, if any, and then starts using `socket`.
@@ -104,6 +107,7 @@ class SocketStream final : public Stream {
   SendQueue send_queue_;
   std::optional<size_t> flush_index_;
   bool is_waiting_for_space_ = false;
+  bool is_hang_up_probe_sent_ = false;
   bool is_probe_sent_ = false;
 
   ReceiveBuffer receive_buffer_;

@@ -75,8 +75,8 @@ class Stream : public ByteStream {
   virtual void SetReceivePaused(bool paused) = 0;
   // True if the peer has closed its end, even if bytes that it sent earlier are still unread.
   virtual bool HasPeerClosed() const = 0;
-  // True if the peer cannot receive either. TCP shows that only after something has been sent.
-  virtual bool HasPeerHungUp() const { return HasPeerClosed(); }
+  // True if the peer cannot receive either. For a remote peer, only a later call may show that.
+  virtual bool PollPeerHangUp() { return HasPeerClosed(); }
   // On a Unix socket, both of the above are always exact.
   virtual bool IsUnixSocket() const { return false; }
   // Returns nothing unless the connection is encrypted.

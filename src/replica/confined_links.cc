@@ -7,7 +7,10 @@
 namespace walbd {
 
 Status ConfinedLinks::Add(ClientLink& link) {
-  std::vector<ClientLink*>& links = links_[link.peer.name];
+  std::shared_ptr<GatewayLinks>& gateway_links = links_[link.peer.name];
+  if (!gateway_links) gateway_links = std::make_shared<GatewayLinks>();
+  link.gateway_links = gateway_links;
+  std::vector<ClientLink*>& links = gateway_links->links;
   links.push_back(&link);
   if (links.size() <= kMaxConnectionCount) return {};
   return MakeError(ErrorCode::kPermissionDenied, "gateway {} has more than {} connections",
@@ -15,17 +18,13 @@ Status ConfinedLinks::Add(ClientLink& link) {
 }
 
 void ConfinedLinks::Remove(ClientLink& link) {
-  std::vector<ClientLink*>& links = links_[link.peer.name];
+  std::vector<ClientLink*>& links = link.gateway_links->links;
   std::erase(links, &link);
   if (links.empty()) links_.erase(link.peer.name);
 }
 
-Status ConfinedLinks::CheckUnreadBytes(const ClientLink& link) const {
-  size_t unread_bytes = 0;
-  for (const ClientLink* other : links_.at(link.peer.name)) {
-    unread_bytes += other->channel->GetQueuedBytes();
-  }
-  if (unread_bytes <= kMaxUnreadBytes) return {};
+Status ConfinedLinks::CheckUnreadBytes(const ClientLink& link) {
+  if (link.gateway_links->CountUnreadBytes() <= kMaxUnreadBytes) return {};
   return MakeError(ErrorCode::kPermissionDenied, "gateway {} leaves more than {} MiB unread",
                    link.peer.name, kMaxUnreadBytes / kMiB);
 }
@@ -45,7 +44,7 @@ void ConfinedLinks::ReleaseUngrantedClaim(Replica& replica) {
   const auto links = links_.find(replica.GetStatus().owner_name);
   if (links == links_.end()) return;
   const auto is_claim = [&replica](const auto& claim) { return claim.second == &replica; };
-  for (const ClientLink* link : links->second) {
+  for (const ClientLink* link : links->second->links) {
     if (std::ranges::any_of(link->claimed_replicas, is_claim) &&
         !MayUseReplica(link->peer, replica.GetCore())) {
       replica.ReleaseClaim();

@@ -4,8 +4,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -17,7 +17,7 @@ namespace walbd {
 
 // The connections of confined gateways to one store. It bounds the memory and the journal space
 // that each gateway can take from the store's other volumes. A gateway that follows the protocol
-// stays far below every bound, so an error closes the connection.
+// stays below every bound, so an error closes the connection.
 class ConfinedLinks {
  public:
   // A gateway has one connection for each of at most 256 threads, and may just have restarted.
@@ -35,7 +35,7 @@ class ConfinedLinks {
   void Remove(ClientLink& link);
 
   // Checks what all connections of the link's gateway have left unread.
-  Status CheckUnreadBytes(const ClientLink& link) const;
+  static Status CheckUnreadBytes(const ClientLink& link);
   // Counts a promise or an epoch-start entry, both of which bypass the journal's throttle.
   Status AdmitEpoch(const ReplicaCore& core);
   // Releases the replica's claim if its gateway has lost the grant.
@@ -43,8 +43,8 @@ class ConfinedLinks {
 
  private:
   EventLoop& loop_;
-  absl::btree_map<std::string, std::vector<ClientLink*>> links_;  // By gateway name.
-  absl::btree_map<uint64_t, size_t> recent_epoch_counts_;         // By replica id.
+  absl::btree_map<std::string, std::shared_ptr<GatewayLinks>> links_;  // By gateway name.
+  absl::btree_map<uint64_t, size_t> recent_epoch_counts_;              // By replica id.
   TimePoint count_start_time_;
 };
 

@@ -405,7 +405,9 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
     reading_block_count_ += kAllocationReadCost;
     log.ListAllocatedBlocks(
         blocks.first, blocks.GetEnd(),
-        GuardCallback([this, writer, read_id = request.read_id](BlockList list) {
+        GuardCallback([this, writer, read_id = request.read_id,
+                       charge = ReadCharge(*writer.link, size_t{kAllocationReadCost} * kBlockSize)](
+                          BlockList list) {
           reading_block_count_ -= kAllocationReadCost;
           writer.Send(AllocationReply{read_id, std::move(list)});
         }));
@@ -413,8 +415,10 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   }
   reading_block_count_ += blocks.count;
   ++activity_.started_read_count;
-  log.Read({&blocks, 1}, GuardCallback([this, writer, blocks, read_id = request.read_id,
-                                        start_time = core_.loop.GetTime()](BlockData data) {
+  log.Read({&blocks, 1},
+           GuardCallback([this, writer, blocks, read_id = request.read_id,
+                          charge = ReadCharge(*writer.link, size_t{blocks.count} * kBlockSize),
+                          start_time = core_.loop.GetTime()](BlockData data) {
              ++activity_.completed_read_count;
              core_.context.GetClientReads().Record(blocks.count * kBlockSize,
                                                    core_.loop.GetTime() - start_time);

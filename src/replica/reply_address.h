@@ -4,12 +4,22 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "protocol/channel.h"
 
 namespace walbd {
 
 class Replica;
+struct ClientLink;
+
+// The connections of one confined gateway to one store.
+struct GatewayLinks {
+  size_t CountUnreadBytes() const;
+
+  std::vector<ClientLink*> links;  // Open.
+  size_t reading_bytes = 0;        // Of the replies that reads in progress will add.
+};
 
 // The part of a client's connection that outlives it, for replies that are produced later.
 struct ClientLink {
@@ -17,6 +27,31 @@ struct ClientLink {
   absl::btree_map<uint64_t, Replica*> claimed_replicas;  // By the tag of the writer's exchange.
   PeerIdentity peer;
   uint32_t format_version = 0;  // The highest that the client supports. 0 before its hello.
+  std::shared_ptr<GatewayLinks> gateway_links;  // Null unless the peer is confined.
+};
+
+inline size_t GatewayLinks::CountUnreadBytes() const {
+  size_t unread_bytes = 0;
+  for (const ClientLink* link : links) unread_bytes += link->channel->GetQueuedBytes();
+  return unread_bytes;
+}
+
+// Counts a read in its gateway's `reading_bytes` for as long as it exists.
+class ReadCharge {
+ public:
+  ReadCharge(const ClientLink& link, size_t size_bytes)
+      : gateway_links_(link.gateway_links), size_bytes_(size_bytes) {
+    if (gateway_links_) gateway_links_->reading_bytes += size_bytes_;
+  }
+  ReadCharge(ReadCharge&&) = default;
+  ReadCharge& operator=(ReadCharge&&) = delete;
+  ~ReadCharge() {
+    if (gateway_links_) gateway_links_->reading_bytes -= size_bytes_;
+  }
+
+ private:
+  std::shared_ptr<GatewayLinks> gateway_links_;
+  size_t size_bytes_;
 };
 
 // One exchange of one client. Messages to a closed connection are dropped.
@@ -29,9 +64,13 @@ struct ReplyAddress {
   void Fail(Error error) const {
     if (link->channel != nullptr) link->channel->Fail(std::move(error));
   }
-  // The client is not reading its replies, so it gets no more data for now.
+  // The client is not reading its replies, so it gets no more data for now. That keeps a confined
+  // gateway below ConfinedLinks::kMaxUnreadBytes, however many volumes and connections it has.
   bool IsCongested() const {
-    return link->channel == nullptr || link->channel->GetQueuedBytes() > 256 * kMiB;
+    if (link->channel == nullptr) return true;
+    const GatewayLinks* gateway = link->gateway_links.get();
+    return (gateway != nullptr ? gateway->CountUnreadBytes() + gateway->reading_bytes
+                               : link->channel->GetQueuedBytes()) > 256 * kMiB;
   }
   bool operator==(const ReplyAddress&) const = default;
 

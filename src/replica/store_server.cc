@@ -93,7 +93,7 @@ class ClientConnection : private Channel::Handler {
       replicas_.OnRequest(message, client_);
     }
     if (link.peer.is_confined && ++message_count_ % kMessagesPerLimitCheck == 0) {
-      const Status is_reading = replicas_.GetConfinedLinks().CheckUnreadBytes(link);
+      const Status is_reading = ConfinedLinks::CheckUnreadBytes(link);
       if (!is_reading) channel_.Fail(is_reading.error());
     }
   }

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kHedgeDelay = 100ms;  // An idle source takes 50 ms to announce a commit.
+// How long a sample waits for a member whose answer could lower an uncommitted barrier.
+constexpr Duration kBarrierGrace = 50ms;
 
 enum class MemberState : uint8_t { kPending, kFollowsWriter, kHasNoWriter, kUnusable };
 
@@ -19,14 +21,16 @@ struct SampleState {
   const VolumeLayout& layout;
   uint64_t layout_hash = 0;
   std::vector<MemberState> member_states;
-  uint64_t highest_seq = 0;
+  std::vector<uint64_t> last_seqs;  // By member. 0 unless it follows a writer.
+  uint64_t commit_seq = 0;          // The highest of those members.
   OwnershipRecord ownership;
   bool has_client_session = false;
   std::optional<VolumeLayout> newer_layout;
   Condition changed;
 };
 
-Task<MemberState> QueryMember(SampleState& state, const Member& member) {
+Task<MemberState> QueryMember(SampleState& state, size_t index) {
+  const Member& member = state.layout.members[index];
   const GetStatusRequest request{.replica_ids = std::vector{member.replica_id}};
   const auto reply = co_await state.client.Call(member.store, request, kRequestTimeout);
   if (!reply || reply->replicas.size() != 1) co_return MemberState::kUnusable;
@@ -46,13 +50,21 @@ Task<MemberState> QueryMember(SampleState& state, const Member& member) {
   if (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying) {
     co_return MemberState::kHasNoWriter;
   }
-  state.highest_seq = std::max(state.highest_seq, replica.last_position.seq);
+  state.last_seqs[index] = replica.last_position.seq;
+  state.commit_seq = std::max(state.commit_seq, replica.commit_seq);
   co_return MemberState::kFollowsWriter;
 }
 
 Task<> SampleMember(SampleState& state, size_t index) {
-  state.member_states[index] = co_await QueryMember(state, state.layout.members[index]);
+  state.member_states[index] = co_await QueryMember(state, index);
   state.changed.NotifyAll();
+}
+
+// Returns the lowest seq that no log of some quorum exceeds. The members for which
+// `includes_member` holds form a quorum. The complement reverses the order of the seqs.
+uint64_t GetLowestBarrier(const SampleState& state, auto includes_member) {
+  return ~state.layout.GetQuorumValue(
+      [&](size_t index) { return includes_member(index) ? ~state.last_seqs[index] : 0; });
 }
 
 struct ChunkRead {
@@ -109,6 +121,7 @@ Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
                     .layout = layout,
                     .layout_hash = layout.ComputeHash(),
                     .member_states = std::vector<MemberState>(layout.members.size()),
+                    .last_seqs = std::vector<uint64_t>(layout.members.size()),
                     .changed = Condition(client.GetLoop())};
   TaskGroup queries;
   for (size_t index = 0; index < layout.members.size(); ++index) {
@@ -128,12 +141,24 @@ Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
   while (!state.newer_layout && (is_undecided(follows_writer) || is_undecided(has_answered))) {
     co_await state.changed.Wait();
   }
+  // An entry that only a minority has may wait indefinitely for space on the other members.
+  const auto may_lower_barrier = [&] {
+    const uint64_t lowest_seq = GetLowestBarrier(state, [&](size_t index) {
+      return follows_writer(index) || state.member_states[index] == MemberState::kPending;
+    });
+    return GetLowestBarrier(state, follows_writer) > std::max(lowest_seq, state.commit_seq);
+  };
+  const TimePoint deadline = client.GetLoop().GetTime() + kBarrierGrace;
+  while (!state.newer_layout && layout.HasQuorum(follows_writer) && may_lower_barrier() &&
+         client.GetLoop().GetTime() < deadline) {
+    co_await state.changed.Wait(deadline - client.GetLoop().GetTime());
+  }
   QuorumSample sample{.newer_layout = std::move(state.newer_layout)};
   if (sample.newer_layout || !layout.HasQuorum(has_answered)) co_return sample;
   sample.ownership = std::move(state.ownership);
   sample.has_client_session = state.has_client_session;
   if (!layout.HasQuorum(follows_writer)) co_return sample;
-  sample.barrier_seq = state.highest_seq;
+  sample.barrier_seq = GetLowestBarrier(state, follows_writer);
   for (size_t index = 0; index < layout.members.size(); ++index) {
     if (layout.members[index].role == MemberRole::kLearner) continue;
     sample.sources.insert(follows_writer(index) ? sample.sources.begin() : sample.sources.end(),

@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -13,7 +14,7 @@ import pytest
 
 from harness.cluster import MIB, NODES
 from harness.processes import run_command, wait_until
-from harness.raw_nbd import NBD_CMD_DISC, RawNbdClient, encode_request, encode_write
+from harness.raw_nbd import NBD_CMD_DISC, NBD_CMD_READ, RawNbdClient, encode_request, encode_write
 from harness.volume import connect as connect_locally
 
 pytestmark = pytest.mark.root
@@ -110,15 +111,41 @@ def test_r11_close_reaches_handover_destination_after_the_takeover(cluster, netw
     assert destination.pread(2 * BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE + b"d" * BLOCK_SIZE
 
 
-def test_r11_close_that_follows_disc_reaches_handover_destination_late(cluster, network, volume):
-    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
+def connect_raw_client(cluster, network, volume):
     certificates = cluster.directory / "vm"
     tls_context = ssl.create_default_context(cafile=certificates / "ca-cert.pem")
     tls_context.load_cert_chain(certificates / "client-cert.pem", certificates / "client-key.pem")
     stream = call_on_control_host(
         cluster, lambda: socket.create_connection((network.get_address("gateway1"), 10809)))
-    port = stream.getsockname()[1]
-    destination = RawNbdClient(stream, volume.name, tls_context)
+    return RawNbdClient(stream, volume.name, tls_context)
+
+
+def test_volume_is_released_after_a_close_behind_a_waiting_request(cluster, network, volume):
+    cluster.run("volume", "set", volume.name, "--bandwidth", "64K")
+    client = connect_raw_client(cluster, network, volume)
+    client.read(0, 32 * MIB)  # The next request waits 512 s for the rate limit.
+    client.stream.sendall(encode_request(NBD_CMD_READ, 0, 1) + encode_request(NBD_CMD_DISC))
+    time.sleep(0.5)
+    client.stream.close()
+    # After 60 s, the client's kernel would answer a keepalive with a reset.
+    wait_until(lambda: volume.get_info()["owner"] is None, "the volume is released",
+               timeout_seconds=45)
+
+
+def test_reply_reaches_a_client_that_has_closed_its_sending_side(cluster, network, volume):
+    client = connect_raw_client(cluster, network, volume)
+    cluster.pause(*NODES)
+    client.stream.sendall(encode_request(NBD_CMD_READ, 0, 1) + encode_request(NBD_CMD_DISC))
+    socket.socket.shutdown(client.stream, socket.SHUT_WR)  # SSLSocket.shutdown would end TLS.
+    time.sleep(3)  # The gateway checks for a close every second.
+    cluster.resume(*NODES)
+    assert client.receive_reply(1) == bytes(1)
+
+
+def test_r11_close_that_follows_disc_reaches_handover_destination_late(cluster, network, volume):
+    cluster.run("volume", "handover", "start", volume.name, "--to", "gateway1")
+    destination = connect_raw_client(cluster, network, volume)
+    port = destination.stream.getsockname()[1]
     cluster.pause(*NODES)
     destination.stream.sendall(encode_write(0, b"a" * BLOCK_SIZE) + encode_request(NBD_CMD_DISC))
     wait_until(lambda: "taking the volume over" in cluster.read_log("gateway1"),

@@ -451,7 +451,7 @@ void Connection::PollProbe() {
 // reads replies, but before Start no reply would reveal a full close of a TCP connection.
 void Connection::PollHangUp() {
   if (is_started_ && state_ == State::kReceiving) return;
-  const bool is_abandoned = is_started_ ? stream_->HasPeerHungUp() : HasPeerClosed();
+  const bool is_abandoned = is_started_ ? stream_->PollPeerHangUp() : HasPeerClosed();
   is_abandoned ? Close() : hang_up_timer_.Start(kPausedPollInterval);
 }
 

@@ -15,9 +15,9 @@ Result = TypeVar("Result")
 
 
 def wait_until(get_result: Callable[[], Result | None], description: str,
-               interval_seconds: float = 0.05) -> Result:
+               interval_seconds: float = 0.05, timeout_seconds: float = TIMEOUT_SECONDS) -> Result:
     """Returns the first true result of `get_result`."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     while not (result := get_result()):
         assert time.monotonic() < deadline, f"timed out waiting until {description}"
         time.sleep(interval_seconds)

@@ -11,6 +11,7 @@
 #include "protocol/validation.h"
 #include "replica/confined_links.h"
 #include "tests/sim/scenarios/scenario.h"
+#include "tests/sim/scenarios/warning_log.h"
 
 namespace walbd::sim {
 namespace {
@@ -110,6 +111,42 @@ class ConfinementTest : public testing::Test {
   GatewayHost& gateway_ = scenario_.GetGateway(kSecondGateway);
   const StoreAddress store_ = scenario_.GetNode(kA).GetReport().record.store;
 };
+
+TEST(ConfinedGatewayTest, ReadsOfManyVolumesOverASlowLinkCloseNoConnection) {
+  constexpr size_t kVolumeCount = 40;
+  constexpr int kReadDepth = 16;
+  Scenario scenario(1, {.gateway_access = GatewayAccess::kConfined,
+                        .volume_block_counts = std::vector<uint64_t>(kVolumeCount, kMaxReadBlocks),
+                        .node = {.disk_size = 8 * kGiB}});
+  std::vector<Client*> clients;
+  for (size_t index = 0; index < kVolumeCount; ++index) {
+    clients.push_back(&scenario.Attach(kFirstGateway, AttachMode::kClient, {}, index));
+    ASSERT_TRUE(clients.back()->session.IsAttached());
+    clients.back()->session.Submit({RequestKind::kWrite, CellRange::FromBlocks(0, kMaxReadBlocks)});
+    scenario.WaitUntilIdle(*clients.back());
+  }
+  scenario.GetNode(kC).Kill();
+  scenario.RunFor(10s);
+  // Every read reaches the disks of both remaining nodes before the first reply.
+  for (const size_t node_index : {kA, kB}) {
+    NodeHost& node = scenario.GetNode(node_index);
+    node.GetDisk().GetOptions().get_extra_delay = [](DiskOperation operation, uint64_t, uint64_t) {
+      return operation == DiskOperation::kRead ? 200ms : 0ms;
+    };
+    scenario.GetNetwork().SetBandwidth(node.GetName(), 64 * kMiB);
+  }
+  const WarningLog warnings;
+  for (Client* client : clients) {
+    for (int index = 0; index < kReadDepth; ++index) {
+      client->session.Submit({RequestKind::kRead, CellRange::FromBlocks(0, kMaxReadBlocks)});
+    }
+  }
+  // A store checks its limit when messages arrive.
+  scenario.RunFor(500ms);
+  for (Client* client : clients) scenario.BeginWrite(*client, 0);
+  for (Client* client : clients) scenario.WaitUntilIdle(*client);
+  EXPECT_THAT(warnings.GetText(), testing::Not(testing::HasSubstr("MiB unread")));
+}
 
 TEST_F(ConfinementTest, RequestsRevealOnlyGrantedReplicas) {
   for (const size_t volume_index : {kOwn, kOther}) {

@@ -151,6 +151,23 @@ TEST_P(HandoverTest, DestinationReadsNoStaleDataFromAReplicaThatIsBehind) {
   End();
 }
 
+TEST_P(HandoverTest, DestinationReadsWhileAWriteWaitsForSpaceOnTwoNodes) {
+  Start();
+  Client& destination = scenario.Attach(kDestination);
+  for (const size_t index : {kB, kC}) scenario.GetNode(index).GetDisk().SetFileSystemFull(true);
+  for (uint64_t index = 0; index < 4 * kJournalBlocks; ++index)
+    scenario.BeginWrite(source, 1 + index % 7);
+  scenario.RunFor(20s);
+  ASSERT_GT(source.session.GetPendingCount(), 0);
+  for (int index = 0; index < 20; ++index)
+    EXPECT_EQ(scenario.ReadBlock(destination, 0), first_write_id);
+  // A replica waits 1 s for a barrier that cannot commit.
+  EXPECT_LT(destination.session.GetMaxLatency(), 500ms);
+  for (const size_t index : {kB, kC}) scenario.GetNode(index).GetDisk().SetFileSystemFull(false);
+  scenario.WaitUntilIdle(source);
+  End();
+}
+
 TEST_P(HandoverTest, P3DestinationSeesNoPatchRevertedAfterTheSourceDies) {
   ExpectNoRevertedPatchAfterTheSourceDies();
 }
