@@ -17,14 +17,24 @@ No later header shows that the last batch was durable, so recovery cut it as tor
 Before it cuts such a batch, recovery tries to correct one byte in each payload block. The difference of the CRC32Cs gives the offset and
 the bits, and the entry's salted hash confirms the result. The payload is rewritten, and the batch is kept.
 
+From format version 3 on, each batch that is acknowledged also ends with a parity block, in the same write. Recovery restores any one block
+from it, also the header, and keeps the batch if its CRC32C, hashes and link to the previous batch then hold. A torn batch that lacks one
+block is completed in the same way, which is allowed because its writes were in flight.
+
+## Cost
+
+4 KiB of journal per batch: half as much again for a lone 4 KiB write. At a queue depth of 256 on the simulated disk, the journal takes 1.048
+bytes per byte written. The number of device writes is unchanged.
+
 ## What remains
 
-A larger damage of the payload is what a torn write leaves: after a power cut, a sector of the batch may hold anything. The header has no
-second hash that could confirm a correction, and neither has a batch of release 0.2. Such a batch is still cut.
+Two or more damaged blocks in the last batch, or one in a batch from before version 3, still get it cut. More parity only moves that limit. A
+batch that is erased altogether leaves the same disk as a write that never started, so no recovery can tell them apart.
 
 Reporting the cut entries as possibly acknowledged, and waiting for the third replica, was rejected. A power cut under load tears the
 last batch as a rule, so two replicas would then not serve without the third.
 
 ## Tests
 
-`DurabilityTest.R9DamagedByteInTheLastBatchLosesNothing`, and `test_rollback.py`, whose erased sector is expected to fail.
+`DurabilityTest.R9DamagedByteInTheLastBatchLosesNothing`, `BatchParityTest`, and `test_rollback.py`, whose case with two damaged blocks
+is expected to fail.

@@ -28,6 +28,15 @@ Scrubber::Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
   if (!Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
     start_position_ = {.replica_id = loop.GenerateRandom()};
   if (options.scrub_bytes_per_second > 0) tasks_.Spawn(ScrubRepeatedly());
+  if (store.GetFormatVersion() < kIntegrityFormatVersion)
+    format_task_.Spawn(SchedulePassAtFormatSwitch());
+}
+
+// The store replaces the CRC32C of each block that the pass reads with its hash.
+Task<> Scrubber::SchedulePassAtFormatSwitch() {
+  co_await store_.WaitForFormatVersion(kIntegrityFormatVersion);
+  next_pass_time_ = std::min(next_pass_time_, loop_.GetTime() + kMaxFirstPassDelay);
+  schedule_changed_.NotifyAll();
 }
 
 void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
@@ -46,7 +55,9 @@ Task<> Scrubber::ScrubRepeatedly() {
         position.block = std::exchange(start_position_.block, 0);
       co_await ScrubReplica(*replica->second, position);
     }
-    co_await Sleep(loop_, next_pass_time_ - loop_.GetTime());
+    do {
+      co_await schedule_changed_.Wait(next_pass_time_ - loop_.GetTime());
+    } while (loop_.GetTime() < next_pass_time_);
     save_time_ = loop_.GetTime();
     next_pass_time_ = loop_.GetTime() + interval_;
     for (const auto& [id, replica] : replicas_) remaining_replica_ids_.push_back(id);

@@ -85,10 +85,14 @@ struct Checkpoint {
   JournalState journal;
   std::vector<uint64_t> deleted_replica_ids;  // Applied first.
   std::vector<ChecksumUpdate> checksum_updates;
+  // Of a snapshot: the least version of each delta page once the root is there. It needs
+  // kIntegrityFormatVersion.
+  std::vector<uint64_t> delta_page_versions;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.is_snapshot, self.journal, self.deleted_replica_ids, self.checksum_updates);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(30, self.delta_page_versions); }
 };
 
 }  // namespace walbd

@@ -34,8 +34,13 @@ Task<Status> FormatCheckpointLog(Device& device, Superblock superblock) {
 }
 
 CheckpointLog::CheckpointLog(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-                             ChecksumTable& table)
-    : loop_(loop), device_(device), superblock_(superblock), table_(table), compacted_(loop) {}
+                             const StoreHeader& header, ChecksumTable& table)
+    : loop_(loop),
+      device_(device),
+      superblock_(superblock),
+      header_(header),
+      table_(table),
+      compacted_(loop) {}
 
 // The log before a root is reused only after both copies have moved on, so either copy is usable.
 Task<std::optional<uint64_t>> CheckpointLog::ReadRoot() {
@@ -113,7 +118,9 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     }
     RecordStreamReader body(first.value_or(second.value_or(ByteSpan())));
     Checkpoint checkpoint;
-    if (!body.Read(checkpoint) || (is_at_root && !checkpoint.is_snapshot)) {
+    if (!body.Read(checkpoint) ||
+        (is_at_root &&
+         (!checkpoint.is_snapshot || !table_.RestoreVersions(checkpoint.delta_page_versions)))) {
       co_return MakeError(ErrorCode::kCorruption,
                           "both copies of the checkpoint at position {} are damaged",
                           written_position_);
@@ -155,7 +162,10 @@ bool CheckpointLog::NeedsSnapshot() const {
                         kMinCompactedLogSize, max_size);
 }
 
-RecordBuilder& CheckpointLog::StartRecord(const Checkpoint& checkpoint) {
+RecordBuilder& CheckpointLog::StartRecord(Checkpoint checkpoint) {
+  // A page's version is the log's end when its compaction starts, which is after the snapshot.
+  if (checkpoint.is_snapshot && HasPageVersions())
+    checkpoint.delta_page_versions = table_.ListVersions(prepared_position_ + 1);
   builder_.Append(superblock_.salt, prepared_position_);
   builder_.Append(checkpoint);
   return builder_;
@@ -242,7 +252,7 @@ Task<> CheckpointLog::DiscardBefore(uint64_t snapshot_position) {
 }
 
 Task<> CheckpointLog::Compact(uint64_t snapshot_position) {
-  co_await table_.Compact(written_bytes_);
+  co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0);
   co_await device_.Sync();
   co_await WriteRoot(snapshot_position);
   co_await DiscardBefore(snapshot_position);

@@ -9,6 +9,7 @@
 #include "store/device_io.h"
 #include "store/ring_reader.h"
 #include "store/sealed_record.h"
+#include "store/store_header.h"
 
 namespace walbd {
 
@@ -20,7 +21,7 @@ Task<Status> FormatCheckpointLog(Device& device, Superblock superblock);
 class CheckpointLog {
  public:
   CheckpointLog(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-                ChecksumTable& table);
+                const StoreHeader& header, ChecksumTable& table);
 
   // Passes each checkpoint to `apply`, in order, with the encoding of its ReplicaCheckpoints, and
   // repairs a mirror that lacks one.
@@ -36,7 +37,7 @@ class CheckpointLog {
   // Whether the next checkpoint must be a snapshot.
   bool NeedsSnapshot() const;
   // Starts the record of the next checkpoint. The caller appends the ReplicaCheckpoints.
-  RecordBuilder& StartRecord(const Checkpoint& checkpoint);
+  RecordBuilder& StartRecord(Checkpoint checkpoint);
   // The result must be passed to Write, in the same order.
   Task<BufferList> FinishRecord(bool is_snapshot, WorkPacer& pacer);
   Task<> Write(BufferList record);
@@ -45,6 +46,7 @@ class CheckpointLog {
   uint64_t GetWrittenBytes() const { return written_bytes_; }
 
  private:
+  bool HasPageVersions() const { return header_.GetFormatVersion() >= kIntegrityFormatVersion; }
   Task<std::optional<uint64_t>> ReadRoot();
   // Returns the body, after the salt and position, if `record` is a valid checkpoint.
   Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, Buffer& record);
@@ -59,6 +61,7 @@ class CheckpointLog {
   EventLoop& loop_;
   StoreDevice& device_;
   const Superblock& superblock_;
+  const StoreHeader& header_;
   ChecksumTable& table_;
   uint64_t root_position_ = 0;
   uint64_t snapshot_position_ = 0;  // Of the newest snapshot, written or prepared.

@@ -33,9 +33,10 @@ Task<> Checkpointer::Add(RoundResult round) {
   WorkPacer& pacer = core_.flush_pacer;
   Checkpoint& checkpoint = round.checkpoint;
   checkpoint.journal = core_.flushed_state;
-  checkpoint.is_snapshot = core_.checkpoints.NeedsSnapshot();
-  RecordBuilder& builder = core_.checkpoints.StartRecord(checkpoint);
-  if (checkpoint.is_snapshot) {
+  const bool is_snapshot = checkpoint.is_snapshot = core_.checkpoints.NeedsSnapshot();
+  RecordBuilder& builder =
+      core_.checkpoints.StartRecord(std::exchange(checkpoint, {.journal = core_.flushed_state}));
+  if (is_snapshot) {
     size_t range_budget = core_.superblock.checkpoint_log_size / 16 / GetEncodedSize(BlockRange());
     for (const auto& replica : core_.replicas) {
       if (replica->base.exists) co_await AppendSnapshot(*replica, builder, range_budget);
@@ -46,8 +47,7 @@ Task<> Checkpointer::Add(RoundResult round) {
       if (pacer.CountWork(1)) co_await pacer.Yield();
     }
   }
-  BufferList record = co_await core_.checkpoints.FinishRecord(checkpoint.is_snapshot, pacer);
-  checkpoint = {.journal = core_.flushed_state};
+  BufferList record = co_await core_.checkpoints.FinishRecord(is_snapshot, pacer);
   pending_.push_back({std::move(record), std::move(round)});
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(FinishRounds());
 }

@@ -15,7 +15,9 @@ constexpr size_t kSectorCount = kBlockSize / kSectorSize;
 constexpr size_t kSectorBodySize = kSectorSize - sizeof(uint32_t);
 constexpr size_t kSectorChecksums = kExtentBlocks / kSectorCount;
 constexpr size_t kSectorExtents = kGroupExtents / kSectorCount;
-constexpr size_t kMaxSectorEntries = 83;
+constexpr size_t kMaxSectorEntries = 81;
+// Spreads a home page's version over the bits of its checksums.
+constexpr uint32_t kVersionMultiplier = 0x9e37'79b1;
 
 std::span<uint8_t> GetSectorBody(const Buffer& page, size_t sector) {
   return page.span().subspan(sector * kSectorSize, kSectorBodySize);
@@ -23,38 +25,47 @@ std::span<uint8_t> GetSectorBody(const Buffer& page, size_t sector) {
 
 // `offset` is that of the page on the device.
 uint32_t ComputeSectorChecksum(const Superblock& superblock, uint64_t offset, const Buffer& page,
-                               size_t sector) {
+                               size_t sector, uint8_t version) {
   const uint64_t index = (offset - superblock.GetChecksumPageOffset(0)) / kSectorSize + sector;
-  return ComputeCrc32c(GetSectorBody(page, sector), static_cast<uint32_t>(superblock.salt + index));
+  return ComputeCrc32c(GetSectorBody(page, sector),
+                       static_cast<uint32_t>(superblock.salt + index)) ^
+         version * kVersionMultiplier;
 }
 
 bool IsSectorIntact(const Superblock& superblock, uint64_t offset, const Buffer& page,
-                    size_t sector) {
+                    size_t sector, uint8_t version = 0) {
   uint32_t checksum = 0;
   Decoder(page.span().subspan(sector * kSectorSize + kSectorBodySize))(checksum);
-  return checksum == ComputeSectorChecksum(superblock, offset, page, sector);
+  return checksum == ComputeSectorChecksum(superblock, offset, page, sector, version);
 }
 
-void SealSectors(const Superblock& superblock, uint64_t offset, const Buffer& page) {
+void SealSectors(const Superblock& superblock, uint64_t offset, const Buffer& page,
+                 uint8_t version = 0) {
   for (size_t sector = 0; sector < kSectorCount; ++sector) {
     EncodeTo(page.data() + sector * kSectorSize + kSectorBodySize,
-             ComputeSectorChecksum(superblock, offset, page, sector));
+             ComputeSectorChecksum(superblock, offset, page, sector, version));
   }
 }
 
 }  // namespace
 
-DeltaPage::DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes)
+DeltaPage::DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes,
+                     uint64_t min_version)
     : superblock_(superblock), offset_(superblock.GetDeltaPageOffset(group_index)) {
   for (size_t index = 0; index < kSectorCount; ++index) {
     Sector& sector = sectors_[index];
     if (IsSectorIntact(superblock_, offset_, bytes, index)) {
       Decoder decoder(GetSectorBody(bytes, index));
       decoder(sector);
+      if (decoder.GetRemainingBytes().size() >= GetEncodedSize(sector.versions))
+        decoder(sector.versions);
       const auto is_in_range = [](const Entry& entry) {
         return entry.block < kSectorExtents * kExtentBlocks;
       };
-      if (decoder.IsValid() && std::ranges::all_of(sector.entries, is_in_range)) continue;
+      if (decoder.IsValid() && sector.versions.sector >= min_version &&
+          std::ranges::all_of(sector.entries, is_in_range)) {
+        continue;
+      }
     }
     sector = {.lost_mask = (1 << kSectorExtents) - 1};
   }
@@ -117,34 +128,51 @@ void DeltaPage::FitSector(size_t sector_index, ExtentSet& home_extents) {
   sector.lost_mask &= ~(home_extents >> first_slot).to_ulong();
 }
 
+void DeltaPage::AdvanceVersions(uint64_t version, ExtentSet home_extents) {
+  for (size_t slot = 0; slot < kGroupExtents; ++slot) {
+    Versions& versions = sectors_[slot / kSectorExtents].versions;
+    versions.sector = version;
+    if (home_extents[slot]) ++versions.home_pages[slot % kSectorExtents];
+  }
+}
+
+uint8_t DeltaPage::GetHomeVersion(uint32_t extent) const {
+  return sectors_[extent % kGroupExtents / kSectorExtents]
+      .versions.home_pages[extent % kSectorExtents];
+}
+
 Buffer DeltaPage::Encode() const {
   Buffer page = Buffer::AllocateZeroed(kBlockSize);
   for (size_t index = 0; index < kSectorCount; ++index) {
-    WALBD_CHECK(GetEncodedSize(sectors_[index]) <= kSectorBodySize);
-    EncodeTo(GetSectorBody(page, index).data(), sectors_[index]);
+    const Sector& sector = sectors_[index];
+    WALBD_CHECK(GetEncodedSize(sector, sector.versions) <= kSectorBodySize);
+    EncodeTo(GetSectorBody(page, index).data(), sector, sector.versions);
   }
   SealSectors(superblock_, offset_, page);
   return page;
 }
 
 Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
-                      const ExtentChecksums& checksums) {
+                      const ExtentChecksums& checksums, uint8_t version) {
   Buffer page = Buffer::Allocate(kBlockSize);
   for (size_t sector = 0; sector < kSectorCount; ++sector) {
     std::memcpy(GetSectorBody(page, sector).data(), &checksums[sector * kSectorChecksums],
                 kSectorBodySize);
   }
-  SealSectors(superblock, superblock.GetChecksumPageOffset(extent), page);
+  SealSectors(superblock, superblock.GetChecksumPageOffset(extent), page, version);
   return page;
 }
 
 bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
-                     const Buffer& delta_page, ExtentChecksums& checksums) {
-  const DeltaPage delta(superblock, extent / kGroupExtents, delta_page);
+                     const DeltaPage& delta, ExtentChecksums& checksums) {
+  const uint64_t offset = superblock.GetChecksumPageOffset(extent);
+  const uint8_t version = delta.GetHomeVersion(extent);
   bool is_intact = !delta.GetLostExtents()[extent % kGroupExtents];
   for (size_t sector = 0; sector < kSectorCount; ++sector) {
     uint32_t* output = &checksums[sector * kSectorChecksums];
-    if (IsSectorIntact(superblock, superblock.GetChecksumPageOffset(extent), home_page, sector)) {
+    // A home page is written before the delta page that has its version.
+    if (IsSectorIntact(superblock, offset, home_page, sector, version) ||
+        IsSectorIntact(superblock, offset, home_page, sector, version + 1)) {
       std::memcpy(output, GetSectorBody(home_page, sector).data(), kSectorBodySize);
     } else {
       is_intact = false;

@@ -32,7 +32,9 @@ class DeltaPage {
  public:
   using ExtentSet = std::bitset<kGroupExtents>;
 
-  DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes);
+  // A sector with a version below `min_version` has missed a write, and counts as damaged.
+  DeltaPage(const Superblock& superblock, uint32_t group_index, const Buffer& bytes,
+            uint64_t min_version);
 
   // The extents whose sector was damaged or never written, since their last home page.
   ExtentSet GetLostExtents() const;
@@ -40,6 +42,10 @@ class DeltaPage {
   // Adds `updates`, and drops the entries of `home_extents` and of enough other extents to fit.
   // Returns all dropped extents. Their home pages must be durable before this page is written.
   ExtentSet Merge(std::span<const ChecksumUpdate> updates, ExtentSet home_extents);
+  // Sets the page's version, and increments those of the home pages of `home_extents`. It needs
+  // kIntegrityFormatVersion.
+  void AdvanceVersions(uint64_t version, ExtentSet home_extents);
+  uint8_t GetHomeVersion(uint32_t extent) const;
   Buffer Encode() const;
 
  private:
@@ -50,9 +56,21 @@ class DeltaPage {
     static void VisitFields(auto& self, auto& visit) { visit(self.block, self.checksum); }
   };
 
+  // They follow the entries, where earlier format versions have zeros or no space.
+  struct Versions {
+    uint64_t sector = 0;
+    std::array<uint8_t, 4> home_pages{};
+
+    static void VisitFields(auto& self, auto& visit) {
+      visit(self.sector);
+      for (auto& version : self.home_pages) visit(version);
+    }
+  };
+
   struct Sector {
     uint8_t lost_mask = 0;
     std::vector<Entry> entries;
+    Versions versions;
 
     static void VisitFields(auto& self, auto& visit) { visit(self.lost_mask, self.entries); }
   };
@@ -65,10 +83,10 @@ class DeltaPage {
 };
 
 Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
-                      const ExtentChecksums& checksums);
+                      const ExtentChecksums& checksums, uint8_t version);
 
-// Returns false if a sector is damaged. Its blocks then get the unknown checksum.
+// Returns false if a sector is damaged or outdated. Its blocks then get the unknown checksum.
 bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
-                     const Buffer& delta_page, ExtentChecksums& checksums);
+                     const DeltaPage& delta, ExtentChecksums& checksums);
 
 }  // namespace walbd

@@ -34,6 +34,7 @@ ChecksumTable::ChecksumTable(EventLoop& loop, StoreDevice& device, const Superbl
       device_(device),
       superblock_(superblock),
       groups_(superblock.GetGroupCount()),
+      min_versions_(groups_.size()),
       pacer_(loop, statistics),
       delta_page_written_(loop) {}
 
@@ -148,7 +149,8 @@ bool ChecksumTable::IsOverwritten(const Group& group, uint32_t extent) {
 Task<bool> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
   const Group& group = GetGroup(extent);
   const uint64_t home_offset = superblock_.GetChecksumPageOffset(extent);
-  const uint64_t delta_offset = superblock_.GetDeltaPageOffset(extent / kGroupExtents);
+  const uint32_t group_index = extent / kGroupExtents;
+  const uint64_t delta_offset = superblock_.GetDeltaPageOffset(group_index);
   while (!IsOverwritten(group, extent)) {
     if (group.is_writing) {
       co_await delta_page_written_.Wait();
@@ -163,7 +165,8 @@ Task<bool> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
     const UnreadableOffsets home_errors = co_await home_read;
     if (group.write_count != write_count) continue;
     loop_.CountEvent("store.checksum_page_loaded");
-    const bool is_intact = DecodeChecksums(superblock_, extent, home_page, delta_page, checksums);
+    const DeltaPage delta(superblock_, group_index, delta_page, min_versions_[group_index]);
+    const bool is_intact = DecodeChecksums(superblock_, extent, home_page, delta, checksums);
     if (!is_delta_readable || !home_errors.empty()) co_return false;
     if (!is_intact) loop_.CountEvent("store.checksum_sector_damaged");
     break;
@@ -262,20 +265,22 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   dirty_groups_.remove(write.group_index);
   --dirty_group_count_;
   group.compacting_updates = std::exchange(group.updates, {});
-  DeltaPage delta(superblock_, write.group_index, old_page);
+  DeltaPage delta(superblock_, write.group_index, old_page, min_versions_[write.group_index]);
   // Memory repairs what a damaged sector has lost.
   const ExtentSet extents =
       delta.Merge(group.compacting_updates, std::exchange(group.needs_home_write, {}) |
                                                 (delta.GetLostExtents() & group.is_loaded));
+  if (write.version != 0) delta.AdvanceVersions(write.version, extents);
   write.delta_page = delta.Encode();
   for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
     if (group.is_removed[extent - first_extent]) continue;
     co_await LoadForCompaction(extent);
-    co_await device_.WriteAndWait(superblock_.GetChecksumPageOffset(extent),
-                                  EncodeHomePage(superblock_, extent, *Find(extent)),
-                                  Device::Durability::kAfterSync);
+    co_await device_.WriteAndWait(
+        superblock_.GetChecksumPageOffset(extent),
+        EncodeHomePage(superblock_, extent, *Find(extent), delta.GetHomeVersion(extent)),
+        Device::Durability::kAfterSync);
     ++write.home_page_count;
   }
 }
@@ -288,6 +293,7 @@ Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
   co_await device_.WriteAndWait(superblock_.GetDeltaPageOffset(write.group_index), write.delta_page,
                                 Device::Durability::kAfterSync);
   group.is_writing = false;
+  min_versions_[write.group_index] = write.version;
   group.compacting_updates = std::vector<ChecksumUpdate>();
   delta_page_written_.NotifyAll();
 }
@@ -298,13 +304,26 @@ Task<> ChecksumTable::RunForEach(std::vector<GroupWrite>& writes,
   co_await RunConcurrently(loop_, writes.size(), kMaxConcurrentGroups, run_step);
 }
 
-Task<> ChecksumTable::Compact(uint64_t& written_bytes) {
+std::vector<uint64_t> ChecksumTable::ListVersions(uint64_t next_version) const {
+  std::vector<uint64_t> versions = min_versions_;
+  for (const uint32_t group_index : dirty_groups_) versions[group_index] = next_version;
+  while (!versions.empty() && versions.back() == 0) versions.pop_back();
+  return versions;
+}
+
+bool ChecksumTable::RestoreVersions(std::span<const uint64_t> versions) {
+  if (versions.size() > min_versions_.size()) return false;
+  std::ranges::copy(versions, min_versions_.begin());
+  return true;
+}
+
+Task<> ChecksumTable::Compact(uint64_t& written_bytes, uint64_t version) {
   const Roaring group_indexes = dirty_groups_;
   first_error_time_.reset();
   for (auto next = group_indexes.begin(); next != group_indexes.end();) {
     std::vector<GroupWrite> writes;
     for (; next != group_indexes.end() && writes.size() < kGroupsPerSync; ++next)
-      writes.push_back({.group_index = *next});
+      writes.push_back({.group_index = *next, .version = version});
     co_await RunForEach(writes, &ChecksumTable::WriteHomePages);
     co_await device_.Sync();
     co_await RunForEach(writes, &ChecksumTable::WriteDeltaPage);

@@ -25,6 +25,9 @@ namespace walbd {
 // only after the home page with that entry has been synced, so every mix of old and new sectors is
 // valid.
 //
+// From kIntegrityFormatVersion on, a snapshot has the version of each delta page, and a delta page
+// those of its home pages. A sector that has missed a write therefore counts as damaged.
+//
 // The result of a failed read is not cached. A compaction waits until it can read what it replaces,
 // or until the page has stayed unreadable for long on a device that reads other blocks.
 class ChecksumTable {
@@ -61,7 +64,13 @@ class ChecksumTable {
     return dirty_group_count_ * (kGroupExtents + 1) * kBlockSize;
   }
   // Writes out the updates so far, without a final sync, and adds the size to `written_bytes`.
-  Task<> Compact(uint64_t& written_bytes);
+  // The delta pages get `version`, which never decreases. It is 0 before kIntegrityFormatVersion.
+  Task<> Compact(uint64_t& written_bytes, uint64_t version);
+  // Returns the least version of each delta page after a Compact with at least `next_version`.
+  // Trailing zeros are omitted.
+  std::vector<uint64_t> ListVersions(uint64_t next_version) const;
+  // Takes a result of ListVersions whose compaction is durable. Returns false if it is too long.
+  bool RestoreVersions(std::span<const uint64_t> versions);
 
  private:
   using ExtentSet = std::bitset<kGroupExtents>;
@@ -87,6 +96,7 @@ class ChecksumTable {
 
   struct GroupWrite {
     uint32_t group_index = 0;
+    uint64_t version = 0;
     Buffer delta_page;
     uint32_t home_page_count = 0;
   };
@@ -119,6 +129,7 @@ class ChecksumTable {
   StoreDevice& device_;
   const Superblock& superblock_;
   std::vector<std::unique_ptr<Group>> groups_;
+  std::vector<uint64_t> min_versions_;  // Of the delta pages.
   Roaring dirty_groups_;
   uint64_t dirty_group_count_ = 0;
   WorkPacer pacer_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/batch_parity.h"
 #include "store/sealed_record.h"
 
 namespace walbd {
@@ -102,11 +103,13 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry, uint32
   AppendRecord(batch, RecordKind::kEntry, replica_id, entry, extension);
   ++batch.entry_count;
   ++entry_count_;
+  AddParityToOpenBatch(format_version);
   batch.has_unhashed_payload |= extension.hashes.size() < hashes.size();
-  StoredEntry stored{.entry = entry,
-                     .hashes = std::move(hashes),
-                     .batch_position = batch.position,
-                     .payload_offset = static_cast<uint32_t>(batch.end_position - batch.position)};
+  StoredEntry stored{
+      .entry = entry,
+      .hashes = std::move(hashes),
+      .batch_position = batch.position,
+      .payload_offset = static_cast<uint32_t>(batch.header.size() + batch.payload_size)};
   if (size == 0) return stored;
   Buffer& payload = stored.entry.payload;
   if (!payload.IsAlignedForDirectIo()) payload = Buffer::CopyFrom(payload.span());
@@ -115,6 +118,12 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry, uint32
   batch.payload_size += size;
   batch.end_position += size;
   return stored;
+}
+
+void Journal::AddParityToOpenBatch(uint32_t format_version) {
+  Batch& batch = batches_.back();
+  if (format_version >= kIntegrityFormatVersion && !std::exchange(batch.has_parity, true))
+    batch.end_position += kBlockSize;
 }
 
 void Journal::AddCommitRecord(ReplicaRecord& replica) {
@@ -183,7 +192,8 @@ void Journal::SubmitBatch(Batch& batch) {
                        .boot_count = batch.boot_count,
                        .durable_position = durable_position_,
                        .checkpoint_position = checkpoint_position_,
-                       .payload_size = batch.payload_size});
+                       .payload_size = static_cast<uint32_t>(batch.end_position - batch.position -
+                                                             batch.header.size())});
   SealInPlace(batch.header, kBatchMagic, batch.body_size);
   Decoder(batch.header.span())(batch.checksum);
   previous_checksum_ = batch.checksum;
@@ -191,6 +201,12 @@ void Journal::SubmitBatch(Batch& batch) {
   batch.submit_time = loop_.GetTime();
   ++batch_count_;
   written_bytes_ += batch.end_position - batch.position;
+  if (batch.has_parity) {
+    Buffer parity = MakeParityMask(superblock_.salt, batch.position);
+    XorBlocks(parity, batch.header);
+    for (const Buffer& payload : batch.payloads) XorBlocks(parity, payload);
+    batch.payloads.push_back(std::move(parity));
+  }
   if (batch.has_unhashed_payload) return WritePayloadThenHeader(batch);
   BufferList data = {std::move(batch.header)};
   for (Buffer& payload : std::exchange(batch.payloads, {})) data.push_back(std::move(payload));

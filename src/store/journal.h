@@ -33,6 +33,7 @@ struct Batch {
   uint32_t checksum = 0;
   bool is_written = false;
   bool has_unhashed_payload = false;  // An entry's record has no EntryExtension.
+  bool has_parity = false;
   TimePoint submit_time;
   absl::InlinedVector<Touch, 2> touches;
   std::vector<Control> controls;  // Without the commit marks.
@@ -68,6 +69,8 @@ class Journal {
   void TouchOpenBatch(ReplicaRecord& replica) { Touch(batches_.back(), replica); }
   // `record` has been applied to `replica`.
   void AddControl(ReplicaRecord* replica, ControlRecord record);
+  // The record that was just added will be acknowledged. `format_version` is the store's.
+  void AddParityToOpenBatch(uint32_t format_version);
   // The replica's commit seq has grown.
   void ScheduleCommit(ReplicaRecord& replica);
   // Writes the pending commit marks without delay.

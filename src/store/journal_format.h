@@ -1,7 +1,7 @@
 #pragma once
 
 // A batch is a sealed header, which holds a BatchHeader and records, followed by the payloads of
-// its write entries.
+// its write entries and possibly a parity block (store/batch_parity.h).
 
 #include <cstdint>
 #include <vector>
@@ -21,7 +21,7 @@ struct BatchHeader {
   uint64_t boot_count = 0;
   uint64_t durable_position = 0;  // When the batch was submitted. A bad batch below it is damaged.
   uint64_t checkpoint_position = 0;  // Likewise, of the checkpoint log.
-  uint32_t payload_size = 0;
+  uint32_t payload_size = 0;         // With the parity block.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.salt, self.position, self.previous_checksum, self.boot_count, self.durable_position,

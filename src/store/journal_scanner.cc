@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/batch_parity.h"
 #include "store/payload_hashes.h"
 
 namespace walbd {
@@ -10,6 +11,7 @@ namespace {
 
 // Covers the batches that can be in flight together, and a damaged stretch before them.
 constexpr uint64_t kDurabilitySearchSize = 16 * kMiB;
+constexpr uint64_t kMaxBatchSize = kMaxBatchHeaderSize + kMaxBatchPayloadSize + kBlockSize;
 
 }  // namespace
 
@@ -61,9 +63,13 @@ std::optional<ScannedBatch> JournalScanner::DecodeBatch(const SealedHeader& seal
     }
     record.stored.has_damage = !VerifyPayload(entry, superblock_.salt, record.stored.hashes);
     batch.has_damaged_payload |= record.stored.has_damage;
+    for (size_t index = 0; record.stored.has_damage && index < entry.checksums.size(); ++index) {
+      if (ComputeBlockChecksum(entry.payload.data() + index * kBlockSize) != entry.checksums[index])
+        batch.damaged_offset = offset + index * kBlockSize;
+    }
     offset += size;
   }
-  if (offset != batch.size) return std::nullopt;
+  if (offset != batch.size && offset + kBlockSize != batch.size) return std::nullopt;
   return batch;
 }
 
@@ -72,7 +78,7 @@ Task<std::optional<ScannedBatch>> JournalScanner::ReadBatch(uint64_t position) {
   co_await reader_.WaitUntilReady(position + kMaxBatchHeaderSize);
   const std::optional<SealedHeader> sealed = DecodeHeader(position);
   if (!sealed || sealed->header.position != position ||
-      sealed->header.payload_size > kMaxBatchPayloadSize) {
+      sealed->header.payload_size > kMaxBatchPayloadSize + kBlockSize) {
     co_return std::nullopt;
   }
   co_await reader_.WaitUntilReady(position + sealed->envelope.GetPaddedSize() +
@@ -98,6 +104,60 @@ Task<bool> JournalScanner::IsKnownDurable(uint64_t position, uint64_t min_boot_c
     }
   }
   co_return false;
+}
+
+// Without an intact header, any block may be the parity, and any of the header's may be damaged.
+Task<std::optional<RestoredBatch>> JournalScanner::RestoreBatch(uint64_t position,
+                                                                uint64_t damaged_offset) {
+  const Buffer first_block = reader_.GetBytes(position, kBlockSize);
+  const Buffer error = MakeParityMask(superblock_.salt, position);
+  const uint64_t last_offset =
+      damaged_offset > 0 ? damaged_offset : kMaxBatchHeaderSize - kBlockSize;
+  for (uint64_t size = kBlockSize; size <= kMaxBatchSize; size += kBlockSize) {
+    if (reader_.IsUnreadable(position + size - kBlockSize)) break;
+    XorBlocks(error, reader_.GetBytes(position + size - kBlockSize, kBlockSize));
+    for (uint64_t offset = damaged_offset; offset <= last_offset && offset + kBlockSize < size;
+         offset += kBlockSize) {
+      if (offset > 0 && GetClaimedSize(first_block.span(), position) != size) break;
+      const Buffer block = reader_.GetBytes(position + offset, kBlockSize);
+      XorBlocks(block, error);
+      if (GetClaimedSize(first_block.span(), position) == size) {
+        std::optional<ScannedBatch> batch = co_await ReadBatch(position);
+        if (batch && !batch->has_damaged_payload)
+          co_return RestoredBatch{std::move(*batch), position + offset,
+                                  Buffer::CopyFrom(block.span())};
+      }
+      XorBlocks(block, error);
+    }
+  }
+  co_return std::nullopt;
+}
+
+std::optional<uint64_t> JournalScanner::GetClaimedSize(ByteSpan block, uint64_t position) const {
+  Envelope envelope;
+  BatchHeader header;
+  Decoder{block}(envelope.checksum, envelope.version, envelope.magic, envelope.body_size, header);
+  if (header.salt != superblock_.salt || header.position != position) return std::nullopt;
+  return envelope.GetPaddedSize() + header.payload_size;
+}
+
+bool JournalScanner::HasUnreadableSuccessor(uint64_t position, uint64_t end_position) {
+  if (!GetClaimedSize(reader_.GetBytes(position, kBlockSize).span(), position)) return false;
+  end_position = std::min(end_position, position + kDurabilitySearchSize);
+  // After a block that is no valid header, the next header is at most one batch away.
+  for (uint64_t start = position, last_start = position + kMaxBatchSize;
+       start <= last_start && start < end_position;) {
+    const std::optional<SealedHeader> sealed = DecodeHeader(start);
+    if (sealed && sealed->header.position == start) {
+      start += sealed->envelope.GetPaddedSize() + RoundUp(sealed->header.payload_size, kBlockSize);
+      last_start = start + kMaxBatchSize;
+    } else if (reader_.IsUnreadable(start)) {
+      return true;
+    } else {
+      start += kBlockSize;
+    }
+  }
+  return false;
 }
 
 }  // namespace walbd

@@ -22,6 +22,14 @@ struct ScannedBatch {
   uint64_t size = 0;
   std::vector<Record> records;
   bool has_damaged_payload = false;
+  uint64_t damaged_offset = 0;  // Of a damaged payload block, from the start of the batch.
+};
+
+// A batch of which one block was computed from the others.
+struct RestoredBatch {
+  ScannedBatch batch;
+  uint64_t block_position = 0;
+  Buffer block;
 };
 
 // Decodes and verifies the journal's batches, forward from a position.
@@ -37,6 +45,12 @@ class JournalScanner {
   // Returns whether a header near `position`, of at least `min_boot_count`, was submitted when the
   // journal was durable beyond `position`.
   Task<bool> IsKnownDurable(uint64_t position, uint64_t min_boot_count);
+  // Returns the batch at `position` if its parity makes it whole. `damaged_offset` is that of
+  // ReadBatch's result, or 0 if there was none. It follows an IsKnownDurable that returned false.
+  Task<std::optional<RestoredBatch>> RestoreBatch(uint64_t position, uint64_t damaged_offset);
+  // Returns whether a batch was written at `position`, and an unreadable block below `end_position`
+  // may be the header of a later one. It follows an IsKnownDurable that returned false.
+  bool HasUnreadableSuccessor(uint64_t position, uint64_t end_position);
   // The size that the header at `position` claims, or one block. `position` is that of the last
   // ReadBatch.
   uint64_t GetHeaderSize(uint64_t position) const;
@@ -54,6 +68,9 @@ class JournalScanner {
   // bytes of the largest possible header.
   std::optional<SealedHeader> DecodeHeader(uint64_t position);
   std::optional<ScannedBatch> DecodeBatch(const SealedHeader& sealed) const;
+  // Returns the size of the batch that starts with `block`, which may be damaged, if that has the
+  // store's salt and `position`.
+  std::optional<uint64_t> GetClaimedSize(ByteSpan block, uint64_t position) const;
 
   const Superblock& superblock_;
   RingReader reader_;

@@ -37,7 +37,17 @@ class Recovery {
   void ApplyChecksumUpdates();
   Status ClaimExtents();
   Task<Status> LoadSpill(ReplicaRecord& replica);
+  bool IsLinked(const ScannedBatch& scanned, const JournalState& state) const {
+    return scanned.header.previous_checksum == state.previous_checksum &&
+           scanned.header.boot_count >= state.boot_count &&
+           state.position + scanned.size <= GetMaxPosition();
+  }
+  uint64_t GetMaxPosition() const {
+    return core_.flushed_state.position + core_.superblock.journal_size;
+  }
   Task<bool> CorrectBatch(ScannedBatch& scanned);
+  Task<bool> RestoreBatch(JournalScanner& scanner, const JournalState& state,
+                          std::optional<ScannedBatch>& scanned);
   Status ApplyBatch(ScannedBatch& scanned, JournalState& state);
   Status ApplyControl(const ControlRecord& record, Batch& batch);
   Status AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
@@ -218,6 +228,22 @@ Task<bool> Recovery::CorrectBatch(ScannedBatch& scanned) {
   co_return true;
 }
 
+// Returns whether the parity has made the batch at the position of `state` whole, and sets
+// `scanned`.
+Task<bool> Recovery::RestoreBatch(JournalScanner& scanner, const JournalState& state,
+                                  std::optional<ScannedBatch>& scanned) {
+  std::optional<RestoredBatch> restored =
+      co_await scanner.RestoreBatch(state.position, scanned ? scanned->damaged_offset : 0);
+  if (!restored || !IsLinked(restored->batch, state)) co_return false;
+  Future<> written;
+  core_.device.WriteRing(core_.superblock.GetJournal(), restored->block_position, {restored->block},
+                         written.MakeCallback());
+  co_await written;
+  scanned = std::move(restored->batch);
+  core_.loop.CountEvent("store.batch_restored");
+  co_return true;
+}
+
 Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
   const auto entry_count =
       std::ranges::count(scanned.records, RecordKind::kEntry,
@@ -300,26 +326,28 @@ Task<Result<RecoveryResult>> Recovery::Run() {
   core_.journal.StartRecovery(state);
   core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
   JournalScanner scanner(core_.loop, core_.device, core_.superblock, state.position);
-  const uint64_t max_position = state.position + core_.superblock.journal_size;
+  const uint64_t max_position = GetMaxPosition();
   while (status) {
     std::optional<ScannedBatch> batch = co_await scanner.ReadBatch(state.position);
-    const bool is_linked = batch && batch->header.previous_checksum == state.previous_checksum &&
-                           batch->header.boot_count >= state.boot_count &&
-                           state.position + batch->size <= max_position;
+    const bool is_linked = batch && IsLinked(*batch, state);
     if (!is_linked || batch->has_damaged_payload) {
       const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
-      if (is_linked && !is_durable) {
-        const bool is_corrected = co_await CorrectBatch(*batch);
-        if (is_corrected) {
-          status = ApplyBatch(*batch, state);
-          continue;
-        }
+      // An intact batch that is not linked is from before an earlier crash.
+      const bool may_be_torn = !is_durable && (is_linked || !batch);
+      bool is_corrected = false;
+      if (may_be_torn && is_linked) is_corrected = co_await CorrectBatch(*batch);
+      if (may_be_torn && !is_corrected) is_corrected = co_await RestoreBatch(scanner, state, batch);
+      if (is_corrected) {
+        status = ApplyBatch(*batch, state);
+        continue;
       }
       const uint64_t size = is_linked ? batch->size : scanner.GetHeaderSize(state.position);
       // In a full journal, the next block belongs to the first batch.
-      const bool is_unreadable =
+      bool is_unreadable =
           state.position < max_position &&
           core_.device.HasUnreadableBlock(core_.superblock.GetJournal(), state.position, size);
+      if (may_be_torn)
+        is_unreadable |= scanner.HasUnreadableSuccessor(state.position, max_position);
       result.has_read_error |= is_unreadable;
       result.has_lost_batch = is_durable ? !is_linked : is_unreadable;
       if (is_linked && !is_unreadable)

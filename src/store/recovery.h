@@ -17,8 +17,9 @@ struct RecoveryResult {
 //   a damaged payload      apply it, marked as damaged         end before it
 //   no valid header        end, with has_lost_batch            end
 //
-// A read error is no evidence of a torn write: ending before a batch with an unreadable block
-// always sets has_lost_batch.
+// A batch that may be torn is kept if the correction of single bytes or its parity makes it whole.
+// A read error is no evidence of a torn write: ending before a batch with an unreadable block,
+// or before a damaged one whose successor may be unreadable, always sets has_lost_batch.
 Task<Result<RecoveryResult>> RecoverStore(StoreCore& core);
 
 }  // namespace walbd

@@ -47,7 +47,8 @@ std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> 
       }
       const uint64_t index = block % kExtentBlocks;
       location = {(*checksums)[index], nullptr,
-                  core_.superblock.GetExtentOffset(extent) + index * kBlockSize};
+                  core_.superblock.GetExtentOffset(extent) + index * kBlockSize,
+                  static_cast<uint32_t>(block)};
     }
   }
   return std::nullopt;
@@ -58,7 +59,7 @@ void ReplicaReader::Read(std::span<const BlockRange> ranges, Callback<BlockData>
   if (LocateBlocks(ranges, {}, locations)) {
     tasks_.Spawn(LoadPagesAndRead({ranges.begin(), ranges.end()}, std::move(done)));
   } else {
-    StartRead(locations, std::move(done));
+    StartRead(std::move(locations), std::move(done));
   }
 }
 
@@ -67,14 +68,16 @@ Task<> ReplicaReader::LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<
   while (true) {
     Locations locations;
     const std::optional<uint32_t> extent = LocateBlocks(ranges, unreadable_extents, locations);
-    if (!extent) co_return StartRead(locations, std::move(done));
+    if (!extent) co_return StartRead(std::move(locations), std::move(done));
     const bool is_loaded = co_await core_.checksums.Load(*extent);
     if (!is_loaded) unreadable_extents.push_back(*extent);
   }
 }
 
-void ReplicaReader::StartRead(const Locations& locations, Callback<BlockData>&& done) {
+void ReplicaReader::StartRead(Locations&& block_locations, Callback<BlockData>&& done) {
   auto read = std::make_shared<PendingRead>();
+  const Locations& locations = read->locations = std::move(block_locations);
+  read->may_backfill = core_.header.GetFormatVersion() >= kIntegrityFormatVersion;
   read->done = std::move(done);
   read->replica = replica_.shared_from_this();
   size_t size = 0;
@@ -129,6 +132,11 @@ void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
     if (!read.unreadable_blocks.contains(input) &&
         (stored == data.checksums[index] ||
          stored == ComputeBlockHash(input, core.superblock.salt))) {
+      const Location& location = read.locations[index];
+      if (read.may_backfill && location.payload == nullptr && stored == data.checksums[index]) {
+        core.hash_backfill.Add(
+            {read.replica, location.block, stored, ComputeBlockHash(input, core.superblock.salt)});
+      }
       if (output != input) std::copy_n(input, kBlockSize, output);
       output += kBlockSize;
     } else {

@@ -23,7 +23,18 @@ class ReplicaReader {
                    Callback<Result<std::vector<LogEntry>>> done);
 
  private:
+  // Where the newest committed version of a block is.
+  struct Location {
+    uint32_t checksum = 0;
+    const Buffer* payload = nullptr;  // Null for the block region.
+    uint64_t offset = 0;              // In the payload or on the device.
+    uint32_t block = 0;               // Set for the block region.
+  };
+  using Locations = absl::InlinedVector<Location, 4>;
+
   struct PendingRead {
+    Locations locations;
+    bool may_backfill = false;  // Every later flush round stores hashes.
     BlockData data;
     Callback<BlockData> done;
     size_t remaining_count = 0;  // Device reads.
@@ -32,20 +43,12 @@ class ReplicaReader {
     std::shared_ptr<ReplicaRecord> replica;
   };
 
-  // Where the newest committed version of a block is.
-  struct Location {
-    uint32_t checksum = 0;
-    const Buffer* payload = nullptr;  // Null for the block region.
-    uint64_t offset = 0;              // In the payload or on the device.
-  };
-  using Locations = absl::InlinedVector<Location, 4>;
-
   // Returns an extent whose checksum page has to be loaded first, if there is one. The loads of
   // `unreadable_extents` have failed.
   std::optional<uint32_t> LocateBlocks(std::span<const BlockRange> ranges,
                                        std::span<const uint32_t> unreadable_extents,
                                        Locations& locations);
-  void StartRead(const Locations& locations, Callback<BlockData>&& done);
+  void StartRead(Locations&& block_locations, Callback<BlockData>&& done);
   static void FinishRead(StoreCore& core, PendingRead& read);
   Task<> LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<BlockData> done);
   Task<> RunReadEntries(uint64_t after_seq, uint32_t max_blocks,

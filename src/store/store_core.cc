@@ -14,7 +14,7 @@ StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
       dirty_table(superblock.journal_size),
       device(loop, std::move(raw_device)),
       checksums(loop, device, superblock, statistics),
-      checkpoints(loop, device, superblock, checksums),
+      checkpoints(loop, device, superblock, header, checksums),
       journal(loop, device, superblock, std::move(on_durable)),
       throttle(loop, journal, superblock.journal_size) {}
 

@@ -47,6 +47,7 @@ class StoredCopier final : public ReplicaLog::Copier {
 void StoredReplica::Mutate(ControlRecord record) {
   record_.Apply(record);
   core_.journal.AddControl(&record_, std::move(record));
+  core_.journal.AddParityToOpenBatch(core_.header.GetFormatVersion());
 }
 
 void StoredReplica::SetObserver(Observer* observer) {

@@ -74,8 +74,11 @@ def test_r9_rollback_in_place_does_not_lose_a_write(cluster, volume):
     check_read_while_node1_is_away(cluster, volume)
 
 
-@pytest.mark.xfail(raises=StaleReadError, reason="an erased sector looks like a torn write")
-def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volume):
+@pytest.mark.parametrize("block_indexes", [
+    pytest.param([0], id="header"), pytest.param([1], id="payload"),
+    pytest.param([1, 2], id="payload_and_parity", marks=pytest.mark.xfail(
+        raises=StaleReadError, reason="two damaged blocks look like a torn write"))])
+def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volume, block_indexes):
     path = cluster.get_store_path("node0")
     image_path = path.with_suffix(".old")
     write_to_two_replicas_and_crash(cluster, volume, image_path)
@@ -87,7 +90,7 @@ def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volum
     first_offset = min(offset for offset, block in blocks.items() if block == OLD_CONTENT)
     with path.open("r+b") as store:
         store.seek(first_offset)
-        for offset in range(first_offset, payload_offset, BLOCK_SIZE):
-            store.write(blocks[offset])
-        store.write(bytes(512) + NEW_CONTENT[512:])
+        for offset in range(first_offset, payload_offset + 2 * BLOCK_SIZE, BLOCK_SIZE):
+            is_damaged = (offset - payload_offset) // BLOCK_SIZE + 1 in block_indexes
+            store.write(bytes(512) + blocks[offset][512:] if is_damaged else blocks[offset])
     check_read_while_node1_is_away(cluster, volume)

@@ -5,7 +5,9 @@
 #include "metadata/catalog.h"
 #include "metadata/registration.h"
 #include "protocol/authorization.h"
+#include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
+#include "tests/support/crc_collision.h"
 #include "tests/unit/protocol/recording_channel.h"
 
 namespace walbd::sim {
@@ -57,6 +59,27 @@ TEST_P(FormatSwitchTest, SessionContinuesAcrossTheSwitch) {
   for (const size_t node_index : {kA, kB, kC}) WaitForSwitch(node_index);
   EXPECT_EQ(scenario_.ReadBlock(client, 0), write_id);
   scenario_.WriteBlock(client, 1);
+}
+
+TEST_P(FormatSwitchTest, ScrubAfterTheSwitchGivesOlderBlocksTheirHashes) {
+  ClusterOptions options{.initial_format_version = kExtensibleFormatVersion,
+                         .switch_delay = 2min,
+                         .controller_count = 0};
+  options.node.replica.scrub_interval = 24h;
+  Scenario scenario(GetParam(), options);
+  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+  scenario.RunFor(4min);
+  scenario.GetNode(kC).Kill();
+  Disk& disk = scenario.GetNode(kC).GetDisk();
+  const uint64_t offset = ListBlockOffsets(disk, BlockClass::kGuestData).back();
+  std::vector<uint8_t> block = disk.ReadBytes(offset, kBlockSize);
+  const uint32_t crc = ComputeCrc32c(block);
+  ++block[100];
+  ForceCrc32c(block, crc);
+  disk.WriteBytes(offset, block);
+  scenario.StartNodes({kC});
+  scenario.RunFor(70s);
+  EXPECT_EQ(scenario.GetEventCount("replica.scrub_found_damage"), 1);
 }
 
 TEST_P(FormatSwitchTest, StoreClosesAndRefusesClientsOfVersion1) {

@@ -27,6 +27,7 @@ class ChecksumTableTest : public testing::Test {
     process_ = &simulation_.CreateProcess("node");
     device_.emplace(*process_, disk_.Open(*process_));
     table_.emplace(*process_, *device_, superblock_, statistics_);
+    EXPECT_TRUE(table_->RestoreVersions(root_versions_));
     for (const ChecksumUpdate& update : log_) table_->Apply(update);
   }
 
@@ -65,8 +66,10 @@ class ChecksumTableTest : public testing::Test {
   Task<> Compact() {
     is_compacting_ = true;
     const auto update_count = std::ssize(log_);
-    co_await table_->Compact(written_bytes_);
+    const std::vector<uint64_t> versions = table_->ListVersions(++compaction_count_);
+    co_await table_->Compact(written_bytes_, compaction_count_);
     co_await device_->Sync();
+    root_versions_ = versions;
     log_.erase(log_.begin(), log_.begin() + update_count);
     is_compacting_ = false;
   }
@@ -88,6 +91,8 @@ class ChecksumTableTest : public testing::Test {
   std::optional<ChecksumTable> table_;
   std::vector<ExtentChecksums> expected_ = std::vector<ExtentChecksums>(kExtentCount);
   std::vector<ChecksumUpdate> log_;
+  std::vector<uint64_t> root_versions_;
+  uint64_t compaction_count_ = 0;
   uint64_t written_bytes_ = 0;
   bool is_compacting_ = false;
   TaskGroup tasks_;

@@ -105,6 +105,40 @@ TEST(CrcCollisionTest, BlocksFromBeforeTheFormatSwitchStayReadable) {
               ElementsAre(kLowCrcTag, kLowCrcTag + 1, kLowCrcTag + 2));
 }
 
+TEST(CrcCollisionTest, ReadGivesABlockFromBeforeTheFormatSwitchItsHash) {
+  StoreHarness harness({.format_version = kExtensibleFormatVersion});
+  harness.AppendStable(harness.CreateReplica(1, 1024), MakeWrite({0, 2}, kNewTag));
+  harness.WaitUntilDrained();
+  harness.store_options.min_format_version = kFormatVersion;
+  harness.Restart();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 2}), ElementsAre(kNewTag, kNewTag + 1));
+  harness.simulation.RunFor(1s);
+  WriteBlock(harness, harness.FindBlock(harness.GetBlockRegion(), kNewTag), kOldTag);
+  harness.Restart();
+  EXPECT_THAT(harness.Read(harness.GetReplica(1), {0, 2}), ElementsAre(kDamagedTag, kNewTag + 1));
+}
+
+TEST(CrcCollisionTest, HashOfAnEarlierReadDoesNotReplaceThatOfALaterWrite) {
+  for (int delay_ms = 0; delay_ms < 20; ++delay_ms) {
+    StoreHarness harness({.format_version = kExtensibleFormatVersion});
+    harness.AppendStable(harness.CreateReplica(1, 1024), MakeWrite({0, 3}, kOldTag));
+    harness.WaitUntilDrained();
+    harness.store_options.min_format_version = kFormatVersion;
+    harness.Restart();
+    ReplicaLog& log = harness.GetReplica(1);
+    harness.SetDelay(sim::DiskOperation::kRead, harness.GetBlockRegion(), delay_ms * 1ms);
+    const BlockRange blocks = {0, 3};
+    log.Read({&blocks, 1}, [](const BlockData&) {});
+    harness.AppendStable(log, MakeWrite({0, 1}, kNewTag));
+    harness.AppendStable(log, MakeZero({1, 1}));
+    harness.Flush(log);
+    harness.simulation.RunFor(1s);
+    harness.Restart();
+    EXPECT_THAT(harness.Read(harness.GetReplica(1), blocks),
+                ElementsAre(kNewTag, kHoleTag, kOldTag + 2));
+  }
+}
+
 TEST(CrcCollisionTest, DamagedChecksumSectorDoesNotExposeAnExtentsEarlierContent) {
   StoreHarness harness;
   harness.AppendStable(harness.CreateReplica(1, 1024), MakeWrite({0, 1}, 10));

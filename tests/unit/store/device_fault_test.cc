@@ -224,11 +224,14 @@ TEST_F(DeviceFaultTest, S10GuestCopyOfABatchIsNotReplayed) {
 }
 
 TEST_F(DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
+  const uint64_t seq = harness.Append(GetLog(), MakeZero({0, 1}));
+  harness.WaitUntilDurable(GetLog());
   const uint64_t torn_offset =
       harness.superblock.GetJournal().offset + harness.store->GetProgress().durable_position;
   harness.SetDelay(DiskOperation::kWrite, {torn_offset, kBlockSize}, 10s);
-  // The torn batch is one block, like the boot record that replaces it.
-  harness.Append(GetLog(), MakeZero({0, 1}));
+  // The torn batch is a commit mark of one block, like the boot record that replaces it.
+  GetLog().Commit(seq);
+  GetLog().WhenDurable([] {});
   harness.simulation.RunFor(1ms);
   harness.Append(GetLog(), MakeWrite({1, 1}, 21));
   harness.simulation.RunFor(50ms);
@@ -238,7 +241,7 @@ TEST_F(DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
   ASSERT_EQ(FindInJournal(21), torn_offset + (2 * kBlockSize));
   for (int boot = 0; boot < 2; ++boot) {
     harness.Restart();
-    EXPECT_EQ(GetLog().GetLastPosition().seq, 5U);
+    EXPECT_EQ(GetLog().GetLastPosition().seq, seq);
     EXPECT_FALSE(GetLog().IsSuspect());
   }
 }

@@ -45,7 +45,7 @@ class ReadErrorTest : public testing::Test {
     harness.disk.FailNextReads(offset, 0);
   }
 
-  // Cuts the power after a durable batch of a header block and a payload block. Returns its offset.
+  // Cuts the power after a durable batch of a header, a payload and a parity block. Returns its offset.
   uint64_t WriteLastBatch() {
     const uint64_t position = harness.store->GetProgress().durable_position;
     harness.Append(GetLog(), MakeWrite({0, 1}, 20));
@@ -268,8 +268,30 @@ TEST_F(ReadErrorTest, UnreadablePayloadOfTheLastBatchMakesReplicasSuspect) {
   EXPECT_TRUE(GetLog().IsSuspect());
 }
 
+// The parameter is the offset of the damaged bytes in a batch, whose successor is unreadable.
+class UnreadableSuccessorTest : public ReadErrorTest,
+                                public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(UnreadableSuccessorTest, DamagedBatchDoesNotCountAsTorn) {
+  const uint64_t journal_offset = harness.superblock.GetJournal().offset;
+  const uint64_t offset = journal_offset + harness.store->GetProgress().durable_position;
+  harness.Append(GetLog(), MakeWrite({1, 2}, 30));
+  harness.WaitUntilDurable(GetLog());
+  const uint64_t successor_offset = WriteLastBatch();
+  for (const uint64_t byte_offset : {GetParam(), GetParam() + 1, (2 * kBlockSize) + 100})
+    harness.disk.FlipBit(offset + byte_offset);
+  ExpectOpenToFail(successor_offset);
+  harness.disk.MarkUnreadable(successor_offset);
+  harness.store_options.accepts_read_errors = true;
+  harness.Restart();
+  EXPECT_TRUE(GetLog().IsSuspect());
+}
+
+INSTANTIATE_TEST_SUITE_P(HeaderAndPayload, UnreadableSuccessorTest,
+                         testing::Values(100, kBlockSize + 100));
+
 TEST_F(ReadErrorTest, UnreadableBlockBeyondTheEndOfTheJournalIsIgnored) {
-  harness.disk.MarkUnreadable(WriteLastBatch() + (3 * kBlockSize));
+  harness.disk.MarkUnreadable(WriteLastBatch() + (4 * kBlockSize));
   harness.Restart();
   EXPECT_FALSE(GetLog().IsSuspect());
   EXPECT_EQ(GetLog().GetDurableSeq(), 3U);

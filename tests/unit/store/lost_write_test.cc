@@ -1,0 +1,78 @@
+// A checksum page that the disk returns in an earlier version.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/unit/store/store_harness.h"
+
+namespace walbd {
+namespace {
+
+using testing::ElementsAre;
+
+// A store with one replica, which has all extents of the first delta page. Its blocks 0 and 500 have
+// tag 10, and are in the checksum pages.
+class LostWriteTest : public testing::Test {
+ protected:
+  LostWriteTest() {
+    harness.CreateReplica(1, uint64_t{kGroupExtents} * kExtentBlocks);
+    for (uint64_t index = 0; index < kGroupExtents; ++index)
+      harness.AppendStable(GetLog(), MakeWrite({index * kExtentBlocks, 1}, 10));
+    harness.AppendStable(GetLog(), MakeWrite({500, 1}, 10));
+    CompactLog();
+  }
+
+  ReplicaLog& GetLog() const { return harness.GetReplica(1); }
+
+  // Afterwards, the checkpoint log has no earlier checksum update.
+  void CompactLog() {
+    harness.WaitUntilDrained();
+    const uint64_t count = harness.simulation.GetEventCount("store.compaction");
+    {
+      const WriteLoad load(harness, harness.CreateReplica(++load_replica_id, 4096));
+      harness.WaitUntil(
+          [&] { return harness.simulation.GetEventCount("store.compaction") >= count + 3; });
+    }
+    harness.Restart();
+  }
+
+  // Applies `entry`, and undoes its effect on the page at `page_offset`.
+  void AppendAndLoseWrite(LogEntry entry, uint64_t page_offset) {
+    const std::vector<uint8_t> page = harness.disk.ReadBytes(page_offset, kBlockSize);
+    harness.AppendStable(GetLog(), std::move(entry));
+    CompactLog();
+    harness.Kill();
+    harness.disk.WriteBytes(page_offset, page);
+    harness.Restart();
+  }
+
+  StoreHarness harness{{.device_size = kGiB}};
+  uint64_t load_replica_id = 1;
+};
+
+TEST_F(LostWriteTest, StaleDeltaPageDoesNotMakeAHole) {
+  AppendAndLoseWrite(MakeWrite({1, 1}, 11), harness.superblock.GetDeltaPageOffset(0));
+  EXPECT_THAT(harness.Read(GetLog(), {1, 1}), ElementsAre(kDamagedTag));
+}
+
+TEST_F(LostWriteTest, StaleDeltaPageDoesNotUndoADiscard) {
+  AppendAndLoseWrite(MakeZero({0, 1}), harness.superblock.GetDeltaPageOffset(0));
+  EXPECT_THAT(harness.Read(GetLog(), {0, 1}), ElementsAre(kDamagedTag));
+}
+
+TEST_F(LostWriteTest, StaleHomePageDoesNotMakeAHole) {
+  AppendAndLoseWrite(MakeWrite({1, 200}, 11), harness.superblock.GetChecksumPageOffset(0));
+  EXPECT_THAT(harness.Read(GetLog(), {1, 1}), ElementsAre(kDamagedTag));
+}
+
+TEST_F(LostWriteTest, CompactionDoesNotValidateAStaleDeltaPage) {
+  AppendAndLoseWrite(MakeWrite({1, 1}, 11), harness.superblock.GetDeltaPageOffset(0));
+  CompactLog();
+  EXPECT_THAT(harness.Read(GetLog(), {1, 1}), ElementsAre(kDamagedTag));
+  harness.Copy(*GetLog().CreateCopier(), {0, 2}, 10);
+  CompactLog();
+  EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, 11));
+}
+
+}  // namespace
+}  // namespace walbd
