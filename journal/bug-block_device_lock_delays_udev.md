@@ -1,6 +1,6 @@
 # A node's lock on its block device delays udev
 
-Status: open
+Status: fixed
 
 Found by a model that compared walbd with outside specifications.
 
@@ -9,6 +9,6 @@ udev cannot take its shared lock on the device.
 
 **Cause.** The node holds an exclusive `flock`, although `O_EXCL` suffices on a block device.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A block device gets no `flock`. Every release opens it with `O_EXCL`, which lasts as long as the lock did.
 
-**Test.** `tests/reproductions/store/block_device_lock_delays_udev.py`, which is expected to fail.
+**Test.** `test_stores_run_on_block_devices`.

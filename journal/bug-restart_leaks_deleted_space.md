@@ -16,4 +16,5 @@ background. That also returns what earlier releases leaked.
 **What remains.** A deletion is still reported only when its extents are discarded, one at a time, so the command can time out.
 On a block device, which cannot list its allocated ranges, extents whose discard a restart interrupted are free but not trimmed.
 
-**Test.** `DeviceFaultTest.RestartDuringADeletionReturnsTheSpace`. No test shows the timeout, which depends on the disk's speed.
+**Tests.** `DeviceFaultTest.RestartDuringADeletionReturnsTheSpace`. For the block device,
+`tests/reproductions/store/restart_leaks_deleted_space.py`, which is expected to fail. No test shows the timeout, which depends on the disk's speed.

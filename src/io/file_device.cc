@@ -40,12 +40,14 @@ Result<FileDescriptor> OpenAndLock(const std::string& path, bool may_create) {
   if (!is_block_device && IsDevicePath(path)) {
     return MakeError(ErrorCode::kNotFound, "cannot open {}: there is no such block device", path);
   }
-  // On a block device, O_EXCL fails if it is mounted or otherwise claimed.
+  // On a block device, O_EXCL fails if it is mounted or otherwise claimed. It replaces the flock,
+  // which would make udev defer the device's events.
   int flags = O_RDWR | O_CLOEXEC | O_NOCTTY;
   if (is_block_device || may_create) flags |= is_block_device ? O_EXCL : O_CREAT;
   for (Duration waited{}; waited < kLockTimeout; waited += kLockRetryInterval) {
     FileDescriptor descriptor(::open(path.c_str(), flags, S_IRUSR | S_IWUSR));
-    if (descriptor.IsValid() && ::flock(descriptor.Get(), LOCK_EX | LOCK_NB) == 0) {
+    if (descriptor.IsValid() &&
+        (is_block_device || ::flock(descriptor.Get(), LOCK_EX | LOCK_NB) == 0)) {
       return descriptor;
     }
     if (errno != EBUSY && errno != EWOULDBLOCK) {

@@ -81,6 +81,14 @@ Task<> StoreHost::Identify() {
     co_await Sleep(loop_, kReopenBackoff.GetDelay());
     status = co_await OpenDevice(/*forces_format=*/false);
   }
+  if (HasErrorCode(status, ErrorCode::kNoSpace))
+    SetFailure(StorePhase::kOutOfSpace, status.error());
+  for (Backoff backoff = kReopenBackoff; HasErrorCode(status, ErrorCode::kNoSpace);
+       backoff.Increase()) {
+    co_await Sleep(loop_, backoff.GetDelay());
+    status = co_await OpenDevice(/*forces_format=*/false);
+  }
+  report_.record.failure.clear();
   status ? SetPhase(StorePhase::kIdentified) : SetOpenFailure(status.error());
 }
 

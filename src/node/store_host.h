@@ -30,10 +30,11 @@ enum class StorePhase : uint8_t {
   kIdentified,  // It waits for kOpen, and then claims its store id and opens the store.
   kOpened,      // It waits for kServe, which follows the publication of its new boot count.
   kServing,
-  kDamaged,   // It cannot be opened. It is formatted once no volume can need its content.
-  kFailed,    // The device was refused, or an I/O error occurred. It waits for a restart.
-  kRefused,   // Another node holds its store id (node/store_admission.h).
-  kConflict,  // Another process has its device, its address, or both its store id and node name.
+  kDamaged,     // It cannot be opened. It is formatted once no volume can need its content.
+  kOutOfSpace,  // Its file system is full. It is formatted once there is space.
+  kFailed,      // The device was refused, or an I/O error occurred. It waits for a restart.
+  kRefused,     // Another node holds its store id (node/store_admission.h).
+  kConflict,    // Another process has its device, its address, or both its store id and node name.
   kStopped,
 };
 

@@ -180,6 +180,10 @@ def test_stores_run_on_block_devices(new_cluster, create_volume, directory, reso
         device = resources.enter_context(attach_loop_device(directory / node, 2048 * MIB))
         new_cluster.set_store_path(node, device)
     new_cluster.start_all()
+    # udev defers a device's events while it cannot take this lock.
+    subprocess.run(["flock", "--shared", "--nonblock", device, "true"], check=True)
+    result = new_cluster.run("node", "format", device, "--force", check=False)
+    assert result.returncode == 1 and "in use" in result.stderr, result
     volume = create_volume()
     load = volume.start_load()
     load.wait_for_writes(10 * JOURNAL_SIZE)

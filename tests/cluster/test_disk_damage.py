@@ -267,9 +267,8 @@ def test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free(clust
     mount_point = resources.enter_context(mount_tmpfs(directory / "node0", 256 * MIB))
     cluster.set_store_path("node0", mount_point / "store.img")
     fill_file_system(mount_point / "filler")
-    result = cluster.run("node", "--config", cluster.get_config_path("node0"), check=False)
-    assert result.returncode == 1 and "No space left on device" in result.stderr
-    (mount_point / "filler").unlink()
     cluster.start("node0")
+    assert "No space left on device" in cluster.run("status", check=False).stdout
+    (mount_point / "filler").unlink()
     volume.wait_until_healthy()
     volume.check_promises(disk_was_damaged=True)
