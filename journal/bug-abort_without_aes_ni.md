@@ -11,4 +11,5 @@ with `check failed: imb_get_errno(manager) == 0`.
 
 **Fix.** Loading a certificate checks the CPU, and fails with the names of the missing instructions. Such a CPU stays unsupported.
 
-**Test.** `CpuFeaturesTest.ErrorNamesTheMissingInstructions` covers the check. Nothing was run on such a CPU.
+**Tests.** `CpuFeaturesTest.ErrorNamesTheMissingInstructions`, and `test_command_names_the_instructions_that_the_cpu_lacks`, which
+runs `walbd status` on an emulated Nehalem.

@@ -74,6 +74,7 @@ test_packages=(
   python3-pytest-xdist
   python3-tomli-w
   qemu-system-x86
+  qemu-user
   qemu-utils
   shellcheck
   systemd

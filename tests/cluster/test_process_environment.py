@@ -4,6 +4,9 @@ import contextlib
 import os
 import resource
 import signal
+
+
+import shutil
 import socket
 import subprocess
 import threading
@@ -36,6 +39,17 @@ def test_idle_clients_leave_descriptors_for_store_connections(new_cluster):
             cluster.start(node)
         client.write(0, b"data")
         assert client.read(0, 4) == b"data"
+
+
+def test_command_names_the_instructions_that_the_cpu_lacks(new_cluster):
+    if not shutil.which("qemu-x86_64"):
+        pytest.skip("needs qemu-user")
+    new_cluster.configure()
+    result = subprocess.run(
+        ["qemu-x86_64", "-cpu", "Nehalem", new_cluster.executable, "status", "--config",
+         new_cluster.get_config_path()],
+        cwd=new_cluster.directory, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1 and "needs: AES-NI PCLMULQDQ" in result.stderr, result
 
 
 def test_gateway_serves_while_its_log_pipe_is_full(cluster, volume):
