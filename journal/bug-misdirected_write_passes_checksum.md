@@ -13,7 +13,7 @@ found nothing.
 from the verified block. A read accepts a match of either function, so the table needs no flag and no migration. That doubles the chance of
 missing a random change, to 2⁻³¹.
 
-A block from before the switch gets its hash when it is next read: `HashBackfill` passes the hash to the next flush round, which records
+A block from before the switch gets its hash when it is next read: `ChecksumRewriter` passes the hash to the next flush round, which records
 it unless the block has changed. The scrub starts a pass within 60 s of the switch. Until that pass reaches a block, the disk has nothing but its
 CRC32C to check it with. `volume verify` compares the replicas, and so finds a block that was misplaced before then.
 

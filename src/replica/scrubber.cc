@@ -85,6 +85,9 @@ Task<> Scrubber::ScrubReplica(Replica& replica, Position position) {
   for (uint64_t page_block = position.block;
        page_block < core.GetBlockCount() && core.CanServeData();) {
     const BlockList page = co_await core.ListAllocatedBlocks(page_block);
+    Future<> verified;
+    core.log.VerifyChecksumPages(page_block, page.end_block, verified.MakeCallback());
+    co_await verified;
     page_block = page.end_block;
     std::vector<BlockRange> batch;
     uint64_t batch_block_count = 0;

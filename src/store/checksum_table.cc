@@ -78,6 +78,7 @@ void ChecksumTable::Apply(const ChecksumUpdate& update) {
   }
   const size_t slot = update.extent % kGroupExtents;
   group.is_removed[slot] = false;
+  if (update.count == kExtentBlocks) group.is_fully_updated[slot] = true;
   if (group.pages[slot]) FillPage(group, update);
   if (group.needs_home_write[slot]) return;
   group.updates.push_back(update);
@@ -145,31 +146,52 @@ bool ChecksumTable::IsOverwritten(const Group& group, uint32_t extent) {
          std::ranges::any_of(group.compacting_updates, covers_extent);
 }
 
+Task<ChecksumTable::PageState> ChecksumTable::ReadPages(uint32_t extent, Checksums& checksums) {
+  const uint32_t group_index = extent / kGroupExtents;
+  const Buffer home_page = Buffer::Allocate(kBlockSize);
+  const Buffer delta_page = Buffer::Allocate(kBlockSize);
+  Future<UnreadableOffsets> home_read;
+  device_.Read(superblock_.GetChecksumPageOffset(extent), home_page, home_read.MakeCallback());
+  const bool is_delta_readable =
+      co_await device_.ReadAndWait(superblock_.GetDeltaPageOffset(group_index), delta_page);
+  const UnreadableOffsets home_errors = co_await home_read;
+  const DeltaPage delta(superblock_, group_index, delta_page, min_versions_[group_index]);
+  const bool is_intact = DecodeChecksums(superblock_, extent, home_page, delta, checksums);
+  if (!is_delta_readable || !home_errors.empty()) co_return PageState::kUnreadable;
+  co_return is_intact ? PageState::kIntact : PageState::kDamaged;
+}
+
 // A home page is written only while it is loaded, but the delta page may be written at any time.
 Task<bool> ChecksumTable::ReadChecksums(uint32_t extent, Checksums& checksums) {
   const Group& group = GetGroup(extent);
-  const uint64_t home_offset = superblock_.GetChecksumPageOffset(extent);
-  const uint32_t group_index = extent / kGroupExtents;
-  const uint64_t delta_offset = superblock_.GetDeltaPageOffset(group_index);
   while (!IsOverwritten(group, extent)) {
     if (group.is_writing) {
       co_await delta_page_written_.Wait();
       continue;
     }
     const uint32_t write_count = group.write_count;
-    const Buffer home_page = Buffer::Allocate(kBlockSize);
-    const Buffer delta_page = Buffer::Allocate(kBlockSize);
-    Future<UnreadableOffsets> home_read;
-    device_.Read(home_offset, home_page, home_read.MakeCallback());
-    const bool is_delta_readable = co_await device_.ReadAndWait(delta_offset, delta_page);
-    const UnreadableOffsets home_errors = co_await home_read;
+    const PageState state = co_await ReadPages(extent, checksums);
     if (group.write_count != write_count) continue;
     loop_.CountEvent("store.checksum_page_loaded");
-    const DeltaPage delta(superblock_, group_index, delta_page, min_versions_[group_index]);
-    const bool is_intact = DecodeChecksums(superblock_, extent, home_page, delta, checksums);
-    if (!is_delta_readable || !home_errors.empty()) co_return false;
-    if (!is_intact) loop_.CountEvent("store.checksum_sector_damaged");
+    if (state == PageState::kUnreadable) co_return false;
+    if (state == PageState::kDamaged) loop_.CountEvent("store.checksum_sector_damaged");
     break;
+  }
+  co_return true;
+}
+
+Task<bool> ChecksumTable::VerifyPages(uint32_t extent) {
+  const Group& group = GetGroup(extent);
+  while (Find(extent) != nullptr && !group.is_fully_updated[extent % kGroupExtents]) {
+    if (group.is_compacting) {
+      co_await delta_page_written_.Wait();
+      continue;
+    }
+    const uint32_t write_count = group.write_count;
+    Checksums checksums;
+    const PageState state = co_await ReadPages(extent, checksums);
+    if (!group.is_compacting && group.write_count == write_count)
+      co_return state == PageState::kIntact;
   }
   co_return true;
 }
@@ -262,6 +284,8 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   Group& group = GetGroup(first_extent);
   const Buffer old_page = co_await ReadDeltaPageForCompaction(write.group_index);
   group.is_dirty = false;
+  group.is_compacting = true;
+  group.is_fully_updated.reset();
   dirty_groups_.remove(write.group_index);
   --dirty_group_count_;
   group.compacting_updates = std::exchange(group.updates, {});
@@ -292,7 +316,7 @@ Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {
   ++group.write_count;
   co_await device_.WriteAndWait(superblock_.GetDeltaPageOffset(write.group_index), write.delta_page,
                                 Device::Durability::kAfterSync);
-  group.is_writing = false;
+  group.is_writing = group.is_compacting = false;
   min_versions_[write.group_index] = write.version;
   group.compacting_updates = std::vector<ChecksumUpdate>();
   delta_page_written_.NotifyAll();

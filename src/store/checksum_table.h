@@ -47,6 +47,13 @@ class ChecksumTable {
   Task<bool> Load(uint32_t extent) { return Load(extent, /*accepts_read_error=*/false); }
   // Returns the checksums that memory has for `extent`, and the unknown checksum for the others.
   Checksums GetKnownChecksums(uint32_t extent);
+  // Reads the pages of `extent` again, if it is loaded and a restart would need them. Returns false
+  // if they are damaged or unreadable. The caller then repeats each of its checksums in an update.
+  Task<bool> VerifyPages(uint32_t extent);
+  // The updates since the last compaction of `extent` cover all of it.
+  void MarkFullyUpdated(uint32_t extent) {
+    GetGroup(extent).is_fully_updated[extent % kGroupExtents] = true;
+  }
   // The handler receives each extent, allocated or not, that may have lost checksums for good.
   void SetLossHandler(Callback<uint32_t> on_loss) { on_loss_ = std::move(on_loss); }
 
@@ -86,7 +93,9 @@ class ChecksumTable {
     ExtentSet is_loaded;
     ExtentSet needs_home_write;  // Such an extent has a page, and nothing in `updates`.
     ExtentSet is_removed;        // Until its next update. Its durable checksums do not matter.
+    ExtentSet is_fully_updated;
     bool is_dirty = false;
+    bool is_compacting = false;
     bool is_writing = false;  // The delta page is being written.
     uint32_t write_count = 0;
     std::vector<ChecksumUpdate> updates;
@@ -108,6 +117,9 @@ class ChecksumTable {
   static void AbsorbUpdates(Group& group);
   static void RemoveExtents(Group& group, ExtentSet extents);
   static bool IsOverwritten(const Group& group, uint32_t extent);
+  enum class PageState : uint8_t { kIntact, kDamaged, kUnreadable };
+  // The result is meaningless if either page is written meanwhile.
+  Task<PageState> ReadPages(uint32_t extent, Checksums& checksums);
   // Reads the durable checksums of `extent`, unless memory has them all. Returns false after a read
   // error.
   Task<bool> ReadChecksums(uint32_t extent, Checksums& checksums);

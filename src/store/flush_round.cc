@@ -91,7 +91,7 @@ Task<> FlushRound::RemoveReplica(ReplicaRecord& replica) {
 }
 
 Task<> FlushRound::Run() {
-  result_.checkpoint.checksum_updates = core_.hash_backfill.TakeUpdates(core_.checksums);
+  result_.checkpoint.checksum_updates = core_.checksum_rewriter.TakeUpdates(core_.checksums);
   for (const auto& replica : deleted_replicas_) co_await RemoveReplica(*replica);
   for (ReplicaWork& work : work_) work.replica->is_in_round = false;
   std::erase_if(work_, [](const ReplicaWork& work) { return !work.replica->base.exists; });

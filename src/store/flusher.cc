@@ -53,11 +53,11 @@ Flusher::Flusher(StoreCore& core, uint32_t flusher_count)
       flusher_count_(std::max<uint32_t>(flusher_count, 1)),
       checkpointer_(core, [this] { check_timer_.Defer(); }),
       check_timer_(core.loop, [this] { StartRoundIfDue(); }),
-      backfill_timer_(core.loop, [this] {
-        is_backfill_due_ = true;
+      rewrite_timer_(core.loop, [this] {
+        is_rewrite_due_ = true;
         StartRoundIfDue();
       }) {
-  core_.hash_backfill.SetPendingHandler([this] { backfill_timer_.Start(kMaxFlushDelay); });
+  core_.checksum_rewriter.SetPendingHandler([this] { rewrite_timer_.Start(kMaxFlushDelay); });
 }
 
 void Flusher::Start() {
@@ -105,9 +105,9 @@ void Flusher::StartRoundIfDue() {
     return;
   }
   const Urgency urgency = GetRequestUrgency();
-  const bool has_backfill =
-      std::exchange(is_backfill_due_, false) && !core_.hash_backfill.IsEmpty();
-  bool is_due = urgency != Urgency::kNone || has_backfill;
+  const bool has_rewrites =
+      std::exchange(is_rewrite_due_, false) && !core_.checksum_rewriter.IsEmpty();
+  bool is_due = urgency != Urgency::kNone || has_rewrites;
   bool may_spill = urgency == Urgency::kWholePrefix;
   if (const Batch* batch = core_.journal.PeekBatch()) {
     const uint64_t journal_size = core_.superblock.journal_size;

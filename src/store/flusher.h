@@ -45,8 +45,8 @@ class Flusher {
   size_t last_replica_count_ = 0;  // Of the last round.
   Checkpointer checkpointer_;
   Timer check_timer_;
-  bool is_backfill_due_ = false;
-  Timer backfill_timer_;
+  bool is_rewrite_due_ = false;
+  Timer rewrite_timer_;
   TaskGroup tasks_;
 };
 

@@ -136,6 +136,9 @@ class ReplicaLog {
   // knows them all. `through_seq` is at most the commit seq. The page may end early.
   virtual void ListChangedBlocks(uint64_t after_seq, uint64_t through_seq, uint64_t first_block,
                                  uint64_t end_block, Callback<std::optional<BlockList>> done) = 0;
+  // Reads the stored checksums of [first_block, end_block) that memory has too, and starts to
+  // restore those that are damaged. A read of the blocks does not see such damage until a restart.
+  virtual void VerifyChecksumPages(uint64_t first_block, uint64_t end_block, Callback<> done) = 0;
 };
 
 }  // namespace walbd

@@ -133,8 +133,9 @@ void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
         (stored == data.checksums[index] ||
          stored == ComputeBlockHash(input, core.superblock.salt))) {
       const Location& location = read.locations[index];
-      if (read.may_backfill && location.payload == nullptr && stored == data.checksums[index]) {
-        core.hash_backfill.Add(
+      if (read.may_backfill && location.payload == nullptr && stored == data.checksums[index] &&
+          core.checksum_rewriter.HasRoom(1)) {
+        core.checksum_rewriter.Add(
             {read.replica, location.block, stored, ComputeBlockHash(input, core.superblock.salt)});
       }
       if (output != input) std::copy_n(input, kBlockSize, output);

@@ -6,10 +6,10 @@
 #include <vector>
 
 #include "store/checkpoint_log.h"
+#include "store/checksum_rewriter.h"
 #include "store/checksum_table.h"
 #include "store/device_io.h"
 #include "store/extent_allocator.h"
-#include "store/hash_backfill.h"
 #include "store/journal.h"
 #include "store/replica_record.h"
 #include "store/retention_window.h"
@@ -57,7 +57,7 @@ struct StoreCore {
   StoreDevice device;
   StoreHeader header{loop, device, superblock};
   ChecksumTable checksums;
-  HashBackfill hash_backfill;
+  ChecksumRewriter checksum_rewriter;
   CheckpointLog checkpoints;
   Journal journal;
   Throttle throttle;

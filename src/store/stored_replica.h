@@ -5,6 +5,7 @@
 
 #include "store/block_lister.h"
 #include "store/flusher.h"
+#include "store/page_verifier.h"
 #include "store/replica_log.h"
 #include "store/replica_reader.h"
 #include "store/store_core.h"
@@ -81,6 +82,9 @@ class StoredReplica final : public ReplicaLog {
                          uint64_t end_block, Callback<std::optional<BlockList>> done) override {
     lister_.ListChangedBlocks(after_seq, through_seq, first_block, end_block, std::move(done));
   }
+  void VerifyChecksumPages(uint64_t first_block, uint64_t end_block, Callback<> done) override {
+    verifier_.VerifyPages(first_block, end_block, std::move(done));
+  }
 
  private:
   bool TryAdmitEntry(const LogEntry& entry, bool may_use_reserve);
@@ -90,6 +94,7 @@ class StoredReplica final : public ReplicaLog {
   ReplicaRecord& record_;
   ReplicaReader reader_;
   BlockLister lister_;
+  PageVerifier verifier_{core_, record_};
 };
 
 }  // namespace walbd

@@ -3,10 +3,8 @@
 import contextlib
 import os
 import resource
-import signal
-
-
 import shutil
+import signal
 import socket
 import subprocess
 import threading

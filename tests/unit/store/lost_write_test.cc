@@ -1,4 +1,4 @@
-// A checksum page that the disk returns in an earlier version.
+// A checksum page that the disk returns in an earlier version, or damaged.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -10,8 +10,8 @@ namespace {
 
 using testing::ElementsAre;
 
-// A store with one replica, which has all extents of the first delta page. Its blocks 0 and 500 have
-// tag 10, and are in the checksum pages.
+// A store with one replica, which has all extents of the first delta page. Its blocks 0 and 500
+// have tag 10, and are in the checksum pages.
 class LostWriteTest : public testing::Test {
  protected:
   LostWriteTest() {
@@ -73,6 +73,34 @@ TEST_F(LostWriteTest, CompactionDoesNotValidateAStaleDeltaPage) {
   CompactLog();
   EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, 11));
 }
+
+// The parameter is whether the home page is damaged, and not the delta page.
+class CachedPageTest : public LostWriteTest, public testing::WithParamInterface<bool> {
+ protected:
+  void VerifyPages() {
+    bool is_done = false;
+    GetLog().VerifyChecksumPages(0, kExtentBlocks, [&is_done] { is_done = true; });
+    harness.WaitUntil([&is_done] { return is_done; });
+    harness.simulation.RunFor(1s);
+  }
+};
+
+TEST_P(CachedPageTest, VerificationRestoresADamagedPageFromMemory) {
+  EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, kHoleTag));
+  VerifyPages();
+  EXPECT_EQ(harness.simulation.GetEventCount("store.checksum_page_rewritten"), 0U);
+  harness.disk.FlipBit(GetParam() ? harness.superblock.GetChecksumPageOffset(0)
+                                  : harness.superblock.GetDeltaPageOffset(0));
+  VerifyPages();
+  VerifyPages();
+  EXPECT_EQ(harness.simulation.GetEventCount("store.checksum_page_rewritten"), 1U);
+  harness.Restart();
+  EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, kHoleTag));
+  CompactLog();
+  EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, kHoleTag));
+}
+
+INSTANTIATE_TEST_SUITE_P(HomeAndDelta, CachedPageTest, testing::Bool());
 
 }  // namespace
 }  // namespace walbd

@@ -1,4 +1,4 @@
-#include "store/hash_backfill.h"
+#include "store/checksum_rewriter.h"
 
 #include <utility>
 
@@ -10,22 +10,25 @@ constexpr size_t kMaxPendingBlocks = 8192;
 
 }  // namespace
 
-void HashBackfill::Add(Block block) {
-  if (blocks_.size() == kMaxPendingBlocks) return;
+bool ChecksumRewriter::HasRoom(size_t block_count) const {
+  return blocks_.size() + block_count <= kMaxPendingBlocks;
+}
+
+void ChecksumRewriter::Add(Block block) {
   blocks_.push_back(std::move(block));
   if (blocks_.size() == 1) on_pending_();
 }
 
-std::vector<ChecksumUpdate> HashBackfill::TakeUpdates(const ChecksumTable& table) {
+std::vector<ChecksumUpdate> ChecksumRewriter::TakeUpdates(const ChecksumTable& table) {
   std::vector<ChecksumUpdate> updates;
-  for (const auto& [replica, block, checksum, hash] : std::exchange(blocks_, {})) {
+  for (const auto& [replica, block, old_checksum, new_checksum] : std::exchange(blocks_, {})) {
     const MappedExtent* mapped = replica->extents.Find(block / kExtentBlocks);
     if (replica->is_deleted || mapped == nullptr) continue;
     const ExtentChecksums* checksums = table.Find(mapped->extent);
     const auto index = static_cast<uint16_t>(block % kExtentBlocks);
     // A later write has stored a hash, even if its block has the same CRC32C.
-    if (checksums != nullptr && (*checksums)[index] == checksum)
-      updates.push_back({mapped->extent, index, 1, hash});
+    if (checksums != nullptr && (*checksums)[index] == old_checksum)
+      updates.push_back({mapped->extent, index, 1, new_checksum});
   }
   return updates;
 }
