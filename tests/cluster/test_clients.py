@@ -182,7 +182,8 @@ def test_stores_run_on_block_devices(new_cluster, create_volume, directory, reso
     new_cluster.start_all()
     # udev defers a device's events while it cannot take this lock.
     subprocess.run(["flock", "--shared", "--nonblock", device, "true"], check=True)
-    result = new_cluster.run("node", "format", device, "--force", check=False)
+    result = new_cluster.run("node", "format", device, "--force", "--config",
+                             new_cluster.get_config_path(node), check=False)
     assert result.returncode == 1 and "in use" in result.stderr, result
     volume = create_volume()
     load = volume.start_load()
