@@ -11,8 +11,8 @@ from harness.volume import connect
 
 OLD_CONTENT = b"old." * (BLOCK_SIZE // 4)
 NEW_CONTENT = b"new." * (BLOCK_SIZE // 4)
-# Longer than a new session waits for the third replica after a crash.
-ABSENCE_SECONDS = 15
+# Longer than a new session waits for the third replica after a crash, which can be twice 10 s.
+ABSENCE_SECONDS = 30
 
 
 class StaleReadError(Exception):
