@@ -45,7 +45,7 @@ class ReadErrorTest : public testing::Test {
     harness.disk.FailNextReads(offset, 0);
   }
 
-  // Cuts the power after a durable batch of a header, a payload and a parity block. Returns its offset.
+  // Cuts the power after a durable batch of a header, a payload and a parity. Returns its offset.
   uint64_t WriteLastBatch() {
     const uint64_t position = harness.store->GetProgress().durable_position;
     harness.Append(GetLog(), MakeWrite({0, 1}, 20));
