@@ -9,6 +9,7 @@ A second migration, while that gateway is still down, copies all memory. Its des
 
 **Cause.** Only a gateway clears `kUsedFlagUnsyncedLog`, so the bit of the first migration stays in the used ring.
 
-**Fix.** No fix has been tried yet. The destination sees the same ring in both cases, so it may need an operator's confirmation.
+**Fix.** The gateways cannot fix it. None runs between the two migrations, and QEMU changes neither the rings nor the in-flight table when
+it cancels one. So the destination sees the same bytes as after a migration that has lost pages.
 
 **Test.** `tests/cluster/test_migration_after_cancel.py`, which is expected to fail.

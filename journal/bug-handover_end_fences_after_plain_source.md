@@ -1,6 +1,6 @@
 # `handover end` fences the migrated VM while its plain source is connected
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,7 +10,8 @@ destination writes. It succeeds, and the destination is fenced for good, althoug
 **Cause.** `UpdateDestination` takes the plain source's attach under the new layout for a sign that it runs. For a VM source it
 waits for a write.
 
-**Fix.** No fix has been tried yet. One option: use `idle_seq` for a plain source too, or let `end` refuse in this state.
+**Fix.** A plain source's attach now sets `idle_seq`, like a VM's. The destination waits for the source's claim, and is fenced only if
+the log has grown.
 
-**Test.** `test_destination_succeeds_a_source_that_never_wrote_again` in `tests/cluster/test_plain_client_handover.py`, which is
-expected to fail.
+**Test.** `test_destination_succeeds_a_source_that_never_wrote_again` and `test_write_of_the_source_after_the_end_fences_the_destination` in
+`tests/cluster/test_plain_client_handover.py`.

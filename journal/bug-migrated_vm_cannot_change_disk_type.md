@@ -1,6 +1,6 @@
 # A migrated VM cannot plug its volume as another kind of NBD disk
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,8 +10,6 @@ it as a writable NBD disk under every export name, as to a migrated guest withou
 **Cause.** The list of VMs keeps an unplugged incoming disk only if it was a writable NBD disk. Without an entry, `MakeDisk` finds
 `-incoming` and the volume in QEMU's command line.
 
-**Fix.** No fix has been tried yet. One option: keep the entry of every unplugged incoming disk, and consult it for both kinds of
-access.
+**Fix.** The VM can plug it with a `+N` name, as [after an upgrade](bug-replug_refused_after_upgrade.md).
 
-**Test.** `test_unplugged_volume_returns_as_a_writable_nbd_disk` in `tests/cluster/test_migrated_vm_new_disk.py`, which is
-expected to fail.
+**Test.** `test_unplugged_volume_returns_as_a_writable_nbd_disk` in `tests/cluster/test_migrated_vm_new_disk.py`.

@@ -1,6 +1,6 @@
 # An NBD migration that completes while etcd is down freezes the guest's writes
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,7 +10,6 @@ then wait until etcd returns, and `takeover` needs etcd too. A running vhost-use
 **Cause.** The destination's first write waits for the end of the source's attachment. `ExportRouter::EndAttachment` looks the
 layout up in etcd, because its cached copy went with the session's route.
 
-**Fix.** No fix has been tried yet. One option: keep the last layout in the VM's entry, and release with it when etcd is
-unreachable.
+**Fix.** The gateway keeps the layout of a VM's last attach in memory, and releases with it while etcd is unreachable.
 
-**Test.** `tests/cluster/test_migration_without_etcd.py`, which is expected to fail.
+**Test.** `tests/cluster/test_migration_without_etcd.py`.

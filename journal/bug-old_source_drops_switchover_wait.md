@@ -1,6 +1,6 @@
 # With a source gateway of 0.2, the destination writes after a resumed source
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,6 +10,7 @@ migrates, and the source is resumed and writes. The outdated destination's first
 **Cause.** The waiting write records `idle_seq` with the extension `awaits_switchover`. That displaces the source, whose gateway
 attaches again and saves the record without the extension. The destination takes the result for a reported switchover.
 
-**Fix.** No fix has been tried yet. One option: a destination that has set the field distrusts a record without it, unless the source's gateway shows that it knows the field.
+**Fix.** The write now needs positive evidence, the extension `has_switchover_report`. A process that drops it only makes the write wait.
+Cost: while the source's gateway or a node runs 0.2, a destination's writes may wait for the source's exit on vhost-user too.
 
-**Test.** `test_destination_does_not_write_after_a_resumed_source` in `tests/cluster/test_mixed_release_vms.py`, which is expected to fail.
+**Test.** `test_destination_does_not_write_after_a_resumed_source` in `tests/cluster/test_mixed_release_vms.py`.

@@ -1,6 +1,6 @@
 # A destination that never ran takes the volume
 
-Status: open
+Status: fixed
 
 Found by a model that tested virtual machines.
 
@@ -11,8 +11,8 @@ migration then leaves no VM with the disk.
 **Cause.** QEMU starts a paused VM's queues when it reconnects. The gateway runs the migrated writes, and the
 first one takes the volume.
 
-**Fix.** No fix has been tried yet. One option: drain the available ring on the source before answering
-`GET_VRING_BASE`.
+**Fix.** A queue that stops under the dirty log first completes the requests that were available when the stop began, so none
+migrates. The switchover takes that much longer, which matters under a rate limit. Requests still migrate if the source's gateway is
+down at the switchover. A restart of the destination's gateway then runs them, as a resume would.
 
-**Test.** `tests/reproductions/vm/paused_destination_takes_volume.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Test.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` in `tests/cluster/test_vm_switchover.py`.

@@ -10,8 +10,9 @@ started, every reconnect of the running source is refused. Its requests wait unt
 **Cause.** `AdmitPlainClient` admits only the session that was attached before the destination's registration, and a restart makes
 a new one.
 
-**Fix.** No fix has been tried yet. One option: record the plain source's gateway, and admit its sessions until the destination
-writes.
+**Fix.** None is safe. A plain client has no identity, so its reconnect looks like any new client of that gateway. Admitting those would
+let one write beneath the migrated guest once the source has exited. Fencing the destination at such a write would let any client take a
+running VM's disk.
 
 **Test.** `test_source_reconnects_after_a_gateway_restart` in `tests/cluster/test_plain_client_handover.py`, which is expected to
 fail.

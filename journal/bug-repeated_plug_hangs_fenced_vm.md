@@ -1,6 +1,6 @@
 # A second attempt to plug a detached NBD volume hangs QEMU for good
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -11,7 +11,7 @@ and main loop, on 7.2 and 10.
 **Cause.** `AdmitForFlushes`, from [the fix of the exit](bug-nbd_source_cannot_exit.md), takes any retry for a reconnect. QEMU
 reads the first sector when it adds the device, the `FlushResponder` closes the connection, and QEMU retries for a year.
 
-**Fix.** No fix has been tried yet. One option: treat `NBD_CMD_DISC` on a flush-only connection as the unplug, and admit that name
-no more. A disk that was unplugged while disconnected needs more.
+**Fix.** The flush-only connection advertises a size above QEMU's limit for a disk. QEMU checks that limit when it opens a disk, and not
+when it reconnects one, so the second `blockdev-add` fails too.
 
-**Test.** `tests/cluster/test_fenced_vm_replug.py`, which is expected to fail.
+**Test.** `tests/cluster/test_fenced_vm_replug.py`.

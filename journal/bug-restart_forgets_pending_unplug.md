@@ -1,6 +1,6 @@
 # A gateway restart forgets an unplug
 
-Status: open
+Status: fixed
 
 Found by a model that tested durability.
 
@@ -9,6 +9,6 @@ volume stays attached to a VM that has no such disk, and the next VM waits.
 
 **Cause.** The pending unplug is only in memory, so the next gateway loads a live attachment from the list.
 
-**Fix.** No fix has been tried yet. One option: save the unplug before the release.
+**Fix.** The list records the unplug when the release starts, and the next gateway resumes the release.
 
-**Test.** `tests/reproductions/durability/restart_forgets_pending_unplug.py`, which is expected to fail.
+**Test.** `test_restarted_gateway_completes_a_pending_unplug` in `tests/cluster/test_vm_attachments.py`.

@@ -1,6 +1,6 @@
 # Unplugging a disk that never started keeps its attachment
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested virtual machines.
 
@@ -9,6 +9,10 @@ restart. The volume stays attached until the character device is removed or the 
 
 **Cause.** `PollUnplug` requires a queue that has stopped on this connection.
 
-**Fix.** No fix has been tried yet. One option: drop that condition for a VM that has the attachment.
+**Fix.** A closed back-end channel also counts if no queue has run, once the socket has stayed open for 3 s. The delay excludes a
+failed handshake, after which QEMU closes both.
 
-**Test.** `tests/reproductions/vm/unplug_after_restart_keeps_attachment.py`, which is expected to fail.
+That did not help on QEMU 7.2, which [reconnects a stopped device](bug-qemu7_first_restart_hangs_disk.md) without a handshake. Its unplug sends nothing.
+
+**Test.** `test_unplug_ends_the_attachment_if_no_queue_has_run_since_a_restart` in `tests/cluster/test_vm_attachments.py`, which is
+expected to fail on QEMU 7.2.

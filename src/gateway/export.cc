@@ -188,6 +188,7 @@ void Export::CreateWriter() {
   options.layout = layout_;
   options.vm = clients_.vm;
   options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
+  options.serves_read_only_vms = clients_.is_read_only;
   options.resumes_attachment = vm_conditions_.resumes_attachment;
   options.requires_handover = vm_conditions_.requires_handover;
   options.excludes_plain_source = vm_conditions_.excludes_plain_source;

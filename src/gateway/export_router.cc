@@ -167,8 +167,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
 }
 
 Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name, bool may_be_cached) {
-  Task<Result<VolumeLayout>> lookup =
-      may_be_cached ? LookUpName(name.volume_name) : catalog_.LookUpVolume(name.volume_name);
+  Task<Result<VolumeLayout>> lookup = may_be_cached ? LookUpName(name.volume_name, std::nullopt)
+                                                    : catalog_.LookUpVolume(name.volume_name);
   Result<VolumeLayout> layout = co_await std::move(lookup);
   if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
   if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
@@ -219,9 +219,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
   co_return std::move(handle);
 }
 
-Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm) {
+Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm,
+                                         std::optional<VolumeLayout> known_layout) {
   // The replicas decide on the grant, because a restored record may lack it.
-  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name);
+  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name, std::move(known_layout));
   if (Status same = layout ? CheckVolumeId(*layout, name.volume_id) : Status(); !same) {
     layout = std::unexpected(std::move(same.error()));
   }
@@ -257,15 +258,17 @@ bool ExportRouter::IsGranted(const VolumeLayout& layout) const {
          std::ranges::binary_search(layout.settings.granted_gateways, confined_name_);
 }
 
-Task<Result<VolumeLayout>> ExportRouter::LookUpName(std::string name) {
+Task<Result<VolumeLayout>> ExportRouter::LookUpName(std::string name,
+                                                    std::optional<VolumeLayout> known_layout) {
   std::optional<Result<VolumeLayout>> result;
   Condition finished(loop_);
   TaskGroup lookup;
   lookup.Spawn(NotifyWhenFinished(StoreResult(catalog_.LookUpVolume(name), result), finished));
   if (!result) co_await finished.Wait(kCachedLookupTimeout);
-  while (!result && FindCachedLayout(name) == nullptr) co_await finished.Wait();
+  while (!result && !known_layout && FindCachedLayout(name) == nullptr) co_await finished.Wait();
 
   const VolumeLayout* cached_layout = FindCachedLayout(name);
+  if (cached_layout == nullptr && known_layout) cached_layout = &*known_layout;
   if (cached_layout == nullptr || (result && (*result || !IsCatalogUnreachable(result->error())))) {
     co_return std::move(*result);
   }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -56,8 +57,9 @@ class ExportRouter final : public ExportProvider {
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
   // `name.volume_id` is nonzero. Returns success if the volume has been deleted, or if its replicas
-  // do not grant it to this gateway.
-  Task<Status> EndAttachment(ExportName name, VmIdentity vm);
+  // do not grant it to this gateway. `known_layout` is used while the catalog is unreachable.
+  Task<Status> EndAttachment(ExportName name, VmIdentity vm,
+                             std::optional<VolumeLayout> known_layout);
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.
@@ -78,7 +80,8 @@ class ExportRouter final : public ExportProvider {
   using RouteKey = std::pair<std::string, SessionKey>;
 
   bool IsGranted(const VolumeLayout& layout) const;
-  Task<Result<VolumeLayout>> LookUpName(std::string name);
+  // Without the catalog, returns the layout of a session of that name, or else `known_layout`.
+  Task<Result<VolumeLayout>> LookUpName(std::string name, std::optional<VolumeLayout> known_layout);
   // Returns the last layout that a session of that name was given, or null.
   const VolumeLayout* FindCachedLayout(const std::string& name) const;
   // Returns `layout`, or a newer one that a session of the volume has learned from the replicas.

@@ -23,12 +23,14 @@
 #include "metadata/catalog.h"
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
+#include "protocol/format_version.h"
 #include "writer/quorum_reader.h"
 
 namespace walbd {
 namespace {
 
 constexpr size_t kMaxThreadCount = 256;
+constexpr Duration kFormatPollInterval = 2s;
 constexpr Duration kClusterIdRetryDelay = 200ms;
 
 // Unused threads cost nothing, but each loop has its own connections to the stores.
@@ -68,6 +70,13 @@ Task<Result<uint64_t>> WaitForClusterId(EventLoop& loop, KeyValueStore& store) {
   }
 }
 
+// Returns false if etcd does not answer.
+Task<bool> HasIntegrityFormat(KeyValueStore& store) {
+  Catalog catalog(store);
+  const Result<bool> has_format = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
+  co_return has_format.value_or(false);
+}
+
 Task<std::optional<OwnershipRecord>> ReadOwnership(StoreClient& client, VolumeLayout layout) {
   QuorumSample sample = co_await SampleQuorum(client, std::move(layout));
   if (sample.newer_layout) co_return co_await ReadOwnership(client, *sample.newer_layout);
@@ -104,6 +113,7 @@ class ThreadedGateway final : public Gateway {
     const std::string own_process = DescribeOwnProcess();
     const Status claimed = co_await ClaimGatewayName(store, record_, own_process);
     if (!claimed) co_return claimed;
+    const bool has_integrity_format = co_await HasIntegrityFormat(store);
     if (Status started = StartTracker(loop, options, *cluster_id); !started) co_return started;
 
     nbd_server_.emplace(loop, *tracker_);
@@ -112,6 +122,9 @@ class ThreadedGateway final : public Gateway {
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
+    if (vhost_user_server_ && !has_integrity_format) {
+      format_task_.Spawn(MarkRingsAfterSwitch(loop, store));
+    }
     registration_.emplace(loop, store, record_, own_process);
     stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
       record_.stalled_volumes = std::move(volumes);
@@ -123,6 +136,7 @@ class ThreadedGateway final : public Gateway {
 
   Task<> Stop() override {
     stall_monitor_.reset();
+    format_task_.CancelAll();
     nbd_server_.reset();
     vhost_user_sockets_.reset();
     vhost_user_server_.reset();
@@ -177,6 +191,16 @@ class ThreadedGateway final : public Gateway {
     return {};
   }
 
+  // Until the switch, a gateway of release 0.2 may follow this one.
+  Task<> MarkRingsAfterSwitch(EventLoop& loop, KeyValueStore& store) {
+    vhost_user_server_->SetMayMarkRings(false);
+    for (bool has_format = false; !has_format;) {
+      co_await Sleep(loop, kFormatPollInterval);
+      has_format = co_await HasIntegrityFormat(store);
+    }
+    vhost_user_server_->SetMayMarkRings(true);
+  }
+
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
     std::vector<UringLoop*> loops;
@@ -210,6 +234,7 @@ class ThreadedGateway final : public Gateway {
   std::unique_ptr<vhost_user::SocketDirectory> vhost_user_sockets_;
   std::optional<Registration> registration_;
   std::optional<StallMonitor> stall_monitor_;
+  TaskGroup format_task_;
 };
 
 }  // namespace

@@ -114,6 +114,12 @@ bool NamesVolume(std::string_view option, const std::string& argument,
   return false;
 }
 
+// A URI may escape the plus sign.
+bool HasDiskNumber(std::string_view argument, uint32_t disk_number) {
+  return argument.contains(fmt::format("+{}", disk_number)) ||
+         absl::AsciiStrToLower(std::string(argument)).contains(fmt::format("%2b{}", disk_number));
+}
+
 bool IsInDeferredSetup(uint32_t process_id) {
   timespec now{};
   ::clock_gettime(CLOCK_BOOTTIME, &now);
@@ -156,8 +162,8 @@ class LinuxProcessMonitor final : public ProcessMonitor {
   }
 
   // `-incoming` stays for the life of the process, so it does not cover a disk that is added later.
-  Result<DiskOrigin> GetDiskOrigin(uint32_t process_id,
-                                   std::string_view volume_name) const override {
+  Result<DiskOrigin> GetDiskOrigin(uint32_t process_id, std::string_view volume_name,
+                                   uint32_t disk_number) const override {
     const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
     if (!arguments) return std::unexpected(arguments.error());
     if (arguments->empty()) return DiskOrigin::kUnknown;
@@ -166,7 +172,8 @@ class LinuxProcessMonitor final : public ProcessMonitor {
     });
     if (incoming == arguments->end() || incoming + 1 == arguments->end()) return DiskOrigin::kNew;
     for (auto option = arguments->begin(); option + 1 != arguments->end(); ++option) {
-      if (option != incoming && NamesVolume(*option, option[1], volume_name)) {
+      if (option != incoming && NamesVolume(*option, option[1], volume_name) &&
+          (disk_number == 0 || HasDiskNumber(option[1], disk_number))) {
         return DiskOrigin::kIncoming;
       }
     }
@@ -174,10 +181,22 @@ class LinuxProcessMonitor final : public ProcessMonitor {
                                                                    : DiskOrigin::kNew;
   }
 
+  Result<bool> HasStartedWithVolume(uint32_t process_id,
+                                    std::string_view volume_name) const override {
+    const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
+    if (!arguments) return std::unexpected(arguments.error());
+    const auto is_disk = [&](const std::string& option, const std::string& value) {
+      return NamesVolume(option, value, volume_name);
+    };
+    return std::ranges::adjacent_find(*arguments, is_disk) != arguments->end();
+  }
+
+  ProcessStart GetGatewayStart() const override { return {boot_id_, gateway_start_ticks_}; }
+
   // Tokens have no order: the kernel allocates inode numbers from one range per CPU.
-  bool IsOlderThanGateway(const VmIdentity& vm) const override {
+  bool IsOlderThan(const VmIdentity& vm, ProcessStart start) const override {
     const uint64_t start_ticks = ReadStartTicks(vm.process_id);
-    return start_ticks != 0 && start_ticks < ReadStartTicks(::getpid());
+    return start.boot_id == boot_id_ && start_ticks != 0 && start_ticks < start.ticks;
   }
 
   bool HasExited(const VmIdentity& vm) const override {
@@ -213,6 +232,7 @@ class LinuxProcessMonitor final : public ProcessMonitor {
   UringLoop& loop_;
   uint64_t host_id_ = 0;  // 0 if the kernel hides what would prove a reboot.
   uint64_t boot_id_ = 0;
+  const uint64_t gateway_start_ticks_ = ReadStartTicks(::getpid());
 };
 
 }  // namespace

@@ -18,6 +18,11 @@ enum class DiskOrigin : uint8_t {
   kUnknown,
 };
 
+struct ProcessStart {
+  uint64_t boot_id = 0;  // See VmIdentity.
+  uint64_t ticks = 0;    // Since that boot.
+};
+
 // Tells the processes of this host apart, and when they exit (journal/vm-identity.md).
 class ProcessMonitor {
  public:
@@ -27,15 +32,21 @@ class ProcessMonitor {
   virtual ~ProcessMonitor() = default;
 
   // `process_id` is a Unix socket's peer. The token is 0 if the kernel does not reveal one. This
-  // and the next two fail with kUnavailable if the gateway lacks the descriptors or the memory to
+  // and the next three fail with kUnavailable if the gateway lacks the descriptors or the memory to
   // tell.
   virtual Result<VmIdentity> Identify(uint32_t process_id) const = 0;
   // Whether the process is known to be a QEMU system emulator.
   virtual Result<bool> IsEmulator(uint32_t process_id) const = 0;
-  virtual Result<DiskOrigin> GetDiskOrigin(uint32_t process_id,
-                                           std::string_view volume_name) const = 0;
-  // Whether `vm`, which Identify returned, is known to have started before this process.
-  virtual bool IsOlderThanGateway(const VmIdentity& vm) const = 0;
+  // `disk_number` is the `+N` of an NBD disk's export name, or 0.
+  virtual Result<DiskOrigin> GetDiskOrigin(uint32_t process_id, std::string_view volume_name,
+                                           uint32_t disk_number) const = 0;
+  // Whether the process is a QEMU that is known to have started with a disk of the volume.
+  virtual Result<bool> HasStartedWithVolume(uint32_t process_id,
+                                            std::string_view volume_name) const = 0;
+  virtual ProcessStart GetGatewayStart() const = 0;
+  // Whether `vm`, which Identify returned, is known to have started before `start`.
+  virtual bool IsOlderThan(const VmIdentity& vm, ProcessStart start) const = 0;
+  bool IsOlderThanGateway(const VmIdentity& vm) const { return IsOlderThan(vm, GetGatewayStart()); }
   // Thread-safe. True only with proof: the process is gone, or its host has rebooted. There is none
   // for a process of another host or PID namespace.
   virtual bool HasExited(const VmIdentity& vm) const = 0;

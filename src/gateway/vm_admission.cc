@@ -1,5 +1,7 @@
 #include "gateway/vm_admission.h"
 
+#include <utility>
+
 namespace walbd {
 namespace {
 
@@ -63,6 +65,21 @@ VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id) {
   return new_disk;
 }
 
+VmDisk RestoreDisk(VmDisk disk, const VolumeLayout& layout, const ExportClient& client,
+                   ExportName name) {
+  if (disk.is_read_only || layout.settings.is_read_only) {
+    disk.last_writer_session_id = 0;
+    return disk;
+  }
+  // A vhost-user guest shows by its rings that it has run. A destination needs its handover.
+  if (client.is_vhost_user || (disk.is_incoming && disk.handover_generation != 0)) return disk;
+  disk.has_attached = disk.is_released = true;
+  disk.known_writer_session_id = 0;
+  const bool is_numbered = std::exchange(name.disk_number, 0) != 0;
+  disk.export_names = {name.Format()};
+  return is_numbered ? ReplaceDisk(disk, disk.volume_id) : disk;
+}
+
 Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client) {
   if (client.has_lost_pages) {
     return MakeError(ErrorCode::kPermissionDenied,
@@ -85,7 +102,10 @@ Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client) {
 }
 
 std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name) {
-  if (client.is_vhost_user || !(disk.is_released || IsOutdated(disk, client))) return "";
+  const bool may_be_new = disk.is_incoming && !disk.has_attached && name.disk_number == 0;
+  if (client.is_vhost_user || !(may_be_new || disk.is_released || IsOutdated(disk, client))) {
+    return "";
+  }
   if (name.volume_id == 0) name.volume_id = disk.volume_id;
   for (name.disk_number = 1; name.disk_number != 0; ++name.disk_number) {
     const std::string text = name.Format();

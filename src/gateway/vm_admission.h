@@ -24,6 +24,11 @@ bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName&
 // Returns the entry of a new disk that replaces `disk`. It outdates the export names of `disk`.
 VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id);
 
+// Returns the entry of a disk that has attached before, but that the list lacks. `disk` is its
+// entry as a new disk, and `client`, which has `name`, is that disk or a later one of the same VM.
+VmDisk RestoreDisk(VmDisk disk, const VolumeLayout& layout, const ExportClient& client,
+                   ExportName name);
+
 // Fails if `client` is a disk that a new one has replaced, if that cannot be decided yet, or if
 // its guest has lost pages.
 Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client);

@@ -36,6 +36,7 @@ void VisitOptionalFields(auto& disk, auto visit) {
   visit("replugged", disk.is_replugged);
   visit("unrecorded_destination", disk.is_unrecorded_destination);
   visit("released", disk.is_released);
+  visit("unplugged", disk.is_unplugged);
   visit("known_writer_session_id", disk.known_writer_session_id);
   visit("handover_generation", disk.handover_generation);
   visit("export_names", disk.export_names);
@@ -58,15 +59,19 @@ void WriteField(Json& json, const std::optional<T>& field) {
 
 }  // namespace
 
-Result<std::vector<VmDisk>> LoadVmList(const std::filesystem::path& path) {
-  std::vector<VmDisk> disks;
+Result<VmList> LoadVmList(const std::filesystem::path& path) {
+  VmList vm_list;
   std::ifstream file(path);
-  if (!file && errno == ENOENT) return disks;
+  if (!file && errno == ENOENT) {
+    return MakeError(ErrorCode::kNotFound, "'{}' does not exist", path.native());
+  }
   if (!file) return MakeSystemError(errno, fmt::format("cannot open '{}'", path.native()));
   try {
     const Json list = Json::parse(file);
+    vm_list.creator_start = {list.value("creator_boot_id", uint64_t{0}),
+                             list.value("creator_start_ticks", uint64_t{0})};
     for (const Json& json : list.at("disks")) {
-      VmDisk& disk = disks.emplace_back();
+      VmDisk& disk = vm_list.disks.emplace_back();
       VisitRequiredFields(disk, [&](const char* key, auto& field) { json.at(key).get_to(field); });
       VisitOptionalFields(disk, [&](const char* key, auto& field) {
         if (json.contains(key)) ReadField(json.at(key), field);
@@ -75,19 +80,22 @@ Result<std::vector<VmDisk>> LoadVmList(const std::filesystem::path& path) {
   } catch (const std::exception& error) {
     return MakeError(ErrorCode::kCorruption, "cannot read '{}': {}", path.native(), error.what());
   }
-  return disks;
+  return vm_list;
 }
 
-Status SaveVmList(const std::filesystem::path& path, const std::vector<VmDisk>& disks) {
+Status SaveVmList(const std::filesystem::path& path, const VmList& vm_list) {
   Json list = Json::array();
-  for (const VmDisk& disk : disks) {
+  for (const VmDisk& disk : vm_list.disks) {
     Json& json = list.emplace_back();
     VisitRequiredFields(disk, [&](const char* key, const auto& field) { json[key] = field; });
     VisitOptionalFields(disk, [&]<typename T>(const char* key, const T& field) {
       if (field != T()) WriteField(json[key], field);
     });
   }
-  const std::string text = Json{{"disks", std::move(list)}}.dump() + "\n";
+  const Json document{{"disks", std::move(list)},
+                      {"creator_boot_id", vm_list.creator_start.boot_id},
+                      {"creator_start_ticks", vm_list.creator_start.ticks}};
+  const std::string text = document.dump() + "\n";
   const std::string new_path = path.native() + ".new";
   const FileDescriptor directory(
       ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "gateway/process_monitor.h"
 #include "protocol/attachment.h"
 
 namespace walbd {
@@ -34,6 +35,7 @@ struct VmDisk {
   std::optional<uint64_t> last_writer_session_id;
   // An unplug has ended the attachment, but the VM may still have a disconnected disk.
   bool is_released = false;
+  bool is_unplugged = false;  // The attachment has yet to end.
   // See WriterOptions. It is the VM's own session once the record has named the VM.
   std::optional<uint64_t> known_writer_session_id;
   // Of the handover that was open when the disk first connected. No other gives it another VM's
@@ -46,9 +48,15 @@ struct VmDisk {
   bool operator==(const VmDisk&) const = default;
 };
 
-// A missing file is an empty list.
-Result<std::vector<VmDisk>> LoadVmList(const std::filesystem::path& path);
+struct VmList {
+  std::vector<VmDisk> disks;
+  // Of the gateway that found no list. The list may lack the disks of older VMs.
+  ProcessStart creator_start;
+};
+
+// Fails with kNotFound if the file is missing.
+Result<VmList> LoadVmList(const std::filesystem::path& path);
 // Replaces the file atomically, and returns when it is durable.
-Status SaveVmList(const std::filesystem::path& path, const std::vector<VmDisk>& disks);
+Status SaveVmList(const std::filesystem::path& path, const VmList& vm_list);
 
 }  // namespace walbd

@@ -15,6 +15,8 @@ constexpr Backoff kEndBackoff(100ms, 10s);
 constexpr Duration kSaveRetryInterval = 1s;
 // QEMU waits at most 16 s between two attempts to reconnect an NBD disk, and a refusal takes 2 s.
 constexpr Duration kMaxNbdRetryInterval = 20s;
+// QEMU accepts any size at a reconnect, and fails to open a new disk within 1 GiB of INT64_MAX.
+constexpr uint64_t kFlushOnlySizeBytes = (uint64_t{1} << 63) - kBlockSize;
 
 // Returns 0 if no handover is open.
 uint64_t GetHandoverGeneration(const VolumeLayout& layout) {
@@ -44,8 +46,7 @@ struct VmTracker::Entry {
   std::string refusal;                          // Why the last open failed. Empty if it succeeded.
   bool has_lost_volume = false;                 // The last open was refused, or found no volume.
   std::optional<TimePoint> nbd_retry_deadline;  // Set by a refusal that the client has received.
-  // As last advertised. QEMU fails requests beyond the size that a reconnect reports.
-  uint64_t size_bytes = kMaxVolumeSize;
+  std::optional<VolumeLayout> layout;           // Of the last attach, for a release without etcd.
   std::unique_ptr<Watch> exit_watch;
   std::optional<Timer> unplug_timer;
 };
@@ -56,6 +57,7 @@ class VmTracker::Use {
   Use(VmTracker& tracker, Entry& entry) : tracker_(tracker), entry_(entry) {
     ++entry_.use_count;
     entry_.unplug = Entry::Unplug::kNone;
+    entry_.disk.is_unplugged = false;
     entry_.unplug_timer.reset();
   }
   Use(const Use&) = delete;
@@ -73,16 +75,22 @@ class VmTracker::Use {
 VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& processes,
                      Options options)
     : loop_(loop), router_(router), processes_(processes), options_(std::move(options)) {
-  if (Result<std::vector<VmDisk>> disks = LoadVmList(options_.list_path)) {
-    saved_disks_ = std::move(*disks);
+  if (Result<VmList> list = LoadVmList(options_.list_path)) {
+    saved_disks_ = std::move(list->disks);
+    list_creator_start_ = list->creator_start;
   } else {
-    spdlog::warn("starting with an empty list of VMs: {}", disks.error().message);
+    list_creator_start_ = processes_.GetGatewayStart();
+    std::error_code ignored_error;
+    has_started_without_list_ = !std::filesystem::exists(options_.list_path, ignored_error);
+    if (list.error().code != ErrorCode::kNotFound) {
+      spdlog::warn("starting with an empty list of VMs: {}", list.error().message);
+    }
   }
-  std::error_code ignored_error;
-  has_started_without_list_ = !std::filesystem::exists(options_.list_path, ignored_error);
   // The last gateway may have failed to save `has_attached`.
   for (const VmDisk& disk : saved_disks_) {
-    AddEntry(disk)->interruption = Entry::Interruption::kAnyFrontEnd;
+    const std::shared_ptr<Entry> entry = AddEntry(disk);
+    entry->interruption = Entry::Interruption::kAnyFrontEnd;
+    if (disk.is_unplugged) entry->unplug = Entry::Unplug::kCertain;
   }
   PublishReadOnlyVms();
 }
@@ -128,7 +136,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client)
   co_return co_await router_.Open(std::move(client));
 }
 
-// A new disk must be refused, and looks like a reconnect except that QEMU does not retry it.
+// A new disk must be refused, and looks like a reconnect except that QEMU does not retry it. If
+// its user does, the size makes it fail.
 std::optional<ExportInfo> VmTracker::AdmitForFlushes(const ExportClient& client) {
   const std::shared_ptr<Entry> entry = FindEntry(client);
   if (!entry || !entry->has_lost_volume || !entry->disk.has_attached || entry->disk.is_released ||
@@ -136,7 +145,7 @@ std::optional<ExportInfo> VmTracker::AdmitForFlushes(const ExportClient& client)
     return std::nullopt;
   }
   if (std::exchange(entry->nbd_retry_deadline, std::nullopt) >= loop_.GetTime()) {
-    return ExportInfo{.size_bytes = entry->size_bytes, .is_read_only = entry->disk.is_read_only};
+    return ExportInfo{.size_bytes = kFlushOnlySizeBytes, .is_read_only = entry->disk.is_read_only};
   }
   entry->nbd_retry_deadline = loop_.GetTime() + kMaxNbdRetryInterval;
   return std::nullopt;
@@ -248,8 +257,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   if (!entry) {
     // Another connection of the VM may have listed the disk meanwhile.
     if (FindEntry(*vm, name)) co_return co_await OpenForVm(std::move(client), std::move(name));
-    Result<VmDisk> disk = MakeDisk(*vm, *layout, name.IsReadOnly());
+    Result<VmDisk> disk = MakeDisk(*vm, *layout, name);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
+    const Result<bool> is_missing = IsMissingFromList(*disk);
+    if (!is_missing) co_return std::unexpected(is_missing.error());
+    if (*is_missing) *disk = RestoreDisk(std::move(*disk), *layout, client, name);
     entry = AddEntry(std::move(*disk));
     // An earlier gateway may have served the VM, and failed to save that in the list.
     if (processes_.IsOlderThanGateway(*vm)) {
@@ -260,15 +272,14 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
 
-  Result<std::unique_ptr<ExportHandle>> handle =
-      co_await Attach(entry, std::move(*layout), client, name);
+  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, *layout, client, name);
   const VmDisk& disk = entry->disk;
   if (!handle && IsRefusal(handle.error())) {
     handle.error().message += DescribeRemedy(disk, client, name);
   }
   entry->has_lost_volume = !handle && IsVolumeLost(handle.error());
   if (handle) {
-    entry->size_bytes = (*handle)->GetInfo().size_bytes;
+    entry->layout = std::move(*layout);
     SetRefusal(*entry, "");
   } else if (client.is_vhost_user || disk.has_attached) {
     SetRefusal(*entry, handle.error().message);
@@ -353,17 +364,23 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
 }
 
 Result<VmDisk> VmTracker::MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
-                                   bool is_read_only) const {
-  VmDisk disk{vm, layout.name, layout.volume_id, is_read_only};
-  const Result<DiskOrigin> origin = processes_.GetDiskOrigin(vm.process_id, layout.name);
+                                   const ExportName& name) const {
+  VmDisk disk{vm, layout.name, layout.volume_id, name.IsReadOnly()};
+  const Result<DiskOrigin> origin =
+      processes_.GetDiskOrigin(vm.process_id, layout.name, name.disk_number);
   if (!origin) return std::unexpected(origin.error());
   if (*origin != DiskOrigin::kNew) disk.handover_generation = GetHandoverGeneration(layout);
   disk.is_incoming = *origin == DiskOrigin::kIncoming;
   return disk;
 }
 
+Result<bool> VmTracker::IsMissingFromList(const VmDisk& disk) const {
+  if (!processes_.IsOlderThan(disk.vm, list_creator_start_)) return false;
+  return processes_.HasStartedWithVolume(disk.vm.process_id, disk.volume_name);
+}
+
 Task<Status> VmTracker::ListAtHandshake(VmIdentity vm, VolumeLayout layout) {
-  Result<VmDisk> disk = MakeDisk(vm, layout, /*is_read_only=*/false);
+  Result<VmDisk> disk = MakeDisk(vm, layout, {layout.name});
   if (!disk) co_return std::unexpected(std::move(disk.error()));
   // After a takeover, an attach at the handshake would only be refused and reported.
   if (disk->handover_generation != 0 && options_.read_ownership) {
@@ -448,10 +465,12 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   spdlog::info("volume {}: process {} has {}", disk.volume_name, disk.vm.process_id,
                entry->has_exited ? "exited" : "unplugged the disk");
   SetRefusal(*entry, "");
+  entry->disk.is_unplugged = !entry->has_exited;
+  save_timer_.Defer();
   const ExportName name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
   std::string logged_message;
   for (Backoff backoff = kEndBackoff; !disk.is_read_only;) {
-    const Status status = co_await router_.EndAttachment(name, disk.vm);
+    const Status status = co_await router_.EndAttachment(name, disk.vm, entry->layout);
     if (status) break;
     if (std::exchange(logged_message, status.error().message) != status.error().message) {
       spdlog::warn("volume {}: cannot end the attachment of process {}: {}", disk.volume_name,
@@ -469,7 +488,7 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   }
   VmDisk released_disk = disk;
   released_disk.is_released = disk.has_attached;
-  released_disk.is_recorded = false;
+  released_disk.is_recorded = released_disk.is_unplugged = false;
   if (entry->interruption != Entry::Interruption::kAnyFrontEnd) released_disk.export_names.clear();
   AddEntry(std::move(released_disk))->interruption = entry->interruption;
 }
@@ -486,7 +505,7 @@ void VmTracker::Save() {
   std::ranges::transform(entries_, disks.begin(), &Entry::disk);
   if (disks == saved_disks_ && save_error_.empty()) return;
   // A full disk must not stop the running VMs.
-  const Status status = SaveVmList(options_.list_path, disks);
+  const Status status = SaveVmList(options_.list_path, {disks, list_creator_start_});
   if (status) {
     saved_disks_ = std::move(disks);
   } else {

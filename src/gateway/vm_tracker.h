@@ -23,6 +23,7 @@ namespace walbd {
 //   - While a disk is listed, its VM reaches no other volume by that name.
 //   - A vhost-user guest that another process has served, and an incoming NBD disk, attach only
 //     under the handover that was open when they first connected.
+//   - A disk that a lost list may have had attaches only if the record names its VM or no writer.
 //   - An attachment ends only when its VM has no connection to the volume, and has provably exited
 //     or has unplugged the disk.
 //   - If the VM may still have a disconnected disk after an unplug, it stays listed. That disk
@@ -76,7 +77,9 @@ class VmTracker final : public ExportProvider {
                                                      ExportName name);
   // Returns the entry of a disk that connects for the first time.
   Result<VmDisk> MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
-                          bool is_read_only) const;
+                          const ExportName& name) const;
+  // Whether the VM of `disk` started with it before the list was created, so that it has attached.
+  Result<bool> IsMissingFromList(const VmDisk& disk) const;
   // Lists a vhost-user device before it can receive a migration, so that no later handover admits
   // its guest.
   Task<Status> ListAtHandshake(VmIdentity vm, VolumeLayout layout);
@@ -103,6 +106,7 @@ class VmTracker final : public ExportProvider {
   Options options_;
   std::vector<std::shared_ptr<Entry>> entries_;
   std::vector<VmDisk> saved_disks_;
+  ProcessStart list_creator_start_;  // See VmList.
   bool has_started_without_list_ = false;
   std::string save_error_;  // Empty if the last write of the list succeeded.
   Condition entry_removed_{loop_};

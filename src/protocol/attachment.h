@@ -46,16 +46,31 @@ struct HandoverDestination {
   // The destination's first write has set `idle_seq`, and the source has reported no switchover.
   // The source may have written since the migration, so that write waits.
   bool awaits_switchover = false;
+  // The source's last report was MigrationStep::kBacklog. The destination may have the same
+  // requests, so their entries do not outdate it. The source's next report does.
+  bool has_source_backlog = false;
+  // Release 0.2 drops the extensions, so the lack of `awaits_switchover` proves no report.
+  bool has_switchover_report = false;
 
   // Under an open handover: whether the source has reported a switchover.
   bool HasSwitchedOver() const { return idle_seq != 0 && !awaits_switchover; }
+  void RecordSwitchover() {
+    awaits_switchover = false;
+    has_switchover_report = true;
+  }
 
   bool operator==(const HandoverDestination&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.attachment, self.handover_generation, self.idle_seq);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.awaits_switchover); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.awaits_switchover);
+    visit(40, self.has_source_backlog);
+    visit(42, self.has_switchover_report);
+  }
 };
+
+inline constexpr size_t kMaxFencedVmCount = 32;
 
 // A consensus register. Each attach adopts the record of the highest epoch among its quorum, may
 // change it, and has the replicas save it before its epoch-start entry. The record is committed
@@ -71,10 +86,26 @@ struct OwnershipRecord {
   uint64_t last_writer_session_id = 0;  // Of the last client session that was not read-only.
   // The last client attached before the volume had a record, and may be a VM that still runs.
   bool has_unrecorded_client = false;
-  // A forced recovery may have lost writes of the recorded VM. Only a session that was attached
-  // before the recovery can check that, so no new session resumes the attachment.
+  // A forced recovery may have lost writes of the recorded VM, or the command that fenced it. So
+  // that VM does not attach again.
   bool may_have_lost_writes = false;
+  // A read-only VM, which the record omits, has attached since the last writer.
+  bool has_had_read_only_vm = false;
 
+  void Fence(const VmIdentity& vm) {
+    if (fenced_vms.size() >= kMaxFencedVmCount) fenced_vms.erase(fenced_vms.begin());
+    fenced_vms.push_back(vm);
+  }
+  void FenceDestination() {
+    if (destination) Fence(destination->attachment.vm);
+    destination.reset();
+  }
+  // The record is as old as the survivor's data, so it lets no VM return that ran before.
+  void ApplyForcedRecovery() {
+    may_have_lost_writes = attachment.has_value();
+    has_unrecorded_client = false;
+    FenceDestination();
+  }
   void KeepNewer(const OwnershipRecord& other) {
     if (other.epoch > epoch) *this = other;
   }
@@ -102,6 +133,7 @@ struct OwnershipRecord {
           self.completed_handover_generation, self.last_writer_session_id,
           self.has_unrecorded_client, self.may_have_lost_writes);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(41, self.has_had_read_only_vm); }
 };
 
 // Whether the confined gateway `gateway_name` may use a volume. A completed handover ends every

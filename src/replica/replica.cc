@@ -469,8 +469,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
   if (request.clear_suspect) {
     // The new replicas end their resync at the commit seq, and can then form a quorum of their own.
     core_.log.Commit(core_.log.GetLastPosition().seq);
-    OwnershipRecord& ownership = core_.metadata.ownership;
-    ownership.may_have_lost_writes = ownership.attachment.has_value();
+    core_.metadata.ownership.ApplyForcedRecovery();
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
     core_.metadata.is_diverged = false;

@@ -96,20 +96,34 @@ class Decider {
     const bool is_handover_open =
         settings_.handover && settings_.handover->generation == destination.handover_generation;
     const MigrationStep step = IsOwner() ? options_.migration_step : MigrationStep::kNone;
-    if (is_handover_open && destination.idle_seq == 0 && step != MigrationStep::kSwitchover) return;
     const std::optional<uint64_t> last_seq = decision_.state.last_seq;
-    const bool has_switched_over = is_handover_open && destination.HasSwitchedOver();
-    if (!record_.attachment) {
-      const bool is_plain_source = IsClient() && session_.has_attached && !options_.is_read_only;
-      is_plain_source ? FenceDestination() : EndAttachment();
-    } else if ((destination.idle_seq != 0 && last_seq > destination.idle_seq) ||
-               (has_switched_over && step == MigrationStep::kResumed)) {
-      FenceDestination();
-    } else if (last_seq) {
-      destination.idle_seq =
-          has_switched_over && step == MigrationStep::kPreCopy ? 0 : *last_seq + 1;
-      if (step == MigrationStep::kSwitchover) destination.awaits_switchover = false;
+    const bool has_source_run = destination.has_source_backlog ? step != MigrationStep::kNone &&
+                                                                     step != MigrationStep::kBacklog
+                                                               : last_seq > destination.idle_seq;
+    if (step != MigrationStep::kNone || !is_handover_open) {
+      destination.has_source_backlog = is_handover_open && step == MigrationStep::kBacklog;
     }
+    if (is_handover_open && destination.idle_seq == 0 && step != MigrationStep::kSwitchover) return;
+    const bool has_switched_over = is_handover_open && destination.HasSwitchedOver();
+    if ((destination.idle_seq != 0 && has_source_run) ||
+        (has_switched_over && step == MigrationStep::kResumed)) {
+      record_.FenceDestination();
+    } else if (!record_.attachment && !MayHavePlainSource(destination)) {
+      EndAttachment();
+    } else if (last_seq) {
+      const bool is_copying = step == MigrationStep::kPreCopy || step == MigrationStep::kBacklog;
+      destination.idle_seq = has_switched_over && is_copying ? 0 : *last_seq + 1;
+      if (destination.idle_seq == 0) destination.has_switchover_report = false;
+      if (step == MigrationStep::kSwitchover) destination.RecordSwitchover();
+    }
+  }
+
+  // A release or a revocation takes the claims by force, so it does not show that a source has
+  // gone.
+  bool MayHavePlainSource(const HandoverDestination& destination) const {
+    if (options_.purpose == AttachPurpose::kRelease) return IsRegistered();
+    if (options_.purpose == AttachPurpose::kRevoke) return destination.idle_seq != 0;
+    return IsClient() && session_.has_attached && !options_.is_read_only;
   }
 
   void CompleteOpenHandover() {
@@ -126,21 +140,10 @@ class Decider {
     record_.destination.reset();
   }
 
-  void Fence(const VmIdentity& vm) {
-    std::vector<VmIdentity>& fenced = record_.fenced_vms;
-    if (fenced.size() >= kMaxFencedVmCount) fenced.erase(fenced.begin());
-    fenced.push_back(vm);
-  }
-
   void FenceAttachment() {
-    if (record_.attachment) Fence(record_.attachment->vm);
+    if (record_.attachment) record_.Fence(record_.attachment->vm);
     record_.has_unrecorded_client = false;
     EndAttachment();
-  }
-
-  void FenceDestination() {
-    if (record_.destination) Fence(record_.destination->attachment.vm);
-    record_.destination.reset();
   }
 
   void Release() {
@@ -183,7 +186,7 @@ class Decider {
     if (record_.destination) {
       const Attachment& waiting = record_.destination->attachment;
       if (is_takeover ? waiting.gateway_name != options_.owner_name : is_revoked(waiting))
-        FenceDestination();
+        record_.FenceDestination();
     }
     if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) FenceAttachment();
     if (is_takeover) CompleteOpenHandover();
@@ -204,6 +207,8 @@ class Decider {
     if (!IsClient()) return {};
     decision_.state.last_session_id = session_.id;
     if (!options_.is_read_only) record_.last_writer_session_id = session_.id;
+    record_.has_had_read_only_vm =
+        options_.is_read_only && (options_.serves_read_only_vms || record_.has_had_read_only_vm);
     record_.has_unrecorded_client = false;
     if (IsDestinationSession()) CompleteOpenHandover();
     return {};
@@ -211,6 +216,11 @@ class Decider {
 
   Status AdmitPlainClient() const {
     if (record_.attachment) return RefuseFor(*record_.attachment);
+    // The destination of a read-only VM has no claim until the handover ends.
+    if (record_.has_had_read_only_vm && !options_.is_read_only && settings_.handover &&
+        !record_.HasCompletedHandover(settings_)) {
+      return RefuseForHandover();
+    }
     if (IsDestinationSession()) {
       return record_.destination ? RefuseFor(record_.destination->attachment) : Status();
     }
@@ -256,13 +266,12 @@ class Decider {
   }
 
   Status ResumeAttachment() {
-    if (record_.may_have_lost_writes && !session_.has_attached) {
+    if (record_.may_have_lost_writes) {
       return MakeError(ErrorCode::kPermissionDenied,
                        "the forced recovery of volume {} may have lost writes of this VM; stop the "
                        "VM and start it again",
                        name_);
     }
-    record_.may_have_lost_writes = false;
     decision_.contention_rule = ContentionRule::kWait;
     return {};
   }
@@ -272,8 +281,9 @@ class Decider {
     const uint64_t handover_generation = settings_.handover.value_or(Handover()).generation;
     // The destination of an earlier handover has the state of that migration, which the source's
     // next write outdates.
-    if (record_.attachment && record_.destination &&
-        record_.destination->handover_generation != handover_generation) {
+    const bool is_of_earlier_handover =
+        record_.destination && record_.destination->handover_generation != handover_generation;
+    if (record_.attachment && (is_of_earlier_handover || record_.may_have_lost_writes)) {
       return RefuseFor(*record_.attachment);
     }
     if (options_.excludes_plain_source && !record_.attachment && !record_.has_unrecorded_client) {
@@ -284,6 +294,10 @@ class Decider {
     if (options_.has_waiting_write && record_.attachment && record_.destination->idle_seq == 0) {
       record_.destination->idle_seq = decision_.state.last_seq.value_or(0) + 1;
       record_.destination->awaits_switchover = true;
+      if (options_.source_inactive_seq &&
+          options_.source_inactive_seq == decision_.state.last_seq) {
+        record_.destination->RecordSwitchover();
+      }
     }
     if (IsClient()) FenceAttachment();
     decision_.contention_rule = ContentionRule::kDisplace;

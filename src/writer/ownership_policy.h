@@ -20,8 +20,6 @@
 
 namespace walbd {
 
-inline constexpr size_t kMaxFencedVmCount = 32;
-
 // What a session does about replicas that another client session has claimed.
 enum class ContentionRule : uint8_t {
   kRefuse,    // The session stops with kConflict.

@@ -105,7 +105,9 @@ void Replicator::ReportMigrationStep(MigrationStep step) {
   // The guest's writes must not commit under a step that hides an uncommitted switchover or resume.
   const MigrationStep pending = options_.migration_step;
   if ((pending == MigrationStep::kSwitchover && step == MigrationStep::kResumed) ||
-      (pending == MigrationStep::kResumed && step == MigrationStep::kPreCopy)) {
+      (pending == MigrationStep::kResumed && step == MigrationStep::kPreCopy) ||
+      ((pending == MigrationStep::kResumed || pending == MigrationStep::kPreCopy) &&
+       step == MigrationStep::kBacklog)) {
     return;
   }
   options_.migration_step = step;

@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "protocol/recovery_epoch.h"
 #include "writer/direct_writer.h"
 #include "writer/ownership_policy.h"
+#include "writer/qcow2_activation.h"
 #include "writer/quorum_reader.h"
 
 namespace walbd {
@@ -46,6 +48,7 @@ class StandbyWriter final : public Writer {
 
   void UpdateLayout(const VolumeLayout& layout) override {
     if (!layout.Supersedes(options_.layout)) return;
+    has_seen_recovery_ |= HasRecoveryGenerationJump(options_.layout.generation, layout.generation);
     options_.layout = layout;
     if (writer_) writer_->UpdateLayout(layout);
     if (release_writer_) release_writer_->UpdateLayout(layout);
@@ -99,6 +102,9 @@ class StandbyWriter final : public Writer {
 
   void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
     if (IsOwner()) return writer_->Write(offset, std::move(data), std::move(done));
+    if (queued_writes_.empty() && IsQcow2ActivationWrite(offset, data.span())) {
+      options_.source_inactive_seq = header_read_seq_;
+    }
     QueueWrite([this, offset, data = std::move(data), done = std::move(done)]() mutable {
       writer_->Write(offset, std::move(data), std::move(done));
     });
@@ -220,6 +226,11 @@ class StandbyWriter final : public Writer {
           CreateReleaseWriter(client_, options_, std::exchange(on_released_, nullptr));
       return;
     }
+    // The recovery may have lost the VM's registration, and writes that its guest has seen.
+    if (has_seen_recovery_ && options_.vm && !IsOwner()) {
+      return Stop({ErrorCode::kConflict, fmt::format("volume {} was recovered to an earlier state",
+                                                     options_.layout.name)});
+    }
     if (HasHandoverEnded() && !IsOwner()) return LeaveStandby();
     if (!is_standby_ || !has_sample_ || is_registering_) return;
     const Result<OwnershipRecord> record = DecideRegistration();
@@ -246,8 +257,8 @@ class StandbyWriter final : public Writer {
   // Whether `switchover_rule` lets a write take the volume from the source's VM.
   bool IsSourceStopped() const {
     const HandoverDestination destination = ownership_.destination.value_or(HandoverDestination());
-    return destination.HasSwitchedOver() ||
-           (MaySourceBeDisconnected() && !destination.awaits_switchover &&
+    return destination.has_switchover_report ||
+           (MaySourceBeDisconnected() && destination.idle_seq == 0 &&
             loop_.GetTime() >=
                 source_absence_time_.value_or(loop_.GetTime()) + kSourceAbsenceTimeout);
   }
@@ -295,6 +306,7 @@ class StandbyWriter final : public Writer {
         }
         if (data || data.error().code == ErrorCode::kCorruption) {
           loop_.CountEvent("writer.read_beside_owner");
+          if (offset == 0) header_read_seq_ = sample.barrier_seq;
           CompleteRead(read_id, data ? Result<BufferList>(BufferList{std::move(*data)})
                                      : std::unexpected(std::move(data.error())));
           co_return;
@@ -430,11 +442,13 @@ class StandbyWriter final : public Writer {
   bool is_vm_recorded_ = false;      // As the owner or as the destination.
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
   std::optional<TimePoint> size_sample_time_;     // The start of the last successful SampleSize.
+  std::optional<uint64_t> header_read_seq_;       // The barrier of the last read at offset 0.
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
   // The `last_writer_session_id` of the first record that a sample has shown.
   std::optional<uint64_t> first_writer_session_id_;
   bool is_writer_attached_ = false;
   bool is_registering_ = false;
+  bool has_seen_recovery_ = false;
   Callback<> on_released_;
   std::unique_ptr<Writer> release_writer_;
   absl::btree_map<uint64_t, PendingRead> reads_;

@@ -21,6 +21,7 @@ struct AllocationExtent {
 // A step in the live migration of a VM away from its session.
 enum class MigrationStep : uint8_t {
   kNone,
+  kBacklog,     // Requests from before the connection run. The guest may have migrated with them.
   kPreCopy,     // The guest runs, and the destination will receive what it changes.
   kSwitchover,  // Pre-copy has stopped, and the destination may have the guest's final state.
   kResumed,     // The guest runs outside any migration, which outdates an earlier switchover.

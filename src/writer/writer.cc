@@ -255,7 +255,9 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .handover_generation = outer.handover_generation,
                         .known_writer_session_id = outer.known_writer_session_id,
                         .has_waiting_write = outer.has_waiting_write,
+                        .source_inactive_seq = outer.source_inactive_seq,
                         .is_read_only = outer.is_read_only,
+                        .serves_read_only_vms = outer.serves_read_only_vms,
                         .purpose = purpose};
   options.is_vm_gone = [&outer](const VmIdentity& vm) {
     return outer.is_vm_gone && outer.is_vm_gone(vm);

@@ -52,7 +52,11 @@ struct WriterOptions {
   std::optional<uint64_t> known_writer_session_id;
   SwitchoverRule switchover_rule = SwitchoverRule::kNone;
   bool has_waiting_write = false;  // kRegisterDestination records that `switchover_rule` holds one.
-  bool is_read_only = false;       // Until AllowWrites. See Writer::GetLastWriterSessionId.
+  // The waiting write proves that the source was stopped while the log ended at this seq. If the
+  // log still does, kRegisterDestination records a switchover.
+  std::optional<uint64_t> source_inactive_seq;
+  bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
+  bool serves_read_only_vms = false;
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;

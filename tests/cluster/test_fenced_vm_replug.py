@@ -6,11 +6,7 @@ import pytest
 pytestmark = pytest.mark.parametrize("front_end", ["nbd"])
 
 
-@pytest.mark.parametrize("attempt_count", [
-    1,
-    pytest.param(2, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="the second attempt counts as a reconnect")),
-], ids=["control", "trigger"])
+@pytest.mark.parametrize("attempt_count", [1, 2])
 def test_repeated_plug_of_a_detached_volume_is_refused(hosts, qemu_version, attempt_count):
     vm = hosts.start_owner()
     hosts.run_volume("detach", "--force")

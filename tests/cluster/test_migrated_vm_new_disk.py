@@ -6,14 +6,13 @@ import time
 import pytest
 
 from harness.guest import Guest, build_initramfs, get_attach_arguments
-from harness.known_issues import parametrize_trigger
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
 
 @pytest.mark.parametrize("front_end,options", [("vhost-user", []), ("nbd", ["--read-only"])],
                          ids=["vhost-user", "read_only"])
-@parametrize_trigger("is_migrated", "the new disk counts as the incoming one")
+@pytest.mark.parametrize("is_migrated", [False, True])
 def test_unplugged_volume_returns_as_a_writable_nbd_disk(hosts, directory, options, is_migrated):
     vm = hosts.start_vm("gateway1" if is_migrated else "gateway0", options)
     vm.read(0)
@@ -26,7 +25,6 @@ def test_unplugged_volume_returns_as_a_writable_nbd_disk(hosts, directory, optio
         source.kill()
         hosts.run_volume("handover", "end")
         vm.read(0)
-        vm._slot = source._slot  # Only start_driver sets it.
     vm.unplug()
     hosts.wait_until_free()
     hosts.front_end = "nbd"

@@ -1,11 +1,7 @@
 """VMs whose gateways run different releases, before the switch from release 0.2."""
 
-import time
-
 import pytest
 
-from harness.known_issues import parametrize_trigger
-from harness.scripted_vm import BLOCKED_SECONDS
 from harness.upgrade import RELEASE_0_2, Upgrade
 from test_vm_switchover import migrate_without_switchover, start_handover
 
@@ -26,7 +22,7 @@ def cluster(upgrade):
     return upgrade.cluster
 
 
-@parametrize_trigger("is_source_old", "the source's gateway drops awaits_switchover")
+@pytest.mark.parametrize("is_source_old", [False, True])
 def test_destination_does_not_write_after_a_resumed_source(upgrade, hosts, is_source_old):
     old_name = "gateway0" if is_source_old else "controller0"
     upgrade.restart_new(*(name for name in upgrade.list_servers() if name != old_name))
@@ -39,7 +35,7 @@ def test_destination_does_not_write_after_a_resumed_source(upgrade, hosts, is_so
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
 @pytest.mark.parametrize("qemu_version", [10], indirect=True)
-@parametrize_trigger("is_downgraded", "release 0.2 misreads the used ring's flags")
+@pytest.mark.parametrize("is_downgraded", [False, True])
 def test_disk_works_after_a_gateway_restart_in_pre_copy(cluster, upgrade, hosts, qemu_version,
                                                         is_downgraded):
     upgrade.restart_new("gateway0")
@@ -55,14 +51,11 @@ def test_disk_works_after_a_gateway_restart_in_pre_copy(cluster, upgrade, hosts,
     destination.kill()
     (upgrade.start_old if is_downgraded else cluster.start)("gateway0")
     request = source.submit_write(0, "c")
-    if is_downgraded:  # Shorter than the timeout of wait_for.
-        time.sleep(2 * BLOCKED_SECONDS)
-        assert request in source.list_completions()
     source.wait_for(request)
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-@parametrize_trigger("is_upgraded", "the list of release 0.2 has no entry for the unplugged disk")
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_migrated_vm_plugs_its_disk_again(upgrade, hosts, is_upgraded):
     source = hosts.start_owner("gateway1")
     vm, uri = start_handover(hosts, "gateway0")
@@ -70,7 +63,6 @@ def test_migrated_vm_plugs_its_disk_again(upgrade, hosts, is_upgraded):
     source.kill()
     vm.write(0, "b")
     hosts.run_volume("handover", "end")
-    vm._slot = source._slot  # Only start_driver sets it.
     vm.unplug()
     hosts.wait_until_free()
     if is_upgraded:

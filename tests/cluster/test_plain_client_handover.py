@@ -54,7 +54,7 @@ def test_source_reconnects_after_a_gateway_restart(cluster, hosts, plain_source,
     assert_write_is_served(cluster, plain_source, "gateway0")
 
 
-@parametrize_trigger("ends_first", "the source's session fences the destination without a write")
+@pytest.mark.parametrize("ends_first", [False, True])
 def test_destination_succeeds_a_source_that_never_wrote_again(cluster, hosts, plain_source,
                                                               ends_first):
     destination, uri = start_handover(hosts)
@@ -65,6 +65,27 @@ def test_destination_succeeds_a_source_that_never_wrote_again(cluster, hosts, pl
     hosts.run_volume("handover", "end")
     plain_source.kill()
     assert_write_is_served(cluster, destination, "gateway1")
+
+
+def test_source_continues_after_the_end_and_the_exit_of_the_destination(hosts, plain_source):
+    destination, _ = start_handover(hosts)
+    hosts.run_volume("handover", "end")
+    destination.kill()
+    hosts.cluster.wait_until(lambda: not hosts.volume.get_info()["destination"], "it is released")
+    plain_source.write(0, "b")
+
+
+def test_write_of_the_source_after_the_end_fences_the_destination(hosts, plain_source):
+    destination, uri = start_handover(hosts)
+    plain_source.migrate_to(destination, uri)
+    hosts.run_volume("handover", "end")
+    plain_source.execute("cont")
+    plain_source.write(0, "b")
+    plain_source.kill()
+    destination.assert_blocked(destination.submit_write(0, "x"))
+    destination.kill()
+    hosts.wait_until_free()
+    assert hosts.read_block(0) == "b"
 
 
 @parametrize_trigger("writes_at_once", "the standby has not seen the handover's end")

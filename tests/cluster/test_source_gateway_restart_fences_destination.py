@@ -1,37 +1,43 @@
 """V17: a migration that completes during a restart of the source's gateway keeps its disk."""
 
-import time
-
 import pytest
 
-from harness.scripted_vm import BLOCKED_SECONDS
-from test_vm_switchover import start_handover
+from test_vm_switchover import start_handover, submit_waiting_write
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@pytest.mark.parametrize("restarts_first", [
-    False,
-    pytest.param(True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="the source counts as resumed")),
-], ids=["control", "trigger"])
-def test_queued_writes_of_a_migrated_source_fence_nothing(cluster, hosts, qemu_version,
-                                                          restarts_first):
-    hosts.run_volume("set", "--iops", "50")  # The queued writes take longer than one poll.
+def test_queued_writes_of_a_migrated_source_fence_nothing(cluster, hosts, qemu_version):
+    hosts.run_volume("set", "--iops", "3")  # The source's writes outlast the destination's `cont`.
     source = hosts.start_owner()
-    destination, uri = start_handover(hosts)
+    destination, uri = start_handover(hosts, arguments=["-S"])
     cluster.stop("gateway0")
     requests = [source.submit_write(block, "b") for block in range(28)]
     source.migrate_to(destination, uri)
-    if not restarts_first:
-        source.kill()
     cluster.start("gateway0")
-    time.sleep(BLOCKED_SECONDS)
-    if restarts_first:
-        assert source.execute("query-status")["status"] == "postmigrate"
-        source.kill()
-    time.sleep(BLOCKED_SECONDS)
-    assert not hosts.volume.get_info()["waiting_vms"]
-    assert set(requests) <= set(destination.list_completions())
+    source.wait_for(requests[0])
+    destination.execute("cont")
+    source.wait_for(requests[-1])
+    assert source.execute("query-status")["status"] == "postmigrate"
+    hosts.run_volume("set", "--iops", "1000")
+    source.terminate_process()
+    destination.wait_for(requests[-1])
     destination.write(0, "c")
+
+
+def test_resume_after_the_queued_writes_fences_the_destination(cluster, hosts, qemu_version):
+    source = hosts.start_owner()
+    destination, uri = start_handover(hosts, arguments=["-S"])
+    cluster.stop("gateway0")
+    queued_request = source.submit_write(0, "b")
+    source.migrate_to(destination, uri)
+    cluster.start("gateway0")
+    source.wait_for(queued_request)
+    submit_waiting_write(hosts, destination, "x")
+    source.execute("cont")
+    source.write(0, "c")
+    source.kill()
+    hosts.wait_until_free()
+    destination.assert_blocked(queued_request)
+    assert hosts.read_block(0) == "c"

@@ -467,8 +467,21 @@ def test_destination_that_is_disconnected_at_the_switch_keeps_its_handover(upgra
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-def test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another(upgrade, hosts):
-    upgrade.restart_new(*GATEWAYS)
+def test_vm_that_is_idle_throughout_the_upgrade_returns_after_a_reader(upgrade, hosts):
+    vm = hosts.start_vm()
+    vm.write(0, "a")
+    upgrade.restart_new(*GATEWAYS, *NODES, *CONTROLLERS)
+    upgrade.wait_for_switch(NODES)
+    assert hosts.read_block(0, "--read-only") == "a"
+    vm.write(0, "b")
+    hosts.wait_for_attachment("gateway0", vm)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another(upgrade, hosts,
+                                                                             is_listed):
+    upgrade.restart_new(*(GATEWAYS if is_listed else GATEWAYS[1:]))
     vm = hosts.start_vm()
     vm.write(0, "a")
     upgrade.restart_new("gateway0", *NODES, *CONTROLLERS)

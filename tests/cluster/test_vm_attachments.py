@@ -9,7 +9,7 @@ import nbd
 import pytest
 
 from harness.attachments import VmHosts
-from harness.cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB, NODES
 from harness.processes import run_command
 from harness.scripted_vm import BLOCKED_SECONDS, ScriptedVm, get_start_error
 from harness.volume import connect
@@ -203,6 +203,34 @@ def test_unplugging_the_disk_ends_the_attachment(hosts, qemu_version):
     hosts.wait_until_free()
     assert hosts.start_vm("gateway1").read(0) == "a"
     assert vm.execute("query-status")["running"]
+
+
+@only_on("vhost-user")
+@pytest.mark.parametrize("qemu_version", [10, pytest.param(7, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="QEMU reconnects without a back-end channel"))],
+    indirect=True)
+def test_unplug_ends_the_attachment_if_no_queue_has_run_since_a_restart(hosts, qemu_version):
+    vm = hosts.start_owner()
+    vm.reset_device()
+    hosts.restart_gateway()
+    hosts.cluster.wait_until(lambda: hosts.cluster.read_log("gateway0").count(": attached") == 2,
+                             "QEMU has reconnected")
+    vm.unplug()
+    if qemu_version == 7:  # Shorter than the timeout of wait_until_free.
+        time.sleep(2 * BLOCKED_SECONDS)
+        assert hosts.volume.get_info()["owner"] is None
+    hosts.wait_until_free()
+
+
+def test_restarted_gateway_completes_a_pending_unplug(cluster, hosts):
+    vm = hosts.start_owner()
+    cluster.kill(*NODES[:2])
+    vm.unplug()
+    cluster.wait_until(lambda: "has unplugged the disk" in cluster.read_log("gateway0"),
+                       "the release has started")
+    cluster.stop("gateway0")
+    cluster.start(*NODES[:2], "gateway0")
+    hosts.write_from_other_vm("b", "gateway1")
 
 
 @only_on("nbd")

@@ -32,14 +32,16 @@ def test_second_vm_does_not_displace_a_read_only_destination(hosts, migrated_vm)
 
 
 def test_read_only_destination_does_not_read_after_a_writer(hosts, migrated_vm):
+    hosts.run_volume("takeover", "--to", "gateway0", "--yes")
     with connect(hosts.get_uri("--gateway", "gateway0")) as handle:
         handle.pwrite(b"b" * BLOCK_SIZE, 0)
     migrated_vm.assert_blocked(migrated_vm.submit_read(0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no record and no claim")
-def test_read_only_destination_excludes_writers_on_other_gateways(hosts, migrated_vm):
-    assert hosts.is_plain_client_refused("--gateway", "gateway0")
+@pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
+def test_read_only_destination_excludes_plain_writers(hosts, migrated_vm, gateway):
+    assert hosts.is_plain_client_refused("--gateway", gateway)
+    assert migrated_vm.read(0) == "a"
 
 
 def test_reader_excludes_a_vm_after_a_takeover(hosts):

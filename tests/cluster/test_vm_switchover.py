@@ -1,9 +1,12 @@
 """Which VM writes after a migration, when the source and the destination both exist."""
 
+import time
+
 import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE
+from harness.scripted_vm import BLOCKED_SECONDS
 from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -11,16 +14,16 @@ pytestmark = pytest.mark.cluster_options(gateways=2)
 on_vhost_user = pytest.mark.parametrize("front_end", ["vhost-user"])
 
 
-def start_recorded_destination(hosts, gateway="gateway1"):
-    destination, uri = hosts.start_destination(gateway)
+def start_recorded_destination(hosts, gateway="gateway1", arguments=()):
+    destination, uri = hosts.start_destination(gateway, arguments)
     hosts.cluster.wait_until(lambda: hosts.volume.get_info()["destination"] == {
         "gateway": gateway, "process_id": destination.pid}, "the destination is recorded")
     return destination, uri
 
 
-def start_handover(hosts, gateway="gateway1"):
+def start_handover(hosts, gateway="gateway1", arguments=()):
     hosts.run_volume("handover", "start", "--to", gateway)
-    return start_recorded_destination(hosts, gateway)
+    return start_recorded_destination(hosts, gateway, arguments)
 
 
 def migrate_without_switchover(hosts):
@@ -154,6 +157,27 @@ def test_dirty_rate_measurement_is_no_switchover(cluster, hosts, qemu_version):
     source.write(0, "b")
     source.migrate_to(destination, uri)
     destination.write(1, "c")
+
+
+@on_vhost_user
+def test_paused_destination_has_no_queued_write_that_takes_the_volume(hosts, qemu_version):
+    source = hosts.start_owner()
+    source.fill_memory()
+    destination, uri = start_handover(hosts, arguments=["-S"])
+    source.start_migration(uri, bytes_per_second=1 << 20)
+    source.wait_for_migration("active")
+    time.sleep(1)  # The gateway stops polling the queue.
+    request = source.submit_write(0, "b", sends_kick=False)
+    source.execute("migrate-set-parameters", **{"max-bandwidth": 1 << 40})
+    destination.wait_for_migration("completed")
+    hosts.restart_gateway("gateway1")
+    time.sleep(BLOCKED_SECONDS)
+    hosts.wait_for_attachment("gateway0", source)
+    assert request in destination.list_completions()
+    destination.kill()
+    source.execute("cont")
+    source.write(1, "c")
+    assert source.read(0) == "b"
 
 
 def test_takeover_keeps_a_destination_that_has_just_got_the_volume(cluster, hosts):

@@ -16,7 +16,6 @@ STRICT, RACY = True, False
 
 # The script, its usual duration in seconds, and whether it shows its bug in every run.
 EXPECTED_FAILURES = [
-    ("durability/restart_forgets_pending_unplug", 50, STRICT),
     ("field/etcd_open_until_controller", 40, STRICT),
     ("field/revoked_gateway_keeps_watch", 40, STRICT),
     ("field/revoked_role_keeps_etcd", 40, STRICT),
@@ -39,7 +38,6 @@ EXPECTED_FAILURES = [
     ("stress/slow_node_delays_writes", 40, RACY),
     ("vm/full_queue_never_starts_after_migration", 40, STRICT),
     ("vm/lost_list_keeps_attachment", 40, STRICT),
-    ("vm/paused_destination_takes_volume", 40, RACY),
     ("vm/paused_vm_loses_volume", 40, RACY),
     ("vm/qemu7_cut_reconnect_hangs_disk", 40, STRICT),
     ("vm/qemu7_first_restart_hangs_disk", 40, STRICT),
@@ -47,7 +45,6 @@ EXPECTED_FAILURES = [
     ("vm/recovery_restores_ended_attachment", 40, STRICT),
     ("vm/restart_during_pause_breaks_saved_state", 40, STRICT),
     ("vm/restore_without_handover_waits", 40, STRICT),
-    ("vm/unplug_after_restart_keeps_attachment", 40, STRICT),
 ]
 
 

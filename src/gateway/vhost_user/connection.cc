@@ -16,6 +16,8 @@ using Operation = BlockRequest::Operation;
 constexpr size_t kMaxBatchSize = 64;
 // A guest must not be able to fill the log.
 constexpr Duration kRefusalLogInterval = 10s;
+// After a failed handshake, QEMU closes its socket right after the back-end channel.
+constexpr Duration kUnplugDelay = 3s;
 
 bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->CanFetch(); }
 
@@ -42,6 +44,7 @@ Connection::Connection(const Context& context, std::unique_ptr<DeviceLease> leas
 
 void Connection::Start() {
   is_started_ = true;
+  GetDevice().SetServed(true);
   OnSizeChanged();
   StartPolling();
   UpdateMigrationStep();
@@ -56,12 +59,15 @@ void Connection::OnSizeChanged() { GetDevice().UpdateSize(GetVolume().GetSize())
 void Connection::CloseTransport() {
   message_timer_.Stop();
   publish_timer_.Stop();
+  unplug_timer_.Stop();
   watches_.clear();
   if (!lease_) return;
   SetDisconnection(is_unplugged_ ? Disconnection::kUnplugged : GetDevice().ClassifyDisconnection());
   const bool can_wait = GetDevice().HasLostPages() && GetOutstandingCount() == 0 &&
                         std::ranges::none_of(GetDevice().GetQueues(), HasCompletions);
-  if (has_failed_ || (GetDevice().NeedsVolume() && !can_wait)) lease_->device.reset();
+  const bool needs_volume = GetDevice().NeedsVolume();
+  GetDevice().SetServed(false);
+  if (has_failed_ || (needs_volume && !can_wait)) lease_->device.reset();
   lease_.reset();
 }
 
@@ -116,6 +122,8 @@ void Connection::HandleMessages() {
   Status status = GetDevice().HandleMessages();
   is_unplugged_ = status && GetDevice().PollUnplug();
   if (is_unplugged_ || (status && GetDevice().HasLostPages())) return Close();
+  GetDevice().MayBeUnplugged() ? unplug_timer_.StartOrKeepEarlier(kUnplugDelay)
+                               : unplug_timer_.Stop();
   if (status) status = WatchDescriptors();
   if (!status) {
     Fail(status.error());
@@ -125,6 +133,11 @@ void Connection::HandleMessages() {
   SetNotificationsEnabled(false);
   StartPolling();
   UpdateMigrationStep();
+}
+
+void Connection::CloseIfUnplugged() {
+  is_unplugged_ = GetDevice().MayBeUnplugged();
+  if (is_unplugged_) Close();
 }
 
 Status Connection::WatchDescriptors() {
@@ -152,7 +165,8 @@ Status Connection::WatchDescriptors() {
 }
 
 // QEMU keeps the dirty log on if the guest resumes during pre-copy, but not after a migration. It
-// also starts the queues of a migrated source when it reconnects, so only a request shows pre-copy.
+// also starts the queues of a migrated source when it reconnects, so only a new request shows
+// pre-copy.
 void Connection::UpdateMigrationStep() {
   const bool is_logging = GetDevice().GetMemory().IsLoggingEnabled();
   const bool is_running = GetDevice().NeedsVolume();
@@ -173,8 +187,12 @@ void Connection::ReportMigrationStep(MigrationStep step) {
 }
 
 void Connection::FetchRequest(size_t queue_index) {
-  if (is_in_pre_copy_) ReportMigrationStep(MigrationStep::kPreCopy);
   const Device::Queue& queue = GetDevice().GetQueues()[queue_index];
+  if (is_in_pre_copy_) {
+    using enum MigrationStep;
+    const bool has_guest_run = reported_step_ != kNone && reported_step_ != kBacklog;
+    ReportMigrationStep(!has_guest_run && queue.ring->HasBacklog() ? kBacklog : kPreCopy);
+  }
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();
   const Status status = queue.ring->Fetch(fetched.chain);

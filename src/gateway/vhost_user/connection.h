@@ -64,6 +64,7 @@ class Connection final : public ExportConnection, private PolledSource {
   void HandleMessages();
   Status WatchDescriptors();
   // It must run between a start of the queues and their first request.
+  void CloseIfUnplugged();
   void UpdateMigrationStep();
   void ReportMigrationStep(MigrationStep step);
 
@@ -100,6 +101,7 @@ class Connection final : public ExportConnection, private PolledSource {
   bool is_unplugged_ = false;
   std::vector<std::pair<FetchedRequest, TimePoint>> requests_awaiting_size_;
   Timer size_timer_{GetLoop(), [this] { RestartRequestsAwaitingSize(); }};
+  Timer unplug_timer_{GetLoop(), [this] { CloseIfUnplugged(); }};
   Timer message_timer_;
   Timer publish_timer_;
 };

@@ -59,14 +59,15 @@ Status Device::HandleMessages() {
   const std::unique_lock lock = log_group_->AcquireLock();
   Status status = ReceiveMessages();
   // After an error, the rings may be unmapped.
-  log_group_->SetMember(this, status ? DescribeLogMember() : DirtyLogGroup::Member());
+  log_group_->SetMember(this, status ? UpdateLogMember() : DirtyLogGroup::Member());
   return status;
 }
 
-DirtyLogGroup::Member Device::DescribeLogMember() const {
+DirtyLogGroup::Member Device::UpdateLogMember() {
   DirtyLogGroup::Member member;
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
+    if (log_group_->MaySetFlag()) queue.ring->AllowUnsyncedLogFlag();
     if (uint16_t* flags = queue.ring->GetLoggedFlags()) member.logged_flags.push_back(flags);
     member.has_lost_pages |= queue.ring->HasLostPages();
   }
@@ -92,8 +93,8 @@ Status Device::ReceiveMessages() {
 
 bool Device::NeedsVolume() const {
   return std::ranges::any_of(queues_, [this](const Queue& queue) {
-    return queue.ring &&
-           (queue.is_enabled || are_queues_always_enabled_ || !queue.ring->IsDrained());
+    return queue.ring && (queue.is_enabled || are_queues_always_enabled_ ||
+                          !queue.ring->IsDrained() || MustFetchBacklog(queue));
   });
 }
 
@@ -105,7 +106,12 @@ bool Device::HasCompletedRequests() const {
 bool Device::PollUnplug() {
   if (!backend_channel_ || backend_channel_->Receive()) return false;
   const bool has_peer_closed = std::exchange(backend_channel_, std::nullopt)->HasPeerClosed();
-  return has_peer_closed && has_stopped_queue_ && IsSuspended() && !socket_.HasPeerClosed();
+  has_closed_channel_ = has_peer_closed;
+  return has_stopped_queue_ && MayBeUnplugged();
+}
+
+bool Device::MayBeUnplugged() const {
+  return has_closed_channel_ && IsSuspended() && !socket_.HasPeerClosed();
 }
 
 // QEMU stops the queues before it removes a device, but also when the guest pauses.
@@ -143,8 +149,22 @@ Status Device::HandleQueuedMessages() {
 bool Device::MustWait(const Message& message) {
   if (message.header.type == RequestType::kGetConfig) return info_.size_bytes == 0;
   const size_t index = message.GetPayload<vhost_vring_state>().index;
-  return message.header.type == RequestType::kGetQueueBase && index < queues_.size() &&
-         queues_[index].ring && !queues_[index].ring->IsDrained();
+  if (message.header.type != RequestType::kGetQueueBase || index >= queues_.size()) return false;
+  Queue& queue = queues_[index];
+  BeginStop(queue);
+  return queue.ring && (!queue.ring->IsDrained() || MustFetchBacklog(queue));
+}
+
+void Device::BeginStop(Queue& queue) {
+  const bool is_enabled = queue.is_enabled || are_queues_always_enabled_;
+  if (queue.ring && is_enabled && is_served_ && !std::exchange(queue.is_stopping, true)) {
+    queue.ring->MarkBacklog();
+  }
+}
+
+bool Device::MustFetchBacklog(const Queue& queue) const {
+  return queue.is_stopping && is_served_ && memory_.IsLoggingEnabled() && !memory_.IsLogMissing() &&
+         queue.ring->HasBacklog() && !HasRecoveredRequests();
 }
 
 Status Device::HandleMessage(Message& message) {
@@ -181,6 +201,7 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kSetLogBase:
       return SetLog(message);
     case RequestType::kSetBackendChannel:
+      has_closed_channel_ = false;
       backend_channel_.emplace(std::move(message.descriptors.front()));
       return {};
     case RequestType::kGetConfig:
@@ -223,13 +244,16 @@ Status Device::HandleQueueMessage(Message& message) {
       return {};
     case RequestType::kGetQueueBase:
       has_stopped_queue_ |= queue.ring != nullptr;
+      queue.is_stopping = false;
       if (queue.ring) queue.base = std::exchange(queue.ring, nullptr)->Stop();
       return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));
     case RequestType::kSetQueueAddresses:
       queue.addresses = message.GetPayload<vhost_vring_addr>();
       return queue.ring ? queue.ring->MapRings(*queue.addresses) : Status();
     case RequestType::kSetQueueEnabled:
+      if (value == 0) BeginStop(queue);
       queue.is_enabled = value != 0;
+      queue.is_stopping &= !queue.is_enabled;
       return {};
     case RequestType::kSetQueueKick: {
       const Status status = TakeEvent(message, queue.kick);
@@ -368,7 +392,9 @@ void Device::UpdateQueues() {
   const bool is_recovering = HasRecoveredRequests();
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
-    if (HasWaitingMessage()) {
+    if (MustFetchBacklog(queue)) {
+      queue.ring->SetFetchMode(kBacklog);
+    } else if (HasWaitingMessage()) {
       queue.ring->SetFetchMode(kRecovered);  // The queue must drain.
     } else if (memory_.IsLogMissing()) {
       queue.ring->SetFetchMode(kNone);  // A store to guest memory would not migrate.

@@ -27,6 +27,7 @@ class Device {
     uint16_t base = 0;
     std::optional<vhost_vring_addr> addresses;
     bool is_enabled = false;
+    bool is_stopping = false;  // The ring's backlog is what was available when the stop began.
     // Non-blocking eventfds. `kick` is valid while the queue is started.
     FileDescriptor kick;
     FileDescriptor call;
@@ -43,6 +44,10 @@ class Device {
 
   // Until the first call, only the export's name says whether it is read-only.
   void SetInfo(ExportInfo info) { info_ = info; }
+
+  // While a device is served, a queue that stops under the dirty log first completes its available
+  // requests. A paused destination would run them if its gateway restarted, and take the volume.
+  void SetServed(bool is_served) { is_served_ = is_served; }
 
   // Handles messages that have arrived. It may replace any queue's ring and descriptors, but not
   // the ring of an unpublished request. After an error the device can only be destroyed.
@@ -70,6 +75,8 @@ class Device {
   // Reads the back-end channel. Returns true, once, if the front end has removed the device, which
   // means that the front end has stopped the queues and closed the channel, and keeps the socket.
   bool PollUnplug();
+  // Like PollUnplug, but also if no queue has run. A failed handshake briefly looks the same.
+  bool MayBeUnplugged() const;
   // Returns the Disconnection to report if the connection closes in the present state.
   Disconnection ClassifyDisconnection() const;
 
@@ -91,10 +98,13 @@ class Device {
 
  private:
   Status ReceiveMessages();
-  DirtyLogGroup::Member DescribeLogMember() const;
+  DirtyLogGroup::Member UpdateLogMember();
   // Handles messages in order, up to one that must wait.
   Status HandleQueuedMessages();
   bool MustWait(const Message& message);
+  void BeginStop(Queue& queue);
+  // See SetServed.
+  bool MustFetchBacklog(const Queue& queue) const;
   Status HandleMessage(Message& message);
   Status HandleDeviceMessage(Message& message);
   Status HandleQueueMessage(Message& message);
@@ -127,6 +137,8 @@ class Device {
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
   bool has_started_handshake_ = false;
   bool has_stopped_queue_ = false;
+  bool has_closed_channel_ = false;  // By the front end.
+  bool is_served_ = false;
   bool may_have_lost_log_ = false;  // That of an earlier connection, until the next one is set.
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;

@@ -4,7 +4,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 namespace walbd::vhost_user {
@@ -22,6 +24,12 @@ class DirtyLogGroup {
     bool has_lost_pages = false;          // A ring has arrived with kUsedFlagUnsyncedLog.
   };
 
+  // Release 0.2 misreads kUsedFlagUnsyncedLog, so no ring gets it while `may_set_flag` is false.
+  explicit DirtyLogGroup(std::shared_ptr<const std::atomic<bool>> may_set_flag)
+      : may_set_flag_(std::move(may_set_flag)) {}
+
+  bool MaySetFlag() const { return *may_set_flag_; }
+
   // A device holds the lock from any change of its rings or their mappings until SetMember.
   std::unique_lock<std::mutex> AcquireLock() { return std::unique_lock(mutex_); }
   // Both require the lock.
@@ -35,6 +43,7 @@ class DirtyLogGroup {
  private:
   void UpdateLostPages();
 
+  const std::shared_ptr<const std::atomic<bool>> may_set_flag_;
   std::mutex mutex_;
   absl::flat_hash_map<const void*, Member> members_;
   std::atomic<bool> has_lost_pages_ = false;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -30,6 +31,8 @@ class Server {
 
   // `socket` is a front end's connection. It is limited to `export_name`, which is valid.
   void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
+  // The default is true. See DirtyLogGroup.
+  void SetMayMarkRings(bool may_mark_rings) { *may_mark_rings_ = may_mark_rings; }
 
  private:
   class Session;
@@ -39,6 +42,7 @@ class Server {
   UringLoop& loop_;
   ExportProvider& provider_;
   uint64_t next_session_id_ = 0;
+  std::shared_ptr<std::atomic<bool>> may_mark_rings_ = std::make_shared<std::atomic<bool>>(true);
   // The process id and the volume's name of each attached device that may write.
   absl::btree_set<std::pair<uint32_t, std::string>> writable_disks_;
   absl::btree_map<uint32_t, std::weak_ptr<DirtyLogGroup>> log_groups_;  // By process id.

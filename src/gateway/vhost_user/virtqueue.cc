@@ -40,7 +40,13 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
   if (queue->inflight_) {
     if (Status status = queue->RecoverRequests(); !status) return std::unexpected(status.error());
   }
+  queue->MarkBacklog();
   return queue;
+}
+
+void Virtqueue::MarkBacklog() {
+  const uint16_t available_count = LoadShared(available_->idx) - next_available_index_;
+  backlog_count_ = recovered_heads_.size() + std::min(available_count, size_);
 }
 
 Status Virtqueue::RecoverRequests() {
@@ -137,6 +143,7 @@ Status Virtqueue::Fetch(DescriptorChain& chain) {
   }
   fetch_numbers_[chain.head] = ++last_fetch_number_;
   ++fetched_count_;
+  if (backlog_count_ > 0) --backlog_count_;
   if (!recovered_heads_.empty()) {
     recovered_heads_.pop_front();
     return {};

@@ -37,6 +37,7 @@ class Virtqueue {
   enum class FetchMode : uint8_t {
     kNone,
     kRecovered,  // Only the requests that a previous back end left unfinished.
+    kBacklog,    // Also the other requests of the backlog.
     kAll,
   };
 
@@ -53,9 +54,12 @@ class Virtqueue {
   void SetFetchMode(FetchMode mode) { fetch_mode_ = mode; }
   bool CanFetch() const {
     if (has_failed_ || fetch_mode_ == FetchMode::kNone) return false;
-    return !recovered_heads_.empty() ||
-           (fetch_mode_ == FetchMode::kAll && LoadShared(available_->idx) != next_available_index_);
+    if (fetch_mode_ == FetchMode::kBacklog) return HasBacklog();
+    return fetch_mode_ == FetchMode::kAll ? HasUnfetchedRequests() : !recovered_heads_.empty();
   }
+  // The backlog is the unfetched requests as of Start, or of the last MarkBacklog.
+  void MarkBacklog();
+  bool HasBacklog() const { return backlog_count_ > 0 && !has_failed_ && HasUnfetchedRequests(); }
   // True while Fetch has yet to return a request that a previous back end left unfinished.
   bool HasRecoveredRequests() const { return !recovered_heads_.empty() && !has_failed_; }
   // Requires CanFetch. The chain has a writable byte. An error makes the queue fail.
@@ -71,8 +75,9 @@ class Virtqueue {
   bool HasLostPages() const { return has_lost_pages_; }
   // Returns the used ring's flags if a completion would set kUsedFlagUnsyncedLog, or else null.
   uint16_t* GetLoggedFlags() const {
-    return inflight_ && memory_.IsLoggingEnabled() ? &used_->flags : nullptr;
+    return may_set_log_flag_ && inflight_ && memory_.IsLoggingEnabled() ? &used_->flags : nullptr;
   }
+  void AllowUnsyncedLogFlag() { may_set_log_flag_ = true; }
   // The front end has read the dirty log or no longer needs it. Does nothing if HasLostPages.
   void ClearUnsyncedLogFlag();
 
@@ -82,6 +87,9 @@ class Virtqueue {
  private:
   Virtqueue(GuestMemory& memory, const Options& options);
 
+  bool HasUnfetchedRequests() const {
+    return !recovered_heads_.empty() || LoadShared(available_->idx) != next_available_index_;
+  }
   Status RecoverRequests();
   // Returns the heads that are available and not used, oldest first.
   Result<std::vector<uint16_t>> FindUnfinishedHeads() const;
@@ -106,7 +114,9 @@ class Virtqueue {
   FetchMode fetch_mode_ = FetchMode::kNone;
   bool has_failed_ = false;
   bool has_lost_pages_ = false;
+  bool may_set_log_flag_ = false;
   std::deque<uint16_t> recovered_heads_;
+  size_t backlog_count_ = 0;  // Includes recovered_heads_.
   std::vector<uint16_t> completed_heads_;
   std::vector<uint64_t> fetch_numbers_;  // By head: its fetch order from 1, or 0 if published.
   size_t fetched_count_ = 0;             // Includes completed_heads_.

@@ -76,10 +76,11 @@ class VmHosts:
         vm.kill()
         self.wait_until_free()
 
-    def start_destination(self, gateway: str) -> tuple[ScriptedVm, str]:
+    def start_destination(self, gateway: str,
+                          arguments: Iterable[str] = ()) -> tuple[ScriptedVm, str]:
         """Returns a VM, and the URI to migrate to."""
         uri = f"unix:{self._directory}/migration{next(self._socket_indexes)}"
-        return self.start_vm(gateway, arguments=["-incoming", uri]), uri
+        return self.start_vm(gateway, arguments=[*arguments, "-incoming", uri]), uri
 
     def start_running_destination(self, source: ScriptedVm, gateway: str) -> ScriptedVm:
         """Returns a copy of `source`. Both run, and no gateway has seen a switchover."""

@@ -114,6 +114,10 @@ class ScriptedVm:
         self._call("outl", _QUEUE_PAGE, _RING_ADDRESS // 4096)
         self._call("outb", _STATUS, _STATUS_READY)
 
+    def reset_device(self) -> None:
+        """Stops the queue, as a guest does when it unbinds its driver."""
+        self._call("outb", _STATUS, 0)
+
     def unplug(self) -> None:
         """Removes the virtio device, and then an NBD disk's block node."""
         device_id = next(child["name"] for child in self.execute(
@@ -136,8 +140,8 @@ class ScriptedVm:
     def delete_node(self, node_name: str) -> None:
         self.execute("blockdev-del", **{"node-name": node_name})
 
-    def submit_write(self, block: int, character: str) -> int:
-        return self._submit(_TYPE_WRITE, block, character.encode() * BLOCK_SIZE)
+    def submit_write(self, block: int, character: str, sends_kick: bool = True) -> int:
+        return self._submit(_TYPE_WRITE, block, character.encode() * BLOCK_SIZE, sends_kick)
 
     def submit_read(self, block: int) -> int:
         return self._submit(_TYPE_READ, block, b"?" * BLOCK_SIZE)
@@ -188,7 +192,7 @@ class ScriptedVm:
         self.wait_for_migration("completed")
         destination.wait_for_migration("completed")
 
-    def _submit(self, request_type: int, block: int, data: bytes) -> int:
+    def _submit(self, request_type: int, block: int, data: bytes, sends_kick: bool = True) -> int:
         available_address = self._get_ring_addresses()[0]
         request = self._call("readw", available_address + 2)
         assert request < _SLOT_COUNT
@@ -203,7 +207,8 @@ class ScriptedVm:
             self._write_memory(address + BLOCK_SIZE, data)
         self._call("writew", available_address + 4 + 2 * request, head)
         self._call("writew", available_address + 2, request + 1)
-        self._call("outw", _QUEUE_NOTIFY, 0)
+        if sends_kick:
+            self._call("outw", _QUEUE_NOTIFY, 0)
         return request
 
     def _get_ring_addresses(self) -> tuple[int, int]:

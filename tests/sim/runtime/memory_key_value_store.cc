@@ -192,6 +192,10 @@ bool MemoryKeyValueStore::DrawPercent(uint32_t percent) {
 template <typename T>
 Task<Result<T>> MemoryKeyValueStore::Call(
     std::function<Result<T>(MemoryKeyValueServer&)> operation) {
+  if (faults_.is_denied) {
+    co_await Sleep(loop_, DrawDelay());
+    co_return MakeError(ErrorCode::kPermissionDenied, "etcdserver: permission denied");
+  }
   Future<Result<T>> reply;
   Timer timeout_timer(loop_, [&reply] {
     reply.MakeCallback()(MakeError(ErrorCode::kTimeout, "etcd: no reply within the timeout"));

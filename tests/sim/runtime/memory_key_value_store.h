@@ -89,6 +89,7 @@ struct KeyValueFaults {
   uint32_t lost_request_percent = 0;
   // The request is applied and the client times out.
   uint32_t lost_reply_percent = 0;
+  bool is_denied = false;  // Requests fail, as for a user that etcd does not know.
 };
 
 class MemoryKeyValueStore : public KeyValueStore {

@@ -238,18 +238,51 @@ TEST_P(AttachmentTest, StaleRecordOfOneReplicaDoesNotPreventADeletion) {
   scenario.GetVolumes().clear();
 }
 
-TEST_P(AttachmentTest, P7AfterAForcedRecoveryOnlyAnOpenSessionContinues) {
+TEST_P(AttachmentTest, P7NoVmContinuesAfterAForcedRecovery) {
+  VirtualMachine* vm = &owner;
   for (const bool restarts_gateway : {false, true}) {
-    Write(owner);
+    Write(*vm);
     CheckHealthBecomesOk(scenario);
-    if (restarts_gateway) owner_gateway.Kill(KillMode::kCrash);
+    if (restarts_gateway) vm->GetGateway().Kill(KillMode::kCrash);
     RecoverFromFirstMember();
+    vm->GetGateway().Start();
+    ExpectRefusal(*vm, ErrorCode::kPermissionDenied, "may have lost writes");
+    StopVm(*vm);
+    vm = &StartVm(kSecondGateway);
   }
-  EXPECT_FALSE(owner.GetLastError());
-  owner_gateway.Start();
+  Write(*vm);
+}
+
+TEST_P(AttachmentTest, P7FencedVmWithAnOpenSessionDoesNotReturnAfterARecovery) {
+  scenario.RunFor(1s);
+  for (const size_t index : {1, 2}) {
+    scenario.GetNetwork().Partition(owner_gateway.GetName(), GetMemberNode(index).GetName());
+  }
+  GetMemberNode(0).Kill(KillMode::kCrash);
+  scenario.RunFor(10s);
+  RunRevocation(RevokeAttachment(GetAccess(), volume.name, std::nullopt));
+  scenario.GetNetwork().Partition(owner_gateway.GetName(), GetMemberNode(0).GetName());
+  RecoverFromFirstMember();
+  scenario.ClearFaults();
   ExpectRefusal(owner, ErrorCode::kPermissionDenied, "may have lost writes");
-  StopVm(owner);
-  Write(StartVm(kSecondGateway));
+}
+
+TEST_P(AttachmentTest, P7DestinationDoesNotSucceedItsSourceAfterAForcedRecovery) {
+  for (const bool has_lost_registration : {false, true}) {
+    VirtualMachine& source = has_lost_registration ? StartVm(kFirstGateway) : owner;
+    CheckHealthBecomesOk(scenario);
+    OpenHandover(kSecondGateway);
+    scenario.RunFor(1s);
+    if (has_lost_registration) GetMemberNode(0).Kill(KillMode::kCrash);
+    VirtualMachine& destination = LaunchVm(kSecondGateway, {.reports_resumption = true});
+    WaitUntilAttached(destination);
+    scenario.RunFor(1s);
+    RecoverFromFirstMember();
+    StopVm(source);
+    ExpectRefusal(destination, ErrorCode::kPermissionDenied, "stop the VM");
+    StopVm(destination);
+    CloseHandover();
+  }
 }
 
 TEST_P(AttachmentTest, P7NeitherVmResumesAfterARecoveryFromAReplicaThatMissedATakeover) {

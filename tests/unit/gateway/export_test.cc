@@ -367,7 +367,7 @@ TEST_F(ExportTest, DrainIsBoundedIfAConnectionClosesBeforeItStarts) {
 
 Task<> RetryEndAttachment(ExportRouter& router, ExportName name) {
   while (true) {
-    const Status status = co_await router.EndAttachment(name, {.process_id = 1});
+    const Status status = co_await router.EndAttachment(name, {.process_id = 1}, std::nullopt);
     EXPECT_FALSE(status);
   }
 }

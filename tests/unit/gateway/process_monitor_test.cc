@@ -74,7 +74,7 @@ class DiskOriginTest : public ProcessMonitorTest {
     const pid_t child = ::fork();
     if (child == 0) ::_exit(::execv("/bin/sh", const_cast<char* const*>(arguments.data())));
     EXPECT_EQ(::waitpid(child, nullptr, WUNTRACED), child);
-    const DiskOrigin origin = monitor->GetDiskOrigin(child, volume_name).value();
+    const DiskOrigin origin = monitor->GetDiskOrigin(child, volume_name, 0).value();
     ::kill(child, SIGKILL);
     EXPECT_EQ(::waitpid(child, nullptr, 0), child);
     return origin;

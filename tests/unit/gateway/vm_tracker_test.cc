@@ -19,11 +19,18 @@ class FakeProcessMonitor final : public ProcessMonitor {
     return VmIdentity{.process_id = process_id, .process_token = tokens.at(process_id)};
   }
   Result<bool> IsEmulator(uint32_t /*process_id*/) const override { return true; }
-  Result<DiskOrigin> GetDiskOrigin(uint32_t /*process_id*/,
-                                   std::string_view /*volume_name*/) const override {
+  Result<DiskOrigin> GetDiskOrigin(uint32_t /*process_id*/, std::string_view /*volume_name*/,
+                                   uint32_t /*disk_number*/) const override {
     return DiskOrigin::kUnknown;
   }
-  bool IsOlderThanGateway(const VmIdentity& /*vm*/) const override { return is_older_than_gateway; }
+  Result<bool> HasStartedWithVolume(uint32_t /*process_id*/,
+                                    std::string_view /*volume_name*/) const override {
+    return false;
+  }
+  ProcessStart GetGatewayStart() const override { return {}; }
+  bool IsOlderThan(const VmIdentity& /*vm*/, ProcessStart /*start*/) const override {
+    return is_older_than_gateway;
+  }
   bool HasExited(const VmIdentity& vm) const override {
     return !tokens.contains(vm.process_id) || !MayBeSameProcess(vm, *Identify(vm.process_id));
   }
@@ -97,7 +104,17 @@ TEST_F(VmTrackerTest, EndOfAnAttachmentIsRetriedUntilEtcdAndAQuorumReturn) {
   EXPECT_EQ(GetRecordedProcessId(3 * Export::kDrainTimeout), 1);
   disk.has_quorum = true;
   EXPECT_EQ(GetRecordedProcessId(30s), 0);
-  EXPECT_TRUE(LoadVmList(list_path)->empty());
+  EXPECT_TRUE(LoadVmList(list_path)->disks.empty());
+}
+
+TEST_F(VmTrackerTest, EndOfAnAttachmentIsRetriedWhileEtcdDeniesTheLookup) {
+  ASSERT_TRUE(Open(1));
+  simulation.RunFor(1s);
+  key_value_store.SetFaults({.is_denied = true});
+  processes.Exit(1);
+  EXPECT_EQ(GetRecordedProcessId(30s), 1);
+  key_value_store.SetFaults({});
+  EXPECT_EQ(GetRecordedProcessId(30s), 0);
 }
 
 TEST_F(VmTrackerTest, ReusedProcessIdIsAnotherVm) {
@@ -167,12 +184,13 @@ TEST_F(VmTrackerTest, ListKeepsItsOptionalFields) {
                                       .is_unrecorded_destination = true,
                                       .last_writer_session_id = 0,
                                       .is_released = true,
+                                      .is_unplugged = true,
                                       .known_writer_session_id = 0,
                                       .handover_generation = 7,
                                       .export_names = {"a", "b"},
                                       .outdated_export_names = {"c"}}};
-  ASSERT_TRUE(SaveVmList(list_path, disks));
-  EXPECT_EQ(LoadVmList(list_path).value(), disks);
+  ASSERT_TRUE(SaveVmList(list_path, {disks}));
+  EXPECT_EQ(LoadVmList(list_path).value().disks, disks);
 }
 
 TEST_F(VmTrackerTest, ListThatCannotBeSavedStopsOnlyANewVmWithoutAVolumeId) {

@@ -310,6 +310,11 @@ TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSession
   EXPECT_EQ(GetRefusal(MakeOptions("source", 0)), ErrorCode::kConflict);
   layout_.settings.handover.reset();
   EXPECT_THAT(Attach(MakeOptions("source", 0)).error().message, HasSubstr("(VM process 2)"));
+  plain_options = MakeOptions("source", 0);
+  state_ = DecideOwnership(plain_options, plain_session, state_).value().state;
+  AppendEntry();
+  EXPECT_TRUE(GetRecord().destination);
+  AppendEntry();  // A write.
   EXPECT_TRUE(Attach(MakeOptions("source", 0), /*has_attached=*/true));
   EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
 }

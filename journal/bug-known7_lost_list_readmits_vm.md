@@ -1,0 +1,28 @@
+# A disk returned after another writer, if the gateway's list lacked it
+
+Status: partly fixed
+
+Found by reading. The manual listed these as limits of P7.
+
+**Symptom.** A gateway had lost its list of VMs, or had replaced release 0.1, which keeps none. A disconnected disk then attached like a new
+one after another client had written: an NBD disk that was idle throughout the upgrade, a read-only disk, or the disk of a fenced VM
+that 32 later ones had evicted from the record. With the list intact, that eviction is harmless.
+
+**Cause.** Only the list showed that the VM had attached before.
+
+**Fix.** The list records the start time of the gateway that created it. A QEMU that is older, and whose command line names the volume,
+must have attached it earlier. Its writable NBD disk or read-only disk attaches only if the record names that VM or has never had a writer.
+
+**Cost.** After a loss of the list, a read-only VM of a volume that was ever written must restart. An NBD disk that such a QEMU
+had unplugged needs a `+N` name.
+
+**What remains.** The gateway has no evidence in these cases, since an NBD reconnect has the same bytes as a first connection:
+
+- The disk was hot-plugged or has a `+N` name, or `/proc` hides the VM. Refusing every older process would refuse all hot plugs after an
+  upgrade from 0.1.
+- The list exists, but the gateway restarted while it could not save it. Only read-only disks and waiting destinations return that way.
+- A VM without a volume id reaches a later volume of the same name that has never been written.
+- Another client writes while the cluster still has format version 1, which records no writer.
+
+**Test.** `tests/cluster/test_vm_lost_list.py`, whose expected failure shows a hot-plugged disk, and
+`test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another` in `tests/cluster/test_upgrade.py`.
