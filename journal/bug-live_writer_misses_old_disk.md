@@ -19,8 +19,8 @@ and C. The gateway then logged "recovered to an earlier state", QEMU reconnected
 1. `AttachRequest` also names the last entry that was committed with this replica's acknowledgement. A replica that lacks it,
    or whose epochs show another entry in its place, is suspect whatever it has promised since.
 2. Unless a forced recovery explains the loss, the writer logs an error, keeps its claims and holds the requests. After a forced
-   recovery from the replica that has the writes, the VM continues and has lost nothing. After one from another, it is
-   refused as before.
+   recovery from the replica that has the writes, the volume has lost nothing. The VM
+   [must be restarted](bug-known19_recovery_readmits_vm.md) after any recovery.
 
 Stopping with `kPermissionDenied` was rejected: only the ownership record makes a refusal last, and saving it would commit
 an epoch on the log that lacks the writes.
