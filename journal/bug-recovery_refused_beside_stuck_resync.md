@@ -1,6 +1,6 @@
 # `force-recover` refuses a volume whose resync is stuck
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -11,6 +11,6 @@ learner cannot join.
 **Cause.** `HasWorkingQuorum` assumes that a resync from an undamaged source ends. The learner needs a
 committed layout, to which a resyncing voter does not count.
 
-**Fix.** No fix has been tried yet. One option: sample the resync's progress twice.
+**Fix.** A resyncing replica whose store reports a shortage of space no longer counts toward that quorum.
 
-**Test.** `tests/reproductions/leads/recovery_refused_beside_stuck_resync.py`, which is expected to fail.
+**Test.** `ForcedRecoveryTest.ResyncOnAFullFileSystemDoesNotPreventARecovery`.

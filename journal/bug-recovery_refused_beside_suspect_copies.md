@@ -1,6 +1,6 @@
 # `force-recover` refuses when suspect copies fill the stores
 
-Status: open
+Status: fixed
 
 Found by a model that tested repair and recovery.
 
@@ -9,6 +9,9 @@ current copy and stays unavailable. The error does not mention the suspect copie
 
 **Cause.** `PlaceNewReplicas` cannot reuse a suspect replica's blocks, as a repair can.
 
-**Fix.** No fix has been tried yet. One option: reuse them, and say so in the command's statement.
+**Fix.** If no placement exists and the survivor is current and undamaged, the suspect copies are deleted first, and the command's
+statement says so. Their blocks are not reused, because a suspect log need not be a prefix of the survivor's. A diverged replica is kept.
 
-**Test.** `tests/reproductions/leads/recovery_refused_beside_suspect_copies.py`, which is expected to fail.
+**Cost.** If the survivor fails during that copy, no older copy is left.
+
+**Test.** `ForcedRecoveryTest.SuspectCopiesGiveTheirSpaceOnlyIfNoOtherIsFree`.

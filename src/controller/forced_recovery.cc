@@ -89,21 +89,29 @@ bool MayHaveNewWrites(const VolumeStatus& volume) {
          }) > 1;
 }
 
+bool IsResyncOutOfSpace(const MemberStatus& member, const Survey& survey) {
+  return member.condition == MemberCondition::kResyncing &&
+         !survey.FindReply(member.member.store.store_id)->space_shortage.empty();
+}
+
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
 // being resynced. A resync from a source with damaged blocks waits for the unreachable members.
-bool HasWorkingQuorum(const VolumeStatus& volume) {
+bool HasWorkingQuorum(const VolumeStatus& volume, const Survey& survey) {
   const auto is_resync_source = [&](const MemberStatus& member) {
     return member.condition == MemberCondition::kCurrent &&
            (member.replica->damaged_block_count == 0 ||
             std::ranges::all_of(volume.members, CanVote));
   };
-  return HasVerifiedQuorum(volume, CanVote) &&
+  const auto may_serve = [&](size_t index) {
+    return CanVote(volume.members[index]) && !IsResyncOutOfSpace(volume.members[index], survey);
+  };
+  return HasVerifiedQuorum(volume, CanVote) && volume.record.layout.HasQuorum(may_serve) &&
          (HasQuorum(volume, CanServe) || FindMember(volume, is_resync_source) != nullptr);
 }
 
 Task<bool> RecoversByItself(StoreClient& client, const VolumeStatus& volume,
-                            const Topology& topology) {
-  if (!HasWorkingQuorum(volume)) co_return false;
+                            const Topology& topology, const Survey& survey) {
+  if (!HasWorkingQuorum(volume, survey)) co_return false;
   if (HasQuorum(volume, CanVoteUnderRecord)) co_return true;
   VolumeLayout resolved_layout = topology.ResolveAddresses(volume.record.layout);
   const Result<VolumeLayout> resolution =
@@ -203,11 +211,16 @@ std::string DescribePlan(const VolumeStatus& volume,
 }
 
 // Half-copied replicas are deleted first, so `survey` is changed to count their space as free.
+// `deletes_suspect_copies` requires a survivor that is not suspect.
 Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey,
-                        RecoveryPlan& plan) {
+                        bool deletes_suspect_copies, RecoveryPlan& plan) {
+  plan.incomplete_replicas.clear();
   const VolumeLayout& layout = plan.record.layout;
   const auto is_incomplete = [&](const ReplicaStatus& replica) {
-    return replica.volume_id == layout.volume_id && !HasCompleteCopy(replica);
+    const bool is_deleted_suspect =
+        deletes_suspect_copies && replica.state == ReplicaState::kSuspect && !replica.is_diverged;
+    return replica.volume_id == layout.volume_id &&
+           (!HasCompleteCopy(replica) || is_deleted_suspect);
   };
   for (auto& [store_id, reply] : survey.replies) {
     if (!reply) continue;
@@ -306,7 +319,8 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   record->move.reset();
   const VolumeStatus volume = AssessVolume(*record, *topology, survey);
 
-  const bool recovers_by_itself = co_await RecoversByItself(cluster.stores, volume, *topology);
+  const bool recovers_by_itself =
+      co_await RecoversByItself(cluster.stores, volume, *topology, survey);
   if (recovers_by_itself && record->state == VolumeState::kActive) {
     co_return MakeError(ErrorCode::kConflict, "volume {} has a quorum and needs no forced recovery",
                         name);
@@ -343,8 +357,14 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   }
   const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
   if (!is_reservable) co_return std::unexpected(is_reservable.error());
-  const Status placed =
-      PlaceNewReplicas(cluster.stores.GetLoop(), *topology, std::move(survey), plan);
+  EventLoop& loop = cluster.stores.GetLoop();
+  Status placed = PlaceNewReplicas(loop, *topology, survey, /*deletes_suspect_copies=*/false, plan);
+  if (!placed && IsIntact(*survivor)) {
+    placed = PlaceNewReplicas(loop, *topology, survey, /*deletes_suspect_copies=*/true, plan);
+    plan.description +=
+        "The stores have no room beside the suspect replicas, so those are deleted before the "
+        "copy.\n";
+  }
   if (!placed) co_return std::unexpected(placed.error());
   co_return plan;
 }
@@ -364,7 +384,8 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   Result<RecoveryPlan> fresh_plan = co_await PlanForcedRecovery(cluster, plan.record.layout.name);
   if (!fresh_plan) co_return std::unexpected(fresh_plan.error());
   if (fresh_plan->record != plan.record || fresh_plan->survivor != plan.survivor ||
-      fresh_plan->survivor_position < plan.survivor_position) {
+      fresh_plan->survivor_position < plan.survivor_position ||
+      fresh_plan->incomplete_replicas.size() > plan.incomplete_replicas.size()) {
     co_return MakeError(ErrorCode::kConflict,
                         "the replicas of volume {} have changed; run force-recover again",
                         plan.record.layout.name);

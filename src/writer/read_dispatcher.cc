@@ -18,6 +18,8 @@ constexpr Duration kMaxRetryDelay = 500ms;
 // How long a member that needed hedging is used only as a last resort.
 constexpr Duration kAvoidancePeriod = 200ms;
 constexpr Duration kServiceTimeLifetime = 1s;
+// A member also reports a transient read error as damage.
+constexpr Duration kDamageRetryPeriod = 2s;
 
 uint8_t GetMask(size_t member_index) { return static_cast<uint8_t>(1U << member_index); }
 
@@ -209,6 +211,12 @@ void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockDa
            (attempt.damaged & GetMask(other->GetIndex())) == 0;
   };
   if (std::ranges::any_of(members_, may_have_block)) return;
+  const TimePoint damage_time = attempt.damage_time.value_or(loop_.GetTime());
+  attempt.damage_time = damage_time;
+  if (loop_.GetTime() - damage_time < kDamageRetryPeriod) {
+    attempt.damaged = 0;
+    return;
+  }
   attempt.data =
       MakeError(ErrorCode::kCorruption, "block {} of volume {} is damaged on all replicas",
                 read.blocks.first + missing_indexes.front(), layout_.name);

@@ -55,8 +55,9 @@ class ReadDispatcher {
       MemberMask asked = 0;     // Members that have yet to answer.
       MemberMask answered = 0;  // Members whose answer was unusable, in this pass.
       MemberMask confirmed = 0;
-      MemberMask damaged = 0;               // Members that reported damage.
-      std::unique_ptr<BlockMerger> merger;  // Of their replies.
+      MemberMask damaged = 0;                // Members that reported damage.
+      std::unique_ptr<BlockMerger> merger;   // Of their replies.
+      std::optional<TimePoint> damage_time;  // When every voter had first reported damage.
       std::optional<Result<BufferList>> data;
       std::optional<BlockList> allocation;
     } attempt;

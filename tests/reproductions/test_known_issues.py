@@ -25,8 +25,6 @@ EXPECTED_FAILURES = [
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
     ("history/resync_waits_for_wiped_disk", 5, RACY),
-    ("leads/recovery_refused_beside_stuck_resync", 95, STRICT),
-    ("leads/recovery_refused_beside_suspect_copies", 30, STRICT),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
     ("store/delete_on_full_btrfs", 40, RACY),

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "controller/layout_conflict.h"
 #include "io/concurrency.h"
 #include "tests/sim/random_run/disk_damager.h"
@@ -76,6 +78,55 @@ TEST_P(ForcedRecoveryTest, HalfCopiedReplicasGiveTheirSpaceToTheNewOnes) {
     scenario.StartNodes({kA});
   }
   Recover(scenario);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST_P(ForcedRecoveryTest, SuspectCopiesGiveTheirSpaceOnlyIfNoOtherIsFree) {
+  constexpr uint64_t kBlockCount = 32 * kMiB / kBlockSize;
+  for (const uint64_t disk_size : {84 * kMiB, 256 * kMiB}) {
+    Scenario scenario(GetParam(),
+                      {.volume_block_counts = {kBlockCount}, .node = {.disk_size = disk_size}});
+    Client& client = scenario.Attach(kFirstGateway);
+    for (uint64_t block = 0; block < kBlockCount; block += 64) scenario.WriteBlock(client, block);
+    client.session.Close();
+    scenario.RunFor(5s);
+    std::map<size_t, DiskImage> old_copies;
+    for (const size_t index : {kB, kC}) {
+      old_copies[index] = scenario.GetNode(index).GetDisk().TakeSnapshot();
+    }
+    const uint64_t write_id = scenario.WriteAndDetach();
+    for (auto& [index, old_copy] : old_copies) {
+      scenario.GetNode(index).Kill();
+      scenario.GetNode(index).GetDisk().RestoreSnapshot(std::move(old_copy));
+    }
+    scenario.StartNodes({kB, kC});
+    const Result<RecoveryPlan> plan = PlanRecovery(scenario);
+    ASSERT_TRUE(plan) << plan.error().message;
+    const bool is_full = disk_size == 84 * kMiB;
+    EXPECT_EQ(plan->incomplete_replicas.size(), is_full ? 2 : 0);
+    EXPECT_EQ(plan->description.contains("deleted before the copy"), is_full);
+    Recover(scenario);
+    EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+  }
+}
+
+TEST_P(ForcedRecoveryTest, ResyncOnAFullFileSystemDoesNotPreventARecovery) {
+  Scenario scenario(GetParam(), MakeSlowResyncOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, kC);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.StartNodes({kC});
+  scenario.WaitUntilResyncing(kC);
+  WipeDisks(scenario, {kB});
+  const Result<RecoveryPlan> early_plan = scenario.GetSimulation().RunTask(
+      PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  ASSERT_FALSE(early_plan) << "the resync still advances";
+  scenario.GetNode(kC).GetDisk().SetFileSystemFull(true);
+  const Result<RecoveryPlan> plan = PlanRecovery(scenario);
+  ASSERT_TRUE(plan) << plan.error().message;
+  EXPECT_EQ(plan->survivor.store.address, scenario.GetNode(kA).GetAddress());
+  client.session.Close();
+  scenario.GetNode(kC).ClearDiskFaults();
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
 }
 

@@ -56,6 +56,20 @@ TEST_P(ReplicaReadTest, S9QuorumReadMergesTheIntactBlocksOfSeveralReplicas) {
   }
 }
 
+TEST_P(ReplicaReadTest, S9BriefReadErrorsOnAllDisksFailNoRead) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  scenario.WriteBlocks(client, 8, kJournalBlocks);  // Block 0 is no longer in memory.
+  scenario.RunFor(5s);
+  for (NodeHost& node : scenario.GetNodes()) FailBlockReads(node, 0);
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+  scenario.RunFor(1s);
+  EXPECT_FALSE(client.workload.IsIdle());
+  scenario.GetNode(kB).ClearDiskFaults();
+  scenario.WaitUntilIdle(client);
+}
+
 TEST_P(ReplicaReadTest, WaitingReadRetainsNoCompletedReads) {
   constexpr size_t kReadCount = 10'000;
   bool is_read_complete = false;
