@@ -1,0 +1,23 @@
+"""`detach --force --from GATEWAY` does not close the plain client of a paused, unconfined gateway.
+
+Steps: connect a plain client, and pause its gateway for longer than the silence timeout. Detach the
+volume from that gateway by force, and resume the gateway.
+
+Expected: the client's connection closes.
+Actual: the command succeeds, and the client's next write is acknowledged.
+--control leaves out the pause.
+"""
+from scenario import *
+
+with Cluster(journal="4M") as cluster:
+    cluster.create("volume")
+    handle = cluster.connect("volume")
+    handle.pwrite(make_block("before"), 0)
+    if not IS_CONTROL:
+        cluster.signal(signal.SIGSTOP, "gateway0")
+        time.sleep(9)
+    cluster.cli("volume", "detach", "volume", "--force", "--from", "gateway0", check=True)
+    cluster.signal(signal.SIGCONT, "gateway0")
+    result = within(20, lambda: handle.pwrite(make_block("after"), 0) or "acknowledged")
+    expect(result != "acknowledged", f"the old connection's write fails: {result!r}")
+finish("forced detach from a paused gateway")
