@@ -1,6 +1,6 @@
 # A resubmitted unaligned write reverted a later write
 
-Status: fixed
+Status: partly fixed
 
 Found by reading, and shown on real processes by a model that checked histories.
 
@@ -17,3 +17,7 @@ The first attempt made reads wait for A's reply, which [stopped them on a full f
 
 **Tests.** `SessionTest.ReadWaitsWhileAnOverlappingWriteReadsItsPartialBlock` and
 `SessionTest.WriteIsNotReadBeforeAnEarlierOverlappingWriteWithAPartialBlockCompletes`.
+
+**What remains.** A guest that reads and rewrites bytes while its own write of them is unanswered can still read A, B, A. On NBD no fix
+exists: the resent A has the same bytes as a new write of that data, which must take effect, and the gateway cannot know which of its replies
+arrived. [The other options](resubmitted-writes.md#options-for-what-remains) were rejected. The expected failure is in `tests/cluster/test_resubmission.py`.

@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE, NODES
 from harness.processes import TIMEOUT_SECONDS
+from harness.raw_nbd import RawNbdClient, connect_to_gateway, encode_write
 from harness.vhost_user import BUFFER_ADDRESS, FrontEnd
 
 OLD_DATA, NEW_DATA = b"a" * BLOCK_SIZE, b"b" * BLOCK_SIZE
@@ -97,3 +98,22 @@ def test_write_that_qemu_resends_changes_only_its_own_bytes_before_it_completes(
         for pattern, offset in [(3, 0), (4, 512), (1, 1024)]:
             run_io_command(f"read -P {pattern} {offset} 512")
     assert client.returncode == 0
+
+
+class RevertedReadError(Exception):
+    """A read returned content that an earlier read had shown as replaced."""
+
+
+@pytest.mark.xfail(strict=True, raises=RevertedReadError, reason="a resend looks like a new write")
+def test_resent_write_does_not_replace_a_write_that_was_read(cluster, volume):
+    first, second = (RawNbdClient(connect_to_gateway(cluster), volume.name) for _ in range(2))
+    first.stream.sendall(encode_write(0, OLD_DATA))  # The restart loses its reply.
+    cluster.wait_until(lambda: second.read(0, BLOCK_SIZE) == OLD_DATA, "the write is visible")
+    second.write(0, NEW_DATA)
+    assert second.read(0, BLOCK_SIZE) == NEW_DATA
+    cluster.kill("gateway0")
+    cluster.start("gateway0")
+    reconnected = RawNbdClient(connect_to_gateway(cluster), volume.name)
+    reconnected.write(0, OLD_DATA)
+    if reconnected.read(0, BLOCK_SIZE) != NEW_DATA:
+        raise RevertedReadError
