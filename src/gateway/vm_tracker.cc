@@ -153,7 +153,13 @@ std::optional<ExportInfo> VmTracker::AdmitForFlushes(const ExportClient& client)
 
 bool VmTracker::HasAttachment(const ExportClient& client) const {
   if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
-    return entry->disk.is_recorded && !entry->IsOver();
+    const VmDisk& disk = entry->disk;
+    // The last gateway process listed this destination, and stopped before it was recorded.
+    // QEMU 7.2 reconnects a stopped device without a handshake.
+    const bool is_interrupted_destination =
+        disk.is_incoming && !disk.has_attached && disk.handover_generation != 0 &&
+        entry->interruption == Entry::Interruption::kAnyFrontEnd;
+    return (disk.is_recorded || is_interrupted_destination) && !entry->IsOver();
   }
   // Release 0.1 kept no list, and may have served this VM.
   const Result<VmIdentity> vm = processes_.Identify(client.process_id);

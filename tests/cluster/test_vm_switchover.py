@@ -129,6 +129,22 @@ def test_switchover_before_the_destination_is_recorded_gives_one_writer(cluster,
 
 
 @on_vhost_user
+def test_destination_is_recorded_after_its_gateway_restarts(cluster, hosts, qemu_version):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    cluster.pause("node0", "node1")  # The first gateway process cannot record the destination.
+    destination, uri = hosts.start_destination("gateway1")
+    cluster.kill("gateway1")
+    cluster.resume("node0", "node1")
+    cluster.start("gateway1")
+    cluster.wait_until(lambda: hosts.volume.get_info()["destination"], "it is recorded")
+    source.write(0, "b")
+    source.migrate_to(destination, uri)
+    destination.write(1, "c")
+    assert destination.read(0) == "b"
+
+
+@on_vhost_user
 def test_retry_does_not_revive_the_first_destination(hosts, qemu_version):
     source = hosts.start_owner()
     source.fill_memory()
