@@ -107,6 +107,7 @@ bool LogWindow::MergePendingPatches() {
     if (slot->is_patch) {
       const auto [last_patch, is_last] = last_patches.try_emplace(entry.blocks.first, &entry);
       if (is_last) continue;
+      entry.kind = last_patch->second->kind;  // One block has the same cost in either kind.
       entry.payload = last_patch->second->payload;
       entry.checksums = last_patch->second->checksums;
     } else if (const auto patch = last_patches.lower_bound(entry.blocks.first);

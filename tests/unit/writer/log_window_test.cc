@@ -128,6 +128,22 @@ TEST(PendingPatchTest, EarlierPatchesGetTheContentOfTheLastPatch) {
   }
 }
 
+TEST(PendingPatchTest, PatchThatLeavesZerosIsMergedWithItsKind) {
+  const LogEntry write = MakeWriteEntry(1, MakeFilledBlocks(1, 'a'));
+  const LogEntry zero = {.kind = EntryKind::kZero, .blocks = write.blocks};
+  for (const auto& [first, last] : {std::pair(write, zero), std::pair(zero, write)}) {
+    LogWindow window;
+    window.Push(LogEntry(first), nullptr, /*is_patch=*/true);
+    window.Push(LogEntry(last), nullptr, /*is_patch=*/true);
+    while (window.CountUnnumbered() > 0) window.NumberNext(1, {});
+    ASSERT_TRUE(window.MergePendingPatches());
+    const LogEntry& entry = window.GetRequest(1).entry;
+    EXPECT_EQ(entry.kind, last.kind);
+    EXPECT_EQ(entry.checksums, last.checksums);
+    EXPECT_EQ(entry.payload.size(), last.payload.size());
+  }
+}
+
 TEST(PendingPatchTest, PatchOfAPendingWholeBlockIsNotMerged) {
   LogWindow window;
   window.Push(MakeWriteEntry(0, MakeFilledBlocks(2, 'a')), nullptr);
