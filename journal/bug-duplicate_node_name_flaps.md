@@ -18,4 +18,4 @@ A process id in the live key, as gateways have, would keep whichever node regist
 **Cost.** One more read of etcd before a node writes its record. Outside a maintenance, a duplicate that registers while the original is down
 still starts a replacement, as a blank disk does.
 
-**Test.** `test_blank_duplicate_that_registers_during_a_restart_exits`.
+**Tests.** `test_blank_duplicate_that_registers_during_a_restart_exits` and `UnlistedStoreTest`.

@@ -38,15 +38,17 @@ MemberCondition GetCondition(const ReplicaStatus& replica) {
 }
 
 // Returns the store of a node in maintenance that is listed at the address of the unlisted `store`
-// and has failed to answer there, or null. It may be a duplicate's, and prove no change of disks.
+// and has not answered there, or null. It may be a duplicate's, and prove no change of disks.
 const StoreLocation* FindSilentSuccessor(const StoreAddress& store, const Topology& topology,
                                          const Survey& survey) {
-  for (const auto& [store_id, reply] : survey.replies) {
-    const StoreLocation* location = reply ? nullptr : topology.FindStore(store_id);
-    if (location != nullptr && location->node_mode.is_in_maintenance &&
-        location->record.store.address == store.address) {
-      return location;
+  // If it asked `store`, the survey began before the successor was listed.
+  const bool is_survey_older = survey.replies.contains(store.store_id);
+  for (const auto& [store_id, location] : topology.GetStores()) {
+    if (!location.node_mode.is_in_maintenance || location.record.store.address != store.address) {
+      continue;
     }
+    const bool was_asked = survey.replies.contains(store_id);
+    if (was_asked ? survey.FindReply(store_id) == nullptr : is_survey_older) return &location;
   }
   return nullptr;
 }
