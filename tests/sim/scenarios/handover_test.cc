@@ -55,6 +55,27 @@ class HandoverTest : public ScenarioTest {
     scenario.GetNetwork().HealAll();
   }
 
+  void ExpectNoOlderVersionWhileTheSourceReturns() {
+    Start();
+    Client& destination = scenario.Attach(kDestination);
+    scenario.WriteBlock(source, 0);
+    // The journals admit only a part of these at a time, so they commit in steps.
+    uint64_t last_write_id = 0;
+    for (uint64_t index = 0; index < kJournalBlocks / 2; ++index)
+      last_write_id = scenario.BeginWrite(source, 0);
+    CutOffSourceUntilMaintenance(destination);
+    for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().max_latency = 20ms;
+    uint64_t write_id = destination.session.GetLastReadContent();
+    for (int read_count = 0; source.session.GetPendingCount() > 0; ++read_count) {
+      ASSERT_LT(read_count, 10'000);
+      const uint64_t previous_write_id =
+          std::exchange(write_id, scenario.ReadBlock(destination, 0));
+      ASSERT_GE(write_id, previous_write_id);
+    }
+    EXPECT_EQ(scenario.ReadBlock(destination, 0), last_write_id);
+    End();
+  }
+
   // The source dies when a resend from its first pending entry would have sent only one patch.
   void ExpectNoRevertedPatchAfterTheSourceDies() {
     Start();
@@ -168,6 +189,11 @@ TEST_P(HandoverTest, DestinationReadsWhileAWriteWaitsForSpaceOnTwoNodes) {
   End();
 }
 
+TEST_P(HandoverTest, P3DestinationReadsNoOlderVersionWhileTheSourceAdoptsItsEntries) {
+  ExpectNoOlderVersionWhileTheSourceReturns();
+  EXPECT_GT(scenario.GetEventCount("writer.entries_adopted"), 0);
+}
+
 TEST_P(HandoverTest, P3DestinationSeesNoPatchRevertedAfterTheSourceDies) {
   ExpectNoRevertedPatchAfterTheSourceDies();
 }
@@ -204,24 +230,8 @@ class ShortHistoryHandoverTest : public HandoverTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, ShortHistoryHandoverTest, ScenarioTest::GetSeeds());
 
 TEST_P(ShortHistoryHandoverTest, P3DestinationReadsNoOlderVersionWhileTheSourceResends) {
-  Start();
-  Client& destination = scenario.Attach(kDestination);
-  scenario.WriteBlock(source, 0);
-  // The journals admit only a part of these at a time, so they commit in steps.
-  uint64_t last_write_id = 0;
-  for (uint64_t index = 0; index < kJournalBlocks / 2; ++index)
-    last_write_id = scenario.BeginWrite(source, 0);
-  CutOffSourceUntilMaintenance(destination);
-  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().GetOptions().max_latency = 20ms;
-  uint64_t write_id = destination.session.GetLastReadContent();
-  for (int read_count = 0; source.session.GetPendingCount() > 0; ++read_count) {
-    ASSERT_LT(read_count, 10'000);
-    const uint64_t previous_write_id = std::exchange(write_id, scenario.ReadBlock(destination, 0));
-    ASSERT_GE(write_id, previous_write_id);
-  }
-  EXPECT_EQ(scenario.ReadBlock(destination, 0), last_write_id);
+  ExpectNoOlderVersionWhileTheSourceReturns();
   EXPECT_GT(scenario.GetEventCount("writer.entries_resent"), 0);
-  End();
 }
 
 TEST_P(ShortHistoryHandoverTest, P3SourceStopsIfAMaintenanceWriterInterruptsAnExposedResend) {
