@@ -1,6 +1,6 @@
 # A destination that never ran takes the volume
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested virtual machines.
 
@@ -12,7 +12,10 @@ migration then leaves no VM with the disk.
 first one takes the volume.
 
 **Fix.** A queue that stops under the dirty log first completes the requests that were available when the stop began, so none
-migrates. The switchover takes that much longer, which matters under a rate limit. Requests still migrate if the source's gateway is
-down at the switchover. A restart of the destination's gateway then runs them, as a resume would.
+migrates. The switchover takes that much longer, which matters under a rate limit.
 
-**Test.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` in `tests/cluster/test_vm_switchover.py`.
+**What remains.** Requests still migrate if the source's gateway is down at the switchover. If the destination's gateway restarts too, it
+receives the same messages as from a running guest, and must run them.
+
+**Test.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` in `tests/cluster/test_vm_switchover.py`. The expected
+failure after it shows what remains.

@@ -196,6 +196,20 @@ def test_paused_destination_has_no_queued_write_that_takes_the_volume(hosts, qem
     assert source.read(0) == "b"
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="QEMU starts the paused queue")
+@on_vhost_user
+@pytest.mark.parametrize("qemu_version", [10], indirect=True)
+def test_paused_destination_runs_no_write_after_both_gateways_stop(cluster, hosts, qemu_version):
+    source = hosts.start_owner()
+    destination, uri = start_handover(hosts, arguments=["-S"])
+    cluster.stop("gateway0")
+    request = source.submit_write(0, "b")
+    source.migrate_to(destination, uri)
+    hosts.restart_gateway("gateway1")
+    time.sleep(BLOCKED_SECONDS)
+    destination.assert_blocked(request)
+
+
 def test_takeover_keeps_a_destination_that_has_just_got_the_volume(cluster, hosts):
     source = hosts.start_owner()
     destination, uri = start_handover(hosts)
