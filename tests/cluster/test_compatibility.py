@@ -18,7 +18,7 @@ from harness.volume import connect
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
 
 # Each volume's block count and acknowledged writes: (first_block, block_count, version).
-# The cluster of version 2 has the same.
+# The later clusters have the same.
 VERSION_1_VOLUMES = {
     "template": (3072, [(2040, 8, 7)]),
     "data": (2048, [(0, 1100, 1), (100, 20, 0),
@@ -27,6 +27,8 @@ VERSION_1_VOLUMES = {
                     # These are only in the journals.
                     (50, 3, 3), (60, 2, 0), (2047, 1, 4)]),
 }
+# The process id of the VM that has the volume "attached", and the revoked certificate's id.
+RECORDED_IDS = {"v2": (32406, "3d81b8947ff94a79"), "v3": (6728, "4d0370e78e5375f8")}
 
 
 def make_block(block, version):
@@ -77,22 +79,23 @@ def start_fixture_cluster(cluster, version):
     return keys
 
 
-def check_records_of_version_2(cluster):
+def check_records_of_version_2(cluster, process_id, certificate_id):
     assert get_grants(cluster, "template") == ["granted"]
     info = json.loads(cluster.run("volume", "info", "attached", "--json").stdout)
-    assert info["attachment"] == {"gateway": "gateway1", "process_id": 32406, "connected": False}
+    assert info["attachment"] == {"gateway": "gateway1", "process_id": process_id,
+                                  "connected": False}
     cluster.run("volume", "detach", "attached", "--force")
     with connect(cluster.run("volume", "uri", "attached").stdout.strip()) as handle:
         assert handle.pread(2 * BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE + bytes(BLOCK_SIZE)
     # The stores' copies restore a revocation that etcd has lost.
-    key = "/walbd/certificates/revoked/gateway:revoked:3d81b8947ff94a79"
+    key = f"/walbd/certificates/revoked/gateway:revoked:{certificate_id}"
     cluster.stop("controller0", "gateway0", "gateway1", *NODES)
     run_etcdctl(cluster, "", "del", key, check=True)
     cluster.start(*NODES)
     cluster.wait_until(lambda: key in read_persistent_keys(cluster), "the revocation is restored")
 
 
-@pytest.mark.parametrize("version", ["v1", "v2"])
+@pytest.mark.parametrize("version", ["v1", "v2", "v3"])
 def test_killed_cluster_of_an_earlier_version_starts_with_all_its_data(new_cluster, version):
     cluster = new_cluster
     keys = start_fixture_cluster(cluster, version)
@@ -127,8 +130,8 @@ def test_killed_cluster_of_an_earlier_version_starts_with_all_its_data(new_clust
     cluster.start(*NODES)
     with connect_volume("data") as handle:
         check_blocks(handle, block_count, [*writes, (51, 1, 5)])
-    if version == "v2":
-        check_records_of_version_2(cluster)
+    if version != "v1":
+        check_records_of_version_2(cluster, *RECORDED_IDS[version])
 
 
 def test_etcd_of_a_newer_version_is_refused_and_unchanged(cluster):
