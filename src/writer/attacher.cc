@@ -327,9 +327,10 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
-  // The epoch that would show a loss may have left the history by now.
+  // The epoch that would show a loss follows this writer's, and may have left the history with it.
   const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 &&
-                             HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch);
+                             HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch) &&
+                             std::ranges::count(GetFullHistory(promise), epochs_.back()) == 0;
   const bool is_recovered =
       committed_epoch_ != 0 &&
       (HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) ||

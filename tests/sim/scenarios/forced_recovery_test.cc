@@ -154,6 +154,21 @@ TEST_P(ForcedRecoveryTest, WriterThatLostOneAcknowledgedWriteStops) {
   EXPECT_TRUE(client.session.HasEnded());
 }
 
+TEST_P(ForcedRecoveryTest, WriterThatLostNoWriteContinuesAfterAMaintenanceEpoch) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.RunFor(1s);
+  scenario.GetGateway(kFirstGateway).Pause();
+  WipeDisks(scenario, {kB, kC});
+  Recover(scenario);
+  CheckHealthBecomesOk(scenario);
+  scenario.ClearFaults();
+  scenario.RunFor(30s);
+  ASSERT_FALSE(client.session.HasEnded());
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
 // Later epochs remove the one that shows the loss from the replicas' history.
 TEST_P(ForcedRecoveryTest, WriterThatLostAWriteStopsAfterSeveralMaintenanceEpochs) {
   Scenario scenario(GetParam());
