@@ -10,6 +10,7 @@ resumes, and the old connection's writes are acknowledged. Without `--from`, or 
 **Cause.** The silence timeout has ended the claims, so `RevokeAttachment` sees no owner. It commits only a maintenance epoch, which
 names the old session and does not fence it.
 
-**Fix.** None has been tried yet.
+**Fix.** None has been tried yet. Nothing records the gateway of a plain client that has no claim, so a fence could close another
+gateway's client, which `--from` must spare. The ownership record would need that name.
 
 **Test.** `tests/reproductions/history/forced_detach_spares_silent_client.py`, which is expected to fail.
