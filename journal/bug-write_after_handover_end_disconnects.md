@@ -1,6 +1,6 @@
 # A plain destination that writes just after `handover end` is disconnected
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,8 +10,9 @@ has returned, the gateway closes its connection, although the volume is free. A 
 **Cause.** A standby polls the layout every second. It queues the write under the handover that it still knows, and
 `HasExpiredWrites` then ends the session.
 
-**Fix.** No fix has been tried yet. One option: attach as an ordinary client if the volume has had no other writer since the
-standby's last sample.
+**Fix.** The standby compares the log's end with its last sample before the write. If at most an epoch start was added, the write is
+equivalent to one that arrives now, and the session attaches as an ordinary client. If the source wrote after that sample, which is up
+to 1 s old, the connection still closes: the gateway cannot tell which write came first.
 
-**Test.** `test_destination_writes_a_free_volume_after_the_end` in `tests/cluster/test_plain_client_handover.py`, which is
-expected to fail.
+**Tests.** `HandoverTest.DestinationWritesAFreeVolumeBeforeItHasSeenTheEnd`, and
+`test_destination_writes_a_free_volume_after_the_end` in `test_plain_client_handover.py`.

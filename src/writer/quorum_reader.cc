@@ -22,7 +22,8 @@ struct SampleState {
   uint64_t layout_hash = 0;
   std::vector<MemberState> member_states;
   std::vector<uint64_t> last_seqs;  // By member. 0 unless it follows a writer.
-  uint64_t commit_seq = 0;          // The highest of those members.
+  uint64_t commit_seq = 0;          // The highest that a member has reported.
+  LogPosition highest_position;
   OwnershipRecord ownership;
   bool has_client_session = false;
   std::optional<VolumeLayout> newer_layout;
@@ -47,11 +48,12 @@ Task<MemberState> QueryMember(SampleState& state, size_t index) {
   }
   state.ownership.KeepNewer(replica.ownership);
   state.has_client_session |= replica.has_client_owner;
+  state.highest_position = std::max(state.highest_position, replica.last_position);
+  state.commit_seq = std::max(state.commit_seq, replica.commit_seq);
   if (replica.state != ReplicaState::kFollowing && replica.state != ReplicaState::kReplaying) {
     co_return MemberState::kHasNoWriter;
   }
   state.last_seqs[index] = replica.last_position.seq;
-  state.commit_seq = std::max(state.commit_seq, replica.commit_seq);
   co_return MemberState::kFollowsWriter;
 }
 
@@ -157,6 +159,7 @@ Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
   if (sample.newer_layout || !layout.HasQuorum(has_answered)) co_return sample;
   sample.ownership = std::move(state.ownership);
   sample.has_client_session = state.has_client_session;
+  if (state.commit_seq == state.highest_position.seq) sample.idle_position = state.highest_position;
   if (!layout.HasQuorum(follows_writer)) co_return sample;
   sample.barrier_seq = GetLowestBarrier(state, follows_writer);
   for (size_t index = 0; index < layout.members.size(); ++index) {

@@ -25,6 +25,8 @@ struct QuorumSample {
   std::optional<VolumeLayout> newer_layout;  // Valid. It excludes the other results.
   std::optional<OwnershipRecord> ownership;  // The newest, if a quorum has answered.
   bool has_client_session = false;           // A member that has answered is claimed by a client.
+  // The end of the highest log, if a quorum has answered and that entry is committed.
+  std::optional<LogPosition> idle_position;
 };
 
 // Asks every member for its status, and returns once the replies decide the result.

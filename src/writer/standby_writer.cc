@@ -182,6 +182,7 @@ class StandbyWriter final : public Writer {
     if (!sample.ownership) return false;
     ownership_.KeepNewer(*sample.ownership);
     has_sample_ = true;
+    if (queued_writes_.empty() && !options_.vm) idle_position_ = sample.idle_position;
     if (sample.has_client_session) {
       source_absence_time_.reset();
     } else if (!source_absence_time_) {
@@ -340,6 +341,7 @@ class StandbyWriter final : public Writer {
   void LeaveStandby(bool takes_volume = true) {
     takeover_timer_.Stop();
     if (HasExpiredWrites()) {
+      if (idle_position_) return StartExpiryCheck();
       loop_.CountEvent("writer.handover_ended_before_write");
       Stop({ErrorCode::kConflict,
             fmt::format("the handover of volume {} has ended", options_.layout.name)});
@@ -351,6 +353,30 @@ class StandbyWriter final : public Writer {
     is_ordinary_client_ = !takes_volume || HasHandoverEnded();
     loop_.CountEvent(is_ordinary_client_ ? "writer.attach_after_handover" : "writer.takeover");
     CreateWriter(is_ordinary_client_ ? AttachMode::kClient : AttachMode::kForced);
+  }
+
+  void StartExpiryCheck() {
+    if (expiry_task_.GetTaskCount() > 0) return;
+    is_standby_ = true;
+    probe_timer_.Stop();
+    DestroyWriter();
+    expiry_task_.Spawn(CheckExpiredWrites(*idle_position_));
+  }
+
+  // If nothing has been written since before the queued writes arrived, they are equivalent to
+  // writes that arrive now, after the handover. The end of the handover may have started an epoch.
+  Task<> CheckExpiredWrites(LogPosition earlier) {
+    QuorumSample sample;
+    for (Backoff backoff = kWaitingWritePollBackoff; !sample.ownership;) {
+      co_await Sleep(loop_, backoff.TakeDelay());
+      sample = co_await SampleQuorum(client_, options_.layout);
+      if (sample.newer_layout) UpdateLayout(*sample.newer_layout);
+    }
+    const std::optional<LogPosition> position = sample.idle_position;
+    is_ordinary_client_ =
+        position && position->seq == earlier.seq + (position->epoch == earlier.epoch ? 0 : 1);
+    idle_position_.reset();
+    update_timer_.Defer();
   }
 
   bool StopIfWriteWasAbandoned() {
@@ -420,7 +446,8 @@ class StandbyWriter final : public Writer {
     DestroyWriter();
     queued_writes_.clear();
     for (Timer* timer : {&attached_timer_, &takeover_timer_, &probe_timer_}) timer->Stop();
-    for (TaskGroup* tasks : {&standby_tasks_, &read_tasks_, &allocation_tasks_, &size_task_}) {
+    for (TaskGroup* tasks :
+         {&standby_tasks_, &read_tasks_, &allocation_tasks_, &size_task_, &expiry_task_}) {
       tasks->CancelAll();
     }
   }
@@ -443,6 +470,8 @@ class StandbyWriter final : public Writer {
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
   std::optional<TimePoint> size_sample_time_;     // The start of the last successful SampleSize.
   std::optional<uint64_t> header_read_seq_;       // The barrier of the last read at offset 0.
+  // Of a plain client's last sample before its first write.
+  std::optional<LogPosition> idle_position_;
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
   // The `last_writer_session_id` of the first record that a sample has shown.
   std::optional<uint64_t> first_writer_session_id_;
@@ -463,6 +492,7 @@ class StandbyWriter final : public Writer {
   TaskGroup read_tasks_;
   TaskGroup allocation_tasks_;
   TaskGroup size_task_;
+  TaskGroup expiry_task_;
 };
 
 }  // namespace

@@ -22,7 +22,7 @@ namespace walbd {
 // A write that was submitted under a handover takes effect only if the session takes the volume
 // under that handover, and while the connection of the write is open: a client that has closed it
 // may have written through the source since. Otherwise the session stops. A VM that the record
-// names needs no open handover.
+// names needs no open handover. Nor does a plain client if nothing has been written since.
 std::unique_ptr<Writer> CreateStandbyWriter(StoreClient& client, WriterOptions options);
 
 }  // namespace walbd

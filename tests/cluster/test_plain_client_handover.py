@@ -88,7 +88,7 @@ def test_write_of_the_source_after_the_end_fences_the_destination(hosts, plain_s
     assert hosts.read_block(0) == "b"
 
 
-@parametrize_trigger("writes_at_once", "the standby has not seen the handover's end")
+@pytest.mark.parametrize("writes_at_once", [False, True])
 def test_destination_writes_a_free_volume_after_the_end(cluster, hosts, writes_at_once):
     destination = connect_to_destination(hosts)
     hosts.run_volume("handover", "end")

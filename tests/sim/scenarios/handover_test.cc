@@ -318,6 +318,32 @@ TEST_P(HandoverTest, R11DelayedWriteOfTheDestinationIsDroppedAfterTheEnd) {
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSource), 0), write_id);
 }
 
+TEST_P(HandoverTest, DestinationWritesAFreeVolumeBeforeItHasSeenTheEnd) {
+  Start();
+  source.session.Close();
+  scenario.RunFor(100ms);
+  Client& destination = scenario.Attach(kDestination);
+  End();
+  const uint64_t write_id = scenario.WriteBlock(destination, 0);
+  ASSERT_FALSE(destination.session.HasEnded());
+  EXPECT_EQ(scenario.ReadBlock(destination, 0), write_id);
+}
+
+TEST_P(HandoverTest, R11DelayedWriteOfTheDestinationIsDroppedAfterOneWriteOfAnIdleSource) {
+  Start();
+  scenario.RunFor(2s);
+  Client& destination = scenario.Attach(kDestination);
+  scenario.GetNetwork().Isolate(scenario.GetGateway(kDestination).GetName());
+  scenario.BeginWrite(destination, 0);
+  End();
+  const uint64_t write_id = scenario.WriteBlock(source, 0);
+  source.session.Close();
+  scenario.RunFor(2s);
+  scenario.GetNetwork().HealAll();
+  WaitUntilEnded(destination);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSource), 0), write_id);
+}
+
 TEST_P(HandoverTest, SourceContinuesAfterACancelledHandover) {
   Start();
   Client& destination = scenario.Attach(kDestination);
