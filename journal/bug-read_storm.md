@@ -16,6 +16,7 @@ is overloaded, so a read is hedged only after twice that time. One slow or pause
 because another answers first. A fixed budget of hedges was rejected: a paused node needs all of its reads
 hedged at once.
 
-**Cost.** A read that starts within a second of such an overload, and goes to a paused node, is hedged later.
+**Cost.** A read that starts within a second of such an overload, and goes to a paused node, is hedged later,
+unless it is [a probe](bug-reads_stay_on_slow_replica.md).
 
 **Test.** `ReplicaReadTest.HedgedReadsDoNotMultiplyTheLoadOfASaturatedLink`.

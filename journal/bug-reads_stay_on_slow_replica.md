@@ -1,6 +1,6 @@
 # After one slow answer, every read waits for a replica with a slow disk
 
-Status: open
+Status: fixed
 
 Found by a model that tested recent fixes of the writer, the replicas and the stores.
 
@@ -10,6 +10,7 @@ is 701 ms for as long as the client reads one block at a time. Release 0.2 retur
 **Cause.** A slow first answer raises `ReadDispatcher::service_time_`, which suppresses the next read's hedge. That read's answer
 renews the value. The slow member's avoidance period has ended by then, so it is selected again.
 
-**Fix.** None has been tried yet. One option: keep the service time for each member.
+**Fix.** One read is hedged regardless, at most once in a second or in four service times. If a hedge's answer overtakes the first
+request, its latency replaces the service time. That costs a saturated cluster up to one more read a second for each volume.
 
-**Test.** `tests/reproductions/stress/reads_stay_on_slow_replica.py`, which is expected to fail.
+**Test.** `ReplicaReadTest.R15ReadsAvoidASlowDiskAfterAPauseOfTheOtherNodes`.

@@ -180,7 +180,7 @@ void ReadDispatcher::OnReply(MemberSession& member, Message& reply) {
       return;
     }
     ++unconfirmed_count_;
-    RecordServiceTime(loop_.GetTime() - read.attempt.send_times[member.GetIndex()]);
+    RecordServiceTime(read.attempt, member);
   }
   if (!IsConfirmed(read)) return;
   Complete(position);
@@ -280,9 +280,17 @@ Duration ReadDispatcher::GetHedgeDelay() const {
   return std::clamp(4 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
-void ReadDispatcher::RecordServiceTime(Duration service_time) {
+void ReadDispatcher::RecordServiceTime(const Read::Attempt& attempt, const MemberSession& member) {
   const TimePoint now = loop_.GetTime();
-  if (now - service_time > service_time_expiry_) service_time_ = {};
+  const TimePoint send_time = attempt.send_times[member.GetIndex()];
+  const Duration service_time = now - send_time;
+  // The earlier values may be those of the member that a hedge has overtaken.
+  const bool has_overtaken = std::ranges::any_of(members_, [&](const auto& other) {
+    return (attempt.asked & GetMask(other->GetIndex())) != 0 &&
+           send_time - attempt.send_times[other->GetIndex()] > service_time;
+  });
+  if (has_overtaken || send_time > service_time_expiry_) service_time_ = {};
+  if (has_overtaken) next_probe_time_ = {};
   service_time_ = std::max(service_time, service_time_ * 3 / 4);
   service_time_expiry_ = now + kServiceTimeLifetime;
 }
@@ -292,6 +300,15 @@ bool ReadDispatcher::IsWithinServiceTime(const Read& read) const {
   const Read::Attempt& attempt = read.attempt;
   return attempt.asked != 0 && attempt.start_time < service_time_expiry_ &&
          loop_.GetTime() - std::ranges::max(attempt.send_times) < 2 * service_time_;
+}
+
+// Without any hedge, the answers of one slow member would keep `service_time_` high.
+bool ReadDispatcher::AdmitHedge(const Read& read) {
+  if (!IsWithinServiceTime(read)) return true;
+  const TimePoint now = loop_.GetTime();
+  if (now < next_probe_time_) return false;
+  next_probe_time_ = now + std::max(kServiceTimeLifetime, 4 * service_time_);
+  return true;
 }
 
 void ReadDispatcher::Retry(uint64_t read_id, Read& read) {
@@ -322,7 +339,7 @@ void ReadDispatcher::Hedge() {
           load.avoided_until = now + kAvoidancePeriod;
         }
       }
-      if (!read.HasAnswer() && !IsWithinServiceTime(read)) Retry(read_id, read);
+      if (!read.HasAnswer() && AdmitHedge(read)) Retry(read_id, read);
       // Without a quorum, the answer waits for its confirmation indefinitely.
       if (attempt.data && *attempt.data) std::ranges::for_each(**attempt.data, &Buffer::Compact);
       attempt.hedge_time =

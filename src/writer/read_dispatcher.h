@@ -86,9 +86,10 @@ class ReadDispatcher {
   bool IsConfirmed(const Read& read) const;
   void Complete(ReadMap::iterator position);
   void ScheduleDispatch();
-  void RecordServiceTime(Duration service_time);
+  void RecordServiceTime(const Read::Attempt& attempt, const MemberSession& member);
   // Whether `read` may just be waiting in a queue that is as long as those of the other members.
   bool IsWithinServiceTime(const Read& read) const;
+  bool AdmitHedge(const Read& read);
   void Hedge();
   void Retry(uint64_t read_id, Read& read);
   Duration GetHedgeDelay() const;
@@ -110,6 +111,7 @@ class ReadDispatcher {
   // A decaying maximum of the time in which the first member to answer a read has answered it.
   Duration service_time_{};
   TimePoint service_time_expiry_;
+  TimePoint next_probe_time_;  // Of the next hedge within the service time.
   Timer dispatch_timer_;
   Timer hedge_timer_;
 };

@@ -24,7 +24,6 @@ static int truncate_file(const char* path, off_t size, struct fuse_file_info* fi
 }
 static int read_file(const char* path, char* data, size_t size, off_t offset,
                      struct fuse_file_info* file) {
-  if (has_marker("slow-reads")) usleep(700000);
   return has_marker("fail-reads") ? -EIO : get_result(pread(file->fh, data, size, offset));
 }
 static int write_file(const char* path, const char* data, size_t size, off_t offset,

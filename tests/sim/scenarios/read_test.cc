@@ -96,6 +96,28 @@ TEST_P(ReplicaReadTest, WaitingReadRetainsNoCompletedReads) {
   EXPECT_FALSE(client.workload.IsIdle());
 }
 
+TEST_P(ReplicaReadTest, R15ReadsAvoidASlowDiskAfterAPauseOfTheOtherNodes) {
+  for (const size_t slow_index : {kA, kB, kC}) {
+    Scenario scenario(GetParam());
+    Client& client = scenario.Attach(kFirstGateway);
+    scenario.WriteBlocks(client, 0, kJournalBlocks);  // Block 0 is no longer in memory.
+    scenario.RunFor(5s);
+    const auto delay_reads = [&](size_t index, Duration delay) {
+      scenario.GetNode(index).GetDisk().GetOptions().get_extra_delay =
+          [delay](DiskOperation operation, uint64_t, uint64_t) {
+            return operation == DiskOperation::kRead ? delay : Duration::zero();
+          };
+    };
+    for (const size_t index : {kA, kB, kC}) delay_reads(index, index == slow_index ? 700ms : 1s);
+    scenario.ReadBlock(client, 0);
+    for (const size_t index : {kA, kB, kC}) delay_reads(index, index == slow_index ? 700ms : 0s);
+    scenario.RunFor(500ms);
+    client.session.ResetMaxLatency();
+    for (int index = 0; index < 20; ++index) scenario.ReadBlock(client, 0);
+    EXPECT_LT(client.session.GetMaxLatency(), kMaxStall);
+  }
+}
+
 TEST_P(ReplicaReadTest, HedgedReadsDoNotMultiplyTheLoadOfASaturatedLink) {
   constexpr uint64_t kBytesPerSecond = 8 * kMiB;
   constexpr uint64_t kReadBlocks = 32;
