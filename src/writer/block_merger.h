@@ -3,9 +3,14 @@
 #include <cstdint>
 #include <vector>
 
+#include "io/event_loop.h"
 #include "protocol/log_entry.h"
 
 namespace walbd {
+
+// How long a read is retried after every replica has reported one of its blocks as damaged. A
+// replica also reports a transient read error as damage.
+inline constexpr Duration kDamageRetryPeriod = 2s;
 
 // Collects the intact blocks of several replicas' replies to one read.
 class BlockMerger {

@@ -18,8 +18,6 @@ constexpr Duration kMaxRetryDelay = 500ms;
 // How long a member that needed hedging is used only as a last resort.
 constexpr Duration kAvoidancePeriod = 200ms;
 constexpr Duration kServiceTimeLifetime = 1s;
-// A member also reports a transient read error as damage.
-constexpr Duration kDamageRetryPeriod = 2s;
 
 uint8_t GetMask(size_t member_index) { return static_cast<uint8_t>(1U << member_index); }
 

@@ -3,12 +3,14 @@
 #include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/backoff.h"
 #include "protocol/recovery_epoch.h"
+#include "writer/block_merger.h"
 #include "writer/direct_writer.h"
 #include "writer/ownership_policy.h"
 #include "writer/qcow2_activation.h"
@@ -296,6 +298,7 @@ class StandbyWriter final : public Writer {
 
   // Ends when the read is complete or a writer exists, which then serves it or restarts it.
   Task<> ReadBesideOwner(uint64_t read_id, uint64_t offset, uint64_t size) {
+    TimePoint damage_deadline = TimePoint::max();
     while (!writer_) {
       const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
       if (ApplySample(sample) && sample.barrier_seq) {
@@ -305,7 +308,11 @@ class StandbyWriter final : public Writer {
           const QuorumSample next_sample = co_await SampleQuorum(client_, options_.layout);
           if (!ApplySample(next_sample)) continue;
         }
-        if (data || data.error().code == ErrorCode::kCorruption) {
+        const bool is_damaged = !data && data.error().code == ErrorCode::kCorruption;
+        if (is_damaged) {
+          damage_deadline = std::min(damage_deadline, loop_.GetTime() + kDamageRetryPeriod);
+        }
+        if (data || (is_damaged && loop_.GetTime() >= damage_deadline)) {
           loop_.CountEvent("writer.read_beside_owner");
           if (offset == 0) header_read_seq_ = sample.barrier_seq;
           CompleteRead(read_id, data ? Result<BufferList>(BufferList{std::move(*data)})

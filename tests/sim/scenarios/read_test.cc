@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "controller/attachment_admin.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 #include "writer/quorum_reader.h"
@@ -56,12 +57,15 @@ TEST_P(ReplicaReadTest, S9QuorumReadMergesTheIntactBlocksOfSeveralReplicas) {
   }
 }
 
-TEST_P(ReplicaReadTest, S9BriefReadErrorsOnAllDisksFailNoRead) {
-  Scenario scenario(GetParam());
+Client& AttachWithFlushedBlock(Scenario& scenario) {
   Client& client = scenario.Attach(kFirstGateway);
   scenario.WriteBlock(client, 0);
   scenario.WriteBlocks(client, 8, kJournalBlocks);  // Block 0 is no longer in memory.
   scenario.RunFor(5s);
+  return client;
+}
+
+void ExpectReadOutlastsBriefErrors(Scenario& scenario, Client& client) {
   for (NodeHost& node : scenario.GetNodes()) FailBlockReads(node, 0);
   client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
   scenario.RunFor(1s);
@@ -70,14 +74,30 @@ TEST_P(ReplicaReadTest, S9BriefReadErrorsOnAllDisksFailNoRead) {
   scenario.WaitUntilIdle(client);
 }
 
+TEST_P(ReplicaReadTest, S9BriefReadErrorsOnAllDisksFailNoRead) {
+  Scenario scenario(GetParam());
+  ExpectReadOutlastsBriefErrors(scenario, AttachWithFlushedBlock(scenario));
+}
+
+TEST_P(ReplicaReadTest, S9BriefReadErrorsOnAllDisksFailNoReadOfADestination) {
+  Scenario scenario(GetParam());
+  AttachWithFlushedBlock(scenario);
+  Simulation& simulation = scenario.GetSimulation();
+  CheckedVolume& volume = scenario.GetVolume();
+  const std::string& gateway_name = scenario.GetGateway(kSecondGateway).GetName();
+  volume.handover_destinations.insert(gateway_name);
+  ASSERT_TRUE(
+      simulation.RunTask(StartHandover(scenario.GetAdminAccess(), volume.name, gateway_name)));
+  ExpectReadOutlastsBriefErrors(scenario, scenario.Attach(kSecondGateway));
+  EXPECT_EQ(scenario.GetEventCount("writer.read_beside_owner"), 1);
+  ASSERT_TRUE(simulation.RunTask(EndHandover(scenario.GetAdminAccess(), volume.name)));
+}
+
 TEST_P(ReplicaReadTest, WaitingReadRetainsNoCompletedReads) {
   constexpr size_t kReadCount = 10'000;
   bool is_read_complete = false;
   Scenario scenario(GetParam());
-  Client& client = scenario.Attach(kFirstGateway);
-  scenario.WriteBlock(client, 0);
-  scenario.WriteBlocks(client, 8, kJournalBlocks);  // Block 0 is no longer in memory.
-  scenario.RunFor(5s);
+  Client& client = AttachWithFlushedBlock(scenario);
   scenario.GetNode(kC).Kill();
   const auto measure_heap_growth = [&] {
     const size_t initial_bytes = mallinfo2().uordblks;
