@@ -111,11 +111,19 @@ void Replica::MarkSuspect() {
   ReleaseClaim();
 }
 
-// The ownership record protects a VM. A maintenance writer's epoch names the last client's session.
+// A maintenance writer's epoch names the last client's session, which a lagging log may lack.
+uint64_t Replica::GetLastSessionId() const {
+  const EpochHistory& matched_epochs = core_.metadata.matched_epochs;
+  EpochRecord last = core_.log.GetEpochs().empty() ? EpochRecord() : core_.log.GetEpochs().back();
+  if (!matched_epochs.empty() && matched_epochs.back().epoch > last.epoch) {
+    last = matched_epochs.back();
+  }
+  return last.session_id;
+}
+
+// The ownership record protects a VM.
 void Replica::ReserveForLastSession(Duration timeout) {
-  if (core_.metadata.ownership.attachment || core_.log.GetEpochs().empty()) return;
-  reserved_session_id_ = core_.log.GetEpochs().back().session_id;
-  if (reserved_session_id_ == 0) return;
+  if (core_.metadata.ownership.attachment || GetLastSessionId() == 0) return;
   reservation_deadline_ = std::max(reservation_deadline_, core_.loop.GetTime() + timeout);
 }
 
@@ -143,7 +151,7 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
   }
   // Only probes wait. A session that asks for a promise has found a quorum without an owner.
   if (request.epoch == 0 && request.mode == AttachMode::kClient &&
-      request.session_id != reserved_session_id_ && core_.loop.GetTime() < reservation_deadline_) {
+      core_.loop.GetTime() < reservation_deadline_ && request.session_id != GetLastSessionId()) {
     return RejectionReason::kOwned;
   }
   // A record is saved only with the first match, so an epoch that lacks one must be replaced.

@@ -109,6 +109,7 @@ class Replica : private ReplicaLog::Observer {
   bool MatchLog(Claim& claim, const FollowRequest& request);
   void HandleConflict(const FollowRequest& request);
   EpochHistory GetEarlierEpochs() const;
+  uint64_t GetLastSessionId() const;
   void OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request);
 
   ReplicaCore core_;
@@ -120,7 +121,6 @@ class Replica : private ReplicaLog::Observer {
   std::optional<Claim> claim_;
   std::optional<Follower> follower_;
   // See ReserveForLastSession.
-  uint64_t reserved_session_id_ = 0;
   TimePoint reservation_deadline_ = TimePoint::min();
   // What remains of kUnconfirmedPromiseGrace. The replica is unconfirmed while it is positive.
   Duration unconfirmed_grace_{};

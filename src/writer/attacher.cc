@@ -224,10 +224,16 @@ void Attacher::EvaluateProbes() {
   const Result<OwnershipDecision> decision = ownership_.DecideFromProbes();
   const bool has_quorum = ownership_.HasProbeQuorum();
   if (has_quorum && !ContinueAfter(decision)) return;
+  // After a restart, a member whose log lacks this session's epoch is reserved for an earlier
+  // client. That refuses only probes.
+  const auto may_promise = [this](const MemberSession& member) {
+    return member.IsRejectedFor(RejectionReason::kStaleEpoch) ||
+           (member.IsRejectedFor(RejectionReason::kOwned) && !IsHeldByEstablishedOwner(member) &&
+            member.GetRejection()->last_epoch.epoch < committed_epoch_);
+  };
   if (has_quorum && decision->contention_rule == ContentionRule::kDisplace) {
     options_.mode = AttachMode::kForced;
-  } else if (!HasQuorum(
-                 [](auto& member) { return member.IsRejectedFor(RejectionReason::kStaleEpoch); })) {
+  } else if (!HasQuorum(may_promise)) {
     EvaluateContention(decision ? decision->contention_rule : ContentionRule::kRefuse);
     return;
   }

@@ -24,7 +24,6 @@ EXPECTED_FAILURES = [
     ("history/forced_detach_spares_silent_client", 15, STRICT),
     ("history/known31_resync_waits", 60, STRICT),
     ("history/known32_joint_layout", 65, RACY),
-    ("history/lagging_replica_reserves_old_session", 20, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
     ("history/resync_waits_for_wiped_disk", 5, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),

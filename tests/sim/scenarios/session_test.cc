@@ -1,6 +1,7 @@
 // Fencing and ownership.
 
 #include "tests/sim/scenarios/scenario.h"
+#include "writer/writer.h"
 
 namespace walbd::sim {
 namespace {
@@ -148,6 +149,40 @@ TEST_P(SessionTest, ConnectedPlainClientKeepsItsVolumeWhenAllNodesRestart) {
                        [&] { return owner.session.HasEnded() || competitor.session.HasEnded(); });
     ASSERT_FALSE(owner.session.HasEnded());
     scenario.WriteBlock(owner, 0);
+  }
+}
+
+// `volume delete` waits only for as long as the reservation, so the client must return within it.
+TEST_P(SessionTest, ReplicaThatMissedAClientsAttachAdmitsItDuringTheReservation) {
+  // After a crash, the maintenance writer still waits for node kB. After a pause, it has an epoch.
+  for (const bool is_crash : {true, false}) {
+    Scenario scenario(GetParam(), {.controller_count = 0});
+    const std::string& gateway_name = scenario.GetGateway(kFirstGateway).GetName();
+    scenario.WriteAndDetach();
+    scenario.Partition(kFirstGateway, {kC});
+    Client& owner = scenario.Attach(kFirstGateway);
+    scenario.WriteBlock(owner, 0);
+    scenario.GetNetwork().Isolate(gateway_name);
+    scenario.RunFor(10s);  // The claims end.
+    scenario.GetNode(kB).Kill();
+    for (const size_t index : {kA, kC}) {
+      is_crash ? scenario.GetNode(index).Kill() : scenario.GetNode(index).Pause();
+    }
+    scenario.RunFor(10s);
+    if (is_crash) {
+      scenario.StartNodes({kA, kC});
+    } else {
+      for (const size_t index : {kA, kC}) scenario.GetNode(index).Resume();
+    }
+    const std::unique_ptr<Writer> maintenance_writer = Writer::Create(
+        scenario.GetAdmin().GetStoreClient(),
+        {.layout = scenario.GetLayout(scenario.GetVolume()), .mode = AttachMode::kMaintenance});
+    scenario.RunFor(200ms);
+    scenario.GetNetwork().ResetConnections(gateway_name);
+    scenario.GetNetwork().HealAll();
+    owner.session.ResetMaxLatency();
+    scenario.WriteBlock(owner, 0);
+    EXPECT_LT(owner.session.GetMaxLatency(), 1500ms) << "is_crash: " << is_crash;
   }
 }
 
