@@ -1,6 +1,6 @@
 # A resumed compaction loses the checksums of 32 extents at the next restart
 
-Status: open
+Status: fixed
 
 Found by a model that tested the versions of the checksum pages.
 
@@ -13,4 +13,10 @@ in the same flush round. `ChecksumTable::ListVersions` gives every dirty group a
 is not dirty, so the resumed compaction skips its delta page and writes the root. The next start takes the intact page for one that has
 missed a write.
 
-**Test.** `test_data_survives_two_restarts` in `test_resumed_compaction.py` is expected to fail with its trigger.
+**Fix.** Recovery marks each group dirty whose version in a later snapshot exceeds that in the root's snapshot. The resumed compaction
+therefore writes every delta page to which its snapshot gives a new version. The format is unchanged.
+
+**Cost.** A resumed compaction may also rewrite the delta pages of the compaction before it.
+
+**Tests.** `ResumedCompactionTest`, the randomized `CompactionCrashTest`, and `test_data_survives_two_restarts` in
+`test_resumed_compaction.py`.

@@ -119,8 +119,9 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     RecordStreamReader body(first.value_or(second.value_or(ByteSpan())));
     Checkpoint checkpoint;
     if (!body.Read(checkpoint) ||
-        (is_at_root &&
-         (!checkpoint.is_snapshot || !table_.RestoreVersions(checkpoint.delta_page_versions)))) {
+        !(is_at_root
+              ? checkpoint.is_snapshot && table_.RestoreVersions(checkpoint.delta_page_versions)
+              : table_.RestorePendingVersions(checkpoint.delta_page_versions))) {
       co_return MakeError(ErrorCode::kCorruption,
                           "both copies of the checkpoint at position {} are damaged",
                           written_position_);

@@ -70,12 +70,17 @@ void ChecksumTable::AbsorbUpdates(Group& group) {
   }
 }
 
-void ChecksumTable::Apply(const ChecksumUpdate& update) {
-  Group& group = GetGroup(update.extent);
+ChecksumTable::Group& ChecksumTable::MarkDirty(uint32_t group_index) {
+  Group& group = GetGroup(group_index * kGroupExtents);
   if (!std::exchange(group.is_dirty, true)) {
-    dirty_groups_.add(update.extent / kGroupExtents);
+    dirty_groups_.add(group_index);
     ++dirty_group_count_;
   }
+  return group;
+}
+
+void ChecksumTable::Apply(const ChecksumUpdate& update) {
+  Group& group = MarkDirty(update.extent / kGroupExtents);
   const size_t slot = update.extent % kGroupExtents;
   group.is_removed[slot] = false;
   if (update.count == kExtentBlocks) group.is_fully_updated[slot] = true;
@@ -338,6 +343,14 @@ std::vector<uint64_t> ChecksumTable::ListVersions(uint64_t next_version) const {
 bool ChecksumTable::RestoreVersions(std::span<const uint64_t> versions) {
   if (versions.size() > min_versions_.size()) return false;
   std::ranges::copy(versions, min_versions_.begin());
+  return true;
+}
+
+bool ChecksumTable::RestorePendingVersions(std::span<const uint64_t> versions) {
+  if (versions.size() > min_versions_.size()) return false;
+  for (uint32_t group_index = 0; group_index < versions.size(); ++group_index) {
+    if (versions[group_index] > min_versions_[group_index]) MarkDirty(group_index);
+  }
   return true;
 }
 

@@ -78,6 +78,10 @@ class ChecksumTable {
   std::vector<uint64_t> ListVersions(uint64_t next_version) const;
   // Takes a result of ListVersions whose compaction is durable. Returns false if it is too long.
   bool RestoreVersions(std::span<const uint64_t> versions);
+  // Takes a later result of ListVersions, whose compaction was interrupted. The next Compact writes
+  // each delta page that may be below its entry in `versions`, even if no update is replayed for
+  // it. Returns false if `versions` is too long.
+  bool RestorePendingVersions(std::span<const uint64_t> versions);
 
  private:
   using ExtentSet = std::bitset<kGroupExtents>;
@@ -111,6 +115,7 @@ class ChecksumTable {
   };
 
   Group& GetGroup(uint32_t extent);
+  Group& MarkDirty(uint32_t group_index);
   void PrefetchTargets(std::span<const ChecksumUpdate> updates);
   static void FillPage(Group& group, const ChecksumUpdate& update);
   // Moves the group's updates into pages, which bounds their number.

@@ -10,7 +10,6 @@ import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB, NODES
-from harness.known_issues import parametrize_trigger
 from harness.processes import TIMEOUT_SECONDS
 from harness.volume import connect
 
@@ -47,7 +46,7 @@ def pause_in_next_compaction(disk, pid):
 
 @pytest.mark.root
 @pytest.mark.cluster_options(journal_size=JOURNAL_SIZE, store_size="2G")
-@parametrize_trigger("trims_new_extent", "the resumed compaction skips a page of the snapshot")
+@pytest.mark.parametrize("trims_new_extent", [False, True])
 def test_data_survives_two_restarts(new_cluster, disks, create_volume, trims_new_extent):
     cluster = new_cluster
     volume, filler = create_volume(size=256 * MIB), create_volume("filler", size=MIB)
