@@ -477,7 +477,10 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
   if (request.clear_suspect) {
     // The new replicas end their resync at the commit seq, and can then form a quorum of their own.
     core_.log.Commit(core_.log.GetLastPosition().seq);
-    core_.metadata.ownership.ApplyForcedRecovery();
+    OwnershipRecord& ownership = core_.metadata.ownership;
+    ownership.ApplyForcedRecovery();
+    // The recovery counts as a writer for the VMs that the record omits. Session ids are odd.
+    if (ownership.epoch != 0) ownership.last_writer_session_id = 2 * request.layout.generation;
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
     core_.metadata.is_diverged = false;
