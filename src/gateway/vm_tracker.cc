@@ -78,6 +78,7 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
   if (Result<VmList> list = LoadVmList(options_.list_path)) {
     saved_disks_ = std::move(list->disks);
     list_creator_start_ = list->creator_start;
+    has_saved_list_ = true;
   } else {
     list_creator_start_ = processes_.GetGatewayStart();
     std::error_code ignored_error;
@@ -119,6 +120,10 @@ Task<Result<ExportInfo>> VmTracker::GetInfo(ExportClient client) {
   if (is_new_device) {
     const Status listed = co_await ListAtHandshake(*vm, *layout);
     if (!listed) co_return std::unexpected(listed.error());
+  } else if (client.is_vhost_user && !has_saved_list_) {
+    // Without a list, the next gateway process assumes that this device has attached.
+    requires_saved_list_ = true;
+    co_await WaitUntilSaved();
   }
   ExportInfo info = DescribeExport(*layout, name->IsReadOnly());
   entry = FindEntry(*vm, *name);
@@ -342,7 +347,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (const uint64_t writer_id = info.last_writer_session_id; is_reader) {
     if (disk.last_writer_session_id.value_or(writer_id) != writer_id) {
       co_return MakeError(ErrorCode::kPermissionDenied,
-                          "volume {} has had a writer since process {} read it; restart the VM",
+                          "volume {} has had a writer since process {} read it, or a forced "
+                          "recovery; restart the VM",
                           disk.volume_name, disk.vm.process_id);
     }
     disk.last_writer_session_id = writer_id;
@@ -509,11 +515,13 @@ void VmTracker::Save() {
   PublishReadOnlyVms();
   std::vector<VmDisk> disks(entries_.size());
   std::ranges::transform(entries_, disks.begin(), &Entry::disk);
-  if (disks == saved_disks_ && save_error_.empty()) return;
+  const bool must_create_list = requires_saved_list_ && !has_saved_list_;
+  if (disks == saved_disks_ && save_error_.empty() && !must_create_list) return;
   // A full disk must not stop the running VMs.
   const Status status = SaveVmList(options_.list_path, {disks, list_creator_start_});
   if (status) {
     saved_disks_ = std::move(disks);
+    has_saved_list_ = true;
   } else {
     loop_.CountEvent("gateway.vm_list_not_saved");
     save_timer_.Start(kSaveRetryInterval);

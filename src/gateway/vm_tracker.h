@@ -108,7 +108,9 @@ class VmTracker final : public ExportProvider {
   std::vector<VmDisk> saved_disks_;
   ProcessStart list_creator_start_;  // See VmList.
   bool has_started_without_list_ = false;
-  std::string save_error_;  // Empty if the last write of the list succeeded.
+  bool has_saved_list_ = false;       // The list was loaded, or has been saved since.
+  bool requires_saved_list_ = false;  // Save creates the list even if it is empty.
+  std::string save_error_;            // Empty if the last write of the list succeeded.
   Condition entry_removed_{loop_};
   Condition saved_{loop_};
   Timer update_timer_{loop_, [this] { Update(); }};
