@@ -299,6 +299,12 @@ class Decider {
         record_.destination->RecordSwitchover();
       }
     }
+    if (IsClient() && record_.attachment && options_.has_waiting_write &&
+        options_.switchover_rule == SwitchoverRule::kRequired &&
+        !record_.destination->HasSwitchedOver()) {
+      return MakeError(ErrorCode::kConflict, "the source of volume {} has withdrawn its switchover",
+                       name_);
+    }
     if (IsClient()) FenceAttachment();
     decision_.contention_rule = ContentionRule::kDisplace;
     return {};

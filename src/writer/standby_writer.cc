@@ -397,6 +397,10 @@ class StandbyWriter final : public Writer {
     is_registering_ = purpose == AttachPurpose::kRegisterDestination;
     WriterOptions options = DeriveOptions(options_, mode, purpose);
     options.ignores_minority_claims = true;
+    if (mode == AttachMode::kForced && ownership_.destination &&
+        ownership_.destination->has_switchover_report) {
+      options.switchover_rule = SwitchoverRule::kRequired;  // The sample may be outdated.
+    }
     options.on_attached = [this] { OnWriterAttached(); };
     options.on_stopped = [this](Error error) { OnWriterStopped(std::move(error)); };
     options.on_layout_changed = [this] { UpdateLayout(VolumeLayout(writer_->GetLayout())); };

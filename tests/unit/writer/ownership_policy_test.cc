@@ -273,6 +273,25 @@ TEST_F(OwnershipPolicyTest, WriteFencesTheDestinationOnlyAfterASwitchover) {
   EXPECT_EQ(GetOwnerId(), 1);
 }
 
+TEST_F(OwnershipPolicyTest, ForcedAttachRechecksTheSwitchover) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  for (const MigrationStep step :
+       {MigrationStep::kSwitchover, MigrationStep::kPreCopy, MigrationStep::kSwitchover}) {
+    WriterOptions options = MakeResumingOptions("source", 1);
+    options.migration_step = step;
+    ASSERT_TRUE(Attach(std::move(options)));
+    const OwnershipState previous_state = state_;
+    options = MakeOptions("destination", 2, AttachPurpose::kServe, AttachMode::kForced);
+    options.has_waiting_write = true;
+    options.switchover_rule = SwitchoverRule::kRequired;
+    const bool is_admitted = step == MigrationStep::kSwitchover;
+    EXPECT_EQ(Attach(std::move(options)).has_value(), is_admitted);
+    EXPECT_EQ(GetOwnerId(), is_admitted ? 2 : 1);
+    state_ = previous_state;
+  }
+}
+
 TEST_F(OwnershipPolicyTest, WaitingWriteIsNoSwitchoverAndIsFencedByAWriteOfTheSource) {
   OpenHandover();
   WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
