@@ -10,7 +10,9 @@ resumes, and the old connection's writes are acknowledged. Without `--from`, or 
 **Cause.** The silence timeout has ended the claims, so `RevokeAttachment` sees no owner. It commits only a maintenance epoch, which
 names the old session and does not fence it.
 
-**Fix.** None has been tried yet. Nothing records the gateway of a plain client that has no claim, so a fence could close another
+**Fix.** None. Nothing records the gateway of a plain client that has no claim, so a fence could close another
 gateway's client, which `--from` must spare. The ownership record would need that name.
+Fencing whenever no client is connected was rejected for that reason. So was waiting for the client, which cannot tell a paused
+gateway from one that has exited.
 
 **Test.** `tests/reproductions/history/forced_detach_spares_silent_client.py`, which is expected to fail.
