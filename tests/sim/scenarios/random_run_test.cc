@@ -170,6 +170,8 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       2719621,      // A later VM completed the handover that a forced recovery had reopened.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
+  // A store left the topology between a repair's assessment and its plan.
+  EXPECT_EQ(RunSeeds({3031031}, {.has_crc_collisions = true}).size(), 1);
 }
 
 }  // namespace
