@@ -81,6 +81,8 @@ def test_package_upgrade_replaces_the_loaded_unit(hypervisor):
 def test_package_removal_stops_the_gateway_and_an_upgrade_does_not(hypervisor):
     hypervisor.boot()
     hypervisor.run("systemctl", "start", GATEWAY_UNIT)
+    # A container image has a policy that forbids every action on a service.
+    hypervisor.run("sh", "-c", "! test -e $0 || mount --bind /bin/true $0", "/usr/sbin/policy-rc.d")
     script = (Path(__file__).parents[2] / "debian/walbd.prerm").read_text()
     for action, expected_state in (("upgrade", "active"), ("remove", "inactive")):
         hypervisor.run("sh", "-c", script, "prerm", action)
