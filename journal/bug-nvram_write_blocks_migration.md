@@ -1,0 +1,20 @@
+# A migration deadlocks if the destination writes an NBD volume while it resumes
+
+Status: open
+
+Found by a model that tested migrations, before any release had it.
+
+**Symptom.** The destination's `cont` does not return until the source has exited. libvirt stops the source only after `cont`. It happens
+
+- whenever a writable pflash device, such as the UEFI variable store, is an NBD volume;
+- with a qcow2 bitmap and `late-block-activate`, if the source's gateway restarts between the switchover and `cont`.
+
+**Cause.** A pflash device rewrites its image when the migrated VM starts, with the monitor blocked. That write
+[waits for the source](bug-known2_resumed_source_and_destination_write.md), which reports no switchover on NBD.
+
+[The fix for qcow2](bug-activation_write_blocks_migration.md) needs `header_read_seq_`. By reading, a read without a connected source goes
+through the maintenance writer, which does not set it.
+
+**Fix.** No fix has been tried yet. One option: complete a waiting write that changes no byte, and set the seq for every read of the header.
+
+**Test.** `tests/cluster/test_blocked_destination_resume.py`, which is expected to fail.

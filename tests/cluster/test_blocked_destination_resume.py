@@ -1,0 +1,86 @@
+"""V13: a destination's `cont` returns before its source exits, although it writes an NBD volume."""
+
+import concurrent.futures
+import contextlib
+import re
+
+import pytest
+
+from harness.attachments import VmHosts
+from harness.cluster import MIB
+from harness.processes import TIMEOUT_SECONDS, run_command
+
+pytestmark = pytest.mark.cluster_options(gateways=2)
+
+# Keeps the expected failures short. A fix should give them TIMEOUT_SECONDS / 2 too.
+BLOCKED_TIMEOUT_SECONDS = 15
+WAITS_FOR_SOURCE = pytest.mark.xfail(strict=True, raises=AssertionError,
+                                     reason="the first write waits for the source's exit")
+
+
+def get_node_arguments(disk, gateway):
+    """Returns the arguments of an NBD block node without a device, and its node name."""
+    arguments = disk.get_arguments(gateway)
+    node = arguments[arguments.index("-blockdev") + 1]
+    return ["-blockdev", node], re.search("node-name=([^,]+)", node)[1]
+
+
+def assert_resumes_before_source_exit(source, destination, is_control):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        resumption = executor.submit(destination.execute, "cont")
+        with contextlib.suppress(TimeoutError):
+            resumption.result(TIMEOUT_SECONDS / 2 if is_control else BLOCKED_TIMEOUT_SECONDS)
+        has_resumed = resumption.done()
+        source.kill()
+        resumption.result()
+    assert has_resumed, "the destination's monitor was blocked until the source had exited"
+
+
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+@pytest.mark.parametrize("is_writable", [False, pytest.param(True, marks=WAITS_FOR_SOURCE)],
+                         ids=["control", "trigger"])
+def test_destination_resumes_with_a_pflash_volume(cluster, hosts, create_volume, directory,
+                                                  qemu_version, is_writable):
+    nvram = VmHosts(cluster, create_volume("nvram", size=MIB), directory, "nbd")
+    firmware = directory / "firmware"
+
+    def get_flash_arguments(gateway):
+        arguments, node_name = get_node_arguments(nvram, gateway)
+        return [*arguments, "-blockdev", f"file,node-name=code,read-only=on,filename={firmware}",
+                "-blockdev",
+                f"raw,node-name=vars,file={node_name},read-only={'off' if is_writable else 'on'}",
+                "-machine", "pflash0=code,pflash1=vars"]
+
+    # The reset vector holds one loop of `hlt`.
+    firmware.write_bytes(bytes(0xfff0) + b"\xf4\xeb\xfd".ljust(16, b"\0"))
+    source = hosts.start_vm(arguments=get_flash_arguments("gateway0"))
+    source.write(0, "a")
+    for disk in hosts, nvram:
+        disk.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1", [*get_flash_arguments("gateway1"), "-S"])
+    source.migrate_to(destination, uri)
+    assert_resumes_before_source_exit(source, destination, is_control=not is_writable)
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+@pytest.mark.parametrize("gateway", ["gateway1", pytest.param("gateway0", marks=WAITS_FOR_SOURCE)],
+                         ids=["control", "trigger"])
+def test_destination_activates_a_bitmap_after_a_gateway_restart(cluster, hosts, create_volume,
+                                                                directory, gateway):
+    image = VmHosts(cluster, create_volume("image", size=16 * MIB), directory, "nbd")
+    run_command("qemu-img", "create", "-f", "qcow2", image.get_uri(), "8M")
+
+    def get_image_arguments(gateway_name):
+        arguments, node_name = get_node_arguments(image, gateway_name)
+        return [*arguments, "-blockdev", f"qcow2,node-name=image,file={node_name}"]
+
+    source = hosts.start_vm(arguments=get_image_arguments("gateway0"))
+    source.execute("block-dirty-bitmap-add", node="image", name="backup", persistent=True)
+    for disk in hosts, image:
+        disk.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1", [*get_image_arguments("gateway1"), "-S"])
+    destination.execute("migrate-set-capabilities",
+                        capabilities=[{"capability": "late-block-activate", "state": True}])
+    source.migrate_to(destination, uri)
+    hosts.restart_gateway(gateway)
+    assert_resumes_before_source_exit(source, destination, is_control=gateway == "gateway1")
