@@ -15,6 +15,12 @@ Found by a model that tested migrations, before any release had it.
 [The fix for qcow2](bug-activation_write_blocks_migration.md) needs `header_read_seq_`. By reading, a read without a connected source goes
 through the maintenance writer, which does not set it.
 
-**Fix.** No fix has been tried yet. One option: complete a waiting write that changes no byte, and set the seq for every read of the header.
+**Fix.** None. These were considered, and not implemented:
+
+- Accepting the switchover of another volume of the same VM. The volumes' records are not ordered, so the source may have resumed and
+  written this one. A VM with only NBD disks has no such switchover.
+- Completing a waiting write that changes no byte, as a read. This is the most promising. The standby would have to order it against other
+  queued writes, and the destination would then run without the recorded waiting write that lets a write of the source fence it.
+- Setting `header_read_seq_` in a read through the maintenance writer. That read reports no seq, and each epoch start extends the log.
 
 **Test.** `tests/cluster/test_blocked_destination_resume.py`, which is expected to fail.
