@@ -6,7 +6,7 @@ Found by a model that tested migrations, before any release had it.
 
 **Symptom.** The destination's `cont` does not return until the source has exited. libvirt stops the source only after `cont`. It happens
 
-- whenever a writable pflash device, such as the UEFI variable store, is an NBD volume;
+- whenever a writable pflash device, such as the UEFI variable store, is an NBD volume (now only one of more than 1 MiB);
 - with a qcow2 bitmap and `late-block-activate`, if the source's gateway restarts between the switchover and `cont`.
 
 **Cause.** A pflash device rewrites its image when the migrated VM starts, with the monitor blocked. That write
@@ -15,12 +15,12 @@ Found by a model that tested migrations, before any release had it.
 [The fix for qcow2](bug-activation_write_blocks_migration.md) needs `header_read_seq_`. By reading, a read without a connected source goes
 through the maintenance writer, which does not set it.
 
-**Fix.** None. These were considered, and not implemented:
+**Partial fix.** A standby completes a lone write of the whole volume as a read if it changes no byte. That covers x86 variable stores. The
+gateway splits requests at 1 MiB, so a larger pflash volume still blocks, and so does the qcow2 case. These were considered, and not implemented:
 
 - Accepting the switchover of another volume of the same VM. The volumes' records are not ordered, so the source may have resumed and
   written this one. A VM with only NBD disks has no such switchover.
-- Completing a waiting write that changes no byte, as a read. This is the most promising. The standby would have to order it against other
-  queued writes, and the destination would then run without the recorded waiting write that lets a write of the source fence it.
+- Comparing every waiting write. The standby would have to order the comparisons against the other queued writes.
 - Setting `header_read_seq_` in a read through the maintenance writer. That read reports no seq, and each epoch start extends the log.
 
-**Test.** `tests/cluster/test_blocked_destination_resume.py`, which is expected to fail.
+**Test.** `tests/cluster/test_blocked_destination_resume.py`. Its qcow2 case is expected to fail.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -25,6 +26,17 @@ constexpr Backoff kWaitingWritePollBackoff(2ms, 100ms);
 // A source whose gateway runs has a session again sooner, also after a registration displaced it.
 constexpr Duration kSourceAbsenceTimeout = 2s;
 constexpr Duration kProbePollInterval = 5ms;
+
+bool HasSameBytes(const BufferList& buffers, ByteSpan bytes) {
+  for (const Buffer& buffer : buffers) {
+    if (buffer.size() > bytes.size() ||
+        !std::ranges::equal(buffer.span(), bytes.first(buffer.size()))) {
+      return false;
+    }
+    bytes = bytes.subspan(buffer.size());
+  }
+  return bytes.empty();
+}
 
 class StandbyWriter final : public Writer {
  public:
@@ -106,6 +118,10 @@ class StandbyWriter final : public Writer {
     if (IsOwner()) return writer_->Write(offset, std::move(data), std::move(done));
     if (queued_writes_.empty() && IsQcow2ActivationWrite(offset, data.span())) {
       options_.source_inactive_seq = header_read_seq_;
+    }
+    if (is_standby_ && queued_writes_.empty() && data.size() == GetSize() &&
+        options_.switchover_rule == SwitchoverRule::kRequired) {
+      return QueueWholeVolumeWrite(std::move(data), std::move(done));
     }
     QueueWrite([this, offset, data = std::move(data), done = std::move(done)]() mutable {
       writer_->Write(offset, std::move(data), std::move(done));
@@ -332,6 +348,23 @@ class StandbyWriter final : public Writer {
   void QueueWrite(Callback<> submit) {
     queued_writes_.push_back(std::move(submit));
     if (is_standby_) takeover_timer_.Defer();
+  }
+
+  // A pflash device rewrites its image when a migrated VM starts, with QEMU's monitor blocked. If
+  // `data` equals the volume's content, the write is equivalent to a read and needs no takeover.
+  void QueueWholeVolumeWrite(Buffer data, Callback<Status> done) {
+    const auto shared_done = std::make_shared<Callback<Status>>(std::move(done));
+    queued_writes_.emplace_back(
+        [this, data, shared_done] { writer_->Write(0, data, std::move(*shared_done)); });
+    Read(0, GetSize(), [this, data, shared_done](Result<BufferList> content) {
+      header_read_seq_.reset();  // QEMU has not seen the result of this read.
+      if (!is_standby_) return;
+      if (queued_writes_.size() > 1 || !content || !HasSameBytes(*content, data.span())) {
+        return takeover_timer_.Defer();
+      }
+      queued_writes_.clear();
+      (*shared_done)(Status());
+    });
   }
 
   void OnWriteQueued() {

@@ -9,6 +9,8 @@ import pytest
 from harness.attachments import VmHosts
 from harness.cluster import MIB
 from harness.processes import TIMEOUT_SECONDS, run_command
+from harness.scripted_vm import BLOCKED_SECONDS
+from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -37,8 +39,7 @@ def assert_resumes_before_source_exit(source, destination, is_control):
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@pytest.mark.parametrize("is_writable", [False, pytest.param(True, marks=WAITS_FOR_SOURCE)],
-                         ids=["control", "trigger"])
+@pytest.mark.parametrize("is_writable", [False, True])
 def test_destination_resumes_with_a_pflash_volume(cluster, hosts, create_volume, directory,
                                                   qemu_version, is_writable):
     nvram = VmHosts(cluster, create_volume("nvram", size=MIB), directory, "nbd")
@@ -59,7 +60,7 @@ def test_destination_resumes_with_a_pflash_volume(cluster, hosts, create_volume,
         disk.run_volume("handover", "start", "--to", "gateway1")
     destination, uri = hosts.start_destination("gateway1", [*get_flash_arguments("gateway1"), "-S"])
     source.migrate_to(destination, uri)
-    assert_resumes_before_source_exit(source, destination, is_control=not is_writable)
+    assert_resumes_before_source_exit(source, destination, is_control=True)
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
@@ -84,3 +85,29 @@ def test_destination_activates_a_bitmap_after_a_gateway_restart(cluster, hosts, 
     source.migrate_to(destination, uri)
     hosts.restart_gateway(gateway)
     assert_resumes_before_source_exit(source, destination, is_control=gateway == "gateway1")
+
+
+def test_whole_volume_write_waits_only_if_it_changes_a_byte(cluster, create_volume, directory):
+    nvram = VmHosts(cluster, create_volume("nvram", size=MIB), directory, "nbd")
+    with connect(nvram.get_uri()) as handle:
+        handle.pwrite(b"a" * MIB, 0)
+    nvram.wait_until_free()
+    source = nvram.start_vm()
+    assert source.read(0) == "a"
+    nvram.run_volume("handover", "start", "--to", "gateway1")
+    destination = nvram.start_running_destination(source, "gateway1")
+    device_path = destination.execute("query-block")[0]["qdev"]
+
+    def fill_volume(character):
+        command = f'qemu-io -d {device_path} "write -P {ord(character)} 0 {MIB}"'
+        return destination.execute("human-monitor-command", **{"command-line": command})
+
+    assert fill_volume("a") == ""
+    nvram.wait_for_attachment("gateway0", source)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        write = executor.submit(fill_volume, "b")
+        is_waiting = not concurrent.futures.wait([write], BLOCKED_SECONDS).done
+        source.kill()
+        assert write.result() == ""
+    assert is_waiting
+    assert destination.read(0) == "b"
