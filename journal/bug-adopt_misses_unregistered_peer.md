@@ -1,6 +1,6 @@
 # `node adopt` counts a disk as fenced while a peer that etcd has lost is down
 
-Status: open
+Status: fixed
 
 Found by a model that tested the fix of [an earlier bug](bug-adopt_skips_unrecorded_volume.md).
 
@@ -11,4 +11,9 @@ outdated copy of one's disk is adopted without `--force`. The added node, which 
 **Cause.** `MayMissVolume` counts only registered nodes as silent peers. It finds one, so the claim is fenced although no epoch was
 committed, and the disk does not start as unverified.
 
-**Test.** `test_adoption_after_added_node.py` is expected to fail with its trigger.
+**Fix.** The claim records the sum of the ids of the replicas that were fenced. The node compares it with its disk's, and starts as unverified
+if they differ. That replaces the count of silent nodes, which could not cover nodes that etcd does not list.
+
+**Cost.** A fenced disk also starts as unverified if it holds a former replica, or lacks one that was added since it was copied.
+
+**Test.** `test_adoption_after_added_node.py`.

@@ -12,7 +12,7 @@ a read returns old data.
 `MayBeCopy` does not mark the disk as unverified.
 
 **Fix.** Without `--force`, `adopt` refuses while a layout without a current record lists the store, or a volume on it is being created or
-deleted. If two other nodes do not answer, they may hide such a volume, so the disk starts as unverified. `cluster reissue` had the same
+deleted. Nodes that do not answer may hide such a volume, so the disk [checks the fence](bug-adopt_misses_unregistered_peer.md) too. `cluster reissue` had the same
 omission, and refuses too.
 
 **Cost.** The operator must run `catalog rebuild` first.

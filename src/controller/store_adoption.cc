@@ -79,7 +79,7 @@ Task<Status> FenceVolume(ClusterAccess cluster, std::string name, StoreAddress s
 Task<Status> CheckFenceIsEffective(ClusterAccess cluster, StoreAdoption adoption,
                                    StoreHolder holder) {
   // Such a claim was written by this command, and no node has started under it.
-  const bool is_repeated = holder.claim.is_fenced && holder.claim.device_id.empty() &&
+  const bool is_repeated = holder.claim.fenced_replica_id_sum && holder.claim.device_id.empty() &&
                            holder.claim.boot_count > holder.progress.boot_count;
   if (holder.claim.address == adoption.store.address && !is_repeated) {
     co_return MakeError(ErrorCode::kUnavailable,
@@ -127,23 +127,9 @@ Task<Status> CheckVolumesAreListed(ClusterAccess cluster, const ClusterStatus& s
   co_return Status();
 }
 
-// Whether both peers of a volume without a record could be among the stores that did not answer.
-bool MayMissVolume(const ClusterStatus& status, uint64_t store_id) {
-  const auto is_silent_peer = [&](const StoreStatus& store) {
-    return !store.statistics && store.record.store.store_id != store_id;
-  };
-  const auto may_be_peer = [&](const NodeStatus& node) {
-    return std::ranges::any_of(node.stores, is_silent_peer) &&
-           std::ranges::none_of(node.stores, [&](const StoreStatus& store) {
-             return store.record.store.store_id == store_id;
-           });
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(status.nodes, may_be_peer),
-                                kReplicaCount - 1);
-}
-
-// Returns whether the fence is known to cover every volume of the store.
-Task<Result<bool>> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption) {
+// Returns StoreClaim::fenced_replica_id_sum.
+Task<Result<std::optional<uint64_t>>> FenceOldHolder(ClusterAccess cluster,
+                                                     StoreAdoption adoption) {
   const Result<ClusterStatus> status = co_await GetClusterStatus(cluster);
   if (!status) co_return std::unexpected(status.error());
   if (!adoption.is_forced) {
@@ -151,10 +137,14 @@ Task<Result<bool>> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption)
     if (!listed) co_return std::unexpected(listed.error());
   }
   std::vector<std::string> names;
+  uint64_t replica_id_sum = 0;
   for (const VolumeStatus& volume : status->volumes) {
-    const bool has_member = std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
-      return member.member.store.store_id == adoption.store.store_id;
-    });
+    bool has_member = false;
+    for (const Member& member : volume.record.layout.members) {
+      if (member.store.store_id != adoption.store.store_id) continue;
+      has_member = true;
+      replica_id_sum += member.replica_id;
+    }
     if (!has_member) continue;
     const std::string& name = volume.record.layout.name;
     if (volume.health != Health::kUnavailable) {
@@ -172,7 +162,7 @@ Task<Result<bool>> FenceOldHolder(ClusterAccess cluster, StoreAdoption adoption)
   for (const Status& result : results) {
     if (!result && !adoption.is_forced) co_return std::unexpected(result.error());
   }
-  co_return !adoption.is_forced && !MayMissVolume(*status, adoption.store.store_id);
+  co_return adoption.is_forced ? std::nullopt : std::optional(replica_id_sum);
 }
 
 }  // namespace
@@ -191,9 +181,9 @@ Task<Status> AdoptStore(ClusterAccess cluster, StoreAdoption adoption) {
   Status status = co_await CheckHolderIsDown(cluster, store_id, *holder);
   if (!status) co_return status;
   if (!adoption.is_forced) status = co_await CheckFenceIsEffective(cluster, adoption, *holder);
-  Result<bool> is_fenced = false;
-  if (status) is_fenced = co_await FenceOldHolder(cluster, adoption);
-  if (!is_fenced) status = std::unexpected(is_fenced.error());
+  Result<std::optional<uint64_t>> replica_id_sum;
+  if (status) replica_id_sum = co_await FenceOldHolder(cluster, adoption);
+  if (!replica_id_sum) status = std::unexpected(replica_id_sum.error());
   if (!status) {
     co_return MakeError(ErrorCode::kUnavailable,
                         "cannot fence {}: {}. If that node is powered off and this disk is its "
@@ -207,7 +197,7 @@ Task<Status> AdoptStore(ClusterAccess cluster, StoreAdoption adoption) {
       .address = adoption.store.address,
       .boot_count = std::max(holder->claim.boot_count, holder->progress.boot_count) + 1,
       .adoption_count = holder->claim.adoption_count + 1,
-      .is_fenced = *is_fenced};
+      .fenced_replica_id_sum = *replica_id_sum};
   status =
       co_await CommitStoreClaim(cluster.metadata, store_id, *holder, adoption.node_name, claim);
   if (status || status.error().code != ErrorCode::kConflict) co_return status;

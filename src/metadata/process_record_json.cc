@@ -10,7 +10,7 @@ Json FormatClaim(const StoreClaim& claim) {
                {"device", claim.device_id},
                {"boot_count", claim.boot_count},
                {"adoption_count", claim.adoption_count}};
-  if (claim.is_fenced) json["fenced_adoption"] = claim.adoption_count;
+  if (claim.fenced_replica_id_sum) json["fenced_adoption"] = *claim.fenced_replica_id_sum;
   return json;
 }
 
@@ -19,7 +19,9 @@ StoreClaim ParseClaim(JsonView json) {
           .device_id = std::string(ParseString(GetField(json, "device"))),
           .boot_count = ParseUnsigned(GetField(json, "boot_count")),
           .adoption_count = ParseUnsigned(GetField(json, "adoption_count")),
-          .is_fenced = FindField(json, "fenced_adoption").has_value()};
+          .fenced_replica_id_sum = FindField(json, "fenced_adoption").transform([](JsonView sum) {
+            return ParseUnsigned(sum);
+          })};
 }
 
 }  // namespace

@@ -100,7 +100,9 @@ struct StoreClaim {
   std::string device_id;
   uint64_t boot_count = 0;      // The claimed run has at least this one.
   uint64_t adoption_count = 0;  // Of the store, over its life.
-  bool is_fenced = false;       // The last adoption has fenced the previous holder in every volume.
+  // Present if the last adoption has fenced the previous holder: the sum of the random ids of the
+  // replicas that it covered. The disk may have others, which etcd did not list.
+  std::optional<uint64_t> fenced_replica_id_sum;
 
   bool operator==(const StoreClaim&) const = default;
 };

@@ -96,7 +96,7 @@ Task<Result<StoreAdmission>> DecideAdmission(StoreClient& peers, Device& device,
                                      .device_id = claimant.device_id,
                                      .boot_count = holder.progress.boot_count + 1,
                                      .adoption_count = holder.claim.adoption_count,
-                                     .is_fenced = holder.claim.is_fenced},
+                                     .fenced_replica_id_sum = holder.claim.fenced_replica_id_sum},
                            .published_progress = holder.progress};
   const auto refuse = [&](std::string_view cause) {
     return MakeRefusal(claimant, holder.node_name, holder.claim.address, cause);
@@ -151,10 +151,12 @@ Task<Result<StoreAdmission>> AdmitStore(StoreClient& peers, KeyValueStore& metad
 }
 
 bool MayBeCopy(const DiskHolder& recorded, const DiskHolder& current, const StoreClaim& claim,
-               const std::vector<std::string>& node_addresses) {
+               uint64_t replica_id_sum, const std::vector<std::string>& node_addresses) {
   if (recorded.node_name.empty()) return false;  // It is new, or has kFirstFormatVersion.
   // The fence has committed an epoch without the store, so both peers have every write.
-  if (recorded.adoption_count < current.adoption_count) return !claim.is_fenced;
+  if (recorded.adoption_count < current.adoption_count) {
+    return claim.fenced_replica_id_sum != replica_id_sum;
+  }
   if (recorded.node_name != current.node_name || recorded.file.DiffersFrom(current.file))
     return true;
   const bool is_same_file = current.file.boot_id != 0 && recorded.file == current.file;

@@ -67,6 +67,6 @@ Task<Result<StoreAdmission>> AdmitStore(StoreClient& peers, KeyValueStore& metad
 // Whether a disk that last ran as `recorded`, and now starts as `current` under `claim`, may be a
 // copy of one that has acknowledged more. A restart after a crash or a power cut is not.
 bool MayBeCopy(const DiskHolder& recorded, const DiskHolder& current, const StoreClaim& claim,
-               const std::vector<std::string>& node_addresses);
+               uint64_t replica_id_sum, const std::vector<std::string>& node_addresses);
 
 }  // namespace walbd

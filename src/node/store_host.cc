@@ -235,8 +235,10 @@ Task<> StoreHost::RecordHolderOnDisk() {
   const DiskHolder holder = {options_.node_name, claim.address, claim.adoption_count,
                              options_.get_file_identity()};
   if (holder == recorded) co_return;
+  uint64_t replica_id_sum = 0;
+  for (const ReplicaLog* log : store_->GetReplicas()) replica_id_sum += log->GetReplicaId();
   // The old record is the evidence, so it stays until the marks are durable.
-  if (!server_ && MayBeCopy(recorded, holder, claim, options_.node_addresses)) {
+  if (!server_ && MayBeCopy(recorded, holder, claim, replica_id_sum, options_.node_addresses)) {
     loop_.CountEvent("node.store_unverified");
     spdlog::warn(
         "store {} last ran on another node, address, file or device. Each of its replicas counts "

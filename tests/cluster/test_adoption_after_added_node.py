@@ -2,15 +2,16 @@
 
 import shutil
 
+import pytest
+
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.disks import copy_store
 from harness.etcd import run_etcdctl
-from harness.known_issues import parametrize_trigger
 from harness.processes import run_command
 from harness.volume import connect
 
 
-@parametrize_trigger("adds_node_after_backup", "an unregistered peer does not count as silent")
+@pytest.mark.parametrize("adds_node_after_backup", [False, True])
 def test_adopted_copy_loses_no_write(new_cluster, directory, adds_node_after_backup):
     cluster = new_cluster
     cluster.configure(nodes=4)
