@@ -1,0 +1,16 @@
+# One damaged checksum sector hides the last blocks of a 16 TiB volume
+
+Status: open
+
+Found by a model that tested the store.
+
+**Symptom.** A volume has the maximum size. The checksum sector of its last 16 blocks is damaged on one replica, and the blocks are
+repaired. That replica then reports them as a hole in `BLOCK_STATUS`. A new replica that copies from it omits them and returns zeros,
+while the volume's health is `ok`.
+
+**Cause.** `BlockLister::AddWrittenBlocks` lists every block with an unknown checksum, also past the volume's end. The run then ends
+above block 2^32. `Roaring::addRange` truncates that end to 32 bits, and adds nothing.
+
+**Fix.** None.
+
+**Test.** `tests/reproductions/store/last_extent_listing_overflows.py`, which is expected to fail.
