@@ -1,18 +1,23 @@
-# A resync without a record of changes destroys the last intact copy of a block
+# A resync without a record of changes destroyed the last intact copy of a block
 
-Status: open
+Status: fixed
 
 Found by a model that read the [fix for unproven logs](bug-unproven_resync_destroys_last_copy.md), and shown by one that tested it.
 
-**Symptom.** A node is down while scattered discards overflow its peers' records of changes. A block that it has intact, and that nobody
-has written since, is damaged on both peers. When it returns, it stores the block as damaged, and reads fail for good.
-Its log may be proven or not. In 1 of 12 runs it also happened without an overflow, probably because a record is a superset of the changes.
+**Symptom.** A node was down while scattered discards overflowed its peers' records of changes. A block that it had intact, and that nobody
+had written since, was damaged on both peers. When it returned, it stored the block as damaged, and reads failed for good.
+It also happened with a record, which is a superset of the changes, such as when a resync restarted.
 
-**Cause.** Without a record, `BlockCopy` compares hashes, and a block that is damaged on the source counts as differing.
-`CopyDamagedBlocks` keeps the own copy only if the log is unproven and the source's list is incremental.
+**Cause.** A block that was damaged on the source counted as differing. `CopyDamagedBlocks` kept the own copy only if the log was
+unproven and the source's list was incremental.
 
-**Fix.** None has been tried yet. The replica could send its copy to the source, which would compare it with the salted hash that it
-has stored for the damaged block. That needs a new message. Keeping the copy unchecked could serve an outdated block, and
+**Fix.** If no peer supplies a block, the replica sends its intact copy to each peer that has it damaged, in extension 20 of
+`HashBlocksRequest`. The peer compares it with the salted hash that it has stored, and the replica keeps a copy that matches.
+A store of format version 1 sends no copy, because the extension would raise its peer's version. Release 0.2 ignores the extension.
+
+**Cost.** One request for each such block and peer. A lost checksum proves nothing, and neither does a CRC32C from before format version 3.
+If both peers have only that, the replica still stores the block as damaged. Keeping the copy unchecked could serve an outdated block, and
 [never accepting damage](resync-from-damaged-source.md) would not make the copy readable.
 
-**Test.** `tests/reproductions/history/full_resync_destroys_last_copy.py`, which is expected to fail.
+**Test.** `ResyncDamageTest.S9ResyncKeepsACopyThatMatchesTheStoredHash`, and `S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc` for the
+opposite mistake.

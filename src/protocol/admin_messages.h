@@ -185,6 +185,11 @@ struct HashBlocksReply {
 
 struct HashBlocksRequest : ReadBlocksRequest {
   using Reply = HashBlocksReply;
+  // Empty, or the sender's copy of the only block in `ranges`. If that block is damaged and the
+  // copy matches its stored salted hash, the reply has the copy's hash. Release 0.2 ignores it.
+  std::vector<uint8_t> candidate_block;
+
+  static void VisitExtensions(auto& self, auto& visit) { visit(20, self.candidate_block); }
 };
 
 struct FetchEntriesReply {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/block_data.h"
 #include "store/block_set.h"
@@ -251,12 +252,14 @@ Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Pe
 // another time, says nothing about its copy of this one.
 Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   Status status;
+  std::vector<Member> damaged_peers(1, source_);
   for (const Member& peer : core_.GetPeers()) {
     if (peer.role == MemberRole::kLearner || peer.replica_id == source_.replica_id) continue;
     Result<std::vector<BlockRange>> damaged = co_await CopyIntactBlocks(peer, ranges);
     if (damaged) {
       ranges = std::move(*damaged);
       if (ranges.empty()) co_return Status();
+      damaged_peers.push_back(peer);
       continue;
     }
     const bool has_no_copy = co_await HasNoCopy(peer, damaged.error().code);
@@ -270,6 +273,12 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     Result<std::vector<BlockRange>> changed = co_await FindChangedBlocks(std::move(ranges));
     if (!changed) co_return std::unexpected(std::move(changed.error()));
     ranges = std::move(*changed);
+    if (ranges.empty()) co_return Status();
+  }
+  for (const Member& peer : damaged_peers) {
+    Result<std::vector<BlockRange>> unmatched = co_await KeepMatchingBlocks(peer, ranges);
+    if (!unmatched) co_return std::unexpected(std::move(unmatched.error()));
+    ranges = std::move(*unmatched);
     if (ranges.empty()) co_return Status();
   }
   if (!status) {
@@ -286,6 +295,47 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   repairer_.AddDamagedBlocks(ranges, data);
   co_await WriteBlocks(std::move(ranges), MaterializeDamage(data));
   co_return Status();
+}
+
+// The peer compares, because its salt never leaves its store.
+Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(
+    Member peer, std::vector<BlockRange> ranges) {
+  // A request with an extension would raise the peer's format version before the switch.
+  if (core_.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return ranges;
+  const BlockData own_data = co_await core_.ReadBlocks(ranges);
+  const std::vector<uint64_t> blocks = ExpandRanges(ranges);
+  std::vector<BlockRange> unmatched;
+  uint64_t matched_commit_seq = min_commit_seq_;
+  for (size_t index = 0, offset = 0; index < blocks.size(); ++index) {
+    if (own_data.checksums[index] == kHoleChecksum) {
+      AppendBlock(unmatched, blocks[index]);
+      continue;
+    }
+    const ByteSpan content = own_data.payload.span().subspan(offset, kBlockSize);
+    offset += kBlockSize;
+    HashBlocksRequest request;
+    request.replica_id = peer.replica_id;
+    request.min_commit_seq = min_commit_seq_;
+    AppendBlock(request.ranges, blocks[index]);
+    request.candidate_block.assign(content.begin(), content.end());
+    const Result<HashBlocksReply> reply = co_await core_.CallPeer(peer, std::move(request));
+    if (!reply) co_return std::unexpected(reply.error());
+    if (reply->hashes.size() == 1 && reply->hashes.front() == ComputeHash128(content)) {
+      matched_commit_seq = std::max(matched_commit_seq, reply->commit_seq);
+    } else {
+      AppendBlock(unmatched, blocks[index]);
+    }
+  }
+  if (CountBlocks(unmatched) == blocks.size()) co_return unmatched;
+  core_.loop.CountEvent("replica.resync_stored_hash_matched");
+  // A kept block may be a copy by an earlier attempt: newer than the log, and not checkpointed.
+  const std::vector<BlockRange> no_blocks;
+  const Result<ReadBlocksReply> reply =
+      co_await core_.ReadFromPeer(peer, no_blocks, matched_commit_seq);
+  if (!reply) co_return std::unexpected(reply.error());
+  newest_position_ = std::max(newest_position_, {reply->commit_epoch, reply->commit_seq});
+  co_await WriteBlocks(no_blocks, BlockData());
+  co_return unmatched;
 }
 
 Task<Result<std::vector<BlockRange>>> BlockCopy::FindChangedBlocks(std::vector<BlockRange> ranges) {

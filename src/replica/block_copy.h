@@ -36,9 +36,10 @@ class BlockCopy {
 
   // Returns a committed position that no copied block is newer than. The copies are durable. A
   // block that is damaged on the source is read from another voter. It is copied as damaged only if
-  // every voter has just reported that block as damaged or has no copy. Otherwise the attempt
-  // fails. It fails with kNoSpace instead of waiting for a free extent. `has_lacked_space` says
-  // that an earlier attempt did, and makes this one discard every hole before it copies.
+  // every voter has just reported that block as damaged or has no copy, and the own copy matches
+  // none of their stored hashes. If a voter does not answer, the attempt fails. It fails with
+  // kNoSpace instead of waiting for a free extent. `has_lacked_space` says that an earlier attempt
+  // did, and makes this one discard every hole before it copies.
   Task<Result<LogPosition>> Run(bool has_lacked_space);
 
  private:
@@ -56,6 +57,10 @@ class BlockCopy {
   Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
                    Callback<Status> done);
   Task<Status> CopyDamagedBlocks(std::vector<BlockRange> ranges);
+  // Keeps the own copies of `ranges` that match the hashes that `peer` has stored for its damaged
+  // ones, and returns the other blocks.
+  Task<Result<std::vector<BlockRange>>> KeepMatchingBlocks(Member peer,
+                                                           std::vector<BlockRange> ranges);
   // Returns the blocks of `ranges` that the source may have changed since the base.
   Task<Result<std::vector<BlockRange>>> FindChangedBlocks(std::vector<BlockRange> ranges);
   // Copies the blocks of `ranges` that are intact on `peer`, and returns the others.

@@ -105,10 +105,22 @@ Task<Result<ReadBlocksReply>> PeerService::ReadBlocksForClient(const ReadBlocksR
 }
 
 Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
+  const std::vector<uint8_t> candidate = std::move(request.candidate_block);
+  if (!candidate.empty() && (candidate.size() != kBlockSize || CountBlocks(request.ranges) != 1)) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "candidate_block has {} bytes for {} blocks, not {} bytes for 1 block",
+                        candidate.size(), CountBlocks(request.ranges), kBlockSize);
+  }
+  const uint64_t first_block = request.ranges.empty() ? 0 : request.ranges.front().first;
   ReadBlocksRequest read_request = std::move(request);
   const Result<ReadBlocksReply> read = co_await Answer(std::move(read_request));
   if (!read) co_return std::unexpected(read.error());
-  co_return HashBlocksReply{.commit_seq = read->commit_seq, .hashes = HashBlocks(read->data)};
+  HashBlocksReply reply{.commit_seq = read->commit_seq, .hashes = HashBlocks(read->data)};
+  if (!candidate.empty() && !reply.hashes.front() &&
+      core_.log.MatchesStoredHash(first_block, candidate)) {
+    reply.hashes.front() = ComputeHash128(candidate);
+  }
+  co_return reply;
 }
 
 Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request) {

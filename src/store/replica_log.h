@@ -121,6 +121,10 @@ class ReplicaLog {
   // Returns the blocks of `ranges`, each as of a commit seq between the call and the callback, with
   // checksums verified. A device read error is reported as damage.
   virtual void Read(std::span<const BlockRange> ranges, Callback<BlockData> done) = 0;
+  // Returns whether the 4 KiB of `content` match the salted hash of the committed version of
+  // `block`, even if that is damaged. Call it after a Read of `block`, which loads the hash. It is
+  // false for a hole, a lost checksum and a CRC32C from before kIntegrityFormatVersion.
+  virtual bool MatchesStoredHash(uint64_t block, ByteSpan content) = 0;
   // Returns consecutive entries after `after_seq`, up to the durable seq: as many as fit in a total
   // cost of `max_blocks` (at least kMaxEntryBlocks), and at least one if any exists. The error is
   // kNotFound if the first one is flushed and no longer kept, and kCorruption if it is damaged.

@@ -152,6 +152,19 @@ void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
   read.done(std::move(data));
 }
 
+bool ReplicaReader::MatchesStoredHash(uint64_t block, ByteSpan content) {
+  WALBD_CHECK(content.size() == kBlockSize);
+  const uint32_t hash = ComputeBlockHash(content.data(), core_.superblock.salt);
+  if (const uint64_t seq = replica_.dirty_map.Find(block); seq != 0) {
+    const StoredEntry& stored = replica_.GetEntry(seq);
+    const uint64_t index = block - stored.entry.blocks.first;
+    return index < stored.hashes.size() && stored.hashes[index] == hash;
+  }
+  const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks);
+  return mapped != nullptr && hash != core_.superblock.GetUnknownChecksum() &&
+         hash == core_.checksums.GetKnownChecksums(mapped->extent)[block % kExtentBlocks];
+}
+
 void ReplicaReader::ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                                 Callback<Result<std::vector<LogEntry>>> done) {
   tasks_.Spawn(RunReadEntries(after_seq, max_blocks, std::move(done)));

@@ -22,7 +22,6 @@ EXPECTED_FAILURES = [
     ("history/attach_waits_twice_its_bound", 40, RACY),
     ("history/damaged_tail_blocks_attach", 55, STRICT),
     ("history/forced_detach_spares_silent_client", 15, STRICT),
-    ("history/full_resync_destroys_last_copy", 35, RACY),
     ("history/known31_resync_waits", 60, STRICT),
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),

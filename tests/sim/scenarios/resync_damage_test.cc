@@ -2,6 +2,7 @@
 
 #include "controller/member_requests.h"
 #include "replica/replica_metadata.h"
+#include "tests/sim/checker/block_content.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -82,6 +83,65 @@ TEST_P(ResyncDamageTest, S9BlockListBeyondTheOldSizeDoesNotExcludeAPeer) {
   scenario.GetNetwork().HealAll();
   scenario.GetControllers().front().Start();
   ExpectResyncWaitsForB(scenario, client, write_id);
+}
+
+// Kills C after its resync has copied block 0. Returns the id of the write that the block holds.
+uint64_t InterruptResyncOfC(Scenario& scenario, Client& client) {
+  scenario.ForceResync(client, kC);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.RunFor(1s);
+  scenario.StartNodes({kC});
+  scenario.WaitUntilResyncing(kC);
+  scenario.RunFor(3s);
+  scenario.GetNode(kC).Kill();
+  return write_id;
+}
+
+// Damages block 0 on A and B. C then restarts its resync, whose copy set still has that block.
+void RestartResyncFromDamagedPeers(Scenario& scenario, Client& client) {
+  scenario.WriteBlocks(client, kJournalBlocks, kBlockCount, 2);
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("C ends its resync",
+                     [&] { return scenario.GetEventCount("replica.resync_ended") > 0; });
+  EXPECT_GT(scenario.GetEventCount("replica.resync_restarted"), 0);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_source_damaged"), 0);
+}
+
+TEST_P(ResyncDamageTest, S9ResyncKeepsACopyThatMatchesTheStoredHash) {
+  Scenario scenario(GetParam(), MakeOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = InterruptResyncOfC(scenario, client);
+  RestartResyncFromDamagedPeers(scenario, client);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+void ExpectOutdatedCopyIsStoredAsDamaged(uint64_t seed, const ClusterOptions& options) {
+  Scenario scenario(seed, options);
+  Client& client = scenario.Attach(kFirstGateway);
+  InterruptResyncOfC(scenario, client);
+  scenario.WriteBlock(client, 0);
+  RestartResyncFromDamagedPeers(scenario, client);
+  for (const Member& member : scenario.GetLayout(scenario.GetVolume()).members) {
+    HashBlocksRequest request;
+    request.replica_id = member.replica_id;
+    request.ranges = {{.first = 0, .count = 1}};
+    EXPECT_FALSE(scenario.CallStore(member.store, request).value().hashes.at(0).has_value());
+  }
+  scenario.WriteBlock(client, 0);  // The convergence check reads every block.
+}
+
+TEST_P(ResyncDamageTest, S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc) {
+  SetCrcCollisions(true);
+  for (const uint32_t version : {kExtensibleFormatVersion, kFormatVersion}) {
+    SCOPED_TRACE(version);
+    ClusterOptions options = MakeOptions();
+    options.initial_format_version = version;
+    options.controller_count = 0;  // A controller would raise the version.
+    ExpectOutdatedCopyIsStoredAsDamaged(GetParam(), options);
+  }
+  SetCrcCollisions(false);
 }
 
 // Stops C for more epochs than its peers remember. Returns the id of a write of block 0 that it
