@@ -1,0 +1,15 @@
+# One damaged byte in a batch of commit marks loses the next batch's write
+
+Status: open
+
+Found by a model that tested the store, after reading the [fix for a damaged last batch](bug-known4_damaged_last_batch.md).
+
+**Symptom.** A and B acknowledge a write and crash with the gateway. On A, one byte is damaged in the preceding batch, which has only a
+commit mark. A and C then serve the old content, and B discards its copy when it returns.
+
+**Cause.** A batch of commit marks has no parity block. The write's batch was submitted while it was in flight, so no header proves
+it durable. Recovery cuts it as torn, and the intact batches after it too.
+
+**Fix.** None.
+
+**Test.** `tests/reproductions/store/damaged_commit_batch_loses_write.py`, which is expected to fail.
