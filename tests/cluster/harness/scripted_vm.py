@@ -159,6 +159,9 @@ class ScriptedVm:
         """Returns the character in the buffer of a request that must succeed."""
         wait_until(lambda: request in self.list_completions(), "the request completes", 0.01)
         assert self._call("readb", self._get_slot_address(request) + 16) == 0
+        return self.get_buffer_character(request)
+
+    def get_buffer_character(self, request: int) -> str:
         return chr(self._call("readb", self._get_slot_address(request) + BLOCK_SIZE))
 
     def write(self, block: int, character: str) -> None:

@@ -1,0 +1,76 @@
+"""Read-only and `--live` disks across a restore, a migration and a restart of the owner."""
+
+import time
+
+import pytest
+
+from harness.known_issues import parametrize_trigger
+from harness.scripted_vm import BLOCKED_SECONDS
+
+pytestmark = pytest.mark.cluster_options(gateways=2)
+
+
+@parametrize_trigger("has_writer", "a restored read-only guest counts as a new reader")
+def test_restored_read_only_vm_does_not_read_after_a_writer(cluster, hosts, directory, has_writer):
+    hosts.write_from_other_vm("a")
+    vm = hosts.start_vm(options=["--read-only"])
+    assert vm.read(0) == "a"
+    state_path = directory / "state"
+    vm.start_migration(f"exec:cat >{state_path}.new; mv {state_path}.new {state_path}")
+    cluster.wait_until(state_path.exists, "the guest is saved")
+    vm.kill()
+    if has_writer:
+        hosts.write_from_other_vm("b")
+
+    vm = hosts.start_vm(options=["--read-only"], arguments=["-incoming", f"exec:cat {state_path}"])
+    vm.wait_for_migration("completed")
+    request = vm.submit_read(0)
+    time.sleep(BLOCKED_SECONDS)
+    assert request not in vm.list_completions() or vm.wait_for(request) == "a"
+
+
+@parametrize_trigger("has_second_vm", "the source's gateway keeps the volume for its other reader")
+def test_migrated_read_only_vm_keeps_its_disk(cluster, hosts, has_second_vm):
+    hosts.write_from_other_vm("a")
+    hosts.run_volume("set", "--read-only")
+    source = hosts.start_vm()
+    assert source.read(0) == "a"
+    if has_second_vm:
+        assert hosts.start_vm().read(0) == "a"
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    source.kill()
+    assert destination.read(0) == "a"
+    if not has_second_vm:
+        cluster.wait_until(lambda: hosts.volume.get_info()["owner"] != "gateway0",
+                           "gateway0 has released the volume")
+
+    hosts.run_volume("handover", "end")
+    cluster.wait_until(lambda: hosts.volume.get_info()["owner"] == "gateway1"
+                       or "ending the session" in cluster.read_log("gateway1"),
+                       "gateway1 has noticed the end of the handover")
+    assert_read_completes(cluster, hosts, destination)
+
+
+@parametrize_trigger("has_live_vm", "a reconnected `--live` disk owns the free volume")
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+def test_owner_restarts_beside_a_live_vm(cluster, hosts, has_live_vm):
+    owner = hosts.start_owner()
+    if has_live_vm:
+        assert hosts.start_vm(options=["--live"]).read(0) == "a"
+    owner.kill()
+    cluster.wait_until(lambda: hosts.volume.get_info()["attachment"] is None,
+                       "the attachment has ended")
+    time.sleep(BLOCKED_SECONDS)  # QEMU reconnects the `--live` disk.
+    assert_read_completes(cluster, hosts, hosts.start_vm())
+
+
+def assert_read_completes(cluster, hosts, vm):
+    """Fails as soon as `volume info` lists a waiting VM."""
+    request = vm.submit_read(0)
+    cluster.wait_until(
+        lambda: request in vm.list_completions() or hosts.volume.get_info()["waiting_vms"],
+        "the read completes or the VM is refused")
+    assert request in vm.list_completions()
+    assert vm.wait_for(request) == "a"
