@@ -1,0 +1,17 @@
+# `drain` and `node remove` overlook a store that could not be opened
+
+Status: open
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** A node with two stores starts while one is missing, as when its file system is not mounted. `node drain --wait` at once prints
+"no replica is left", and `node remove` succeeds. Nothing was copied, and the intact disk holds a replica without which a volume has no
+quorum. `status` calls the disk "replaced or removed".
+
+**Cause.** The node registers the failed store with id 0, which `Topology` skips. `ObserveMember` then gives its members no node name, and
+`node_admin.cc` finds a node's replicas by that name.
+
+**Fix.** None. The member's address is that of the failed store's record, which could identify the node.
+
+**Test.** `test_drain_and_remove_count_the_replicas_of_an_unopened_store` in `tests/cluster/test_impaired_store_commands.py`, whose trigger
+is expected to fail.

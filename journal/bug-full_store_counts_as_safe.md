@@ -1,0 +1,15 @@
+# `safe-to-stop` relies on a store whose file system is full
+
+Status: open
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** One node's file system is full, and `status` warns that its writes wait for space. `safe-to-stop` approves another node. Once that
+one has stopped, writes fill the full store's journal and then wait until the node returns.
+
+**Cause.** The full store's replicas stay current while its journal has room. `FindStopBlockers` asks only `IsIntact`, which ignores the
+store's `space_shortage`.
+
+**Fix.** None.
+
+**Test.** `test_safe_to_stop_does_not_rely_on_a_full_store` in `tests/cluster/test_impaired_store_commands.py`, whose trigger is expected to fail.

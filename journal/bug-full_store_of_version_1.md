@@ -1,0 +1,17 @@
+# Full stores of release 0.1 block a deletion, and reads after a grant
+
+Status: open
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** Two stores of a volume are on full file systems at the switch from 0.1, and
+[stay at version 1](bug-full_file_system_at_switch.md). `volume delete` then exits 1 after 10 s and frees nothing, unless it has
+`--ignore-unreachable`. `volume attach` exits 1 too, and from then on no new client can read that volume until there is space.
+
+**Cause.** `HandleAfterRaise` in `store_server.cc` holds a request of a later version until the store has version 2, which needs space for its
+property records. At format version 3 a deletion starts with such a request, `PrepareDeletionRequest`. A grant is recorded in etcd before the
+stores accept it, and makes every `AttachRequest` one.
+
+**Fix.** None.
+
+**Test.** `tests/cluster/test_full_store_at_switch.py`, whose triggers are expected to fail.

@@ -1,0 +1,16 @@
+# A restored record's read-only setting fails a running VM's writes
+
+Status: open
+
+Found by a model that tested the operator's tools.
+
+**Symptom.** A volume was read-only when etcd was backed up, and has since become writable. After the restore, its vhost-user VM reconnects,
+as after a gateway restart, before a controller has rewritten the record. The guest's writes fail with an I/O error, also once the record is
+writable again. `status` is `ok`.
+
+**Cause.** `Export::AddHandle` marks the handle read-only from etcd's layout, before the attach has brought the replicas' newer one.
+A handle that is read-only stays so.
+
+**Fix.** None. The setting would have to be read after the attach.
+
+**Test.** `tests/cluster/test_restored_read_only_setting.py`, whose trigger is expected to fail.
