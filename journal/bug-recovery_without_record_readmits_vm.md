@@ -1,6 +1,6 @@
 # A VM continues after a forced recovery whose survivor has no ownership record
 
-Status: open
+Status: fixed
 
 Found by a model that tested the [fix for read-only VMs](bug-read_only_vm_continues_after_recovery.md).
 
@@ -10,6 +10,9 @@ disks are lost. After `force-recover`, the running VM attaches again and reads t
 **Cause.** The survivor's record has epoch 0. `ApplyForcedRecovery` clears `has_unrecorded_client`, but `UpdateRecord` in
 `ownership_policy.cc` derives it again from the log's last session. `AdmitVm` then takes any VM that resumes for the client of release 0.1.
 
-**Fix.** None. The recovery would have to leave a mark that the next attach sees without a record.
+**Fix.** The recovery gives such a survivor an empty record, with the epoch that it promises. No writer uses that epoch. Before the switch a
+store cannot save a record, and VMs are plain clients as in release 0.1.
 
-**Test.** `tests/cluster/test_recovery_without_ownership_record.py`, whose trigger is expected to fail.
+**Cost.** None beyond that of any recovery: the VM must restart.
+
+**Test.** `tests/cluster/test_recovery_without_ownership_record.py`.

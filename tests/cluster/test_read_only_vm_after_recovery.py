@@ -27,4 +27,5 @@ def test_vm_does_not_read_older_data_after_a_forced_recovery(cluster, hosts, is_
     cluster.wait_until(
         lambda: request in vm.list_completions() or hosts.volume.get_info()["waiting_vms"],
         "the read completes or the VM is refused")
-    assert request not in vm.list_completions(), f"the VM read 'b', then '{vm.wait_for(request)}'"
+    # `waiting_vms` also lists a vhost-user VM for the second before a successful attach.
+    vm.assert_blocked(request)

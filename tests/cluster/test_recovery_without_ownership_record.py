@@ -9,8 +9,6 @@ from harness.upgrade import RELEASE_0_1, Upgrade
 from harness.volume import connect
 
 REFUSAL_SECONDS = 6
-READS_OLDER_DATA = pytest.mark.xfail(strict=False, raises=AssertionError,
-                                     reason="journal/bug-recovery_without_record_readmits_vm.md")
 
 
 @pytest.fixture
@@ -29,8 +27,7 @@ def cluster(upgrade):
     return upgrade.cluster
 
 
-@pytest.mark.parametrize("has_record", [True, pytest.param(False, marks=READS_OLDER_DATA)],
-                         ids=["control", "trigger"])
+@pytest.mark.parametrize("has_record", [True, False], ids=["control", "trigger"])
 def test_vm_does_not_read_older_data(cluster, upgrade, hosts, has_record):
     def write_first_block():
         with connect(hosts.get_uri()) as handle:
