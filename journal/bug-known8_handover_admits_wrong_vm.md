@@ -1,6 +1,6 @@
 # A handover admitted a running VM that hot-plugged the disk
 
-Status: partly fixed
+Status: fixed
 
 Found by reading, and shown by a model that tested virtual machines (`known8_handover_admits_wrong_vm`). An unrelated VM that had once
 migrated to the destination's host hot-plugged the volume, wrote, and fenced the running source.
@@ -15,6 +15,17 @@ Cost: a destination's socket path or export name must contain the volume's name.
 
 Test: `test_migrated_vm_that_hot_plugs_a_disk_is_no_destination` in `tests/cluster/test_vm_identity.py`.
 
-**What remains.** A handover names a gateway, not a process. The first incoming QEMU there that names the disk is its destination. If the source exits before
-that one is recorded, a plain client can write first, and the destination then runs on a changed disk. Refusing plain clients once a VM was the source has not
-been tried. The expected failure is in `tests/cluster/test_unverified_guests.py`.
+**A plain writer before the destination.** If the source exited before the destination was recorded, a plain client could write first, and the
+destination then ran on a changed disk. The record now has `has_ended_attachment`, under which an incomplete handover refuses plain writers at other
+gateways. One at the destination's gateway completes the handover with its first write, which refuses the guest.
+
+After a plain source, a new plain writer may be that source's reconnect, and attaches. It sets `outdated_handover_generation`, and that handover
+then admits no migrated or restored guest.
+
+Cost: a plain source that [reconnects](bug-plain_source_refused_after_restart.md) between `handover start` and the destination's start needs a new
+handover. Release 0.2 drops both fields.
+
+Tests: `test_handover_of_a_saved_vm_admits_no_plain_writer` in `tests/cluster/test_unverified_guests.py`, and
+`test_restore_needs_a_new_handover_after_a_new_plain_writer` in `tests/cluster/test_plain_client_handover.py`.
+
+A handover still names a gateway, not a process. That the first incoming QEMU there with the disk has the current state is the operator's statement.

@@ -5,7 +5,8 @@ Status: open
 Found by a model that tested clients.
 
 **Symptom.** A QEMU on TCP or TLS migrates to a VM on a Unix socket. If the source's gateway restarts after the destination has
-started, every reconnect of the running source is refused. Its requests wait until the destination is stopped.
+started, every reconnect of the running source is refused. Its requests wait until the destination is stopped. If the source reconnects
+before the destination has started, that destination [is refused](bug-known8_handover_admits_wrong_vm.md) and needs a new handover.
 
 **Cause.** `AdmitPlainClient` admits only the session that was attached before the destination's registration, and a restart makes
 a new one.

@@ -91,6 +91,11 @@ struct OwnershipRecord {
   bool may_have_lost_writes = false;
   // A read-only VM, which the record omits, has attached since the last writer.
   bool has_had_read_only_vm = false;
+  // A VM's attachment has ended since the last writer attached, so no plain client is the source of
+  // a handover.
+  bool has_ended_attachment = false;
+  // Of the last handover under which a plain writer has attached. A guest's state may predate it.
+  uint64_t outdated_handover_generation = 0;
 
   void Fence(const VmIdentity& vm) {
     if (fenced_vms.size() >= kMaxFencedVmCount) fenced_vms.erase(fenced_vms.begin());
@@ -133,7 +138,11 @@ struct OwnershipRecord {
           self.completed_handover_generation, self.last_writer_session_id,
           self.has_unrecorded_client, self.may_have_lost_writes);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(41, self.has_had_read_only_vm); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(41, self.has_had_read_only_vm);
+    visit(43, self.has_ended_attachment);
+    visit(44, self.outdated_handover_generation);
+  }
 };
 
 // Whether the confined gateway `gateway_name` may use a volume. A completed handover ends every

@@ -132,6 +132,7 @@ class Decider {
 
   // A registered destination succeeds the VM that had the volume.
   void EndAttachment() {
+    record_.has_ended_attachment |= record_.attachment.has_value();
     record_.attachment.reset();
     record_.may_have_lost_writes = false;
     if (!record_.destination) return;
@@ -206,7 +207,7 @@ class Decider {
     if (is_new_client && settings_.IsBeingDetached(options_.owner_name)) return RefuseForDetach();
     if (!IsClient()) return {};
     decision_.state.last_session_id = session_.id;
-    if (!options_.is_read_only) record_.last_writer_session_id = session_.id;
+    if (!options_.is_read_only) RecordWriter();
     record_.has_had_read_only_vm =
         options_.is_read_only && (options_.serves_read_only_vms || record_.has_had_read_only_vm);
     record_.has_unrecorded_client = false;
@@ -214,10 +215,23 @@ class Decider {
     return {};
   }
 
+  // A plain source's reconnect cannot be told from a client that writes after the source's exit.
+  void RecordWriter() {
+    const bool is_new = std::exchange(record_.last_writer_session_id, session_.id) != session_.id &&
+                        !(session_.has_attached && record_.has_unrecorded_client);
+    if (is_new && !self_ && settings_.handover) {
+      record_.outdated_handover_generation = settings_.handover->generation;
+    }
+    record_.has_ended_attachment = false;
+  }
+
   Status AdmitPlainClient() const {
     if (record_.attachment) return RefuseFor(*record_.attachment);
-    // The destination of a read-only VM has no claim until the handover ends.
-    if (record_.has_had_read_only_vm && !options_.is_read_only && settings_.handover &&
+    // The destination of a read-only VM has no claim until the handover ends. That of a VM which
+    // has exited may not be recorded yet.
+    const bool is_reserved =
+        record_.has_had_read_only_vm || (record_.has_ended_attachment && !IsDestinationSession());
+    if (is_reserved && !options_.is_read_only && settings_.handover &&
         !record_.HasCompletedHandover(settings_)) {
       return RefuseForHandover();
     }
@@ -247,6 +261,10 @@ class Decider {
     }
     if (options_.requires_handover && !may_be_recorded && !MayBeDestination()) {
       return RefuseMigratedGuest();
+    }
+    if (options_.requires_handover && !may_be_recorded && settings_.handover &&
+        settings_.handover->generation == record_.outdated_handover_generation) {
+      return RefuseForPlainWriter();
     }
     if (record_.attachment && !MayBeDestination()) return RefuseFor(*record_.attachment);
     const bool is_completed = record_.HasCompletedHandover(settings_);
@@ -323,6 +341,14 @@ class Decider {
                      "it, run `walbd volume handover start {0} --to {1}`, and then migrate or "
                      "restore the guest again; otherwise stop the VM",
                      name_, options_.owner_name);
+  }
+
+  Status RefuseForPlainWriter() const {
+    return MakeError(ErrorCode::kPermissionDenied,
+                     "a plain NBD client has attached volume {0} for writing since its handover "
+                     "started; if that was this guest's source, run `walbd volume handover end "
+                     "{0}`, start a new handover, and then migrate or restore the guest again",
+                     name_);
   }
 
   Status RefuseForHandover() const {

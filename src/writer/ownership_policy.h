@@ -9,7 +9,7 @@
 // - Under an open handover, one VM at the destination registers, and takes the record with its
 //   first write or when the source ends. If the handover ends first, only the latter remains, and a
 //   write of the source fences that VM. So it does after a switchover or a waiting write.
-// - A migrated or restored guest attaches in no other way.
+// - A migrated or restored guest attaches in no other way, nor after a new plain writer.
 
 #include <cstdint>
 #include <optional>

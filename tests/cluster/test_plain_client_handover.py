@@ -9,7 +9,8 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE
 from harness.known_issues import parametrize_trigger
-from harness.scripted_vm import ScriptedVm
+from harness.scripted_vm import ScriptedVm, get_start_error
+from harness.volume import connect
 from test_vm_switchover import start_handover, start_recorded_destination
 
 pytestmark = [pytest.mark.cluster_options(gateways=2, nbd_tcp=True),
@@ -65,6 +66,25 @@ def test_destination_succeeds_a_source_that_never_wrote_again(cluster, hosts, pl
     hosts.run_volume("handover", "end")
     plain_source.kill()
     assert_write_is_served(cluster, destination, "gateway1")
+
+
+def test_restore_needs_a_new_handover_after_a_new_plain_writer(hosts, plain_source, directory):
+    plain_source.start_migration(f"exec:cat >{directory}/state")
+    plain_source.wait_for_migration("completed")
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    plain_source.kill()
+    hosts.wait_until_free()
+    with connect(hosts.volume.get_uri("gateway0")) as handle:
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    hosts.wait_until_free()
+    incoming = ["-incoming", f"exec:cat {directory}/state"]
+    error = get_start_error([*hosts.get_arguments("gateway1"), "-incoming", "defer"])
+    assert "a plain NBD client has attached" in error
+    hosts.run_volume("handover", "end")
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    restored_vm = hosts.start_vm("gateway1", arguments=incoming)
+    restored_vm.wait_for_migration("completed")
+    restored_vm.write(0, "c")
 
 
 def test_source_continues_after_the_end_and_the_exit_of_the_destination(hosts, plain_source):

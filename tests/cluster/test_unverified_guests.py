@@ -4,9 +4,7 @@ import contextlib
 
 import pytest
 
-from harness.cluster import BLOCK_SIZE
 from harness.scripted_vm import ScriptedVm
-from harness.volume import connect
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["nbd"])]
@@ -27,17 +25,19 @@ def test_restored_vm_that_adds_its_disk_by_the_monitor_is_refused(hosts, directo
             raise OutdatedGuestError
 
 
-@pytest.mark.xfail(strict=True, raises=OutdatedGuestError, reason="a handover names no process")
-def test_restored_vm_is_refused_after_a_write_under_its_handover(hosts, directory):
+@pytest.mark.parametrize("exits_first", [False, True])
+def test_handover_of_a_saved_vm_admits_no_plain_writer(hosts, directory, exits_first):
     saved_vm = hosts.start_owner()
     saved_vm.start_migration(f"exec:cat >{directory}/state")
     saved_vm.wait_for_migration("completed")
+    if exits_first:
+        saved_vm.kill()
+        hosts.wait_until_free()
     hosts.run_volume("handover", "start", "--to", "gateway1")
     saved_vm.kill()
     hosts.wait_until_free()
-    with connect(hosts.get_uri("--gateway", "gateway0")) as handle:
-        handle.pwrite(b"b" * BLOCK_SIZE, 0)
+    assert hosts.read_block(0, "--gateway", "gateway0", "--read-only") == "a"
+    assert hosts.is_plain_client_refused("--gateway", "gateway0")
     restored_vm = hosts.start_vm("gateway1", arguments=["-incoming", f"exec:cat {directory}/state"])
     restored_vm.wait_for_migration("completed")
-    if restored_vm.read(0) == "b":
-        raise OutdatedGuestError
+    assert restored_vm.read(0) == "a"
