@@ -9,11 +9,14 @@ NBD does not show that a guest has run before, so the new process attached like 
 that it names together with `-incoming` now needs a handover, as on vhost-user. The entry stays listed after an unplug, so that plugging the
 volume again needs none.
 
-Cost: restoring an NBD VM needs `handover start`, which is the operator's statement that nothing has written since. A QEMU that `/proc` hides, or that
-gets its disk by the monitor, is not recognized.
+Cost: restoring an NBD VM needs `handover start`, which is the operator's statement that nothing has written since.
 
 Tests: `test_saved_nbd_vm_is_not_restored_without_a_handover` in `tests/cluster/test_vm_handover.py`, and `tests/cluster/test_vm_identity.py`.
 
-**What remains.** A QEMU with `-incoming defer` that adds its NBD disk by the monitor attaches a free volume without a handover. To the gateway that
-is the same as a hot plug after a migration, which must work. Refusing it for the process's first 60 s has not been tried. The expected failure is in
-`tests/cluster/test_unverified_guests.py`.
+**Disks added by the monitor.** A disk that a QEMU with `-incoming defer` adds in its first 60 s needs a handover too. libvirt always defers, but names
+every disk in the command line, so a QEMU with its `charmonitor` is exempt. Cost: another QEMU cannot hot-plug a new NBD disk in that time. The
+tests are in `tests/cluster/test_unverified_guests.py`.
+
+**What remains.** A disk that is added later, or by a QEMU that `/proc` hides, attaches a free volume without a handover. The gateway sees the same
+command line and the same NBD messages as for a hot plug after a migration, so without the limit such a QEMU could never hot-plug a disk. `+N` cannot
+mark the hot plug, because the next restore adds that disk under the same name. The expected failure is in the same file.

@@ -23,8 +23,6 @@ namespace walbd {
 namespace {
 
 constexpr int64_t kPidFileSystemMagic = 0x50494446;  // PID_FS_MAGIC of Linux 6.9.
-// How long after its start a QEMU with `-incoming defer` may add its guest's disks by the monitor.
-constexpr uint64_t kDeferredSetupSeconds = 60;
 
 // Reports `errno`. A lack of resources says nothing about the process, and has its own code.
 std::unexpected<Error> MakeProcessError(uint32_t process_id) {
@@ -120,6 +118,8 @@ bool HasDiskNumber(std::string_view argument, uint32_t disk_number) {
          absl::AsciiStrToLower(std::string(argument)).contains(fmt::format("%2b{}", disk_number));
 }
 
+bool IsLibvirtMonitor(std::string_view argument) { return argument.contains("charmonitor"); }
+
 bool IsInDeferredSetup(uint32_t process_id) {
   timespec now{};
   ::clock_gettime(CLOCK_BOOTTIME, &now);
@@ -171,14 +171,17 @@ class LinuxProcessMonitor final : public ProcessMonitor {
       return argument == "-incoming" || argument == "--incoming";
     });
     if (incoming == arguments->end() || incoming + 1 == arguments->end()) return DiskOrigin::kNew;
+    bool names_other_disk = false;
     for (auto option = arguments->begin(); option + 1 != arguments->end(); ++option) {
-      if (option != incoming && NamesVolume(*option, option[1], volume_name) &&
-          (disk_number == 0 || HasDiskNumber(option[1], disk_number))) {
-        return DiskOrigin::kIncoming;
-      }
+      if (option == incoming || !NamesVolume(*option, option[1], volume_name)) continue;
+      if (disk_number == 0 || HasDiskNumber(option[1], disk_number)) return DiskOrigin::kIncoming;
+      names_other_disk = true;
     }
-    return incoming[1] == "defer" && IsInDeferredSetup(process_id) ? DiskOrigin::kUnknown
-                                                                   : DiskOrigin::kNew;
+    if (incoming[1] != "defer" || !IsInDeferredSetup(process_id)) return DiskOrigin::kNew;
+    // libvirt always defers, and puts every disk of the incoming guest in the command line.
+    return names_other_disk || std::ranges::any_of(*arguments, IsLibvirtMonitor)
+               ? DiskOrigin::kUnknown
+               : DiskOrigin::kIncoming;
   }
 
   Result<bool> HasStartedWithVolume(uint32_t process_id,

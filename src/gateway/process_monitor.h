@@ -11,6 +11,9 @@
 
 namespace walbd {
 
+// How long after its start a QEMU with `-incoming defer` may add its guest's disks by the monitor.
+inline constexpr uint64_t kDeferredSetupSeconds = 60;
+
 // What a process's command line shows about one of its disks.
 enum class DiskOrigin : uint8_t {
   kNew,       // A QEMU that has booted with the disk or has hot-plugged it.

@@ -101,7 +101,15 @@ Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client) {
   return {};
 }
 
-std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name) {
+std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name,
+                           bool has_started_with_volume) {
+  if (!client.is_vhost_user && disk.is_incoming && !disk.has_attached && !disk.is_replugged &&
+      !has_started_with_volume) {
+    return fmt::format(
+        "; to add the volume as a new disk instead, wait until this QEMU with `-incoming defer` "
+        "has run for {} s",
+        kDeferredSetupSeconds);
+  }
   const bool may_be_new = disk.is_incoming && !disk.has_attached && name.disk_number == 0;
   if (client.is_vhost_user || !(may_be_new || disk.is_released || IsOutdated(disk, client))) {
     return "";

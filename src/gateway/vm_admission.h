@@ -33,7 +33,8 @@ VmDisk RestoreDisk(VmDisk disk, const VolumeLayout& layout, const ExportClient& 
 // its guest has lost pages.
 Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client);
 // Returns what the operator can do about a refusal of `client`, to append to its message. It may be
-// empty.
-std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name);
+// empty. `has_started_with_volume` is the result of ProcessMonitor::HasStartedWithVolume.
+std::string DescribeRemedy(const VmDisk& disk, const ExportClient& client, ExportName name,
+                           bool has_started_with_volume);
 
 }  // namespace walbd

@@ -286,7 +286,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
   Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, *layout, client, name);
   const VmDisk& disk = entry->disk;
   if (!handle && IsRefusal(handle.error())) {
-    handle.error().message += DescribeRemedy(disk, client, name);
+    handle.error().message += DescribeRemedy(
+        disk, client, name,
+        processes_.HasStartedWithVolume(vm->process_id, disk.volume_name).value_or(true));
   }
   entry->has_lost_volume = !handle && IsVolumeLost(handle.error());
   if (handle) {
