@@ -312,8 +312,9 @@ class Decider {
     if (options_.has_waiting_write && record_.attachment && record_.destination->idle_seq == 0) {
       record_.destination->idle_seq = decision_.state.last_seq.value_or(0) + 1;
       record_.destination->awaits_switchover = true;
-      if (options_.source_inactive_seq &&
-          options_.source_inactive_seq == decision_.state.last_seq) {
+      if (const OwnershipState& state = decision_.state;
+          state.last_seq && options_.source_inactive_seq <= state.last_seq &&
+          options_.source_inactive_seq >= *state.last_seq - state.trailing_epoch_start_count) {
         record_.destination->RecordSwitchover();
       }
     }

@@ -31,8 +31,9 @@ enum class ContentionRule : uint8_t {
 struct OwnershipState {
   // Absent while the stores have format version 1. Its epoch is 0 for the volume's first record.
   std::optional<OwnershipRecord> record;
-  uint64_t last_session_id = 0;      // Of the last client session, as the log names it.
-  std::optional<uint64_t> last_seq;  // Of the adopted log. Absent in the probe phase.
+  uint64_t last_session_id = 0;             // Of the last client session, as the log names it.
+  std::optional<uint64_t> last_seq;         // Of the adopted log. Absent in the probe phase.
+  uint64_t trailing_epoch_start_count = 0;  // That log ends with at least this many epoch starts.
   // No quorum has reported `record`, so another quorum may still adopt an older one.
   bool may_be_uncommitted = false;
 };

@@ -1,6 +1,7 @@
 #include "writer/ownership_proposer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace walbd {
@@ -13,6 +14,15 @@ bool CanSaveRecord(const MemberSession& member) {
 bool HasReportedRecord(const MemberSession& member) {
   return member.IsRejectedFor(RejectionReason::kStaleEpoch) ||
          member.IsRejectedFor(RejectionReason::kOwned);
+}
+
+uint64_t CountTrailingEpochStarts(const AttachReply& promise) {
+  const EpochHistory epochs = GetFullHistory(promise);
+  uint64_t count = 0;
+  for (const EpochRecord& epoch : std::views::reverse(epochs)) {
+    if (epoch.first_seq + count == promise.last_position.seq) ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -56,7 +66,8 @@ Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachRepl
   }
   OwnershipState state{
       .last_session_id = adopted.epochs.empty() ? 0 : adopted.epochs.back().session_id,
-      .last_seq = adopted.last_position.seq};
+      .last_seq = adopted.last_position.seq,
+      .trailing_epoch_start_count = CountTrailingEpochStarts(adopted)};
   state.may_be_uncommitted = !HasQuorum([&](const MemberSession& member) {
     return member.HasPromised() && member.GetPromise().ownership.epoch == record.epoch;
   });

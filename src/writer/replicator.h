@@ -30,6 +30,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   WriterOptions& GetOptions() { return options_; }
   const OwnershipRecord& GetOwnership() const { return attacher_.GetOwnership(); }
   const VolumeLayout& GetLayout() const { return options_.layout; }
+  uint64_t GetCommitSeq() const { return marks_.commit_seq; }
   void UpdateLayout(const VolumeLayout& layout);
   void AllowWrites();
   void ReportMigrationStep(MigrationStep step);

@@ -26,6 +26,8 @@ constexpr Backoff kWaitingWritePollBackoff(2ms, 100ms);
 // A source whose gateway runs has a session again sooner, also after a registration displaced it.
 constexpr Duration kSourceAbsenceTimeout = 2s;
 constexpr Duration kProbePollInterval = 5ms;
+constexpr uint64_t kMaxFlashImageSize = 256 * kMiB;
+constexpr uint64_t kMinRewritePartSize = 64 * kKiB;
 
 bool HasSameBytes(const BufferList& buffers, ByteSpan bytes) {
   for (const Buffer& buffer : buffers) {
@@ -119,9 +121,9 @@ class StandbyWriter final : public Writer {
     if (queued_writes_.empty() && IsQcow2ActivationWrite(offset, data.span())) {
       options_.source_inactive_seq = header_read_seq_;
     }
-    if (is_standby_ && queued_writes_.empty() && data.size() == GetSize() &&
+    if (is_standby_ && queued_writes_.empty() && MayBeImageRewrite(offset, data.size()) &&
         options_.switchover_rule == SwitchoverRule::kRequired) {
-      return QueueWholeVolumeWrite(std::move(data), std::move(done));
+      return QueueWholeVolumeWrite(offset, std::move(data), std::move(done));
     }
     QueueWrite([this, offset, data = std::move(data), done = std::move(done)]() mutable {
       writer_->Write(offset, std::move(data), std::move(done));
@@ -293,7 +295,10 @@ class StandbyWriter final : public Writer {
   void StartRead(uint64_t read_id) {
     const PendingRead& read = reads_.at(read_id);
     if (is_writer_attached_) {
-      writer_->Read(read.offset, read.size, [this, read_id](Result<BufferList> data) {
+      const std::optional<uint64_t> header_seq =
+          read.offset == 0 ? writer_->GetCommitSeq() : std::nullopt;
+      writer_->Read(read.offset, read.size, [this, read_id, header_seq](Result<BufferList> data) {
+        if (header_seq) header_read_seq_ = header_seq;
         CompleteRead(read_id, std::move(data));
       });
     } else if (!writer_ && is_standby_) {
@@ -350,19 +355,28 @@ class StandbyWriter final : public Writer {
     if (is_standby_) takeover_timer_.Defer();
   }
 
+  // Whether a write may be the next part of a write of the whole volume. QEMU splits that at
+  // kMaxRequestSize, and a gateway without free memory splits it further.
+  bool MayBeImageRewrite(uint64_t offset, uint64_t size) const {
+    return GetSize() <= kMaxFlashImageSize && (offset == 0 || offset == rewrite_end_offset_) &&
+           (size >= kMinRewritePartSize || offset + size == GetSize());
+  }
+
   // A pflash device rewrites its image when a migrated VM starts, with QEMU's monitor blocked. If
   // `data` equals the volume's content, the write is equivalent to a read and needs no takeover.
-  void QueueWholeVolumeWrite(Buffer data, Callback<Status> done) {
+  void QueueWholeVolumeWrite(uint64_t offset, Buffer data, Callback<Status> done) {
     const auto shared_done = std::make_shared<Callback<Status>>(std::move(done));
-    queued_writes_.emplace_back(
-        [this, data, shared_done] { writer_->Write(0, data, std::move(*shared_done)); });
-    Read(0, GetSize(), [this, data, shared_done](Result<BufferList> content) {
+    queued_writes_.emplace_back([this, offset, data, shared_done] {
+      writer_->Write(offset, data, std::move(*shared_done));
+    });
+    Read(offset, data.size(), [this, offset, data, shared_done](Result<BufferList> content) {
       header_read_seq_.reset();  // QEMU has not seen the result of this read.
       if (!is_standby_) return;
       if (queued_writes_.size() > 1 || !content || !HasSameBytes(*content, data.span())) {
         return takeover_timer_.Defer();
       }
       queued_writes_.clear();
+      rewrite_end_offset_ = offset + data.size();
       (*shared_done)(Status());
     });
   }
@@ -514,6 +528,7 @@ class StandbyWriter final : public Writer {
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
   std::optional<TimePoint> size_sample_time_;     // The start of the last successful SampleSize.
   std::optional<uint64_t> header_read_seq_;       // The barrier of the last read at offset 0.
+  uint64_t rewrite_end_offset_ = 0;               // Of the last write that completed as a read.
   // Of a plain client's last sample before its first write.
   std::optional<LogPosition> idle_position_;
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.

@@ -95,6 +95,7 @@ class ByteWriter final : public Writer {
   uint64_t GetLastWriterSessionId() const override {
     return replicator_.GetOwnership().last_writer_session_id;
   }
+  std::optional<uint64_t> GetCommitSeq() const override { return replicator_.GetCommitSeq(); }
   void AllowWrites() override { replicator_.AllowWrites(); }
   void ReportMigrationStep(MigrationStep step) override { replicator_.ReportMigrationStep(step); }
   std::string DescribeState() const override { return replicator_.DescribeState(); }

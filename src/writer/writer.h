@@ -52,8 +52,8 @@ struct WriterOptions {
   std::optional<uint64_t> known_writer_session_id;
   SwitchoverRule switchover_rule = SwitchoverRule::kNone;
   bool has_waiting_write = false;  // kRegisterDestination records that `switchover_rule` holds one.
-  // The waiting write proves that the source was stopped while the log ended at this seq. If the
-  // log still does, kRegisterDestination records a switchover.
+  // The waiting write proves that the source was stopped while the log ended at this seq. If only
+  // epoch starts follow it, kRegisterDestination records a switchover.
   std::optional<uint64_t> source_inactive_seq;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
   bool serves_read_only_vms = false;
@@ -110,6 +110,8 @@ class Writer : public Volume {
   // Changes whenever a client session without `is_read_only` attaches. Valid after on_attached. It
   // is 0 while the volume has no ownership record.
   virtual uint64_t GetLastWriterSessionId() const = 0;
+  // Returns a committed seq that every later read reflects, if the session knows one.
+  virtual std::optional<uint64_t> GetCommitSeq() const { return std::nullopt; }
   // Clears `is_read_only`. No later write takes effect before the replicas know that.
   virtual void AllowWrites() = 0;
   // Describes what outstanding requests are waiting for, for a slow-request log line.

@@ -14,11 +14,6 @@ from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
-# Keeps the expected failures short. A fix should give them TIMEOUT_SECONDS / 2 too.
-BLOCKED_TIMEOUT_SECONDS = 15
-WAITS_FOR_SOURCE = pytest.mark.xfail(strict=True, raises=AssertionError,
-                                     reason="the first write waits for the source's exit")
-
 
 def get_node_arguments(disk, gateway):
     """Returns the arguments of an NBD block node without a device, and its node name."""
@@ -27,11 +22,11 @@ def get_node_arguments(disk, gateway):
     return ["-blockdev", node], re.search("node-name=([^,]+)", node)[1]
 
 
-def assert_resumes_before_source_exit(source, destination, is_control):
+def assert_resumes_before_source_exit(source, destination):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         resumption = executor.submit(destination.execute, "cont")
         with contextlib.suppress(TimeoutError):
-            resumption.result(TIMEOUT_SECONDS / 2 if is_control else BLOCKED_TIMEOUT_SECONDS)
+            resumption.result(TIMEOUT_SECONDS / 2)
         has_resumed = resumption.done()
         source.kill()
         resumption.result()
@@ -39,10 +34,10 @@ def assert_resumes_before_source_exit(source, destination, is_control):
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@pytest.mark.parametrize("is_writable", [False, True])
+@pytest.mark.parametrize("is_writable,size", [(False, MIB), (True, MIB), (True, 4 * MIB)])
 def test_destination_resumes_with_a_pflash_volume(cluster, hosts, create_volume, directory,
-                                                  qemu_version, is_writable):
-    nvram = VmHosts(cluster, create_volume("nvram", size=MIB), directory, "nbd")
+                                                  qemu_version, is_writable, size):
+    nvram = VmHosts(cluster, create_volume("nvram", size=size), directory, "nbd")
     firmware = directory / "firmware"
 
     def get_flash_arguments(gateway):
@@ -60,12 +55,11 @@ def test_destination_resumes_with_a_pflash_volume(cluster, hosts, create_volume,
         disk.run_volume("handover", "start", "--to", "gateway1")
     destination, uri = hosts.start_destination("gateway1", [*get_flash_arguments("gateway1"), "-S"])
     source.migrate_to(destination, uri)
-    assert_resumes_before_source_exit(source, destination, is_control=True)
+    assert_resumes_before_source_exit(source, destination)
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-@pytest.mark.parametrize("gateway", ["gateway1", pytest.param("gateway0", marks=WAITS_FOR_SOURCE)],
-                         ids=["control", "trigger"])
+@pytest.mark.parametrize("gateway", ["gateway1", "gateway0"], ids=["control", "trigger"])
 def test_destination_activates_a_bitmap_after_a_gateway_restart(cluster, hosts, create_volume,
                                                                 directory, gateway):
     image = VmHosts(cluster, create_volume("image", size=16 * MIB), directory, "nbd")
@@ -84,13 +78,17 @@ def test_destination_activates_a_bitmap_after_a_gateway_restart(cluster, hosts, 
                         capabilities=[{"capability": "late-block-activate", "state": True}])
     source.migrate_to(destination, uri)
     hosts.restart_gateway(gateway)
-    assert_resumes_before_source_exit(source, destination, is_control=gateway == "gateway1")
+    assert_resumes_before_source_exit(source, destination)
 
 
-def test_whole_volume_write_waits_only_if_it_changes_a_byte(cluster, create_volume, directory):
-    nvram = VmHosts(cluster, create_volume("nvram", size=MIB), directory, "nbd")
+# QEMU splits the write of 64 MiB, which is the size of an AArch64 variable store.
+@pytest.mark.parametrize("size", [MIB, 64 * MIB])
+def test_whole_volume_write_waits_only_if_it_changes_a_byte(cluster, create_volume, directory,
+                                                            size):
+    nvram = VmHosts(cluster, create_volume("nvram", size=size), directory, "nbd")
     with connect(nvram.get_uri()) as handle:
-        handle.pwrite(b"a" * MIB, 0)
+        for offset in range(0, size, MIB):
+            handle.pwrite(b"a" * MIB, offset)
     nvram.wait_until_free()
     source = nvram.start_vm()
     assert source.read(0) == "a"
@@ -99,7 +97,7 @@ def test_whole_volume_write_waits_only_if_it_changes_a_byte(cluster, create_volu
     device_path = destination.execute("query-block")[0]["qdev"]
 
     def fill_volume(character):
-        command = f'qemu-io -d {device_path} "write -P {ord(character)} 0 {MIB}"'
+        command = f'qemu-io -d {device_path} "write -P {ord(character)} 0 {size}"'
         return destination.execute("human-monitor-command", **{"command-line": command})
 
     assert fill_volume("a") == ""
