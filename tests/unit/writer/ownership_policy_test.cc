@@ -320,6 +320,7 @@ TEST_F(OwnershipPolicyTest, PlainReaderNeitherWritesBesideTheDestinationNorFence
 
 TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSessionContinues) {
   ASSERT_TRUE(Release("source", 1));
+  ASSERT_TRUE(Attach(MakeOptions("source", 0)));
   OpenHandover();
   WriterOptions plain_options = MakeOptions("source", 0);
   ASSERT_TRUE(Attach(MakeOptions("source", 0)));
