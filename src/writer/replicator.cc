@@ -102,6 +102,9 @@ void Replicator::AllowWrites() {
 
 void Replicator::ReportMigrationStep(MigrationStep step) {
   if (!options_.vm || !options_.layout.settings.handover) return;
+  if (step == MigrationStep::kBacklog && follows_waiting_write_.value_or(false)) {
+    step = MigrationStep::kPreCopy;
+  }
   // The guest's writes must not commit under a step that hides an uncommitted switchover or resume.
   const MigrationStep pending = options_.migration_step;
   if ((pending == MigrationStep::kSwitchover && step == MigrationStep::kResumed) ||
@@ -238,6 +241,11 @@ void Replicator::AdvanceCommit() {
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
     options_.migration_step = MigrationStep::kNone;
+    if (!follows_waiting_write_.has_value()) {
+      const std::optional<HandoverDestination>& destination = GetOwnership().destination;
+      follows_waiting_write_ =
+          destination && destination->awaits_switchover && !destination->has_source_backlog;
+    }
     // The adopted entries may fill the members' spill reserves.
     for (const auto& member : members_) member->ExpediteMarks();
   }

@@ -2,7 +2,7 @@
 
 import pytest
 
-from test_vm_switchover import start_handover, submit_waiting_write
+from test_vm_switchover import migrate_without_switchover, start_handover, submit_waiting_write
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
@@ -40,4 +40,18 @@ def test_resume_after_the_queued_writes_fences_the_destination(cluster, hosts, q
     source.kill()
     hosts.wait_until_free()
     destination.assert_blocked(queued_request)
-    assert hosts.read_block(0) == "c"
+    assert hosts.read_block(0, "--read-only") == "c"
+
+
+def test_write_queued_after_a_resume_fences_the_destination(cluster, hosts, qemu_version):
+    source, destination = migrate_without_switchover(hosts)
+    waiting_request = submit_waiting_write(hosts, destination, "x")
+    cluster.stop("gateway0")
+    source.execute("cont")
+    queued_request = source.submit_write(0, "b")
+    source.fill_memory()
+    source.start_migration("exec:cat >/dev/null", bytes_per_second=1 << 16)
+    cluster.start("gateway0")
+    source.wait_for(queued_request)
+    source.kill()
+    destination.assert_blocked(waiting_request)
