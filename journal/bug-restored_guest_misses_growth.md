@@ -1,6 +1,6 @@
 # A restored guest does not see that its volume has grown
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 
@@ -9,7 +9,9 @@ Found by a model that tested clients.
 **Cause.** The new QEMU reads the new size at its handshake, so `Device::UpdateSize` sees no change, and nothing interrupts the
 guest.
 
-**Fix.** No fix has been tried yet. One option: announce the size when the queues of a migrated guest first start. QEMU 7.2 may
-ignore a size that it already has.
+**Fix.** The gateway announces a configuration change when a connection that has read the size first starts a queue with completed
+requests. QEMU 10.0 then interrupts the guest.
 
-**Test.** `test_restored_guest_sees_growth` in `tests/cluster/test_migrated_vm_new_disk.py`, which is expected to fail.
+**What remains.** QEMU 7.2 interrupts the guest only if the size differs from the one that it has read. The gateway would have to report a wrong size first.
+
+**Test.** `test_restored_guest_sees_growth` in `tests/cluster/test_migrated_vm_new_disk.py`, which is expected to fail with QEMU 7.2.

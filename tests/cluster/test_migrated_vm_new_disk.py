@@ -34,8 +34,9 @@ def test_unplugged_volume_returns_as_a_writable_nbd_disk(hosts, directory, optio
     assert None in errors
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="no configuration interrupt")
-def test_restored_guest_sees_growth(cluster, volume, directory):
+@pytest.mark.parametrize("qemu_version", [10, pytest.param(7, marks=pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="no configuration interrupt"))], indirect=True)
+def test_restored_guest_sees_growth(cluster, volume, directory, qemu_version):
     initramfs = build_initramfs(directory)
     arguments = get_attach_arguments(cluster, volume.name, "vhost-user")
     with contextlib.closing(Guest(directory, initramfs, arguments)) as guest:
@@ -53,5 +54,11 @@ def test_restored_guest_sees_growth(cluster, volume, directory):
                            "the guest is restored")
         guest.execute("cont")
         guest.run("dd if=/dev/zero of=/dev/vda count=1 oflag=direct")
-        time.sleep(4)
-        assert int(guest.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size
+
+        def has_new_size():
+            return int(guest.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size
+
+        if qemu_version == 7:
+            time.sleep(4)
+            assert has_new_size()
+        cluster.wait_until(has_new_size, "the guest has the new size")

@@ -365,7 +365,11 @@ Status Device::StartQueue(size_t index) {
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
-  if (IsSuspended()) AnnounceSizeChange();
+  // A migrated or restored guest has the size that another process has read.
+  const bool has_guest_arrived = reported_size_bytes_ && !has_stopped_queue_ &&
+                                 !HasCompletedRequests() && (*ring)->GetUsedIndex() != 0;
+  is_size_change_pending_ |= has_guest_arrived;
+  if (IsSuspended() || has_guest_arrived) AnnounceSizeChange();
   queue.ring = std::move(*ring);
   // QEMU has reconnected during a migration, and has discarded the previous log without reading it.
   if (memory_.IsLoggingEnabled() && !has_stopped_queue_) {
