@@ -57,7 +57,7 @@ def test_destination_does_not_write_after_an_unreported_resume_of_the_source(hos
     source.kill()
     hosts.wait_until_free()
     destination.assert_blocked(request)
-    assert hosts.read_block(0) == "b"
+    assert hosts.read_block(0, "--read-only") == "b"
 
 
 @pytest.mark.parametrize("step", ["source_exit", "takeover"])
@@ -110,7 +110,7 @@ def test_source_that_arrived_by_a_migration_reports_its_switchover(hosts, qemu_v
     source.kill()
     destination.assert_blocked(destination.submit_write(0, "x"))
     hosts.wait_until_free()
-    assert hosts.read_block(0) == "c"
+    assert hosts.read_block(0, "--read-only") == "c"
 
 
 @on_vhost_user
@@ -196,10 +196,11 @@ def test_paused_destination_has_no_queued_write_that_takes_the_volume(hosts, qem
     assert source.read(0) == "b"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="QEMU starts the paused queue")
 @on_vhost_user
 @pytest.mark.parametrize("qemu_version", [10], indirect=True)
-def test_paused_destination_runs_no_write_after_both_gateways_stop(cluster, hosts, qemu_version):
+@pytest.mark.parametrize("outcome", ["abandoned", "new_request", "source_exit", "takeover"])
+def test_paused_destination_runs_no_write_after_both_gateways_stop(cluster, hosts, qemu_version,
+                                                                   outcome):
     source = hosts.start_owner()
     destination, uri = start_handover(hosts, arguments=["-S"])
     cluster.stop("gateway0")
@@ -208,6 +209,20 @@ def test_paused_destination_runs_no_write_after_both_gateways_stop(cluster, host
     hosts.restart_gateway("gateway1")
     time.sleep(BLOCKED_SECONDS)
     destination.assert_blocked(request)
+    survivor = source if outcome == "abandoned" else destination
+    if outcome == "abandoned":
+        destination.kill()
+    survivor.execute("cont")
+    if outcome == "new_request":
+        destination.read(1)
+    elif outcome == "takeover":
+        hosts.run_volume("takeover", "--to", "gateway1", "--yes")
+    else:
+        if outcome == "source_exit":
+            source.kill()
+        cluster.start("gateway0")
+    survivor.wait_for(request)
+    assert survivor.read(0) == "b"
 
 
 def test_takeover_keeps_a_destination_that_has_just_got_the_volume(cluster, hosts):
