@@ -43,6 +43,8 @@ def test_resume_after_the_queued_writes_fences_the_destination(cluster, hosts, q
     assert hosts.read_block(0, "--read-only") == "c"
 
 
+# QEMU 7.2 does not reconnect a disk that was resumed without its gateway.
+@pytest.mark.parametrize("qemu_version", [10], indirect=True)
 def test_write_queued_after_a_resume_fences_the_destination(cluster, hosts, qemu_version):
     source, destination = migrate_without_switchover(hosts)
     waiting_request = submit_waiting_write(hosts, destination, "x")
