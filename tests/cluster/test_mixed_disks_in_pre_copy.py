@@ -1,0 +1,54 @@
+"""The source's gateway restarts at the switchover of a guest with disks on both front ends."""
+
+import threading
+
+import pytest
+
+from harness.cluster import MIB
+from harness.guest import get_attach_arguments
+from harness.known_issues import parametrize_trigger
+from harness.scripted_vm import BLOCKED_SECONDS
+from harness.volume import connect
+from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
+
+pytestmark = [pytest.mark.cluster_options(gateways=2),
+              pytest.mark.parametrize("front_end", ["vhost-user"])]
+
+
+@parametrize_trigger("is_down_at_switchover", "only vhost-user disks notice an unread dirty log")
+def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume,
+                                                            monkeypatch, is_down_at_switchover):
+    nbd_volume = create_volume("volume1", MIB)
+    get_vhost_user_arguments = hosts.get_arguments
+
+    def get_arguments(gateway, options):
+        if gateway == "gateway1":
+            cluster.run("volume", "handover", "start", nbd_volume.name, "--to", gateway)
+        arguments = get_attach_arguments(cluster, nbd_volume.name, "nbd", gateway)
+        return [*get_vhost_user_arguments(gateway, options),
+                "-blockdev", arguments[arguments.index("-blockdev") + 1]]
+
+    monkeypatch.setattr(hosts, "get_arguments", get_arguments)
+    source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
+    if is_down_at_switchover:
+        # QEMU's flush of the NBD disk delays the switchover until the gateway has returned.
+        restart = threading.Timer(BLOCKED_SECONDS, cluster.start, ["gateway0"])
+        restart.start()
+        complete_migration(source, destination)
+        restart.join()
+    else:
+        cluster.start("gateway0")
+        assert source.read(1) == "b"
+        complete_migration(source, destination)
+    source.kill()
+
+    # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
+    node_name = next(node["node-name"] for node in destination.execute("query-named-block-nodes")
+                     if node["drv"] == "nbd")
+    pattern = ord(destination.get_buffer_character(read))
+    destination.execute("human-monitor-command",
+                        **{"command-line": f'qemu-io {node_name} "write -q -P {pattern} 0 4k"'})
+    destination.kill()
+    cluster.wait_until(lambda: nbd_volume.get_info()["owner"] is None, "volume1 has no owner")
+    with connect(nbd_volume.get_uri("gateway1")) as handle:
+        assert handle.pread(1, 0) in (b"a", b"\0")
