@@ -1,6 +1,6 @@
 # A restored read-only VM reads a volume that was written meanwhile
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -11,6 +11,9 @@ is a read-only disk that reconnects.
 **Cause.** `VmTracker::Attach` gives a reader no `VmConditions`, so it needs no handover. It compares `last_writer_session_id` only with
 the value that the same process has seen, and the new process has none, although `was_migrated` or `is_incoming` is set.
 
-**Fix.** No fix has been tried yet. One option: require a handover for an incoming reader, as for a writer.
+**Fix.** An incoming reader needs a handover to its gateway that began before it connected, and under which no writer has attached.
+`handover start` now accepts the gateway that already serves read-only VMs.
 
-**Test.** `test_restored_read_only_vm_does_not_read_after_a_writer` in `tests/cluster/test_read_only_vm_lifecycle.py`, which is expected to fail.
+**Cost.** Restoring a read-only VM, or migrating it within one host, needs a handover even if nothing was written.
+
+**Tests.** The two restore tests in `tests/cluster/test_read_only_vm_lifecycle.py`.

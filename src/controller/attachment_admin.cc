@@ -51,7 +51,8 @@ Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string 
 Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& destination_name) {
   const VolumeLayout& layout = volume.record.layout;
   const std::optional<Attachment>& attachment = volume.ownership.attachment;
-  if (volume.owner_name == destination_name && !attachment) {
+  if (volume.owner_name == destination_name && !attachment &&
+      !volume.ownership.has_had_read_only_vm) {
     return MakeError(ErrorCode::kConflict, "volume {} is already attached by {}", layout.name,
                      destination_name);
   }

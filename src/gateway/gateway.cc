@@ -158,7 +158,8 @@ class ThreadedGateway final : public Gateway {
     }
     VmTracker::Options tracker_options{
         .list_path = std::filesystem::path(options.state_directory) /
-                     fmt::format("vms-{:016x}-{}.json", cluster_id, options.name)};
+                     fmt::format("vms-{:016x}-{}.json", cluster_id, options.name),
+        .gateway_name = options.name};
     tracker_options.on_waiting_changed = [this](std::vector<WaitingVm> waiting_vms) {
       record_.waiting_vms = std::move(waiting_vms);
       if (registration_) registration_->UpdateRecord(record_);

@@ -37,6 +37,12 @@ VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client) {
           .switchover_rule = rule};
 }
 
+bool IsIncomingReader(const VmDisk& disk, const ExportClient& client) {
+  if (disk.last_writer_session_id) return false;
+  return disk.was_migrated ||
+         (disk.is_incoming && !disk.is_replugged && !client.has_started_queues);
+}
+
 bool IsNumberedDisk(const ExportClient& client, const ExportName& name) {
   return !client.is_vhost_user && name.disk_number != 0;
 }

@@ -13,6 +13,9 @@
 namespace walbd {
 
 VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client);
+// Whether `client` may be the first connection of a guest that has read the volume in another
+// process.
+bool IsIncomingReader(const VmDisk& disk, const ExportClient& client);
 
 // Whether `client` is an NBD disk whose `name` ends in `+N`. Such a name is saved before its first
 // use, so one that the list lacks is a new disk. A name without a number may have been used

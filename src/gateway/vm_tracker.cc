@@ -7,6 +7,7 @@
 
 #include "base/backoff.h"
 #include "gateway/vm_admission.h"
+#include "writer/ownership_policy.h"
 
 namespace walbd {
 namespace {
@@ -321,9 +322,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (Status alone = is_reader ? Status() : CheckNoReadOnlyDestination(disk, layout); !alone) {
     co_return std::unexpected(std::move(alone.error()));
   }
-  ExportRouter::OpenRequest request{.layout = std::move(layout),
-                                    .session = {.is_read_only = is_reader},
-                                    .is_read_only = is_reader};
+  ExportRouter::OpenRequest request{
+      .layout = layout, .session = {.is_read_only = is_reader}, .is_read_only = is_reader};
   if (!is_reader) {
     request.session.vm = disk.vm;
     request.vm_conditions = GetVmConditions(disk, client);
@@ -340,6 +340,12 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     }
     save_timer_.Defer();
     co_return handle;
+  }
+  // The id is 0 if the volume has no record, or has never had a writer.
+  if (is_reader && IsIncomingReader(disk, client) &&
+      (*handle)->GetInfo().last_writer_session_id != 0) {
+    const Status admitted = co_await CheckReaderHandover(disk, std::move(layout));
+    if (!admitted) co_return std::unexpected(admitted.error());
   }
   // A new disk may have replaced this one meanwhile, and attached the session that they share.
   if (Status current = CheckDiskIsCurrent(disk, client); !current) {
@@ -440,6 +446,20 @@ Status VmTracker::CheckNoReadOnlyDestination(const VmDisk& disk, const VolumeLay
                    disk.volume_name, (*reader)->disk.vm.process_id);
 }
 
+Task<Status> VmTracker::CheckReaderHandover(const VmDisk& disk, VolumeLayout layout) {
+  const uint64_t generation = GetHandoverGeneration(layout);
+  if (!layout.settings.IsHandoverDestination(options_.gateway_name) ||
+      disk.handover_generation != generation) {
+    co_return RefuseMigratedGuest(layout.name, options_.gateway_name);
+  }
+  if (!options_.read_ownership) co_return Status();
+  std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
+  if (!record) co_return MakeError(ErrorCode::kUnavailable, "volume {} has no quorum", layout.name);
+  const bool has_had_writer = record->HasCompletedHandover(layout.settings) ||
+                              record->outdated_handover_generation == generation;
+  co_return has_had_writer ? RefuseMigratedGuest(layout.name, options_.gateway_name) : Status();
+}
+
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
   if (std::exchange(entry.refusal, reason) != reason) PublishWaitingVms();
 }
@@ -495,7 +515,7 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   RemoveEntry(*entry);
   if (entry->has_exited) co_return;
   // Unlisted, a later NBD disk of the same volume would count as the incoming one.
-  const bool was_incoming = disk.is_incoming && !disk.export_names.empty() && !disk.is_read_only;
+  const bool was_incoming = disk.is_incoming && !disk.export_names.empty();
   if (entry->interruption == Entry::Interruption::kNone && disk.outdated_export_names.empty() &&
       !was_incoming) {
     co_return;

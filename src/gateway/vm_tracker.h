@@ -36,6 +36,7 @@ class VmTracker final : public ExportProvider {
 
   struct Options {
     std::filesystem::path list_path;
+    std::string gateway_name;
     // Called when the set of VMs that were refused at their last attempt changes.
     std::function<void(std::vector<WaitingVm>)> on_waiting_changed;
     // Called with the running VMs that have attached read-only, at least whenever they change.
@@ -88,6 +89,9 @@ class VmTracker final : public ExportProvider {
   Status CheckListed(const VmDisk& disk, const ExportClient& client, const ExportName& name) const;
   // Fails if a connected read-only VM is the destination of the open handover. The record omits it.
   Status CheckNoReadOnlyDestination(const VmDisk& disk, const VolumeLayout& layout) const;
+  // Fails unless the handover of `disk`, a migrated or restored reader, is open and has had no
+  // writer. Readers share a session, so its attach cannot decide that.
+  Task<Status> CheckReaderHandover(const VmDisk& disk, VolumeLayout layout);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.

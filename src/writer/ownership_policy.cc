@@ -260,7 +260,7 @@ class Decider {
                        name_);
     }
     if (options_.requires_handover && !may_be_recorded && !MayBeDestination()) {
-      return RefuseMigratedGuest();
+      return RefuseMigratedGuest(name_, options_.owner_name);
     }
     if (options_.requires_handover && !may_be_recorded && settings_.handover &&
         settings_.handover->generation == record_.outdated_handover_generation) {
@@ -335,15 +335,6 @@ class Decider {
                      name_, FormatAttachment(holder));
   }
 
-  Status RefuseMigratedGuest() const {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "a migrated or restored guest gets volume {0} only by a handover that starts "
-                     "before its QEMU; if nothing has written the volume since the guest last had "
-                     "it, run `walbd volume handover start {0} --to {1}`, and then migrate or "
-                     "restore the guest again; otherwise stop the VM",
-                     name_, options_.owner_name);
-  }
-
   Status RefuseForPlainWriter() const {
     return MakeError(ErrorCode::kPermissionDenied,
                      "a plain NBD client has attached volume {0} for writing since its handover "
@@ -381,6 +372,15 @@ class Decider {
 Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
                                           const OwnershipState& state) {
   return Decider(options, session, state).Decide();
+}
+
+Status RefuseMigratedGuest(std::string_view volume_name, std::string_view gateway_name) {
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "a migrated or restored guest gets volume {0} only by a handover that starts "
+                   "before its QEMU; if nothing has written the volume since the guest last had "
+                   "it, run `walbd volume handover start {0} --to {1}`, and then migrate or "
+                   "restore the guest again; otherwise stop the VM",
+                   volume_name, gateway_name);
 }
 
 bool IsRecordedVm(const WriterOptions& options, const OwnershipRecord& record) {

@@ -13,6 +13,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "base/result.h"
 #include "protocol/attachment.h"
@@ -53,6 +54,9 @@ struct SessionState {
 // its VM never may. `options` is non-const only for the call of `is_vm_gone`.
 Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
                                           const OwnershipState& state);
+
+// Returns the error for a migrated or restored guest that has no usable handover.
+Status RefuseMigratedGuest(std::string_view volume_name, std::string_view gateway_name);
 
 // Whether `record` gives the volume to the VM of `options`.
 bool IsRecordedVm(const WriterOptions& options, const OwnershipRecord& record);
