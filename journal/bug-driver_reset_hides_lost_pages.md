@@ -1,6 +1,6 @@
 # A device reset hides the pages that a migration has lost
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 
@@ -17,7 +17,11 @@ QEMU 7.2 and 10.0 behave alike. There are three orders:
 marks all memory as dirty only when a queue starts. `kUsedFlagUnsyncedLog` is in the used ring, which a driver initializes after a reset,
 and `Device::UpdateLogMember` forgets the refusal with the ring. The gateway cannot tell a reset of the device from one of the guest.
 
-**Fix.** No fix has been tried yet. One option: let the ownership record say that the source has served requests under the dirty log,
-until it reports a switchover or has marked all memory. The destination would then be refused until an operator's command.
+**Fix of the third order.** The refusal now lasts as long as the process, and the gateway's list of VMs keeps it. Cost: `system_reset` no longer
+ends it, so the guest must boot in a new QEMU.
 
-**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py`, which is expected to fail. It has the first and the third order.
+**What remains.** The two orders with a reset on the source. One option, not implemented: let the ownership record say that the source has served
+requests under the dirty log, until it reports a switchover. That report commits after the reply to `GET_VRING_BASE`, so a source that exits at once
+would cost a correct destination its disk. The reply would have to wait for the commit, which adds an attach to every migration's downtime.
+
+**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py` has the first order, which is expected to fail, and the third.

@@ -25,7 +25,7 @@ again, so every such guest would have been refused after a migration or a save.
 ## Cost and limits
 
 - A gateway restart during pre-copy makes QEMU send all memory again.
-- A guest that had completed a request during pre-copy, and whose migration completes without the gateway, is refused until it is reset.
+- A guest that had completed a request during pre-copy, and whose migration completes without the gateway, is refused for good.
   The source can still be resumed. The gateway cannot know whether QEMU had read the log, so it also refuses if the guest paused during
   the outage and the gateway returned before the switchover.
 - The bit must be cleared before the reply to the last `GET_VRING_BASE`, because QEMU copies the page right after it. A kill between that

@@ -59,6 +59,7 @@ bool IsNewDisk(const VmDisk& disk, const ExportClient& client, const ExportName&
 
 VmDisk ReplaceDisk(const VmDisk& disk, uint64_t volume_id) {
   VmDisk new_disk{disk.vm, disk.volume_name, volume_id, disk.is_read_only};
+  new_disk.has_lost_pages = disk.has_lost_pages;
   new_disk.is_incoming = disk.is_incoming;
   new_disk.is_replugged = disk.has_attached || disk.is_replugged;
   new_disk.outdated_export_names = disk.outdated_export_names;
@@ -87,11 +88,11 @@ VmDisk RestoreDisk(VmDisk disk, const VolumeLayout& layout, const ExportClient& 
 }
 
 Status CheckDiskIsCurrent(const VmDisk& disk, const ExportClient& client) {
-  if (client.has_lost_pages) {
+  if (disk.has_lost_pages) {
     return MakeError(ErrorCode::kPermissionDenied,
                      "process {} was migrated or saved while the source's gateway was down, so its "
                      "guest memory may lack data of completed requests; stop this VM and resume "
-                     "the source, or reset the guest (system_reset, virsh reset)",
+                     "the source, or boot the guest in a new QEMU",
                      disk.vm.process_id);
   }
   if (IsOutdated(disk, client)) {

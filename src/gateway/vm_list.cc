@@ -35,6 +35,7 @@ void VisitOptionalFields(auto& disk, auto visit) {
   visit("incoming", disk.is_incoming);
   visit("replugged", disk.is_replugged);
   visit("unrecorded_destination", disk.is_unrecorded_destination);
+  visit("lost_pages", disk.has_lost_pages);
   visit("released", disk.is_released);
   visit("unplugged", disk.is_unplugged);
   visit("known_writer_session_id", disk.known_writer_session_id);

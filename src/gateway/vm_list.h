@@ -27,8 +27,9 @@ struct VmDisk {
   bool is_replugged = false;  // It has replaced an attached disk, so its guest has no caches of it.
   // It has attached under `handover_generation` while the volume had no record to register it in.
   bool is_unrecorded_destination = false;
-  bool has_attached = false;  // This gateway has opened the volume for the VM.
-  bool is_recorded = false;   // The replicas' record has named the VM.
+  bool has_lost_pages = false;  // See ExportClient. A reset of the device does not clear it.
+  bool has_attached = false;    // This gateway has opened the volume for the VM.
+  bool is_recorded = false;     // The replicas' record has named the VM.
   // The VM's other NBD disks of this volume, connected or not. Each needs its own unplug.
   size_t duplicate_count = 0;
   // See Writer::GetLastWriterSessionId. Set when a read-only VM first attaches.

@@ -283,6 +283,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
     use.emplace(*this, *entry);
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
+  entry->disk.has_lost_pages =
+      client.has_lost_pages || std::ranges::any_of(entries_, [&](const auto& other) {
+        return other->disk.has_lost_pages && MayBeSameProcess(other->disk.vm, *vm);
+      });
 
   Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, *layout, client, name);
   const VmDisk& disk = entry->disk;

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
 
@@ -12,8 +11,11 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@parametrize_trigger("resets_device", "a device reset discards the mark of an unread dirty log")
-@pytest.mark.parametrize("reset_side", ["source", "destination"])
+@pytest.mark.parametrize("reset_side,resets_device", [
+    ("source", False), ("destination", False), ("destination", True),
+    pytest.param("source", True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False,
+        reason="a device reset discards the mark of an unread dirty log"))])
 def test_guest_does_not_write_an_outdated_read_buffer(cluster, hosts, reset_side, resets_device):
     source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
     if reset_side == "source":

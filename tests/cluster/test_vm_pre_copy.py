@@ -61,7 +61,9 @@ def test_guest_that_may_have_lost_pages_is_refused(cluster, hosts, qemu_version,
         destination.execute("system_reset")
         destination.execute("query-status")  # The reset precedes the next command.
         destination.start_driver()
-        vm = destination
+        destination.assert_blocked(destination.submit_read(0))
+        destination.kill()
+        vm = hosts.start_vm("gateway1")
     cluster.start("gateway0")
     assert vm.read(0) == "a"
     vm.write(0, "c")

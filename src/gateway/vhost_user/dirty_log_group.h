@@ -38,11 +38,10 @@ class DirtyLogGroup {
 
   // Sets kUsedFlagUnsyncedLog in every member's `logged_flags`. It takes the lock.
   void MarkLogUnsynced();
+  // It stays true, because a guest that resets its devices may keep its memory.
   bool HasLostPages() const { return has_lost_pages_; }
 
  private:
-  void UpdateLostPages();
-
   const std::shared_ptr<const std::atomic<bool>> may_set_flag_;
   std::mutex mutex_;
   absl::flat_hash_map<const void*, Member> members_;
