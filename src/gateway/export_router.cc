@@ -153,6 +153,14 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   if (!layout) co_return std::unexpected(std::move(layout.error()));
   const SessionClients session = SelectSession(*layout, name->access);
   const bool is_beside_vm = SelectSession(*layout, ExportAccess::kLive).vm.has_value();
+  // QEMU reconnects by itself, and would own the volume when the observed VM starts again.
+  if (name->access == ExportAccess::kLive && (client.is_vhost_user || name->volume_id != 0) &&
+      !is_beside_vm) {
+    co_return MakeError(
+        ErrorCode::kConflict,
+        "a --live disk needs a VM that has volume {} on this gateway; use --read-only without one",
+        name->volume_name);
+  }
   OpenRequest request{.layout = std::move(*layout),
                       .session = session,
                       .is_read_only = name->IsReadOnly() || session.is_read_only,

@@ -83,17 +83,20 @@ def test_migrated_read_only_vm_keeps_its_disk(cluster, hosts, has_second_vm):
     assert_read_completes(cluster, hosts, destination)
 
 
-@parametrize_trigger("has_live_vm", "a reconnected `--live` disk owns the free volume")
+@pytest.mark.parametrize("has_live_vm", [False, True])
 @pytest.mark.parametrize("front_end", ["vhost-user"])
 def test_owner_restarts_beside_a_live_vm(cluster, hosts, has_live_vm):
     owner = hosts.start_owner()
     if has_live_vm:
-        assert hosts.start_vm(options=["--live"]).read(0) == "a"
+        live_vm = hosts.start_vm(options=["--live"])
+        assert live_vm.read(0) == "a"
     owner.kill()
     cluster.wait_until(lambda: hosts.volume.get_info()["attachment"] is None,
                        "the attachment has ended")
     time.sleep(BLOCKED_SECONDS)  # QEMU reconnects the `--live` disk.
     assert_read_completes(cluster, hosts, hosts.start_vm())
+    if has_live_vm:
+        assert live_vm.read(0) == "a"
 
 
 def assert_read_completes(cluster, hosts, vm):
