@@ -1,6 +1,6 @@
 # A VM that shares a read-only volume loses it by a migration
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 
@@ -12,7 +12,9 @@ left the first gateway. `volume info` lists it as waiting.
 `StandbyWriter::LeaveStandby` attaches as an ordinary client, and the session of the remaining VM refuses that.
 Neither `CheckHandoverMayStart` nor `EndHandover` counts the source gateway's readers.
 
-**Fix.** No fix has been tried yet. One option: keep a read-only destination in standby while the owner is read-only too. Another:
-refuse `handover start` while the source's gateway lists more than one reader.
+**Fix.** A session of read-only VMs stays in standby while another client has the volume and no writer has attached. It attaches about 2 s after
+that client has left.
 
-**Test.** `test_migrated_read_only_vm_keeps_its_disk` in `tests/cluster/test_read_only_vm_lifecycle.py`, which is expected to fail.
+**What remains.** Only a handover starts a standby. After a restart of either gateway, its VM waits until the other gateway's has exited.
+
+**Test.** `test_migrated_read_only_vm_keeps_its_disk` in `tests/cluster/test_read_only_vm_lifecycle.py`. Its case with a restart is expected to fail.

@@ -254,7 +254,7 @@ class StandbyWriter final : public Writer {
       return Stop({ErrorCode::kConflict, fmt::format("volume {} was recovered to an earlier state",
                                                      options_.layout.name)});
     }
-    if (HasHandoverEnded() && !IsOwner()) return LeaveStandby();
+    if (HasHandoverEnded() && !IsOwner() && !IsBesideReadOnlyVm()) return LeaveStandby();
     if (!is_standby_ || !has_sample_ || is_registering_) return;
     const Result<OwnershipRecord> record = DecideRegistration();
     if (!record) return Stop(record.error());
@@ -275,6 +275,13 @@ class StandbyWriter final : public Writer {
       is_vm_recorded_ = options_.vm && record->destination;
       ReportAttached();
     }
+  }
+
+  // Whether read-only VMs use this session, and others may still own the volume through the
+  // source's gateway. One sample without a client may have fallen between two of their epochs.
+  bool IsBesideReadOnlyVm() const {
+    return is_standby_ && options_.serves_read_only_vms && ownership_.has_had_read_only_vm &&
+           (!source_absence_time_ || loop_.GetTime() < *source_absence_time_ + kPollInterval);
   }
 
   // Whether `switchover_rule` lets a write take the volume from the source's VM.

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -59,14 +58,19 @@ def test_read_only_vm_is_restored_under_an_unused_handover(cluster, hosts, direc
     assert vm.read(0) == "a"
 
 
-@parametrize_trigger("has_second_vm", "the source's gateway keeps the volume for its other reader")
-def test_migrated_read_only_vm_keeps_its_disk(cluster, hosts, has_second_vm):
+@pytest.mark.parametrize("has_second_vm,restarts_gateway", [
+    (False, False), (True, False),
+    pytest.param(True, True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False,
+        reason="the source's gateway keeps the volume for its other reader"))])
+def test_migrated_read_only_vm_keeps_its_disk(cluster, hosts, has_second_vm, restarts_gateway):
     hosts.write_from_other_vm("a")
     hosts.run_volume("set", "--read-only")
     source = hosts.start_vm()
     assert source.read(0) == "a"
     if has_second_vm:
-        assert hosts.start_vm().read(0) == "a"
+        second_vm = hosts.start_vm()
+        assert second_vm.read(0) == "a"
     hosts.run_volume("handover", "start", "--to", "gateway1")
     destination, uri = hosts.start_destination("gateway1")
     source.migrate_to(destination, uri)
@@ -77,9 +81,15 @@ def test_migrated_read_only_vm_keeps_its_disk(cluster, hosts, has_second_vm):
                            "gateway0 has released the volume")
 
     hosts.run_volume("handover", "end")
-    cluster.wait_until(lambda: hosts.volume.get_info()["owner"] == "gateway1"
-                       or "ending the session" in cluster.read_log("gateway1"),
-                       "gateway1 has noticed the end of the handover")
+    if has_second_vm:
+        time.sleep(BLOCKED_SECONDS)  # gateway1 notices the end of the handover.
+        if restarts_gateway:
+            hosts.restart_gateway("gateway1")
+        for vm in second_vm, destination:
+            assert_read_completes(cluster, hosts, vm)
+        second_vm.kill()
+    cluster.wait_until(lambda: hosts.volume.get_info()["owner"] == "gateway1",
+                       "gateway1 owns the volume")
     assert_read_completes(cluster, hosts, destination)
 
 
