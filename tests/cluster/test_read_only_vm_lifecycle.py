@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.scripted_vm import BLOCKED_SECONDS
+from harness.scripted_vm import BLOCKED_SECONDS, get_start_error
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -16,43 +16,42 @@ def save_read_only_vm(cluster, hosts, directory):
     vm.start_migration(f"exec:cat >{state_path}.new; mv {state_path}.new {state_path}")
     cluster.wait_until(state_path.exists, "the guest is saved")
     vm.kill()
-    return state_path
+    return ["-incoming", f"exec:cat {state_path}"]
+
+
+def assert_restore_is_refused(hosts, incoming):
+    if hosts.front_end == "nbd":
+        arguments = hosts.get_arguments(options=["--read-only"])
+        assert "only by a handover" in get_start_error([*arguments, *incoming])
+        return
+    vm = hosts.start_vm(options=["--read-only"], arguments=incoming)
+    vm.wait_for_migration("completed")
+    vm.assert_blocked(vm.submit_read(0))
 
 
 @pytest.mark.parametrize("has_writer", [False, True])
 def test_restored_read_only_vm_does_not_read_after_a_writer(cluster, hosts, directory, has_writer):
     hosts.write_from_other_vm("a")
-    state_path = save_read_only_vm(cluster, hosts, directory)
+    incoming = save_read_only_vm(cluster, hosts, directory)
     if has_writer:
         hosts.write_from_other_vm("b")
-
-    vm = hosts.start_vm(options=["--read-only"], arguments=["-incoming", f"exec:cat {state_path}"])
-    vm.wait_for_migration("completed")
-    request = vm.submit_read(0)
-    time.sleep(BLOCKED_SECONDS)
-    assert request not in vm.list_completions() or vm.wait_for(request) == "a"
+    assert_restore_is_refused(hosts, incoming)
 
 
 @pytest.mark.parametrize("other_client", [None, "reader", "writer"])
 def test_read_only_vm_is_restored_under_an_unused_handover(cluster, hosts, directory, other_client):
     hosts.write_from_other_vm("a")
-    state_path = save_read_only_vm(cluster, hosts, directory)
+    incoming = save_read_only_vm(cluster, hosts, directory)
     hosts.wait_until_free()
     if other_client == "reader":
         assert hosts.start_vm(options=["--read-only"]).read(0) == "a"
     hosts.run_volume("handover", "start", "--to", "gateway0")
     if other_client == "writer":
         hosts.write_from_other_vm("b")
-    incoming = ["-incoming", f"exec:cat {state_path}"]
-    if other_client == "writer" and hosts.front_end == "nbd":
-        arguments = hosts.get_arguments(options=["--read-only"])
-        assert "only by a handover" in get_start_error([*arguments, *incoming])
+        assert_restore_is_refused(hosts, incoming)
         return
     vm = hosts.start_vm(options=["--read-only"], arguments=incoming)
     vm.wait_for_migration("completed")
-    if other_client == "writer":
-        vm.assert_blocked(vm.submit_read(0))
-        return
     assert vm.read(0) == "a"
     hosts.run_volume("handover", "end")
     assert vm.read(0) == "a"
