@@ -1,6 +1,6 @@
 # A restored record's read-only setting fails a running VM's writes
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -11,6 +11,7 @@ writable again. `status` is `ok`.
 **Cause.** `Export::AddHandle` marks the handle read-only from etcd's layout, before the attach has brought the replicas' newer one.
 A handle that is read-only stays so.
 
-**Fix.** None. The setting would have to be read after the attach.
+**Fix.** A handle takes the volume's setting only after the attach. A vhost-user device no longer stays read-only because its handshake
+offered that feature, if the guest has not negotiated it. A VM that starts in that interval gets a read-only disk, and is told so.
 
-**Test.** `tests/cluster/test_restored_read_only_setting.py`, whose trigger is expected to fail.
+**Test.** `tests/cluster/test_restored_read_only_setting.py`.

@@ -69,16 +69,18 @@ void Export::AddHandle(uint64_t handle_id, bool is_read_only,
                           kMaxConnectionCount));
     return;
   }
-  is_read_only |= layout_.settings.is_read_only;
-  if (!is_read_only && !std::exchange(has_had_writable_handle_, true) && writer_) {
-    writer_->AllowWrites();
-  }
+  // Update applies the volume's setting, because the attach may bring a newer one than etcd's.
+  if (!is_read_only && !layout_.settings.is_read_only) AllowWrites();
   handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
                                      is_read_only});
   if (!writer_) CreateWriter();
   drain_timer_.Stop();
   catch_up_.reset();
   update_timer_.Defer();
+}
+
+void Export::AllowWrites() {
+  if (!std::exchange(has_had_writable_handle_, true) && writer_) writer_->AllowWrites();
 }
 
 void Export::RemoveHandle(uint64_t handle_id) {
@@ -272,6 +274,7 @@ void Export::Update() {
     if (clients_.vm) info.writable_connection_count = CountWritableConnections();
     // A connection that was advertised as read-only stays so if the volume becomes writable.
     handle.is_read_only = info.is_read_only;
+    if (!handle.is_read_only) AllowWrites();
     std::exchange(handle.on_attached, nullptr)(info);
   }
   std::erase_if(connections_, [](const Connection& entry) {

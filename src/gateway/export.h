@@ -146,6 +146,7 @@ class Export : private ExportConnection::Owner {
   // A wait for the rate limit is no stall.
   bool IsStalled() const;
   void ReportActivity(VolumeActivity& activity);
+  void AllowWrites();
   void CreateWriter();
   void OnAttachRefused(const Error& error);
   // Removes the handles whose retry deadline is at most `deadline`.

@@ -4,11 +4,9 @@ import shutil
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
-
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@parametrize_trigger("is_backup_read_only", "journal/bug-restored_read_only_fails_writes.md")
+@pytest.mark.parametrize("is_backup_read_only", [False, True])
 def test_vm_writes_after_reconnecting_under_a_restored_record(cluster, hosts, directory,
                                                               is_backup_read_only):
     data_directory = cluster.directory / "etcd0" / "data"

@@ -282,8 +282,8 @@ Status Device::SetFeatures(uint64_t features) {
   for (const Queue& queue : queues_) {
     if (queue.ring && !memory_.IsLoggingEnabled()) queue.ring->ClearUnsyncedLogFlag();
   }
-  // A guest keeps the features of an earlier connection, when the volume may have been read-only.
-  if ((features & kFeatureReadOnly) != 0) has_read_only_feature_ = true;
+  // A guest keeps the features of an earlier connection, whatever this one has offered.
+  has_read_only_feature_ = (features & kFeatureReadOnly) != 0;
   return CheckFeatures(features, kFeatures | kFeatureReadOnly);
 }
 

@@ -133,7 +133,7 @@ class Device {
   ExportInfo info_;  // The size is 0 until SetInfo.
   std::optional<uint64_t> reported_size_bytes_;
   bool is_size_change_pending_ = false;
-  bool has_read_only_feature_ = false;  // It was offered to or negotiated by the guest.
+  bool has_read_only_feature_ = false;  // As negotiated, or until then as offered.
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
   bool has_started_handshake_ = false;
   bool has_stopped_queue_ = false;
