@@ -1,6 +1,6 @@
 # Full stores of release 0.1 block a deletion, and reads after a grant
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -12,6 +12,9 @@ Found by a model that tested the operator's tools.
 property records. At format version 3 a deletion starts with such a request, `PrepareDeletionRequest`. A grant is recorded in etcd before the
 stores accept it, and makes every `AttachRequest` one.
 
-**Fix.** None.
+**Fix.** Such a store answers status requests of any version at once, since they store nothing. If every quorum of a volume includes one, a
+deletion works in one phase, as before the switch, and a change of settings is refused before it is recorded.
 
-**Test.** `tests/cluster/test_full_store_at_switch.py`, whose triggers are expected to fail.
+**Cost.** In that state, a client that attaches during a deletion can leave the volume [with fewer replicas](bug-canceled_delete_loses_quorum.md).
+
+**Test.** `tests/cluster/test_full_store_at_switch.py`.

@@ -97,6 +97,9 @@ void MarkOutdatedStores(std::vector<MemberStatus>& members, const Survey& survey
   for (MemberStatus& member : members) {
     member.has_outdated_store =
         get_version(member) == kFirstFormatVersion && std::ranges::any_of(members, has_switched);
+    member.is_format_switch_blocked =
+        get_version(member) == kFirstFormatVersion &&
+        !survey.FindReply(member.member.store.store_id)->space_shortage.empty();
   }
 }
 
@@ -394,6 +397,11 @@ std::string DescribeMember(const MemberStatus& member) {
     text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);
   }
   return text;
+}
+
+bool IsFormatSwitchBlocked(const VolumeStatus& volume) {
+  return !volume.record.layout.HasQuorum(
+      [&](size_t index) { return !volume.members[index].is_format_switch_blocked; });
 }
 
 Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record) {

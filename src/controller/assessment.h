@@ -78,6 +78,9 @@ bool IsLayoutCommitted(const VolumeStatus& volume);
 // For example "the replica on node1 is resyncing (3 of 12 blocks remain)".
 std::string DescribeMember(const MemberStatus& member);
 
+// True if every quorum of `volume` has a member with `is_format_switch_blocked`.
+bool IsFormatSwitchBlocked(const VolumeStatus& volume);
+
 struct VolumeInspection {
   Topology topology;
   Survey survey;

@@ -36,6 +36,14 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     Catalog catalog(cluster.metadata);
     const Result<uint32_t> version = co_await catalog.GetFormatVersion();
     if (!version) co_return std::unexpected(version.error());
+    // Those stores would refuse every attach with the new layout.
+    if (*version >= kExtensibleFormatVersion && IsFormatSwitchBlocked(inspection->status)) {
+      co_return MakeError(
+          ErrorCode::kNoSpace,
+          "the stores of volume {} have no space for the upgrade's format switch; free space on "
+          "the file systems that `walbd status` lists, or delete a volume",
+          name);
+    }
     *version >= kExtensibleFormatVersion ? record.layout.AdvanceSettings()
                                          : record.layout.AdvanceMembership();
     const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);

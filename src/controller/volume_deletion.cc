@@ -140,8 +140,13 @@ std::vector<Member> ListWorkingMembers(const VolumeInspection& inspection) {
 }
 
 // Before kIntegrityFormatVersion, a replica can exclude writers only by its deletion.
-Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster, std::vector<Member> members,
+Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster, const VolumeStatus& volume,
+                                           std::vector<Member> members,
                                            DeleteReplicaRequest request) {
+  if (IsFormatSwitchBlocked(volume)) {
+    request.ownership_epoch = 0;  // An extension, which those stores would not handle.
+    co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
+  }
   Catalog catalog(cluster.metadata);
   const Result<bool> can_prepare = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
   if (!can_prepare) co_return std::unexpected(can_prepare.error());
@@ -169,7 +174,7 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
       .generation = layout.generation,
       .force = options.is_forced,
       .ownership_epoch = volume.ownership.FindHolder() == nullptr ? volume.ownership.epoch : 0};
-  const Result<MemberResults> results = co_await ExcludeWriters(cluster, members, request);
+  const Result<MemberResults> results = co_await ExcludeWriters(cluster, volume, members, request);
   if (!results) co_return std::unexpected(results.error());
   std::set<uint64_t> remaining_replica_ids;
   std::vector<Member> responsive_members;

@@ -127,7 +127,10 @@ class ClientConnection : private Channel::Handler {
                                                 kExtensibleFormatVersion)});
       co_return;
     }
-    co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
+    // A status request stores nothing, and must also reach a store that has no space to rise.
+    if (!std::holds_alternative<GetStatusRequest>(request)) {
+      co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
+    }
     replicas_.OnRequest(request, client);
   }
 
