@@ -1,6 +1,6 @@
 # With one unreadable disk and one lost disk, a volume is written and never repaired
 
-Status: open
+Status: fixed
 
 Found by a model that read the [fix for unreadable disks](bug-unreadable_disk_stays_current.md), and shown by one that tested it.
 
@@ -10,6 +10,13 @@ with one readable copy. `status` says that the volume has no quorum and that req
 **Cause.** The controller counts a store that reports the fault as unreachable, so it finds no quorum for a layout change.
 The writer still counts that store's acknowledgements.
 
-**Fix.** None.
+**Fix.** A store also reports whether its faulty device still completes writes. If a volume has a readable copy and needs such a
+replica for its quorum, the assessment counts the vote and not the copy. `status` shows `degraded` with one current replica. The
+controller replaces the other voter first, because that step needs the vote.
 
-**Test.** `tests/reproductions/store/unreadable_disk_blocks_repair.py`, which is expected to fail.
+Refusing the store's acknowledgements was rejected: the volume would stop and need `force-recover`, although a repair is possible.
+
+**Cost.** Until the first new replica is current, a write has two synced copies and one that is readable. `force-recover` still treats
+the store as unreachable, because the readable replica may lack entries that it cannot fetch.
+
+**Tests.** `WriteOnlyVoterTest`, and `test_unreadable_disk.py` on real processes.

@@ -79,6 +79,28 @@ void MarkLaggingMembers(std::vector<MemberStatus>& members) {
   }
 }
 
+// A replica whose device fails every read still votes and acknowledges writes. Beside a readable
+// copy, that keeps the volume available, and lets its layout change.
+void AddWriteOnlyVoters(VolumeStatus& volume, const Topology& topology, const Survey& survey) {
+  if (survey.write_only_replies.empty() || HasQuorum(volume, CanVote) ||
+      FindMember(volume, CanServe) == nullptr) {
+    return;
+  }
+  std::vector<MemberStatus> original_members = volume.members;
+  for (MemberStatus& member : volume.members) {
+    const uint64_t store_id = member.member.store.store_id;
+    const ReplicaStatus* replica = survey.FindWriteOnlyReplica(store_id, member.member.replica_id);
+    if (replica == nullptr || !IsUnreachable(member) || topology.FindStore(store_id) == nullptr ||
+        member.member.role == MemberRole::kLearner) {
+      continue;
+    }
+    member.replica = *replica;
+    member.condition = GetCondition(*replica);
+    member.is_write_only = true;
+  }
+  if (!HasQuorum(volume, CanVote)) volume.members = std::move(original_members);
+}
+
 bool HasDurableGeneration(const MemberStatus& member, uint64_t generation) {
   return CanVote(member) && member.replica->generation == generation &&
          member.replica->is_layout_durable;
@@ -87,7 +109,7 @@ bool HasDurableGeneration(const MemberStatus& member, uint64_t generation) {
 // A store of kFirstFormatVersion cannot save an ownership record. Version 0 is not reported.
 void MarkOutdatedStores(std::vector<MemberStatus>& members, const Survey& survey) {
   const auto get_version = [&](const MemberStatus& member) -> uint32_t {
-    return member.replica
+    return member.replica && !member.is_write_only
                ? survey.FindReply(member.member.store.store_id)->statistics.format_version
                : 0;
   };
@@ -196,8 +218,10 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
   VolumeStatus volume{.record = record};
   volume.members.reserve(record.layout.members.size());
   const uint64_t layout_hash = record.layout.ComputeHash();
-  for (const Member& member : record.layout.members) {
-    MemberStatus& status = volume.members.emplace_back(ObserveMember(member, topology, survey));
+  for (const Member& member : record.layout.members)
+    volume.members.push_back(ObserveMember(member, topology, survey));
+  AddWriteOnlyVoters(volume, topology, survey);
+  for (MemberStatus& status : volume.members) {
     status.has_conflicting_layout =
         status.replica && status.replica->ConflictsWith(record.layout.generation, layout_hash);
   }
@@ -207,7 +231,8 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
     if (!member.replica) continue;
     volume.ownership.KeepNewer(member.replica->ownership);
     if (member.replica->has_client_owner) volume.owner_name = member.replica->owner_name;
-    if (member.condition == MemberCondition::kCurrent) ++volume.current_replica_count;
+    if (member.condition == MemberCondition::kCurrent && !member.is_write_only)
+      ++volume.current_replica_count;
     if (member.condition == MemberCondition::kResyncing) {
       volume.resync_total_blocks += member.replica->resync_total_blocks;
       volume.resync_remaining_blocks += member.replica->resync_remaining_blocks;
@@ -239,7 +264,7 @@ bool CanVoteUnderRecord(const MemberStatus& member) {
 bool IsIntact(const MemberStatus& member) {
   return member.condition == MemberCondition::kCurrent &&
          member.replica->damaged_block_count == 0 && !member.has_conflicting_layout &&
-         !member.has_outdated_store;
+         !member.has_outdated_store && !member.is_write_only;
 }
 
 bool IsUnreachable(const MemberStatus& member) {
@@ -391,6 +416,7 @@ std::string DescribeMember(const MemberStatus& member) {
   if (member.has_outdated_store) {
     text += " and does not count until its node has read the cluster's format version from etcd";
   }
+  if (member.is_write_only) text += " and its device fails every read";
   if (member.has_conflicting_layout) text += " and has a conflicting layout";
   if (IsTooSlow(member)) text += " and is too slow for the write rate";
   if (replica.damaged_block_count > 0) {

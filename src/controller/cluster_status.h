@@ -53,6 +53,8 @@ struct MemberStatus {
   // It is kStoreLost, and no node lists its address either. After a loss of etcd, it may be
   // running.
   bool is_unregistered = false;
+  // Its device fails every read, and the quorum needs its vote. Otherwise it would be kUnreachable.
+  bool is_write_only = false;
 };
 
 struct VolumeStatus {

@@ -314,6 +314,8 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   if (!topology) co_return std::unexpected(topology.error());
   SurveyRequests requests = RequestAllReplicas(*topology);
   Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
+  // A write-only replica is no survivor, and may have entries that no peer can fetch from it.
+  survey.write_only_replies.clear();
   record = co_await UpdateFromReplicas(cluster.stores, *record, *topology, survey);
   if (!record) co_return std::unexpected(record.error());
   record->move.reset();

@@ -47,13 +47,25 @@ bool NeedsReplacement(const MemberStatus& member, const ClusterState& cluster) {
   if (member.condition == MemberCondition::kDiverged && member.member.role == MemberRole::kVoter) {
     return cluster.GetNodeMode(member).is_draining;
   }
-  if (member.condition != MemberCondition::kUnreachable) return IsLost(member);
+  if (IsLost(member)) return true;
+  if (!IsUnreachable(member) && !member.is_write_only) return false;
   const uint64_t store_id = member.member.store.store_id;
   if (member.member.role == MemberRole::kLearner)
     return cluster.outages.HasLearnerTimedOut(store_id);
   const NodeMode mode = cluster.GetNodeMode(member);
   return mode.is_draining && !mode.is_in_maintenance ? cluster.outages.IsDown(store_id)
                                                      : cluster.outages.HasTimedOut(store_id);
+}
+
+// A write-only voter comes last, because the replacement of any other needs its vote.
+const MemberStatus* FindVoterToReplace(const VolumeStatus& volume, const ClusterState& cluster) {
+  const MemberStatus* write_only_voter = nullptr;
+  for (const MemberStatus& member : volume.members) {
+    if (member.member.role == MemberRole::kLearner || !NeedsReplacement(member, cluster)) continue;
+    if (!member.is_write_only) return &member;
+    write_only_voter = &member;
+  }
+  return write_only_voter;
 }
 
 // Whether `member` is too slow, its copy is not needed, and another node may do better.
@@ -71,7 +83,8 @@ bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
 // commit under the joint layout shows that both have them.
 RepairPlan PlanJointStep(const VolumeStatus& volume, const MemberStatus& leaving,
                          const MemberStatus& joining) {
-  if (!CanServe(joining) && joining.condition > leaving.condition) {
+  if ((!CanServe(joining) && joining.condition > leaving.condition) ||
+      (joining.is_write_only && CanServe(leaving) && !leaving.is_write_only)) {
     return ChangeRoles(RepairAction::kReverseJoint, volume, joining, MemberRole::kLeaving, &leaving,
                        MemberRole::kJoining);
   }
@@ -110,10 +123,7 @@ const MemberStatus* FindReplacedVoter(const VolumeStatus& volume, const MemberSt
       find_voter([&](const MemberStatus& member) { return member.node_name == learner.node_name; });
   if (neighbor != nullptr && !CanVote(*neighbor)) return neighbor;
   const MemberStatus* voter = find_voter(IsLost);
-  if (voter == nullptr) {
-    voter =
-        find_voter([&](const MemberStatus& member) { return NeedsReplacement(member, cluster); });
-  }
+  if (voter == nullptr) voter = FindVoterToReplace(volume, cluster);
   if (voter == nullptr) {
     voter = volume.record.move
                 ? FindMovedVoter(volume, *volume.record.move, learner, cluster)
@@ -165,8 +175,7 @@ RepairPlan PlanMembershipStep(const VolumeStatus& volume, const ClusterState& cl
   if (const MemberStatus* learner = FindRole(volume, MemberRole::kLearner)) {
     return PlanLearnerStep(volume, *learner, cluster);
   }
-  const MemberStatus* lost = FindMember(
-      volume, [&](const MemberStatus& member) { return NeedsReplacement(member, cluster); });
+  const MemberStatus* lost = FindVoterToReplace(volume, cluster);
   if (lost == nullptr) return PlanSlowVoterReplacement(volume, cluster);
   return {.action = RepairAction::kAddLearner, .member = lost->member};
 }

@@ -117,6 +117,9 @@ void RepairScheduler::TrackOutages(const Survey& survey) {
       if (!location->node_mode.is_in_maintenance) down_node_names.insert(location->node_name);
     }
   }
+  context_.write_only_store_ids.clear();
+  for (const auto& [store_id, reply] : survey.write_only_replies)
+    context_.write_only_store_ids.insert(store_id);
   const bool was_mass_outage = outages_.IsMassOutage();
   outages_.Update(loop_.GetTime(), down_store_ids, down_node_names.size(), cache_.GetNodeCount());
   outages_.RestartTimeouts(maintained_store_ids);

@@ -30,6 +30,12 @@ void VisitReplicas(Survey& survey, auto visit) {
   }
 }
 
+const ReplicaStatus* FindReplicaInReply(const GetStatusReply& reply, uint64_t replica_id) {
+  const auto replica =
+      std::ranges::lower_bound(reply.replicas, replica_id, {}, &ReplicaStatus::replica_id);
+  return replica != reply.replicas.end() && replica->replica_id == replica_id ? &*replica : nullptr;
+}
+
 bool IsLaggingFollower(const ReplicaStatus& replica, const CommitSeqs& commit_seqs) {
   const auto commit_seq = commit_seqs.find(replica.volume_id);
   return replica.state == ReplicaState::kFollowing && commit_seq != commit_seqs.end() &&
@@ -104,6 +110,7 @@ class StoreQueries {
     }
     // Its replicas cannot serve, although an idle one looks current.
     if (reply && !reply->device_fault.empty()) {
+      if (reply->is_device_write_only) survey_.write_only_replies[store.store_id] = *reply;
       reply =
           MakeError(ErrorCode::kUnavailable, "store at {}: {}", store.address, reply->device_fault);
     }
@@ -132,11 +139,13 @@ const GetStatusReply* Survey::FindReply(uint64_t store_id) const {
 
 const ReplicaStatus* Survey::FindReplica(uint64_t store_id, uint64_t replica_id) const {
   const GetStatusReply* reply = FindReply(store_id);
-  if (reply == nullptr) return nullptr;
-  const auto replica =
-      std::ranges::lower_bound(reply->replicas, replica_id, {}, &ReplicaStatus::replica_id);
-  return replica != reply->replicas.end() && replica->replica_id == replica_id ? &*replica
-                                                                               : nullptr;
+  return reply == nullptr ? nullptr : FindReplicaInReply(*reply, replica_id);
+}
+
+const ReplicaStatus* Survey::FindWriteOnlyReplica(uint64_t store_id, uint64_t replica_id) const {
+  const auto reply = write_only_replies.find(store_id);
+  return reply == write_only_replies.end() ? nullptr
+                                           : FindReplicaInReply(reply->second, replica_id);
 }
 
 std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,

@@ -22,9 +22,12 @@ struct Survey {
   // Returns null unless the store was asked and answered.
   const GetStatusReply* FindReply(uint64_t store_id) const;
   const ReplicaStatus* FindReplica(uint64_t store_id, uint64_t replica_id) const;
+  const ReplicaStatus* FindWriteOnlyReplica(uint64_t store_id, uint64_t replica_id) const;
 
   // By store id. Each reply's replicas are in ascending order of id.
   absl::btree_map<uint64_t, Result<GetStatusReply>> replies;
+  // Those of the stores whose device fails every read. Each has an error in `replies`.
+  absl::btree_map<uint64_t, GetStatusReply> write_only_replies;
 };
 
 struct NewestReplica {

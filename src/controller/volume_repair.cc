@@ -82,8 +82,10 @@ Task<Status> VolumeRepair::Run() {
     SurveyRequests requests = RequestMembers(record_.layout);
     // Waiting for a store that is known to be down would delay every step by a timeout. The
     // leader's survey notices when it returns.
-    absl::erase_if(requests,
-                   [this](const auto& request) { return context_.outages.IsDown(request.first); });
+    absl::erase_if(requests, [this](const auto& request) {
+      return context_.outages.IsDown(request.first) &&
+             !context_.write_only_store_ids.contains(request.first);
+    });
     const Survey survey = co_await SurveyStores(context_.cluster.stores,
                                                 context_.cache.GetTopology(), std::move(requests));
     VolumeStatus vm_status{.record = record_};

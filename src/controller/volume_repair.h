@@ -24,6 +24,7 @@ struct RepairContext {
   const SlowNodeTracker& slow_nodes;
   Placer& placer;
   bool is_rebuilding = false;  // As of the last survey, a lost replica is being replaced.
+  std::set<uint64_t> write_only_store_ids;  // They count as down, and answered the last survey.
 };
 
 // A successor for member `replica_id`, chosen before the repair starts.

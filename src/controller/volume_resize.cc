@@ -19,7 +19,7 @@ Status CheckSpace(const VolumeInspection& inspection, uint64_t size_bytes) {
   const std::string& name = inspection.status.record.layout.name;
   std::map<uint64_t, uint64_t> added_bytes_by_store;
   for (const MemberStatus& member : inspection.status.members) {
-    if (!CanVote(member)) {
+    if (!CanVote(member) || member.is_write_only) {
       return MakeError(ErrorCode::kUnavailable, "cannot grow volume {} while {}", name,
                        DescribeMember(member));
     }

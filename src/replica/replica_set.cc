@@ -258,6 +258,7 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
       load_meter_.UpdateRate(context_.GetLoop().GetTime(),
                              reply.statistics.appended_blocks + reply.statistics.read_blocks);
   reply.device_fault = context_.GetStore().DescribeDeviceFault();
+  reply.is_device_write_only = context_.GetStore().IsDeviceWriteOnly();
   reply.space_shortage = context_.GetStore().DescribeSpaceShortage();
   reply.certificate_digest =
       ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));

@@ -122,6 +122,11 @@ std::string StoreDevice::DescribeFault() const {
   return unreadable_duration_ >= kFaultTimeout ? "its device fails every read" : "";
 }
 
+bool StoreDevice::IsWriteOnly() const {
+  return unreadable_duration_ >= kFaultTimeout &&
+         request_ages_.GetMaxAge(loop_.GetTime()) < kFaultTimeout;
+}
+
 bool StoreDevice::HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const {
   for (uint64_t start = position; start < position + size; start += kBlockSize) {
     if (unreadable_blocks_.contains((region.offset + start % region.size) / kBlockSize))

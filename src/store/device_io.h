@@ -82,8 +82,9 @@ class StoreDevice {
   bool IsWaitingForSpace(uint64_t end_offset = UINT64_MAX) const {
     return !no_space_offsets_.empty() && *no_space_offsets_.begin() < end_offset;
   }
-  // See Store::DescribeDeviceFault.
+  // See Store::DescribeDeviceFault and Store::IsDeviceWriteOnly.
   std::string DescribeFault() const;
+  bool IsWriteOnly() const;
 
  private:
   struct PendingWrite {

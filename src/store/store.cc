@@ -47,6 +47,7 @@ class DiskStore final : public Store {
   }
   StoreStatistics GetStatistics() const override;
   std::string DescribeDeviceFault() const override { return core_.device.DescribeFault(); }
+  bool IsDeviceWriteOnly() const override { return core_.device.IsWriteOnly(); }
   std::string DescribeSpaceShortage() const override;
   const DurationHistogram& GetJournalWriteLatency() const override {
     return core_.journal.GetWriteLatency();

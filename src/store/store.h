@@ -77,6 +77,8 @@ class Store {
   // Returns an empty string unless the device has been hung or unreadable for several seconds. Such
   // a fault loses nothing and may end, so the store stays open.
   virtual std::string DescribeDeviceFault() const = 0;
+  // Whether the device has a fault, and still completes its writes.
+  virtual bool IsDeviceWriteOnly() const = 0;
   // Returns why writes wait until an operator frees space, or an empty string.
   virtual std::string DescribeSpaceShortage() const = 0;
   // From the submission of each journal write to its completion.

@@ -38,7 +38,6 @@ EXPECTED_FAILURES = [
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),
     ("store/slow_replica_stays_behind", 40, RACY),
-    ("store/unreadable_disk_blocks_repair", 75, RACY),
     ("stress/slow_node_delays_writes", 40, RACY),
     ("vm/full_queue_never_starts_after_migration", 40, STRICT),
     ("vm/lost_list_keeps_attachment", 40, STRICT),

@@ -193,7 +193,7 @@ class Diagnoser {
 
   std::optional<ProblemKind> ClassifyMember(const MemberStatus& member) const {
     if (IsFallingBehind(member)) return ProblemKind::kTooSlow;
-    switch (member.condition) {
+    switch (member.is_write_only ? MemberCondition::kUnreachable : member.condition) {
       case MemberCondition::kCurrent:
         if (member.has_outdated_store) return ProblemKind::kOutdatedStore;
         if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;

@@ -26,9 +26,10 @@ void AppendMember(const MemberStatus& member, std::string& text) {
                   R"("repaired_block_count":{}}})"),
       member.member.replica_id, member.node_name, member.member.store.store_id,
       GetMemberRoleName(member.member.role), GetReplicaStateName(member),
-      GetMemberConditionName(member.condition), member.condition == MemberCondition::kCurrent,
-      replica.commit_seq, replica.resync_total_blocks, replica.resync_remaining_blocks,
-      replica.damaged_block_count, replica.repaired_block_count);
+      GetMemberConditionName(member.condition),
+      member.condition == MemberCondition::kCurrent && !member.is_write_only, replica.commit_seq,
+      replica.resync_total_blocks, replica.resync_remaining_blocks, replica.damaged_block_count,
+      replica.repaired_block_count);
 }
 
 void AppendVolume(const VolumeStatus& volume, std::string& text) {

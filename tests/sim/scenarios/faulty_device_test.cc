@@ -96,5 +96,83 @@ TEST_P(FaultyDeviceTest, FullFileSystemIsReportedUntilItHasSpace) {
   EXPECT_THAT(FetchStatus().warnings, IsEmpty());
 }
 
+// The first member's device fails every read, and two nodes are spare.
+class WriteOnlyVoterTest : public ScenarioTest {
+ protected:
+  WriteOnlyVoterTest() {
+    scenario.WriteBlocks(client, 0, 64);
+    scenario.RunFor(5s);
+    FailReads(0);
+  }
+  void TearDown() override {
+    for (NodeHost& node : scenario.GetNodes())
+      node.GetDisk().GetOptions().read_error_probability = 0;
+  }
+
+  static ClusterOptions MakeOptions() {
+    ClusterOptions options{.node_count = 5, .controller = {.node_down_timeout = 30s}};
+    options.node.replica.scrub_interval = 1s;
+    return options;
+  }
+
+  NodeHost& GetMemberNode(size_t index) { return scenario.GetMemberNode(members[index]); }
+  void FailReads(size_t index) {
+    GetMemberNode(index).GetDisk().GetOptions().read_error_probability = 1;
+  }
+  void ReplaceDisk(size_t index) {
+    GetMemberNode(index).Kill();
+    GetMemberNode(index).GetDisk().Wipe();
+    GetMemberNode(index).Start();
+  }
+  VolumeStatus FetchStatus() {
+    return scenario.GetSimulation()
+        .RunTask(GetVolumeStatus(scenario.GetAdminAccess(), scenario.GetVolume().name))
+        .value();
+  }
+  void ExpectFirstTwoMembersReplaced() {
+    scenario.RunFor(2min);
+    const VolumeStatus status = FetchStatus();
+    EXPECT_EQ(status.health, Health::kOk) << status.problem;
+    EXPECT_EQ(status.record.layout.FindMember(members[0].replica_id), nullptr);
+    EXPECT_EQ(status.record.layout.FindMember(members[1].replica_id), nullptr);
+  }
+
+  Scenario scenario{GetParam(), MakeOptions()};
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  Client& client = scenario.Attach(kFirstGateway);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WriteOnlyVoterTest, ScenarioTest::GetSeeds());
+
+TEST_P(WriteOnlyVoterTest, StatusCountsOneCopyBesideALostDisk) {
+  scenario.GetControllers().front().Kill();
+  ReplaceDisk(1);
+  scenario.RunFor(20s);
+  scenario.WriteBlock(client, 0);
+  const VolumeStatus status = FetchStatus();
+  EXPECT_EQ(status.health, Health::kDegraded);
+  EXPECT_EQ(status.current_replica_count, 1);
+  EXPECT_THAT(status.problem, HasSubstr("fails every read"));
+  scenario.GetControllers().front().Start();
+  ExpectFirstTwoMembersReplaced();
+}
+
+TEST_P(WriteOnlyVoterTest, DetachedVolumeIsRepairedBesideALostDisk) {
+  client.session.Close();
+  scenario.RunFor(20s);
+  ReplaceDisk(1);
+  ExpectFirstTwoMembersReplaced();
+}
+
+TEST_P(WriteOnlyVoterTest, VolumeIsRepairedBesideANodeThatIsDown) {
+  scenario.RunFor(20s);
+  GetMemberNode(1).Kill();
+  ExpectFirstTwoMembersReplaced();
+}
+
+TEST_P(WriteOnlyVoterTest, TwoWriteOnlyVotersAreReplaced) {
+  FailReads(1);
+  ExpectFirstTwoMembersReplaced();
+}
+
 }  // namespace
 }  // namespace walbd::sim
