@@ -7,6 +7,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -158,16 +159,17 @@ inline bool IsGatewayGranted(const VolumeSettings& settings, const OwnershipReco
 
 // Whether a replica that has `saved_record` accepts `record` from the confined gateway
 // `gateway_name`. It does not if `record` names another gateway that has no grant, is not in
-// `saved_record` and is no party of a handover.
+// `saved_record` or `proven_names`, and is no party of a handover.
 inline bool MayGatewayWriteRecord(const VolumeSettings& settings,
                                   const OwnershipRecord& saved_record,
-                                  std::string_view gateway_name, const OwnershipRecord& record) {
+                                  std::string_view gateway_name, const OwnershipRecord& record,
+                                  std::span<const std::string> proven_names = {}) {
   // After a handover has ended, only the grants tell a replica that missed it of the other party.
   const auto is_known = [&](const Attachment& attachment) {
     const std::string& name = attachment.gateway_name;
     return name == gateway_name || settings.IsHandoverDestination(name) ||
            std::ranges::binary_search(settings.granted_gateways, name) ||
-           saved_record.NamesGateway(name);
+           saved_record.NamesGateway(name) || std::ranges::count(proven_names, name) > 0;
   };
   // A destination carries the source's entry forward, which the replica may have missed.
   return settings.IsHandoverDestination(gateway_name) ||

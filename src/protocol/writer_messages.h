@@ -69,6 +69,16 @@ struct AttachRequest {
 // one may have been rolled back unnoticed, which only the last member can reveal.
 inline constexpr Duration kUnconfirmedPromiseGrace = 10s;
 
+// A replica's signed statement of the gateways that its ownership record named when it promised an
+// epoch. With it, the other replicas accept those names from a confined gateway in that epoch.
+struct OwnershipProof {
+  std::vector<std::string> gateway_names;
+  LayoutSignature signature;
+
+  bool operator==(const OwnershipProof&) const = default;
+  static void VisitFields(auto& self, auto& visit) { visit(self.gateway_names, self.signature); }
+};
+
 // The promise and the described log are durable.
 struct AttachReply {
   uint64_t request_id = 0;
@@ -83,6 +93,8 @@ struct AttachReply {
   OwnershipRecord ownership;
   EpochHistory earlier_epochs;  // Those immediately before `epochs`, as far as it remembers them.
   bool is_unverified = false;   // See ReplicaStatus.
+  // Empty unless a replica without `ownership` would refuse it from this writer.
+  OwnershipProof ownership_proof;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
@@ -93,6 +105,7 @@ struct AttachReply {
     visit(2, self.ownership);
     visit(3, self.earlier_epochs);
     visit(4, self.is_unverified);
+    visit(39, self.ownership_proof);
   }
 };
 
@@ -145,7 +158,8 @@ struct FollowRequest {
   uint64_t last_resent_seq = 0;
   // Empty, or its `epoch` is the writer's. The replica saves it before any entry of that epoch.
   OwnershipRecord ownership;
-  EpochHistory earlier_epochs;  // See AttachReply.
+  EpochHistory earlier_epochs;     // See AttachReply.
+  OwnershipProof ownership_proof;  // Of the promise whose record the writer adopted.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.marks, self.epochs, self.last_resent_seq);
@@ -153,6 +167,7 @@ struct FollowRequest {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.ownership);
     visit(2, self.earlier_epochs);
+    visit(39, self.ownership_proof);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "replica/access_control.h"
 
+#include "base/codec.h"
 #include "protocol/layout_signature.h"
 
 namespace walbd {
@@ -7,6 +8,26 @@ namespace {
 
 // A confined gateway gets 2^32 epochs for each generation, so it cannot use up those of the next.
 constexpr int kEpochBitsPerGeneration = 32;
+
+struct OwnershipStatement {
+  // A signed layout or progress receipt starts with a nonzero id, so no signature fits two of them.
+  uint64_t domain_separator = 0;
+  uint64_t volume_id = 0;
+  uint64_t epoch = 0;
+  std::vector<std::string> gateway_names;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.domain_separator, self.volume_id, self.epoch, self.gateway_names);
+  }
+};
+
+LayoutSignature SignGatewayNames(const std::vector<std::string>& gateway_names,
+                                 const ReplicaCore& core) {
+  const OwnershipStatement statement{.volume_id = core.metadata.layout.volume_id,
+                                     .epoch = core.metadata.promised_epoch,
+                                     .gateway_names = gateway_names};
+  return SignBytes(Encode(statement), core.context.GetLayoutKey());
+}
 
 }  // namespace
 
@@ -61,10 +82,31 @@ AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& reques
   return may_force ? AttachMode::kForced : AttachMode::kClient;
 }
 
-bool MayWriteRecord(const PeerIdentity& peer, const OwnershipRecord& record,
-                    const ReplicaMetadata& metadata) {
-  return !peer.is_confined ||
-         MayGatewayWriteRecord(metadata.layout.settings, metadata.ownership, peer.name, record);
+bool MayWriteRecord(const PeerIdentity& peer, const FollowRequest& request,
+                    const ReplicaCore& core) {
+  if (!peer.is_confined) return true;
+  const OwnershipProof& proof = request.ownership_proof;
+  std::span<const std::string> proven_names;
+  if (!proof.gateway_names.empty() &&
+      AreSignaturesEqual(proof.signature, SignGatewayNames(proof.gateway_names, core))) {
+    proven_names = proof.gateway_names;
+  }
+  return MayGatewayWriteRecord(core.metadata.layout.settings, core.metadata.ownership, peer.name,
+                               request.ownership, proven_names);
+}
+
+OwnershipProof CreateOwnershipProof(const PeerIdentity& peer, const ReplicaCore& core) {
+  const OwnershipRecord& record = core.metadata.ownership;
+  if (!peer.is_confined || MayGatewayWriteRecord(core.metadata.layout.settings, /*saved_record=*/{},
+                                                 peer.name, record)) {
+    return {};
+  }
+  OwnershipProof proof;
+  if (record.attachment) proof.gateway_names.push_back(record.attachment->gateway_name);
+  if (record.destination)
+    proof.gateway_names.push_back(record.destination->attachment.gateway_name);
+  proof.signature = SignGatewayNames(proof.gateway_names, core);
+  return proof;
 }
 
 }  // namespace walbd

@@ -33,9 +33,12 @@ bool IsSessionOfAnotherGateway(const PeerIdentity& peer, const AttachRequest& re
 AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& request,
                            const ReplicaStatus& status);
 
-// Returns false if `peer` is confined and `record` names a gateway that is not `peer`, has no
-// grant, is not in the replica's own record and is no party of a handover.
-bool MayWriteRecord(const PeerIdentity& peer, const OwnershipRecord& record,
-                    const ReplicaMetadata& metadata);
+// Returns false if `peer` is confined and the record in `request` names a gateway that is not
+// `peer`, has no grant, is no party of a handover, and is neither in the replica's own record nor
+// in a valid proof of the request.
+bool MayWriteRecord(const PeerIdentity& peer, const FollowRequest& request,
+                    const ReplicaCore& core);
+// See AttachReply::ownership_proof.
+OwnershipProof CreateOwnershipProof(const PeerIdentity& peer, const ReplicaCore& core);
 
 }  // namespace walbd

@@ -10,6 +10,7 @@
 #include "protocol/format_version.h"
 #include "protocol/recovery_epoch.h"
 #include "protocol/validation.h"
+#include "replica/access_control.h"
 #include "replica/log_matching.h"
 
 namespace walbd {
@@ -283,7 +284,8 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .can_save_ownership = CanSaveOwnership(),
                           .ownership = core_.metadata.ownership,
                           .earlier_epochs = GetEarlierEpochs(),
-                          .is_unverified = core_.metadata.is_unverified});
+                          .is_unverified = core_.metadata.is_unverified,
+                          .ownership_proof = CreateOwnershipProof(writer.link->peer, core_)});
 }
 
 EpochHistory Replica::GetEarlierEpochs() const {

@@ -69,7 +69,7 @@ bool ReplicaSet::AdmitFromGateway(const auto& request, const ReplicaCore& core,
   const PeerIdentity& peer = client.link->peer;
   if constexpr (std::same_as<Request, FollowRequest>) {
     // The connection stays open, because a replica that missed an epoch also refuses an honest one.
-    if (peer.IsNamedGateway() && !MayWriteRecord(peer, request.ownership, core.metadata)) {
+    if (peer.IsNamedGateway() && !MayWriteRecord(peer, request, core)) {
       context_.GetLoop().CountEvent("replica.foreign_record_ignored");
       return false;
     }

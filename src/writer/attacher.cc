@@ -377,7 +377,7 @@ void Attacher::FollowPromisedMembers() {
   for (const auto& member : members_) {
     if (member->GetState() != State::kPromised) continue;
     member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(),
-                    ownership_.GetRecord(), earlier_epochs_});
+                    ownership_.GetRecord(), earlier_epochs_, ownership_.GetProof()});
   }
 }
 
@@ -410,6 +410,7 @@ void Attacher::OnPhaseTimer() {
 }
 
 // A session does not know whether its certificate is confined, so this only explains a timeout.
+// Release 0.2 neither creates nor accepts an OwnershipProof.
 bool Attacher::MayMembersIgnoreRecord() const {
   if (options_.mode == AttachMode::kMaintenance || options_.purpose == AttachPurpose::kRevoke) {
     return false;

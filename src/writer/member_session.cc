@@ -107,7 +107,10 @@ void MemberSession::Follow(FollowRequest request) {
   WALBD_CHECK(state_ == State::kPromised);
   lacks_record_ = request.ownership.epoch != 0 && !promise_.can_save_ownership;
   if (lacks_record_) request.ownership = {};
-  if (!promise_.can_save_ownership) request.earlier_epochs.clear();
+  if (!promise_.can_save_ownership) {
+    request.earlier_epochs.clear();
+    request.ownership_proof = {};
+  }
   state_ = State::kMatching;
   RecordSentMarks(request.marks);
   exchange_->Send(request);

@@ -61,8 +61,11 @@ bool OwnershipProposer::AreFormatVersionsMixed() const {
 
 Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachReply& adopted) {
   OwnershipRecord record;
+  proof_ = {};
   for (const auto& member : members_) {
-    if (member->HasPromised()) record.KeepNewer(member->GetPromise().ownership);
+    if (!member->HasPromised() || member->GetPromise().ownership.epoch <= record.epoch) continue;
+    record = member->GetPromise().ownership;
+    proof_ = member->GetPromise().ownership_proof;
   }
   OwnershipState state{
       .last_session_id = adopted.epochs.empty() ? 0 : adopted.epochs.back().session_id,

@@ -21,6 +21,8 @@ class OwnershipProposer {
   uint64_t GetSessionId() const { return session_.id; }
   // Returns the record of the last Propose. It is empty if the stores cannot save one.
   const OwnershipRecord& GetRecord() const { return record_; }
+  // Returns the proof of the record that the last DecideFromPromises adopted.
+  const OwnershipProof& GetProof() const { return proof_; }
   // Whether the session was created to take the volume under a handover that has since ended.
   bool HasHandoverExpired() const {
     return HasExpiredHandoverTag(options_.layout.settings, session_.id);
@@ -46,6 +48,7 @@ class OwnershipProposer {
   const MemberSessions& members_;
   SessionState session_;
   OwnershipRecord record_;
+  OwnershipProof proof_;
   Timer recorded_timer_;
 };
 

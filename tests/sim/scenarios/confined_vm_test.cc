@@ -208,8 +208,8 @@ TEST_P(ConfinedVmTest, P8HandoverThatFailsAfterItsEndEndsTheGrantThatItAdded) {
   Write(source);
 }
 
-// A's record does not name the second gateway, so A accepts C's record only from the controller.
-TEST_P(ConfinedVmTest, SessionYieldsToTheControllerIfReplicasIgnoreItsRecord) {
+// A's record does not name the second gateway, so A accepts C's record only with C's proof.
+TEST_P(ConfinedVmTest, RecordThatNamesAGatewayWithoutAGrantCommitsWithoutAController) {
   LeaveUnfinishedAttachOnNodeC();
   ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(kSecondGateway))));
   scenario.GetNode(kB).Kill();
@@ -217,10 +217,10 @@ TEST_P(ConfinedVmTest, SessionYieldsToTheControllerIfReplicasIgnoreItsRecord) {
   VirtualMachine& vm = LaunchVm(kFirstGateway);
   vm.Exit();
   scenario.RunFor(30s);
-  ASSERT_GT(scenario.GetEventCount("replica.foreign_record_ignored"), 0);
-  ASSERT_FALSE(vm.IsReleased());
-  scenario.GetControllers().front().Start();
-  WaitUntilReleased(vm);
+  EXPECT_EQ(scenario.GetEventCount("replica.foreign_record_ignored"), 0);
+  EXPECT_TRUE(vm.IsReleased());
+  EXPECT_TRUE(scenario.FetchReplicaStatus(kA).value().ownership.NamesGateway(
+      GetGatewayName(kSecondGateway)));
   RunRevocation(DetachVolumeByForce(scenario, volume, std::nullopt));
 }
 

@@ -261,6 +261,35 @@ TEST_F(ConfinementTest, RecordCannotNameAnotherGateway) {
       RevokeAttachment(scenario_.GetAdminAccess(), GetLayout(kOwn).name, std::nullopt)));
 }
 
+TEST_F(ConfinementTest, OwnershipProofIsValidOnlyForItsNamesVolumeAndEpoch) {
+  SetGrants(kOther, {gateway_.GetName()});
+  // Returns whether the replica saves a record that names `name`, and the proof of its promise.
+  const auto propose_record = [&](size_t volume_index, uint64_t epoch, const std::string& name,
+                                  const OwnershipProof& proof) {
+    AttachRequest request = MakeAttach(volume_index);
+    request.epoch = epoch;
+    const auto session = Open(request);
+    const FollowRequest follow{.epochs = {{.epoch = epoch, .first_seq = 1}},
+                               .ownership = {.epoch = epoch, .attachment = walbd::Attachment{name}},
+                               .ownership_proof = proof};
+    Send(*session, follow);
+    Send(*session, DetachRequest());
+    return std::pair(FetchStatus(volume_index).ownership == follow.ownership,
+                     session->ListReplies<AttachReply>().at(0).ownership_proof);
+  };
+  SetGrants(kOwn, {"another", gateway_.GetName()});
+  ASSERT_TRUE(propose_record(kOwn, kEpoch, "another", {}).first);
+  SetGrants(kOwn, {gateway_.GetName()});
+  const OwnershipProof proof = propose_record(kOwn, kEpoch + 1, gateway_.GetName(), {}).second;
+  ASSERT_THAT(proof.gateway_names, ElementsAre("another"));
+  EXPECT_FALSE(propose_record(kOwn, kEpoch + 1, "third", {{"third"}, proof.signature}).first);
+  EXPECT_FALSE(propose_record(kOther, kEpoch + 1, "another", proof).first);
+  EXPECT_FALSE(propose_record(kOwn, kEpoch + 2, "another", proof).first);
+  EXPECT_EQ(scenario_.GetEventCount("replica.foreign_record_ignored"), 3);
+  ASSERT_TRUE(scenario_.GetSimulation().RunTask(
+      RevokeAttachment(scenario_.GetAdminAccess(), GetLayout(kOwn).name, std::nullopt)));
+}
+
 TEST_F(ConfinementTest, EpochsCannotBeUsedUp) {
   AttachRequest request = MakeAttach(kOwn);
   request.epoch = kMaxLogCounter - 1;
