@@ -26,13 +26,13 @@ class CertificateMirror {
   const CertificateList& GetList() const { return list_; }
   // Resumes when the list has been read from etcd once, and `on_updated` has run.
   Task<> WaitUntilRead();
+  void Merge(const CertificateList& list);
 
  private:
   Task<> Run();
   // Returns when etcd may have lost an entry, or the watch may have missed one.
   Task<> FollowChanges(Revision revision);
   Task<> WatchChanges(Revision revision);
-  void Merge(const CertificateList& list);
 
   KeyValueStore& store_;
   Options options_;

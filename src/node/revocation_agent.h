@@ -21,6 +21,9 @@ class RevocationAgent {
 
   // Resumes when the revocations that etcd has are enforced.
   Task<> WaitUntilCurrent() { return mirror_.WaitUntilRead(); }
+  void MergeCertificates(std::string_view list_text) {
+    mirror_.Merge(CertificateList::Parse(list_text));
+  }
 
  private:
   void OnListUpdated();

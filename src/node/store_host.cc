@@ -276,6 +276,9 @@ Task<Result<StoreIdentity>> StoreHost::IdentifyOrFormat(Device& device, bool for
 }
 
 Task<> StoreHost::Serve() {
+  options_.replica.merge_certificates = [this](std::string_view list_text) {
+    if (revocations_) revocations_->MergeCertificates(list_text);
+  };
   const TimePoint deadline = loop_.GetTime() + kReleaseTimeout;
   while (true) {
     Result<std::unique_ptr<StoreServer>> server = StoreServer::Start(

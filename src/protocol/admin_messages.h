@@ -83,6 +83,15 @@ struct SetLayoutRequest {
   static void VisitExtensions(auto& self, auto& visit) { visit(10, self.next_size_bytes); }
 };
 
+// Adds entries to the CertificateList of a store, which may be cut off from etcd. The reply does
+// not confirm them: GetStatusReply::certificate_digest does. It needs kIntegrityFormatVersion.
+struct MergeCertificatesRequest {
+  using Reply = DoneReply;
+  std::string list_text;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.list_text); }
+};
+
 struct GetLayoutReply {
   VolumeLayout layout;
 

@@ -40,7 +40,8 @@ consteval RoleSet GetSenderRoles() {
   } else if constexpr (AnyOf<T, ListBlocksRequest, HashBlocksRequest, FetchEntriesRequest>) {
     return {Role::kAdmin, Role::kController, Role::kNode};
   } else if constexpr (AnyOf<T, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest,
-                             GetActivityRequest, PrepareDeletionRequest>) {
+                             GetActivityRequest, PrepareDeletionRequest,
+                             MergeCertificatesRequest>) {
     return {Role::kAdmin, Role::kController};
   } else {
     static_assert(

@@ -40,6 +40,6 @@ using Message =
                  GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
                  ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
                  FetchEntriesRequest, FetchEntriesReply, VolumeActivity, GetActivityRequest,
-                 StoreActivity, ProgressReceipt, PrepareDeletionRequest>;
+                 StoreActivity, ProgressReceipt, PrepareDeletionRequest, MergeCertificatesRequest>;
 
 }  // namespace walbd

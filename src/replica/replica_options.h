@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <string_view>
 
 #include "base/units.h"
 #include "protocol/layout_signature.h"
@@ -14,6 +16,8 @@ struct ReplicaOptions {
   uint64_t scrub_bytes_per_second = 16 * kMiB;  // 0 disables the scrub.
   // The least time between the starts of two scrub passes over the store.
   Duration scrub_interval = std::chrono::hours(24);
+  // Handles a MergeCertificatesRequest. Optional.
+  std::function<void(std::string_view list_text)> merge_certificates;
 };
 
 }  // namespace walbd

@@ -32,7 +32,8 @@ void ReplyWhenDurable(ReplicaLog& log, const ReplyAddress& client) {
 ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& options)
     : context_(loop, store, options),
       scrubber_(loop, store, replicas_, options),
-      monitor_(context_, replicas_) {
+      monitor_(context_, replicas_),
+      merge_certificates_(options.merge_certificates) {
   CheckForPause();
 }
 
@@ -244,6 +245,11 @@ void ReplicaSet::Handle(SetLayoutRequest& request, const ReplyAddress& client) {
   }
   confined_links_.ReleaseUngrantedClaim(*replica);
   status ? ReplyWhenDurable(replica->GetCore().log, client) : client.SendError(status.error());
+}
+
+void ReplicaSet::Handle(MergeCertificatesRequest& request, const ReplyAddress& client) const {
+  if (merge_certificates_) merge_certificates_(request.list_text);
+  client.Send(DoneReply());
 }
 
 void ReplicaSet::Handle(GetLayoutRequest& request, const ReplyAddress& client) {

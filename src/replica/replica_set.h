@@ -36,6 +36,7 @@ class ReplicaSet {
   void Handle(PrepareDeletionRequest& request, const ReplyAddress& client);
   void Handle(DeleteReplicaRequest& request, const ReplyAddress& client);
   void Handle(SetLayoutRequest& request, const ReplyAddress& client);
+  void Handle(MergeCertificatesRequest& request, const ReplyAddress& client) const;
   void Handle(GetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetStatusRequest& request, const ReplyAddress& client);
   void Handle(GetActivityRequest& request, const ReplyAddress& client) const {
@@ -55,6 +56,7 @@ class ReplicaSet {
   Scrubber scrubber_;
   ReplicaSeeder seeder_{context_, replicas_, scrubber_};
   ActivityMonitor monitor_;
+  const std::function<void(std::string_view list_text)> merge_certificates_;
   ConfinedLinks confined_links_{context_.GetLoop()};
   ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};

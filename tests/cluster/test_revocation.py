@@ -23,6 +23,14 @@ def cluster(new_cluster):
     return start_confined_cluster(new_cluster, nbd_tcp=True)
 
 
+def is_gateway1_refused(cluster, node):
+    result = run_command(*cluster.command_prefix, "openssl", "s_client", "-quiet", "-connect",
+                         cluster.read_config(node)["node"]["stores"][0]["listen"], "-cert",
+                         cluster.directory / "gateway1/cert.pem", "-key",
+                         cluster.directory / "gateway1/key.pem", check=False)
+    return "certificate revoked" in result.stderr
+
+
 def assert_locked_out(cluster, holder):
     assert not is_admitted_by_etcd(cluster, holder)
     assert not any(is_admitted_by_store(cluster, holder, node) for node in NODES)
@@ -105,12 +113,14 @@ def test_local_cluster_starts_without_its_removed_gateway(cluster):
 
 @pytest.mark.root
 @pytest.mark.parametrize("restarts", [False, True], ids=["reconnects", "restarts"])
-def test_store_that_is_cut_off_from_etcd_is_named(new_cluster, network, create_volume, restarts):
+def test_store_that_is_cut_off_is_named(new_cluster, network, create_volume, restarts):
     cluster = new_cluster
     volume = create_volume(size=SIZE)
     network.drop_connection(cluster.base_port, "node2")
+    cluster.pause("node2")
     result = cluster.run("cluster", "revoke", "gateway1", check=False)
-    assert_fails(result, "of node node2 has not confirmed")
+    cluster.resume("node2")
+    assert_fails(result, "of node node2 does not answer")
     assert "node0" not in result.stderr and "node1" not in result.stderr
     cluster.stop("node0")
     volume.write_and_detach(MIB)  # Its quorum includes node2.
@@ -118,15 +128,19 @@ def test_store_that_is_cut_off_from_etcd_is_named(new_cluster, network, create_v
         cluster.kill("node2")
     network.heal()
     cluster.start("node0", *(["node2"] if restarts else []))
+    cluster.wait_until(lambda: is_gateway1_refused(cluster, "node2"), "node2 has read etcd")
     cluster.wait_until(
         lambda: cluster.run("cluster", "revoke", "gateway1", check=False).returncode == 0,
         "node2 confirms")
     cluster.stop("node0", "node1")
-    result = run_command(*cluster.command_prefix, "openssl", "s_client", "-quiet", "-connect",
-                         cluster.read_config("node2")["node"]["stores"][0]["listen"], "-cert",
-                         cluster.directory / "gateway1/cert.pem", "-key",
-                         cluster.directory / "gateway1/key.pem", check=False)
-    assert "certificate revoked" in result.stderr, result
+    assert is_gateway1_refused(cluster, "node2")
+
+
+@pytest.mark.root
+def test_revocation_reaches_a_store_that_is_cut_off_from_etcd(new_cluster, network):
+    network.drop_connection(new_cluster.base_port, "node2")
+    new_cluster.run("cluster", "revoke", "gateway1")
+    assert is_gateway1_refused(new_cluster, "node2")
 
 
 @pytest.mark.parametrize("has_backup", [True, False], ids=["restored", "lost"])

@@ -10,6 +10,7 @@
 #include "cli/cluster/certificate_files.h"
 #include "cli/cluster/enrollment.h"
 #include "controller/survey.h"
+#include "io/concurrency.h"
 #include "metadata/access_policy.h"
 #include "metadata/gateway_certificates.h"
 #include "metadata/keys.h"
@@ -19,6 +20,7 @@ namespace {
 
 constexpr Duration kConfirmationTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
+constexpr size_t kMaxConcurrency = 256;
 constexpr RoleSet kNbdClientRoles = {Role::kNbdClient, Role::kAdmin};
 
 using Lines = std::vector<std::string>;
@@ -155,20 +157,40 @@ Lines DescribeEtcdAccess(const GatewayCertificates& gateways, const PeerIdentity
                   fmt::join(names, " "))};
 }
 
-Task<Result<Lines>> ListUnconfirmedStores(ClusterAccess cluster, uint32_t list_digest) {
+// A store that misses `list` stays unconfirmed.
+Task<> SendCertificates(ClusterAccess cluster, const std::vector<StoreAddress>& stores,
+                        const CertificateList& list) {
+  Catalog catalog(cluster.metadata);
+  const Result<bool> is_supported = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
+  if (!is_supported.value_or(false)) co_return;
+  const MergeCertificatesRequest request{list.FormatForStore()};
+  std::vector<Result<DoneReply>> replies(stores.size());
+  const IndexedTask send_request = [&](size_t index) {
+    return AssignResult(cluster.stores.Call(stores[index], request, kSurveyTimeout),
+                        replies[index]);
+  };
+  co_await RunConcurrently(cluster.stores.GetLoop(), stores.size(), kMaxConcurrency, send_request);
+}
+
+// Also sends `list` to those that answer, because they may be cut off from etcd.
+Task<Result<Lines>> ListUnconfirmedStores(ClusterAccess cluster, const CertificateList& list) {
+  const uint32_t list_digest = list.ComputeDigest();
   const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
   if (!topology) co_return std::unexpected(topology.error());
   SurveyRequests requests = RequestStatistics(*topology);
   const Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
   Lines lines;
+  std::vector<StoreAddress> outdated_stores;
   for (const auto& [store_id, location] : topology->GetStores()) {
     const GetStatusReply* reply = survey.FindReply(store_id);
     if (reply != nullptr && reply->certificate_digest == list_digest) continue;
+    if (reply != nullptr) outdated_stores.push_back(location.record.store);
     lines.push_back(fmt::format(
         "store {} of node {} {}; it applies the revocation when it reconnects to etcd or restarts",
         location.record.store.address, location.node_name,
         reply != nullptr ? "has not confirmed" : "does not answer"));
   }
+  if (!outdated_stores.empty()) co_await SendCertificates(cluster, outdated_stores, list);
   co_return lines;
 }
 
@@ -199,7 +221,7 @@ Task<Result<Lines>> ListUnconfirmedProcesses(ClusterAccess cluster, Role role) {
   if (!gateways) co_return std::unexpected(gateways.error());
   Result<Lines> lines;
   if (role != Role::kNbdClient) {
-    lines = co_await ListUnconfirmedStores(cluster, gateways->list.ComputeDigest());
+    lines = co_await ListUnconfirmedStores(cluster, gateways->list);
   }
   if (!lines || !kNbdClientRoles.Contains(role)) co_return lines;
   Result<Lines> gateway_lines = co_await ListUnconfirmedGateways(cluster.metadata, *gateways);
