@@ -72,6 +72,13 @@ class Decider {
     return handover && handover->adds_grant && handover->destination_name == options_.owner_name &&
            !record_.HasCompleted(*handover);
   }
+  // A forced recovery has taken the volume from the recorded VM, which may have exited long ago.
+  // Its entry then only keeps out a VM that may have its state, or another state from before the
+  // loss.
+  bool MaySucceedRecoveredVm() const {
+    return record_.may_have_lost_writes && IsClient() && !settings_.handover &&
+           !options_.requires_handover && !options_.resumes_attachment;
+  }
   // Whether the session acts for the destination of the open handover.
   bool IsDestinationSession() const {
     return HasOpenHandoverTag(settings_, session_.id) ||
@@ -202,6 +209,7 @@ class Decider {
     }
     if (options_.mode == AttachMode::kMaintenance) return {};
     const bool is_new_client = !session_.has_attached && !IsOwner() && !IsRegistered();
+    if (is_new_client && MaySucceedRecoveredVm()) FenceAttachment();
     Status admitted = self_ ? AdmitVm(*self_) : AdmitPlainClient();
     if (!admitted) return admitted;
     if (is_new_client && settings_.IsBeingDetached(options_.owner_name)) return RefuseForDetach();

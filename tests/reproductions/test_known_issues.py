@@ -45,7 +45,7 @@ EXPECTED_FAILURES = [
     ("vm/qemu7_cut_reconnect_hangs_disk", 40, STRICT),
     ("vm/qemu7_first_restart_hangs_disk", 40, STRICT),
     ("vm/qemu7_stops_reconnecting", 40, STRICT),
-    ("vm/recovery_restores_ended_attachment", 40, STRICT),
+    ("vm/recovery_reopens_handover", 40, STRICT),
     ("vm/restart_during_pause_breaks_saved_state", 40, STRICT),
     ("vm/restore_without_handover_waits", 40, STRICT),
 ]

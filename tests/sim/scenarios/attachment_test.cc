@@ -253,6 +253,15 @@ TEST_P(AttachmentTest, P7NoVmContinuesAfterAForcedRecovery) {
   Write(*vm);
 }
 
+TEST_P(AttachmentTest, RecoveryFromAReplicaThatMissedAnExitAdmitsANewVm) {
+  scenario.RunFor(1s);
+  GetMemberNode(0).Kill(KillMode::kCrash);
+  StopVm(owner);
+  RecoverFromFirstMember();
+  ASSERT_TRUE(GetStatus().ownership.attachment);
+  EXPECT_EQ(Read(StartVm(kSecondGateway)), first_write_id);
+}
+
 TEST_P(AttachmentTest, P7FencedVmWithAnOpenSessionDoesNotReturnAfterARecovery) {
   scenario.RunFor(1s);
   for (const size_t index : {1, 2}) {

@@ -1,10 +1,10 @@
-"""`force-recover` brings back the attachment of a VM that has exited.
+"""`force-recover` undoes the completion of a takeover.
 
-Steps: a VM writes. One node stops (not with --control), and the VM exits. The other
-two nodes are lost, the first returns, and the volume is recovered from it. A VM on another gateway
-writes.
+Steps: a VM writes. One node stops (not with --control), the VM exits, and another gateway takes the
+volume over. The other two nodes are lost, the first returns, and the volume is recovered from it. A
+VM on that gateway writes.
 Expected: the write completes.
-Actual: it waits for `detach --force`.
+Actual: it waits for `handover end`.
 """
 import json
 
@@ -27,6 +27,7 @@ def main():
             )["owner"],
             60,
         )
+        cluster.run_command("volume", "takeover", "db0", "--to", "gateway1", "--yes")
         cluster.kill(*others)
         assert IS_CONTROL or cluster.start(survivor)
         cluster.run_command("volume", "force-recover", "db0", "--client-stopped", "--yes")
