@@ -29,6 +29,11 @@ Error RefineError(Error error) {
   if (error.message.contains("already exists")) error.code = ErrorCode::kAlreadyExists;
   if (error.message.contains("name not found")) error.code = ErrorCode::kNotFound;
   if (error.message.contains(kStaleUserMessage)) error.code = ErrorCode::kUnavailable;
+  // A renewal of etcd's certificate, or a correction of the clock, ends these without a restart.
+  if (error.message.contains("certificate has expired") ||
+      error.message.contains("certificate is not yet valid")) {
+    error.code = ErrorCode::kUnavailable;
+  }
   return error;
 }
 

@@ -240,6 +240,24 @@ def test_running_node_uses_a_renewed_certificate(cluster):
     assert cluster.get_status()["health"] == "ok"
 
 
+def test_servers_wait_until_an_expired_certificate_of_etcd_is_renewed(cluster):
+    servers = ("controller0", "node0", "gateway0")
+    cluster.stop(*servers)
+    certificate_path = cluster.directory / "etcd0" / "cert.pem"
+    valid_certificate = certificate_path.read_text()
+    request_path = certificate_path.with_name("request.pem")
+    run_command("openssl", "x509", "-x509toreq", "-in", certificate_path, "-copy_extensions",
+                "copy", "-key", certificate_path.with_name("key.pem"), "-out", request_path)
+    run_command("openssl", "x509", "-req", "-in", request_path, "-copy_extensions", "copy",
+                "-days", -1, "-CA", cluster.directory / "ca-cert.pem", "-CAkey",
+                cluster.directory / "ca-key.pem", "-out", certificate_path)
+    cluster.start(*servers, wait=False)
+    cluster.wait_until(lambda: all("has expired" in cluster.read_log(name) for name in servers),
+                       "each server has refused etcd's certificate")
+    certificate_path.write_text(valid_certificate)
+    cluster.wait_until(lambda: all(map(cluster.has_become_ready, servers)), "each server is ready")
+
+
 @pytest.mark.sanitize
 def test_encrypted_cluster_replicates_and_resyncs(new_cluster, create_volume):
     new_cluster.run_dev("up", "--no-start", "--encrypt-local", "--base-port",
