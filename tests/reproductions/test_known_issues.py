@@ -18,6 +18,7 @@ STRICT, RACY = True, False
 EXPECTED_FAILURES = [
     ("field/etcd_open_until_controller", 40, STRICT),
     ("field/revoked_gateway_keeps_watch", 40, STRICT),
+    ("field/gateway_reads_all_records", 40, STRICT),
     ("field/revoked_role_keeps_etcd", 40, STRICT),
     ("history/attach_waits_twice_its_bound", 40, RACY),
     ("history/damaged_tail_blocks_attach", 55, STRICT),
