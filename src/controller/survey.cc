@@ -219,7 +219,7 @@ Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& s
     }
     SurveyRequests requests;
     VisitReplicas(survey, [&](uint64_t store_id, const ReplicaStatus& replica) {
-      if (IsLaggingFollower(replica, commit_seqs) ||
+      if (IsLaggingFollower(replica, commit_seqs) || replica.state == ReplicaState::kReplaying ||
           volumes_in_transition.contains(replica.volume_id)) {
         AddReplicaId(requests[store_id], replica.replica_id);
       }

@@ -59,8 +59,8 @@ Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyR
 
 // A replica that was paused reports kFollowing until it notices that its writer left it behind.
 // This asks again each follower that had not reached a peer's commit seq, and changes its state to
-// kReplaying unless it reaches that seq shortly. It also asks again about a volume that was sampled
-// in the middle of an attach or a detach.
+// kReplaying unless it reaches that seq shortly. It also asks again about a replica that is
+// replaying, and about a volume that was sampled in the middle of an attach or a detach.
 Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& survey);
 
 }  // namespace walbd

@@ -132,6 +132,16 @@ TEST_F(VolumeStatusTest, FailedStorePointsToARestartBeforeForcedRecovery) {
               testing::StartsWith("Restart the node"));
 }
 
+TEST_F(VolumeStatusTest, BriefReplayIsNotAFault) {
+  FollowWriter(0, 9);
+  FollowWriter(1, 9);
+  FollowWriter(2, 5);
+  GetReplicaStatus(2).state = ReplicaState::kReplaying;
+  EXPECT_EQ(FetchStatus().health, Health::kDegraded);
+  simulation_.Schedule(300ms, [this] { FollowWriter(2, 9); });
+  EXPECT_EQ(FetchStatus().health, Health::kOk);
+}
+
 TEST_F(VolumeStatusTest, DetachWhileALaggingFollowerIsSampledAgainIsNotAFault) {
   FollowWriter(0, 9);
   FollowWriter(1, 9);
