@@ -1,6 +1,6 @@
 # `drain` and `node remove` overlook a store that could not be opened
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -11,7 +11,6 @@ quorum. `status` calls the disk "replaced or removed".
 **Cause.** The node registers the failed store with id 0, which `Topology` skips. `ObserveMember` then gives its members no node name, and
 `node_admin.cc` finds a node's replicas by that name.
 
-**Fix.** None. The member's address is that of the failed store's record, which could identify the node.
+**Fix.** The `node` commands attribute a lost member to the node that lists an unopened store at its address. `status` still calls that member lost.
 
-**Test.** `test_drain_and_remove_count_the_replicas_of_an_unopened_store` in `tests/cluster/test_impaired_store_commands.py`, whose trigger
-is expected to fail.
+**Test.** `test_drain_and_remove_count_the_replicas_of_an_unopened_store`.

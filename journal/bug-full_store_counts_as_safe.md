@@ -1,6 +1,6 @@
 # `safe-to-stop` relies on a store whose file system is full
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -10,6 +10,6 @@ one has stopped, writes fill the full store's journal and then wait until the no
 **Cause.** The full store's replicas stay current while its journal has room. `FindStopBlockers` asks only `IsIntact`, which ignores the
 store's `space_shortage`.
 
-**Fix.** None.
+**Fix.** `safe-to-stop` does not rely on a replica whose store reports that writes wait for space. The full node itself may still be stopped.
 
-**Test.** `test_safe_to_stop_does_not_rely_on_a_full_store` in `tests/cluster/test_impaired_store_commands.py`, whose trigger is expected to fail.
+**Test.** `test_safe_to_stop_does_not_rely_on_a_full_store`.

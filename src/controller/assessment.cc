@@ -206,6 +206,7 @@ MemberStatus ObserveMember(const Member& member, const Topology& topology, const
   } else if (const ReplicaStatus* replica = survey.FindReplica(store_id, member.replica_id)) {
     status.replica = *replica;
     status.condition = GetCondition(*replica);
+    status.is_out_of_space = !survey.FindReply(store_id)->space_shortage.empty();
   } else {
     status.condition = survey.FindReply(store_id) != nullptr ? MemberCondition::kMissing
                                                              : MemberCondition::kUnreachable;

@@ -55,6 +55,7 @@ struct MemberStatus {
   bool is_unregistered = false;
   // Its device fails every read, and the quorum needs its vote. Otherwise it would be kUnreachable.
   bool is_write_only = false;
+  bool is_out_of_space = false;  // Its store reports a `space_shortage`.
 };
 
 struct VolumeStatus {

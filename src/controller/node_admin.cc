@@ -54,6 +54,37 @@ Task<Status> SetModeKeys(ClusterAccess cluster, NodeNames node_names, KeyGetter 
   co_return Status{};
 }
 
+// A node registers a store that it could not open without an id, although its disk may be intact.
+bool MayBeUnopenedStore(const StoreRecord& record, const Member& member) {
+  return record.store.store_id == 0 && record.store.address == member.store.address;
+}
+
+// Gives each unopened store of `node` the id of a member at its address.
+void IdentifyUnopenedStores(NodeRecord& node, const std::vector<VolumeRecord>& records) {
+  for (StoreRecord& store : node.stores) {
+    for (size_t index = 0; index < records.size() && store.store.store_id == 0; ++index) {
+      for (const Member& member : records[index].layout.members) {
+        if (MayBeUnopenedStore(store, member)) store.store = member.store;
+      }
+    }
+  }
+}
+
+// Sets the node name of each lost member that may be on an unopened store.
+void LocateLostMembers(ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    for (const StoreStatus& store : node.stores) {
+      if (store.record.store.store_id != 0) continue;
+      for (VolumeStatus& volume : status.volumes) {
+        for (MemberStatus& member : volume.members) {
+          if (member.node_name.empty() && MayBeUnopenedStore(store.record, member.member))
+            member.node_name = node.name;
+        }
+      }
+    }
+  }
+}
+
 // Places a successor for each voter of `layout` that is on a draining node.
 Status SimulateDrain(EventLoop& loop, const Topology& topology, Placer& placer,
                      VolumeLayout layout) {
@@ -88,8 +119,10 @@ Task<Status> CheckDrain(ClusterAccess cluster, NodeNames node_names) {
   if (!records) co_return std::unexpected(records.error());
   Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
   if (!nodes) co_return std::unexpected(nodes.error());
-  for (auto& [record, is_live] : *nodes)
+  for (auto& [record, is_live] : *nodes) {
     record.mode.is_draining |= Contains(node_names, record.name);
+    IdentifyUnopenedStores(record, *records);
+  }
   const Topology topology(*nodes);
   SurveyRequests requests = RequestAllReplicas(topology);
   const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
@@ -107,7 +140,9 @@ Task<Status> CheckDrain(ClusterAccess cluster, NodeNames node_names) {
 Task<Result<ClusterStatus>> GetStatusIncluding(ClusterAccess cluster, NodeNames node_names) {
   const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, std::move(node_names));
   if (!nodes) co_return std::unexpected(nodes.error());
-  co_return co_await GetClusterStatus(cluster);
+  Result<ClusterStatus> status = co_await GetClusterStatus(cluster);
+  if (status) LocateLostMembers(*status);
+  co_return status;
 }
 
 Status CheckRemovable(const NodeStatus& node, const std::vector<VolumeStatus>& volumes) {
@@ -361,6 +396,9 @@ Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
         continue;
       }
       std::string reason = DescribeUnreliableMember(member, maintained_names);
+      if (reason.empty() && member.is_out_of_space) {
+        reason = fmt::format("writes to its store on {} wait for space", member.node_name);
+      }
       is_reliable[index] = reason.empty();
       if (!reason.empty()) reasons.push_back(std::move(reason));
     }

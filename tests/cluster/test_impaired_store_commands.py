@@ -4,12 +4,11 @@ import pytest
 
 from harness.cluster import MIB
 from harness.disks import fill_file_system, mount_tmpfs
-from harness.known_issues import parametrize_trigger
 from harness.volume import connect
 
 
 @pytest.mark.cluster_options(stores_per_node=2)
-@parametrize_trigger("starts_without_store", "journal/bug-drain_ignores_unopened_store.md")
+@pytest.mark.parametrize("starts_without_store", [False, True])
 def test_drain_and_remove_count_the_replicas_of_an_unopened_store(cluster, create_volume,
                                                                   starts_without_store):
     create_volume(size=MIB)
@@ -28,7 +27,7 @@ def test_drain_and_remove_count_the_replicas_of_an_unopened_store(cluster, creat
 
 
 @pytest.mark.root
-@parametrize_trigger("is_full", "journal/bug-full_store_counts_as_safe.md")
+@pytest.mark.parametrize("is_full", [False, True])
 def test_safe_to_stop_does_not_rely_on_a_full_store(new_cluster, create_volume, directory,
                                                     resources, is_full):
     cluster = new_cluster
