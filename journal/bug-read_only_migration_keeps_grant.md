@@ -2,7 +2,8 @@
 
 Status: fixed
 
-Found by a model that tested deployment and access control.
+Found by a model that tested deployment and access control (`read_only_migration_keeps_grant`, and `read_only_migration_loses_grant`
+for `handover end` while the source still runs).
 
 **Symptom.** After a read-only disk migrates, the old host keeps write access. If the source still runs,
 `handover end` blocks the migrated VM instead. Each former host of the VM keeps its grant, and can overwrite
