@@ -181,3 +181,11 @@ def test_same_host_store_connection_is_encrypted_by_default(new_cluster, omits_k
         RawNbdClient(connect_to_gateway(cluster), "disk").write(0, b"g" * BLOCK_SIZE)
         assert len(recorded_data) > BLOCK_SIZE
         assert recorded_data.find(b"g" * 64) == -1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="dev up omits encrypt_local = false, and the default is true")
+def test_dev_up_disables_local_encryption(new_cluster):
+    new_cluster.configure(encrypt_local=False)
+    for name in [*NODES, "gateway0"]:
+        assert new_cluster.read_config(name)["cluster"].get("encrypt_local") is False
