@@ -44,6 +44,7 @@ class StoredReplica final : public ReplicaLog {
   bool TryAdmitInherited(const LogEntry& entry) override {
     return TryAdmitEntry(entry, /*may_use_reserve=*/core_.device.IsWaitingForSpace());
   }
+  bool IsOutOfExtents() const override { return is_out_of_extents_; }
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
   void Commit(uint64_t seq) override;
@@ -98,6 +99,7 @@ class StoredReplica final : public ReplicaLog {
   ReplicaReader reader_;
   BlockLister lister_;
   PageVerifier verifier_{core_, record_};
+  bool is_out_of_extents_ = false;
 };
 
 }  // namespace walbd
