@@ -1,6 +1,6 @@
 # Lost checksums past a volume's end are not repaired, and a resize exposes them
 
-Status: open
+Status: fixed
 
 Found by a model that read the store's code, and shown by one that tested it.
 
@@ -10,6 +10,7 @@ runs in between, and `volume verify` passes. After a resize, that sector's 127 n
 **Cause.** `LostChecksumReporter` and the scrub stop at the volume's block count, so those checksums stay unknown. The page is then
 restored from memory with the unknown values, and a resize does not reset them to holes.
 
-**Fix.** None.
+**Fix.** When a load finds lost checksums past the replica's end, the next checkpoint records them as holes. A scrub that repeats
+the page's checksums in the same checkpoint no longer overrides that.
 
-**Test.** `tests/reproductions/store/lost_checksums_past_volume_end.py`, which is expected to fail.
+**Test.** `LostWriteTest.LostChecksumsPastTheEndBecomeHoles`.

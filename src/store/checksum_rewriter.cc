@@ -1,5 +1,6 @@
 #include "store/checksum_rewriter.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace walbd {
@@ -7,11 +8,16 @@ namespace {
 
 // Their updates take less than 1/32 of the smallest checkpoint log.
 constexpr size_t kMaxPendingBlocks = 8192;
+constexpr Duration kRewriterPollInterval = 100ms;
 
 }  // namespace
 
 bool ChecksumRewriter::HasRoom(size_t block_count) const {
   return blocks_.size() + block_count <= kMaxPendingBlocks;
+}
+
+Task<> ChecksumRewriter::WaitForRoom(EventLoop& loop, size_t block_count) const {
+  while (!HasRoom(block_count)) co_await Sleep(loop, kRewriterPollInterval);
 }
 
 void ChecksumRewriter::Add(Block block) {
@@ -20,6 +26,9 @@ void ChecksumRewriter::Add(Block block) {
 }
 
 std::vector<ChecksumUpdate> ChecksumRewriter::TakeUpdates(const ChecksumTable& table) {
+  // A repeated checksum must not undo a change of the same block.
+  std::ranges::stable_partition(
+      blocks_, [](const Block& block) { return block.old_checksum == block.new_checksum; });
   std::vector<ChecksumUpdate> updates;
   for (const auto& [replica, block, old_checksum, new_checksum] : std::exchange(blocks_, {})) {
     const MappedExtent* mapped = replica->extents.Find(block / kExtentBlocks);

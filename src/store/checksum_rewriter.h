@@ -23,6 +23,7 @@ class ChecksumRewriter {
   // The handler runs when the first block is pending.
   void SetPendingHandler(Callback<> on_pending) { on_pending_ = std::move(on_pending); }
   bool HasRoom(size_t block_count) const;
+  Task<> WaitForRoom(EventLoop& loop, size_t block_count) const;
   // Needs HasRoom.
   void Add(Block block);
   bool IsEmpty() const { return blocks_.empty(); }

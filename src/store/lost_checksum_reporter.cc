@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/checksum.h"
+
 namespace walbd {
 
 LostChecksumReporter::LostChecksumReporter(StoreCore& core)
@@ -34,14 +36,21 @@ Task<> LostChecksumReporter::ReportExtent(ReplicaRecord& replica, uint32_t logic
   const uint32_t extent = replica.extents.Find(logical_index)->extent;
   co_await core_.checksums.Load(extent);
   pending_extents_.remove(extent);  // The load has added it again.
+  const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
+  if (first_block + kExtentBlocks > replica.settings.block_count)
+    co_await core_.checksum_rewriter.WaitForRoom(core_.loop, kExtentBlocks);
   const MappedExtent* mapped = replica.extents.Find(logical_index);
   if (replica.is_deleted || mapped == nullptr || mapped->extent != extent) co_return;
   const ChecksumTable::Checksums checksums = core_.checksums.GetKnownChecksums(extent);
-  const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
-  for (uint32_t index = 0;
-       index < kExtentBlocks && first_block + index < replica.settings.block_count; ++index) {
-    if (checksums[index] == core_.superblock.GetUnknownChecksum())
-      replica.damaged_blocks.push_back(first_block + index);
+  for (uint32_t index = 0; index < kExtentBlocks; ++index) {
+    if (checksums[index] != core_.superblock.GetUnknownChecksum()) continue;
+    const uint64_t block = first_block + index;
+    if (block < replica.settings.block_count) {
+      replica.damaged_blocks.push_back(block);
+    } else {
+      core_.checksum_rewriter.Add(
+          {replica.shared_from_this(), block, checksums[index], kHoleChecksum});
+    }
   }
   replica.ReportDamagedBlocks();
 }

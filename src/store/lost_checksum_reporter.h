@@ -8,7 +8,8 @@
 namespace walbd {
 
 // Reports every block whose checksum is lost to its replica's observer, so that it is repaired
-// while the other copies are intact, and not when the scrub reaches it.
+// while the other copies are intact, and not when the scrub reaches it. A block past the
+// replica's end becomes a hole again, because a resize may expose it.
 class LostChecksumReporter {
  public:
   explicit LostChecksumReporter(StoreCore& core);

@@ -3,11 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace walbd {
-namespace {
-
-constexpr Duration kRewriterPollInterval = 100ms;
-
-}  // namespace
 
 Task<> PageVerifier::RunVerifyPages(uint64_t first_block, uint64_t end_block, Callback<> done) {
   co_await Sleep(core_.loop, Duration::zero());
@@ -23,8 +18,7 @@ Task<> PageVerifier::RunVerifyPages(uint64_t first_block, uint64_t end_block, Ca
 
 // The checkpoint log keeps the updates until a compaction has written the pages.
 Task<> PageVerifier::RewriteChecksums(uint32_t logical_index) {
-  while (!core_.checksum_rewriter.HasRoom(kExtentBlocks))
-    co_await Sleep(core_.loop, kRewriterPollInterval);
+  co_await core_.checksum_rewriter.WaitForRoom(core_.loop, kExtentBlocks);
   const MappedExtent* mapped = replica_.extents.Find(logical_index);
   const ExtentChecksums* checksums =
       mapped == nullptr ? nullptr : core_.checksums.Find(mapped->extent);

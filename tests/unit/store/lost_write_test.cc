@@ -74,6 +74,26 @@ TEST_F(LostWriteTest, CompactionDoesNotValidateAStaleDeltaPage) {
   EXPECT_THAT(harness.Read(GetLog(), {0, 2}), ElementsAre(10, 11));
 }
 
+TEST_F(LostWriteTest, LostChecksumsPastTheEndBecomeHoles) {
+  constexpr uint64_t kReplicaId = 100;
+  harness.AppendStable(harness.CreateReplica(kReplicaId, 100), MakeWrite({0, 1}, 20));
+  CompactLog();
+  const RingRegion region = harness.GetBlockRegion();
+  const uint64_t extent = (harness.FindBlock(region, 20) - region.offset) / kExtentSize;
+  harness.disk.FlipBit(harness.superblock.GetChecksumPageOffset(extent));
+  ReplicaLog& log = harness.GetReplica(kReplicaId);
+  EXPECT_THAT(harness.Read(log, {0, 1}), ElementsAre(kDamagedTag));
+  log.VerifyChecksumPages(0, 100, [] {});
+  harness.simulation.RunFor(1s);
+
+  ASSERT_TRUE(log.Grow(200));
+  harness.WaitUntilDurable(log);
+  harness.Restart();
+
+  EXPECT_THAT(harness.Read(harness.GetReplica(kReplicaId), {99, 2}),
+              ElementsAre(kDamagedTag, kHoleTag));
+}
+
 // The parameter is whether the home page is damaged, and not the delta page.
 class CachedPageTest : public LostWriteTest, public testing::WithParamInterface<bool> {
  protected:
