@@ -58,6 +58,7 @@ Task<> Scrubber::ScrubRepeatedly() {
     do {
       co_await schedule_changed_.Wait(next_pass_time_ - loop_.GetTime());
     } while (loop_.GetTime() < next_pass_time_);
+    co_await store_.ScrubMetadata();
     save_time_ = loop_.GetTime();
     next_pass_time_ = loop_.GetTime() + interval_;
     for (const auto& [id, replica] : replicas_) remaining_replica_ids_.push_back(id);

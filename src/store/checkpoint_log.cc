@@ -1,5 +1,7 @@
 #include "store/checkpoint_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -15,6 +17,7 @@ constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
 constexpr uint64_t kMaxSmallLogSize = 16 * kMiB;
 constexpr uint64_t kLogBytesPerSnapshotByte = 4;
 constexpr uint64_t kDiscardSize = kMiB;
+constexpr uint64_t kScrubReadSize = 256 * kKiB;  // It divides the size of the log.
 
 }  // namespace
 
@@ -63,15 +66,16 @@ Task<> CheckpointLog::WriteRoot(uint64_t position) {
   co_await device_.UpdateCopies(kRootOffsets, root);
 }
 
-Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, Buffer& record) {
-  reader.Drop(written_position_);
-  co_await reader.WaitUntilReady(written_position_ + kBlockSize);
-  record = reader.GetBytes(written_position_, kBlockSize);
+Task<std::optional<ByteSpan>> CheckpointLog::ReadCheckpoint(RingReader& reader, uint64_t position,
+                                                            Buffer& record) {
+  reader.Drop(position);
+  co_await reader.WaitUntilReady(position + kBlockSize);
+  record = reader.GetBytes(position, kBlockSize);
   const std::optional<Envelope> envelope =
       PeekEnvelope(record.span(), kCheckpointMagic, superblock_.checkpoint_log_size / 2);
-  if (!envelope || !StartsCheckpoint(record, written_position_)) co_return std::nullopt;
-  co_await reader.WaitUntilReady(written_position_ + envelope->GetPaddedSize());
-  record = reader.GetBytes(written_position_, envelope->GetPaddedSize());
+  if (!envelope || !StartsCheckpoint(record, position)) co_return std::nullopt;
+  co_await reader.WaitUntilReady(position + envelope->GetPaddedSize());
+  record = reader.GetBytes(position, envelope->GetPaddedSize());
   const std::optional<ByteSpan> body = UnsealRecord(record.span(), kCheckpointMagic);
   constexpr size_t kPrefixSize = 2 * sizeof(uint64_t);
   if (!body || body->size() < kPrefixSize) co_return std::nullopt;
@@ -97,8 +101,10 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
   RingReader second_reader(loop_, device_, superblock_.GetCheckpointLog(1), root_position_);
   while (true) {
     std::array<Buffer, 2> records;
-    const std::optional<ByteSpan> first = co_await ReadCheckpoint(first_reader, records[0]);
-    const std::optional<ByteSpan> second = co_await ReadCheckpoint(second_reader, records[1]);
+    const std::optional<ByteSpan> first =
+        co_await ReadCheckpoint(first_reader, written_position_, records[0]);
+    const std::optional<ByteSpan> second =
+        co_await ReadCheckpoint(second_reader, written_position_, records[1]);
     const bool is_at_root = written_position_ == root_position_;
     // If mirror 1 cannot be read, only a mirror 0 without the checkpoint shows that it is absent.
     const auto is_mirror_unreadable = [this](size_t mirror) {
@@ -127,11 +133,7 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
                           written_position_);
     }
     const Buffer& record = records[first ? 0 : 1];
-    if (!first || !second) {
-      loop_.CountEvent("store.checkpoint_mirror_repaired");
-      const BufferList copy = {record};
-      co_await WriteMirror(first ? 1 : 0, copy);
-    }
+    if (!first || !second) co_await RepairMirror(first ? 1 : 0, written_position_, record);
     if (checkpoint.is_snapshot) {
       snapshot_position_ = written_position_;
       snapshot_size_ = record.size();
@@ -141,6 +143,62 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
   }
   prepared_position_ = written_position_;
   co_return Status();
+}
+
+Task<> CheckpointLog::RepairMirror(size_t mirror, uint64_t position, Buffer record) {
+  loop_.CountEvent("store.checkpoint_mirror_repaired");
+  const BufferList copy = {std::move(record)};
+  co_await WriteMirror(mirror, position, copy);
+}
+
+Task<> CheckpointLog::ScrubMirrors() {
+  if (scrub_task_.GetTaskCount() == 0) scrub_task_.Spawn(RunScrub());
+  while (scrub_task_.GetTaskCount() > 0 && !device_.IsWaitingForSpace())
+    co_await scrubbed_.Wait(kNoSpacePollInterval);
+}
+
+Task<> CheckpointLog::RunScrub() {
+  while (tasks_.GetTaskCount() > 0) co_await compacted_.Wait();
+  is_scrubbing_ = true;
+  co_await WriteRoot(root_position_);
+  const uint64_t end_position = written_position_;
+  const bool are_equal = co_await AreMirrorsEqual(end_position);
+  if (!are_equal) co_await RepairCheckpoints(end_position);
+  is_scrubbing_ = false;
+  scrubbed_.NotifyAll();
+}
+
+Task<bool> CheckpointLog::AreMirrorsEqual(uint64_t end_position) {
+  for (uint64_t position = root_position_, size = 0; position < end_position; position += size) {
+    size = std::min(RoundUp(position + 1, kScrubReadSize), end_position) - position;
+    std::array<Buffer, 2> copies;
+    for (size_t mirror = 0; mirror < copies.size(); ++mirror) {
+      const RingRegion log = superblock_.GetCheckpointLog(mirror);
+      copies[mirror] = co_await device_.ReadOrZero(log.offset + position % log.size, size);
+    }
+    if (!std::ranges::equal(copies[0].span(), copies[1].span())) co_return false;
+  }
+  co_return true;
+}
+
+Task<> CheckpointLog::RepairCheckpoints(uint64_t end_position) {
+  RingReader first_reader(loop_, device_, superblock_.GetCheckpointLog(0), root_position_);
+  RingReader second_reader(loop_, device_, superblock_.GetCheckpointLog(1), root_position_);
+  for (uint64_t position = root_position_; position < end_position;) {
+    std::array<Buffer, 2> records;
+    const std::optional<ByteSpan> first =
+        co_await ReadCheckpoint(first_reader, position, records[0]);
+    const std::optional<ByteSpan> second =
+        co_await ReadCheckpoint(second_reader, position, records[1]);
+    if (!first && !second) {
+      spdlog::error("store {:016x} has no intact copy of the checkpoint at position {}",
+                    superblock_.store_id, position);
+      break;
+    }
+    const Buffer& record = records[first ? 0 : 1];
+    if (!first || !second) co_await RepairMirror(first ? 1 : 0, position, record);
+    position += record.size();
+  }
 }
 
 Task<> CheckpointLog::EraseUnreadableCheckpoint() {
@@ -182,11 +240,10 @@ Task<BufferList> CheckpointLog::FinishRecord(bool is_snapshot, WorkPacer& pacer)
   co_return record;
 }
 
-Task<> CheckpointLog::WriteMirror(size_t mirror, const BufferList& record) {
-  uint64_t position = written_position_;
+Task<> CheckpointLog::WriteMirror(size_t mirror, uint64_t position, const BufferList& record) {
   for (const Buffer& chunk : record) {
     // A device in memory would otherwise complete them all in one loop iteration.
-    if (position > written_position_) co_await Sleep(loop_, Duration::zero());
+    if (&chunk != &record.front()) co_await Sleep(loop_, Duration::zero());
     Future<> written;
     device_.WriteRing(superblock_.GetCheckpointLog(mirror), position, {chunk},
                       written.MakeCallback());
@@ -231,7 +288,7 @@ Task<> CheckpointLog::Write(BufferList record) {
   if (end_position < stale_end_position_) co_await EraseStaleCheckpoint(end_position);
   // One mirror at a time: if the second has any part of the record, the first has all of it.
   for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
-    co_await WriteMirror(mirror, record);
+    co_await WriteMirror(mirror, written_position_, record);
   }
   if (std::exchange(written_position_, end_position) == snapshot_position_) {
     tasks_.Spawn(Compact(snapshot_position_));
@@ -255,6 +312,7 @@ Task<> CheckpointLog::DiscardBefore(uint64_t snapshot_position) {
 Task<> CheckpointLog::Compact(uint64_t snapshot_position) {
   co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0);
   co_await device_.Sync();
+  while (is_scrubbing_) co_await scrubbed_.Wait();
   co_await WriteRoot(snapshot_position);
   co_await DiscardBefore(snapshot_position);
   root_position_ = snapshot_position;

@@ -33,6 +33,8 @@ class CheckpointLog {
   Task<> EraseUnreadableCheckpoint();
   // Resumes a compaction that a crash interrupted.
   void ResumeCompaction();
+  // Rewrites each damaged copy of the root and of the checkpoints that a recovery would read.
+  Task<> ScrubMirrors();
 
   // Whether the next checkpoint must be a snapshot.
   bool NeedsSnapshot() const;
@@ -49,11 +51,17 @@ class CheckpointLog {
   bool HasPageVersions() const { return header_.GetFormatVersion() >= kIntegrityFormatVersion; }
   Task<std::optional<uint64_t>> ReadRoot();
   // Returns the body, after the salt and position, if `record` is a valid checkpoint.
-  Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, Buffer& record);
+  Task<std::optional<ByteSpan>> ReadCheckpoint(RingReader& reader, uint64_t position,
+                                               Buffer& record);
+  Task<> RepairMirror(size_t mirror, uint64_t position, Buffer record);
+  Task<> RunScrub();
+  // Both cover the log from the root to `end_position`.
+  Task<bool> AreMirrorsEqual(uint64_t end_position);
+  Task<> RepairCheckpoints(uint64_t end_position);
   // Whether `record`, which may be damaged, was written at `expected_position`.
   bool StartsCheckpoint(const Buffer& record, uint64_t expected_position) const;
   Task<> EraseStaleCheckpoint(uint64_t position);
-  Task<> WriteMirror(size_t mirror, const BufferList& record);
+  Task<> WriteMirror(size_t mirror, uint64_t position, const BufferList& record);
   Task<> WriteRoot(uint64_t position);
   Task<> DiscardBefore(uint64_t snapshot_position);
   Task<> Compact(uint64_t snapshot_position);
@@ -72,8 +80,11 @@ class CheckpointLog {
   uint64_t written_bytes_ = 0;
   bool is_end_unreadable_ = false;
   RecordBuilder builder_;
+  bool is_scrubbing_ = false;  // The root does not move meanwhile.
   Condition compacted_;
+  Condition scrubbed_{loop_};
   TaskGroup tasks_;
+  TaskGroup scrub_task_;
 };
 
 }  // namespace walbd

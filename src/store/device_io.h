@@ -22,6 +22,9 @@
 
 namespace walbd {
 
+// For callers of StoreDevice::IsWaitingForSpace.
+inline constexpr Duration kNoSpacePollInterval = 200ms;
+
 uint64_t GetTotalSize(const BufferList& buffers);
 
 Task<Result<Buffer>> ReadDevice(Device& device, uint64_t offset, uint64_t size);

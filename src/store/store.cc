@@ -61,6 +61,11 @@ class DiskStore final : public Store {
   void SetProperty(StoreProperty key, ByteSpan value, Callback<> done) override {
     header_.SetProperty(key, value, std::move(done));
   }
+  Task<> ScrubMetadata() override {
+    header_.StartScrub();
+    co_await header_.WaitUntilDurableOrOutOfSpace();
+    co_await core_.checkpoints.ScrubMirrors();
+  }
   bool WasClosedCleanly() const override { return was_closed_cleanly_; }
   std::vector<ReplicaLog*> GetReplicas() override;
   Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,

@@ -102,6 +102,10 @@ class Store {
   // may follow Close.
   virtual void SetProperty(StoreProperty key, ByteSpan value, Callback<> done) = 0;
 
+  // Rewrites each damaged copy of the superblock, the properties, the root and the checkpoints. The
+  // caller may destroy the task.
+  virtual Task<> ScrubMetadata() = 0;
+
   // In ascending order of replica id. A pointer is valid until its replica is deleted.
   virtual std::vector<ReplicaLog*> GetReplicas() = 0;
   // Reserves space for an empty replica, or fails with kNoSpace or kAlreadyExists. The replica is

@@ -10,7 +10,6 @@ namespace {
 
 using Properties = std::vector<std::vector<uint8_t>>;
 
-constexpr Duration kNoSpacePollInterval = 200ms;
 constexpr uint64_t kPropertiesMagic = 0x5250'6462'6c61'77ULL;  // "walbdPR"
 constexpr std::array<uint64_t, 2> kPropertiesOffsets = {kSuperblockOffsets[1] + kBlockSize,
                                                         kRootOffsets[1] + kBlockSize};

@@ -27,6 +27,8 @@ class StoreHeader {
   Task<Status> Load();
   // Rewrites the copies that are damaged or outdated, and raises the version to at least `version`.
   void StartRepair(uint32_t version);
+  // The same, with no change of the version.
+  void StartScrub() { StartRepair(requested_version_); }
 
   // The following have the contracts of the methods of Store.
   uint32_t GetFormatVersion() const { return superblock_.format_version; }
