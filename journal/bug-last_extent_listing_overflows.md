@@ -1,6 +1,6 @@
 # One damaged checksum sector hides the last blocks of a 16 TiB volume
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,6 +11,6 @@ while the volume's health is `ok`.
 **Cause.** `BlockLister::AddWrittenBlocks` lists every block with an unknown checksum, also past the volume's end. The run then ends
 above block 2^32. `Roaring::addRange` truncates that end to 32 bits, and adds nothing.
 
-**Fix.** None.
+**Fix.** A listing stops at the replica's end, whatever the checksums after it.
 
-**Test.** `tests/reproductions/store/last_extent_listing_overflows.py`, which is expected to fail.
+**Test.** `LostWriteTest.UnreadablePageDoesNotHideTheLastBlockOfTheLargestReplica`.

@@ -38,8 +38,10 @@ Task<> BlockLister::AddWrittenBlocks(uint32_t logical_index, Roaring& blocks) {
   const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
   const bool has_unflushed_write = mapped->pending_write_count > 0;
   const auto is_written = [&](uint32_t index) {
+    // The last extent may end above 2^32 blocks, and its checksums there may be unknown.
+    if (first_block + index >= replica_.settings.block_count) return false;
     if (checksums[index] != kHoleChecksum) return true;
-    if (!has_unflushed_write || first_block + index >= replica_.settings.block_count) return false;
+    if (!has_unflushed_write) return false;
     const uint64_t seq = replica_.dirty_map.Find(first_block + index);
     return seq != 0 && replica_.GetEntry(seq).entry.kind == EntryKind::kWrite;
   };

@@ -33,7 +33,6 @@ EXPECTED_FAILURES = [
     ("store/damaged_commit_batch_loses_write", 25, RACY),
     ("store/delete_on_full_btrfs", 40, RACY),
     ("store/full_disk_at_first_start", 40, STRICT),
-    ("store/last_extent_listing_overflows", 20, STRICT),
     ("store/overcommit_full", 40, STRICT),
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),

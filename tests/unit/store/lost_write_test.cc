@@ -46,7 +46,14 @@ class LostWriteTest : public testing::Test {
     harness.Restart();
   }
 
-  StoreHarness harness{{.device_size = kGiB}};
+  // Returns the offset of the home page of the extent that has a block with `tag`.
+  uint64_t FindPageOffset(Tag tag) const {
+    const RingRegion region = harness.GetBlockRegion();
+    return harness.superblock.GetChecksumPageOffset(
+        (harness.FindBlock(region, tag) - region.offset) / kExtentSize);
+  }
+
+  StoreHarness harness{{.device_size = kGiB, .store = {.overcommit_ratio = 1e5}}};
   uint64_t load_replica_id = 1;
 };
 
@@ -78,9 +85,7 @@ TEST_F(LostWriteTest, LostChecksumsPastTheEndBecomeHoles) {
   constexpr uint64_t kReplicaId = 100;
   harness.AppendStable(harness.CreateReplica(kReplicaId, 100), MakeWrite({0, 1}, 20));
   CompactLog();
-  const RingRegion region = harness.GetBlockRegion();
-  const uint64_t extent = (harness.FindBlock(region, 20) - region.offset) / kExtentSize;
-  harness.disk.FlipBit(harness.superblock.GetChecksumPageOffset(extent));
+  harness.disk.FlipBit(FindPageOffset(20));
   ReplicaLog& log = harness.GetReplica(kReplicaId);
   EXPECT_THAT(harness.Read(log, {0, 1}), ElementsAre(kDamagedTag));
   log.VerifyChecksumPages(0, 100, [] {});
@@ -92,6 +97,23 @@ TEST_F(LostWriteTest, LostChecksumsPastTheEndBecomeHoles) {
 
   EXPECT_THAT(harness.Read(harness.GetReplica(kReplicaId), {99, 2}),
               ElementsAre(kDamagedTag, kHoleTag));
+}
+
+TEST_F(LostWriteTest, UnreadablePageDoesNotHideTheLastBlockOfTheLargestReplica) {
+  constexpr uint64_t kReplicaId = 100;
+  constexpr uint64_t kBlockCount = kMaxVolumeSize / kBlockSize;
+  harness.AppendStable(harness.CreateReplica(kReplicaId, kBlockCount),
+                       MakeWrite({kBlockCount - 1, 1}, 20));
+  CompactLog();
+  harness.disk.FailNextReads(FindPageOffset(20), UINT32_MAX);
+
+  std::optional<BlockList> list;
+  harness.GetReplica(kReplicaId)
+      .ListAllocatedBlocks(kBlockCount - 1, kBlockCount,
+                           [&list](const BlockList& page) { list = page; });
+  harness.WaitUntil([&list] { return list.has_value(); });
+
+  EXPECT_THAT(list.value_or(BlockList()).ranges, ElementsAre(BlockRange{kBlockCount - 1, 1}));
 }
 
 // The parameter is whether the home page is damaged, and not the delta page.
