@@ -19,10 +19,11 @@ size_t GetRecordsOffset() { return sizeof(Envelope) + GetEncodedSize(BatchHeader
 }  // namespace
 
 Journal::Journal(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-                 std::move_only_function<void()> on_durable)
+                 const StoreHeader& header, std::move_only_function<void()> on_durable)
     : loop_(loop),
       device_(device),
       superblock_(superblock),
+      header_(header),
       on_durable_(std::move(on_durable)),
       submit_timer_(loop, [this] { Submit(); }),
       commit_timer_(loop, [this] { AddPendingCommits(); }),
@@ -93,17 +94,17 @@ void Journal::AppendRecord(Batch& batch, const auto&... values) {
   batch.body_size = EncodeStreamRecord(body + batch.body_size, values...) - body;
 }
 
-StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry, uint32_t format_version) {
+StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
   const size_t size = entry.payload.size();
   BlockHashes hashes = HashPayload(entry.payload, superblock_.salt);
   EntryExtension extension;
-  if (format_version >= kExtensibleFormatVersion) extension.hashes = hashes;
+  if (header_.GetFormatVersion() >= kExtensibleFormatVersion) extension.hashes = hashes;
   Batch& batch =
       GetOpenBatch(GetStreamRecordSize(RecordKind::kEntry, replica_id, entry, extension), size);
   AppendRecord(batch, RecordKind::kEntry, replica_id, entry, extension);
   ++batch.entry_count;
   ++entry_count_;
-  AddParityToOpenBatch(format_version);
+  AddParityToOpenBatch();
   batch.has_unhashed_payload |= extension.hashes.size() < hashes.size();
   StoredEntry stored{
       .entry = entry,
@@ -120,9 +121,10 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry, uint32
   return stored;
 }
 
-void Journal::AddParityToOpenBatch(uint32_t format_version) {
+void Journal::AddParityToOpenBatch() {
   Batch& batch = batches_.back();
-  if (format_version >= kIntegrityFormatVersion && !std::exchange(batch.has_parity, true))
+  if (header_.GetFormatVersion() >= kIntegrityFormatVersion &&
+      !std::exchange(batch.has_parity, true))
     batch.end_position += kBlockSize;
 }
 
@@ -133,6 +135,7 @@ void Journal::AddCommitRecord(ReplicaRecord& replica) {
       .kind = RecordKind::kCommit, .replica_id = replica.id, .value = replica.commit_seq};
   Batch& batch = GetOpenBatch(GetStreamRecordSize(record), 0);
   AppendRecord(batch, record);
+  AddParityToOpenBatch();
   Touch(batch, replica);
 }
 
@@ -150,7 +153,10 @@ void Journal::AddControl(ReplicaRecord* replica, ControlRecord record) {
   }
   Batch& batch = GetOpenBatch(GetStreamRecordSize(record), 0);
   AppendRecord(batch, record);
-  if (replica != nullptr) Touch(batch, *replica);
+  if (replica != nullptr) {
+    AddParityToOpenBatch();
+    Touch(batch, *replica);
+  }
   batch.controls.push_back({replica, std::move(record)});
 }
 

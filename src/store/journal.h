@@ -11,6 +11,7 @@
 #include "store/device_io.h"
 #include "store/journal_format.h"
 #include "store/replica_record.h"
+#include "store/store_header.h"
 
 namespace walbd {
 
@@ -54,7 +55,7 @@ class Journal {
  public:
   // `on_durable` runs after the durable position has advanced.
   Journal(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
-          std::move_only_function<void()> on_durable);
+          const StoreHeader& header, std::move_only_function<void()> on_durable);
 
   // Recovery passes the checkpoint's state, then each batch that it reads.
   void StartRecovery(const JournalState& state);
@@ -63,14 +64,11 @@ class Journal {
   static void Touch(Batch& batch, ReplicaRecord& replica);
   void SetBootCount(uint64_t boot_count) { boot_count_ = boot_count; }
 
-  // The caller adds the result to the replica and then calls TouchOpenBatch. `format_version` is
-  // the store's.
-  StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry, uint32_t format_version);
+  // The caller adds the result to the replica and then calls TouchOpenBatch.
+  StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry);
   void TouchOpenBatch(ReplicaRecord& replica) { Touch(batches_.back(), replica); }
   // `record` has been applied to `replica`.
   void AddControl(ReplicaRecord* replica, ControlRecord record);
-  // The record that was just added will be acknowledged. `format_version` is the store's.
-  void AddParityToOpenBatch(uint32_t format_version);
   // The replica's commit seq has grown.
   void ScheduleCommit(ReplicaRecord& replica);
   // Writes the pending commit marks without delay.
@@ -102,6 +100,8 @@ class Journal {
  private:
   Batch& GetOpenBatch(size_t record_size, size_t payload_size);
   void AppendRecord(Batch& batch, const auto&... values);
+  // For a batch that is acknowledged, or that may be in flight before one that is.
+  void AddParityToOpenBatch();
   void AddCommitRecord(ReplicaRecord& replica);
   void Submit();
   void SubmitBatch(Batch& batch);
@@ -112,6 +112,7 @@ class Journal {
   EventLoop& loop_;
   StoreDevice& device_;
   const Superblock& superblock_;
+  const StoreHeader& header_;
   std::move_only_function<void()> on_durable_;
   std::deque<Batch> batches_;  // Durable, then submitted, then waiting. The last may take records.
   size_t durable_count_ = 0;

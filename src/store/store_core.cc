@@ -15,7 +15,7 @@ StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
       device(loop, std::move(raw_device)),
       checksums(loop, device, superblock, statistics),
       checkpoints(loop, device, superblock, header, checksums),
-      journal(loop, device, superblock, std::move(on_durable)),
+      journal(loop, device, superblock, header, std::move(on_durable)),
       throttle(loop, journal, superblock.journal_size) {}
 
 ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {

@@ -47,7 +47,6 @@ class StoredCopier final : public ReplicaLog::Copier {
 void StoredReplica::Mutate(ControlRecord record) {
   record_.Apply(record);
   core_.journal.AddControl(&record_, std::move(record));
-  core_.journal.AddParityToOpenBatch(core_.header.GetFormatVersion());
 }
 
 void StoredReplica::SetObserver(Observer* observer) {
@@ -91,8 +90,7 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
 }
 
 void StoredReplica::Append(const LogEntry& entry) {
-  core_.AddEntry(record_,
-                 core_.journal.AddEntry(record_.id, entry, core_.header.GetFormatVersion()));
+  core_.AddEntry(record_, core_.journal.AddEntry(record_.id, entry));
   core_.journal.TouchOpenBatch(record_);
   core_.statistics.appended_blocks += entry.checksums.size();
 }

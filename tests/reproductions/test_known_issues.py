@@ -30,7 +30,6 @@ EXPECTED_FAILURES = [
     ("history/unproven_resync_waits_for_suspect", 55, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
-    ("store/damaged_commit_batch_loses_write", 25, RACY),
     ("store/delete_on_full_btrfs", 40, RACY),
     ("store/full_disk_at_first_start", 40, STRICT),
     ("store/overcommit_full", 40, STRICT),

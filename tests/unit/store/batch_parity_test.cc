@@ -65,6 +65,23 @@ TEST_F(BatchParityTest, AnyOneBlockOfAMetadataRecordIsRestored) {
   }
 }
 
+TEST_F(BatchParityTest, CommitBatchInFlightBeforeTheLastBatchIsRestored) {
+  const uint64_t seq = harness.Append(GetLog(), MakeWrite({0, 1}, 10));
+  harness.WaitUntilDurable(GetLog());
+  const uint64_t position = GetEndPosition();
+  harness.SetDelay(sim::DiskOperation::kWrite, harness.superblock.GetJournal(), 20ms);
+  GetLog().Commit(seq);
+  GetLog().WhenDurable([] {});
+  harness.simulation.RunFor(1ms);
+  AppendAndCutPower(MakeWrite({1, 1}, 11));
+
+  FillBlock(position, 0);
+  harness.Restart();
+
+  EXPECT_EQ(GetLog().GetLastPosition().seq, seq + 1);
+  EXPECT_FALSE(GetLog().IsSuspect());
+}
+
 TEST_F(BatchParityTest, BatchThatLacksTwoBlocksIsTorn) {
   for (uint64_t index = 0; index < 3; ++index) {
     const uint64_t position = AppendAndCutPower(MakeWrite({0, 2}, 10));

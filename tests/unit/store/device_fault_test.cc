@@ -229,7 +229,7 @@ TEST_F(DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
   const uint64_t torn_offset =
       harness.superblock.GetJournal().offset + harness.store->GetProgress().durable_position;
   harness.SetDelay(DiskOperation::kWrite, {torn_offset, kBlockSize}, 10s);
-  // The torn batch is a commit mark of one block, like the boot record that replaces it.
+  // The torn batch is a commit mark and its parity, which the first two boot records replace.
   GetLog().Commit(seq);
   GetLog().WhenDurable([] {});
   harness.simulation.RunFor(1ms);
@@ -237,9 +237,9 @@ TEST_F(DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
   harness.simulation.RunFor(50ms);
   harness.Kill();
   harness.disk.GetOptions().get_extra_delay = nullptr;
-  harness.disk.WriteBytes(torn_offset, std::vector<uint8_t>(kBlockSize));
-  ASSERT_EQ(FindInJournal(21), torn_offset + (2 * kBlockSize));
-  for (int boot = 0; boot < 2; ++boot) {
+  harness.disk.WriteBytes(torn_offset, std::vector<uint8_t>(2 * kBlockSize));
+  ASSERT_EQ(FindInJournal(21), torn_offset + (3 * kBlockSize));
+  for (int boot = 0; boot < 3; ++boot) {
     harness.Restart();
     EXPECT_EQ(GetLog().GetLastPosition().seq, seq);
     EXPECT_FALSE(GetLog().IsSuspect());
