@@ -10,9 +10,12 @@ restored from an earlier and then a later backup.
 
 **Cause.** These exits are deliberate, and nothing but a service manager retries.
 
-**Fix.** A store that finds no space for its format is reported as failed, and tries again until there is space.
+**Fix.** A store that finds no space for its format, or whose device fails a request at the start, is reported as failed. The node
+tries again until it succeeds. A path that cannot be opened is still an error, because the cause is usually the configuration.
 
-**What remains.** The other exits. An I/O error is retried three times, and the node's unit then restarts it.
+**What remains.** The exit after two restores. The later backup has a claim that outranks the node's own, as that of a second
+process with a copy of the disk would. The store must stop for that, and only a restart opens it again.
 
-**Tests.** `test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free`. For a disk that fails its writes,
+**Tests.** `test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free` and
+`NodeTest.NodeWaitsForItsOnlyDiskAfterWriteErrorsAtItsStart`. For the restores,
 `tests/reproductions/store/full_disk_at_first_start.py`, which is expected to fail.

@@ -83,8 +83,9 @@ Task<> StoreHost::Identify() {
   }
   if (HasErrorCode(status, ErrorCode::kNoSpace))
     SetFailure(StorePhase::kOutOfSpace, status.error());
-  for (Backoff backoff = kReopenBackoff; HasErrorCode(status, ErrorCode::kNoSpace);
-       backoff.Increase()) {
+  if (HasDeviceIoError(status)) SetFailure(StorePhase::kIoError, status.error());
+  for (Backoff backoff = kReopenBackoff;
+       HasErrorCode(status, ErrorCode::kNoSpace) || HasDeviceIoError(status); backoff.Increase()) {
     co_await Sleep(loop_, backoff.GetDelay());
     status = co_await OpenDevice(/*forces_format=*/false);
   }
@@ -96,6 +97,14 @@ Task<> StoreHost::OpenOrRebuild() {
   Status status = co_await OpenStore();
   for (int count = 0; count < kMaxIoRetryCount && HasErrorCode(status, ErrorCode::kIo); ++count) {
     co_await Sleep(loop_, kReopenBackoff.GetDelay());
+    status = co_await ReopenStore(/*forces_format=*/false);
+  }
+  const auto may_retry = [&] {
+    return HasDeviceIoError(status) && report_.record.store.store_id != 0;
+  };
+  if (may_retry()) SetFailure(StorePhase::kIoError, status.error());
+  for (Backoff backoff = kReopenBackoff; may_retry(); backoff.Increase()) {
+    co_await Sleep(loop_, backoff.GetDelay());
     status = co_await ReopenStore(/*forces_format=*/false);
   }
   if (HasErrorCode(status, ErrorCode::kCorruption) || HasUnreadableBlock(status)) {
@@ -162,6 +171,11 @@ bool StoreHost::HasUnreadableBlock(const Status& opened) const {
   return HasErrorCode(opened, ErrorCode::kUnavailable) && report_.record.store.store_id != 0;
 }
 
+// A path that cannot be opened has the same code, but is usually a mistake in the configuration.
+bool StoreHost::HasDeviceIoError(const Status& status) const {
+  return HasErrorCode(status, ErrorCode::kIo) && was_path_opened_;
+}
+
 Task<Status> StoreHost::ReopenStore(bool forces_format) {
   const Status status = co_await OpenDevice(forces_format);
   if (!status) co_return status;
@@ -170,6 +184,7 @@ Task<Status> StoreHost::ReopenStore(bool forces_format) {
 
 Task<Status> StoreHost::OpenDevice(bool forces_format) {
   Result<std::unique_ptr<Device>> device = options_.open_device();
+  was_path_opened_ = device.has_value();
   if (!device) co_return std::unexpected(device.error());
   const Result<StoreIdentity> identity = co_await IdentifyOrFormat(**device, forces_format);
   if (!identity) co_return std::unexpected(identity.error());

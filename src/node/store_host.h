@@ -32,6 +32,7 @@ enum class StorePhase : uint8_t {
   kServing,
   kDamaged,     // It cannot be opened. It is formatted once no volume can need its content.
   kOutOfSpace,  // Its file system is full. It is formatted once there is space.
+  kIoError,     // Its device failed a request at the start, which is repeated until it succeeds.
   kFailed,      // The device was refused, or an I/O error occurred. It waits for a restart.
   kRefused,     // Another node holds its store id (node/store_admission.h).
   kConflict,    // Another process has its device, its address, or both its store id and node name.
@@ -88,6 +89,7 @@ class StoreHost {
   Task<> OpenOrRebuild();
   Task<Status> ReopenOrFormatDamagedStore();
   bool HasUnreadableBlock(const Status& opened) const;
+  bool HasDeviceIoError(const Status& status) const;
   Task<Status> ReopenStore(bool forces_format);
   Task<Status> OpenDevice(bool forces_format);
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
@@ -109,7 +111,8 @@ class StoreHost {
   StoreHostOptions options_;
   StoreClient peers_;
   StoreReport report_;
-  bool is_new_store_ = false;  // It has just been formatted.
+  bool is_new_store_ = false;     // It has just been formatted.
+  bool was_path_opened_ = false;  // By the last OpenDevice.
   bool is_stopping_ = false;
   std::optional<Error> store_failure_;
   std::unique_ptr<Device> device_;  // From its identification until the store takes it.

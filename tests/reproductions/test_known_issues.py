@@ -31,7 +31,7 @@ EXPECTED_FAILURES = [
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
     ("store/delete_on_full_btrfs", 40, RACY),
-    ("store/full_disk_at_first_start", 40, STRICT),
+    ("store/full_disk_at_first_start", 40, RACY),
     ("store/overcommit_full", 40, STRICT),
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),

@@ -1,20 +1,32 @@
-"""A node whose only disk fails its writes at the first start exits, and does not try again.
+"""A node with an old disk exits when etcd is restored from an earlier and then a later backup.
 
-Steps: make node0's loop device read-only (not with --control), and start the node.
-Expected: the node keeps running, to format its store when the disk works.
+Steps: back up etcd and node0's disk, write, and back up etcd again. Restore the first backup and
+node0's old disk (with --control, keep its current one), and start node0. Restore the second backup.
+Expected: the node keeps running, and its replica is replaced.
 Actual: it has exited.
 """
 from scenario import *
 
-with Cluster(journal="8M", start=False) as cluster:
-    run("truncate", "-s", "256M", cluster.root + "/image", check=True)
-    options = [] if IS_CONTROL else ["--read-only"]
-    result = run("losetup", "--find", "--show", *options, cluster.root + "/image", check=True)
-    device = result.stdout.strip()
-    cluster.undo.append(lambda: run("losetup", "--detach", device))
-    cluster.edit("node0", r"path = .*\nsize = .*", f'path = "{device}"')
-    assert cluster.start("etcd0") and cluster.start("controller0")
-    node = cluster.serve("node", "node0")
-    wait_for(lambda: node.poll() is not None, 15)
-    expect(node.poll() is None, "the node keeps running:\n" + cluster.log("node0", 2))
-finish("failing disk at the first start")
+with Cluster(journal="8M") as cluster:
+    cluster.create("volume")
+    back_up_etcd(cluster)
+    os.rename(cluster.root + "/etcd-backup", cluster.root + "/first-backup")
+    copy_disk(cluster, "node0", cluster.root + "/old-disk")
+    handle = cluster.connect("volume")
+    fill_volume(handle, 0, 4096, "content")
+    handle.shutdown()
+    assert cluster.healthy()
+    cluster.stop("node0")
+    back_up_etcd(cluster)
+    os.rename(cluster.root + "/etcd-backup", cluster.root + "/second-backup")
+    os.rename(cluster.root + "/first-backup", cluster.root + "/etcd-backup")
+    restore_etcd(cluster)
+    if not IS_CONTROL:
+        os.rename(cluster.root + "/old-disk", cluster.path("node0", "store0.img"))
+    assert cluster.start("node0")
+    shutil.rmtree(cluster.root + "/etcd-backup")
+    os.rename(cluster.root + "/second-backup", cluster.root + "/etcd-backup")
+    restore_etcd(cluster)
+    wait_for(lambda: not cluster.alive("node0"), 20)
+    expect(cluster.alive("node0"), "the node keeps running:\n" + cluster.log("node0", 2))
+finish("old disk and two restores of etcd")

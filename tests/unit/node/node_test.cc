@@ -364,6 +364,25 @@ TEST_F(NodeTest, StoreIsOpenedAgainAfterReadErrorsAtItsStart) {
   }
 }
 
+TEST_F(NodeTest, NodeWaitsForItsOnlyDiskAfterWriteErrorsAtItsStart) {
+  sim::Disk& disk = AddDisk();
+  for (const char* disk_state : {"blank", "formatted"}) {
+    SCOPED_TRACE(disk_state);
+    disk.FailNextWrite();
+    const auto node = CreateNode({&disk});
+    for (int step = 0; step < 300; ++step) {
+      simulation.RunFor(100ms);
+      disk.FailNextWrite();
+    }
+    ASSERT_EQ(node->WaitUntilStarted(), "");
+    EXPECT_THAT(ListNodes().at(0).record.stores.at(0).failure, HasSubstr("disk0"));
+    disk.CancelFailures();
+    simulation.RunFor(30s);
+    EXPECT_TRUE(GetStatus(node->GetStore()));
+    EXPECT_EQ(ListNodes().at(0).record.stores.at(0).failure, "");
+  }
+}
+
 class DamagedStoreTest : public NodeTest {
  protected:
   void SetUp() override {
