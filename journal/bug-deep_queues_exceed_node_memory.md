@@ -8,7 +8,10 @@ Found by the models that built and checked walbd, and recorded in its manual or 
 `write` row peaked at 2.3 GiB with a journal of 2 GiB.
 
 **Cause.** Not established. It came with the [store's threads](device-threads.md), and the flusher seems to
-fall behind.
+fall behind. Unflushed data alone is within the budget of 2,304 MiB: with the flusher stopped by a full file system and
+a full journal of 2 GiB, a node peaked at 1,826 MiB with writes of 4 KiB, and at 1,822 MiB with 128 KiB. Its memory then took about
+10 s to return, although the journal was flushed within 3 s. So the suspect is freed memory that jemalloc keeps in one thread's
+arena while another thread allocates.
 
 **Fix.** No fix has been tried yet.
 
