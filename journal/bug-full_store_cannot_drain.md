@@ -1,6 +1,6 @@
 # A node whose store is full cannot be drained
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -11,6 +11,6 @@ with a full overcommitted store, and after `node_down_timeout_seconds`.
 **Cause.** A move starts only from three current replicas (`IsMovable`), and the full store's cannot catch up. `NeedsReplacement` gives up
 the replica of a draining node only if it does not answer, and `NeedsFasterNode` only if it has overruns, which a stalled resync has not.
 
-**Fix.** None. Stopping the draining node lets the controller replace its replicas at once.
+**Fix.** On a draining node, a replica that is behind and out of space is replaced like one that is too slow, if the other two are current.
 
-**Test.** `test_node_with_a_full_store_is_drained` in `tests/cluster/test_full_store_placement.py`, whose trigger is expected to fail.
+**Test.** `test_node_with_a_full_store_is_drained`.

@@ -1,6 +1,6 @@
 # New volumes are placed on stores whose file systems are full
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -9,7 +9,8 @@ volume's writes wait once those journals are full, although the other three node
 
 **Cause.** `Placer` makes a candidate of every store that answers, and ranks it by its reservations. It ignores the store's `space_shortage`.
 
-**Fix.** None.
+**Fix.** Placement chooses a store whose writes wait for space only if no other is eligible.
 
-**Test.** `test_new_volume_is_writable_beside_two_full_stores` in `tests/cluster/test_full_store_placement.py`, whose trigger is expected
-to fail.
+**Cost.** That outranks the racks, so two replicas may share one. A store reports a full file system only after a write has failed.
+
+**Test.** `test_new_volume_is_writable_beside_two_full_stores`.

@@ -33,6 +33,7 @@ Placer::Placer(const Topology& topology, const Survey& survey) {
     if (reply == nullptr) continue;
     const StoreStatistics& statistics = reply->statistics;
     store.is_candidate = true;
+    store.is_out_of_space = !reply->space_shortage.empty();
     store.reservable_bytes = location.record.reservable_bytes;
     store.reserved_bytes = statistics.reserved_bytes;
     store.surveyed_reserved_bytes = statistics.reserved_bytes;
@@ -183,7 +184,7 @@ const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
   const uint64_t data_bytes = GetDataBytes(request.volume_id);
   const Store* best_store = nullptr;
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
-  std::tuple<bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
+  std::tuple<bool, bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
   for (const Store& store : stores_) {
     if (!store.IsEligible(request.purpose) ||
         request.size_bytes >
@@ -206,8 +207,9 @@ const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
     const double reserved_bytes = static_cast<double>(store.reserved_bytes) +
                                   (static_cast<double>(request.size_bytes) * (1 + noise));
     const std::tuple cost(
-        store.node_mode.is_draining, shared_rack_count, store.node_mode.is_in_maintenance,
-        store.is_on_slow_node, replaced != nullptr && replaced->node_index == store.node_index,
+        store.is_out_of_space, store.node_mode.is_draining, shared_rack_count,
+        store.node_mode.is_in_maintenance, store.is_on_slow_node,
+        replaced != nullptr && replaced->node_index == store.node_index,
         request.get_node_activity ? request.get_node_activity(store.node_name) : 0U,
         reserved_bytes * store.load_factor / static_cast<double>(store.reservable_bytes));
     if (best_store == nullptr || cost < best_cost) {

@@ -87,6 +87,7 @@ class Placer {
     NodeMode node_mode;
     bool is_candidate = false;
     bool is_on_slow_node = false;
+    bool is_out_of_space = false;  // Its writes wait, so it is chosen last.
     uint64_t reservable_bytes = 0;
     uint64_t reserved_bytes = 0;
     uint64_t surveyed_reserved_bytes = 0;

@@ -71,7 +71,14 @@ const MemberStatus* FindVoterToReplace(const VolumeStatus& volume, const Cluster
 // Whether `member` is too slow, its copy is not needed, and another node may do better.
 bool NeedsFasterNode(const VolumeStatus& volume, const MemberStatus& member,
                      const ClusterState& cluster) {
-  if (!IsFallingBehind(member) || volume.current_replica_count < kReplicaCount - 1) return false;
+  // A move needs three current replicas, and this one cannot catch up.
+  const bool blocks_drain = member.is_out_of_space && CanVote(member) &&
+                            member.condition != MemberCondition::kCurrent &&
+                            cluster.GetNodeMode(member).is_draining;
+  if ((!IsFallingBehind(member) && !blocks_drain) ||
+      volume.current_replica_count < kReplicaCount - 1) {
+    return false;
+  }
   const SlowNodeTracker& slow_nodes = cluster.slow_nodes;
   const NodeMode mode = cluster.GetNodeMode(member);
   if (mode.is_in_maintenance || !slow_nodes.HasSpareNode(volume)) return false;

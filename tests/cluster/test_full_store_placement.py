@@ -4,7 +4,6 @@ import pytest
 
 from harness.cluster import MIB
 from harness.disks import fill_file_system, mount_tmpfs
-from harness.known_issues import parametrize_trigger
 from harness.processes import run_command
 from harness.volume import connect
 
@@ -13,7 +12,7 @@ DRAIN_TIMEOUT_SECONDS = 40
 
 
 @pytest.mark.root
-@parametrize_trigger("are_full", "journal/bug-full_store_gets_new_volumes.md")
+@pytest.mark.parametrize("are_full", [False, True])
 def test_new_volume_is_writable_beside_two_full_stores(new_cluster, create_volume, directory,
                                                        resources, are_full):
     cluster = new_cluster
@@ -41,7 +40,7 @@ def test_new_volume_is_writable_beside_two_full_stores(new_cluster, create_volum
 
 
 @pytest.mark.root
-@parametrize_trigger("keeps_running", "journal/bug-full_store_cannot_drain.md")
+@pytest.mark.parametrize("keeps_running", [False, True])
 def test_node_with_a_full_store_is_drained(new_cluster, create_volume, directory, resources,
                                            keeps_running):
     cluster = new_cluster
