@@ -332,7 +332,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     request.session.vm = disk.vm;
     request.vm_conditions = GetVmConditions(disk, client);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
-      if (const std::shared_ptr<Entry> owner = observer.lock()) owner->disk.is_recorded = true;
+      if (const std::shared_ptr<Entry> owner = observer.lock()) {
+        owner->disk.is_recorded = true;
+        if (!owner->disk.known_writer_session_id) tasks_.Spawn(ReadWriterSessionId(owner));
+      }
       save_timer_.Defer();
     };
   }
@@ -462,6 +465,14 @@ Task<Status> VmTracker::CheckReaderHandover(const VmDisk& disk, VolumeLayout lay
   const bool has_had_writer = record->HasCompletedHandover(layout.settings) ||
                               record->outdated_handover_generation == generation;
   co_return has_had_writer ? RefuseMigratedGuest(layout.name, options_.gateway_name) : Status();
+}
+
+Task<> VmTracker::ReadWriterSessionId(std::shared_ptr<Entry> entry) {
+  if (!options_.read_ownership || !entry->layout) co_return;
+  const std::optional<OwnershipRecord> record = co_await options_.read_ownership(*entry->layout);
+  if (!record || record->attachment != Attachment{options_.gateway_name, entry->disk.vm}) co_return;
+  entry->disk.known_writer_session_id = record->last_writer_session_id;
+  save_timer_.Defer();
 }
 
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {

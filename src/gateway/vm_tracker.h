@@ -92,6 +92,9 @@ class VmTracker final : public ExportProvider {
   // Fails unless the handover of `disk`, a migrated or restored reader, is open and has had no
   // writer. Readers share a session, so its attach cannot decide that.
   Task<Status> CheckReaderHandover(const VmDisk& disk, VolumeLayout layout);
+  // A handover's destination becomes the owner after its Attach, so only the record has its
+  // session.
+  Task<> ReadWriterSessionId(std::shared_ptr<Entry> entry);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.

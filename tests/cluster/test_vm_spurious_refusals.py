@@ -22,7 +22,7 @@ def test_read_only_vm_reconnects_after_qemu_img_info(cluster, hosts, uses_writab
     assert_read_completes(cluster, hosts, vm)
 
 
-@parametrize_trigger("is_migrated", "a destination never learns its own writer session")
+@pytest.mark.parametrize("is_migrated", [False, True])
 def test_disk_is_plugged_again_if_nothing_else_wrote(hosts, is_migrated):
     vm = source = hosts.start_owner("gateway1" if is_migrated else "gateway0")
     if is_migrated:
