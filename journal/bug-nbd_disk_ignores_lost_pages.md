@@ -1,6 +1,6 @@
 # A guest that has lost pages in a migration keeps its NBD disks
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -11,7 +11,9 @@ content. The NBD disk is served, so a copy from the first disk to the second sto
 **Cause.** Only the vhost-user server knows of [lost pages](bug-restart_in_precopy_corrupts_guest_memory.md). It sets
 `ExportClient::has_lost_pages` for its own devices. The same process's NBD disks attached before the migration, and nothing checks them again.
 
-**Fix.** No fix has been tried yet. One option: let `VmTracker` close and refuse every disk of such a process. An NBD write may still
-precede the start of the vhost-user queues, and disks of other back ends stay unprotected.
+**Fix.** `VmTracker` ends the sessions of the process's writable NBD disks, and refuses all of its disks from then on.
 
-**Test.** `tests/cluster/test_mixed_disks_in_pre_copy.py`, which is expected to fail. QEMU's monitor does the guest's write there.
+**Limits.** The gateway learns of the loss when it handles the start of the vhost-user queues. An NBD write can precede that only if its volume's source has
+already exited. Disks of other back ends stay unprotected.
+
+**Test.** `tests/cluster/test_mixed_disks_in_pre_copy.py`. QEMU's monitor does the guest's write there.

@@ -250,6 +250,14 @@ Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm,
   co_return co_await ended;
 }
 
+void ExportRouter::AbortSession(const ExportName& name, const VmIdentity& vm, Error error) {
+  const SessionKey session{name.volume_id, {.vm = vm}};
+  const auto route = routes_.find(RouteKey(name.volume_name, session));
+  if (route == routes_.end()) return;
+  PostToExport(*workers_[route->second.worker_index], session,
+               [error = std::move(error)](Export& volume_export) { volume_export.Abort(error); });
+}
+
 Task<> ExportRouter::CloseExports() {
   for (ExportWorker* worker : workers_) {
     worker->Post([](ExportTable& table) { table.CloseConnections(); });

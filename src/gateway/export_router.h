@@ -60,6 +60,8 @@ class ExportRouter final : public ExportProvider {
   // do not grant it to this gateway. `known_layout` is used while the catalog is unreachable.
   Task<Status> EndAttachment(ExportName name, VmIdentity vm,
                              std::optional<VolumeLayout> known_layout);
+  // Ends the session of `vm`, if there is one, and drops its requests. The attachment stays.
+  void AbortSession(const ExportName& name, const VmIdentity& vm, Error error);
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.

@@ -243,6 +243,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
                                                                  ExportName name) {
   const Result<VmIdentity> vm = processes_.Identify(client.process_id);
   if (!vm) co_return std::unexpected(vm.error());
+  if (client.has_lost_pages) RecordLostPages(*vm);
   std::shared_ptr<Entry> entry;
   while ((entry = FindEntry(*vm, name)) && entry->is_ending) co_await entry_removed_.Wait();
   std::optional<Use> use;
@@ -473,6 +474,17 @@ Task<> VmTracker::ReadWriterSessionId(std::shared_ptr<Entry> entry) {
   if (!record || record->attachment != Attachment{options_.gateway_name, entry->disk.vm}) co_return;
   entry->disk.known_writer_session_id = record->last_writer_session_id;
   save_timer_.Defer();
+}
+
+void VmTracker::RecordLostPages(const VmIdentity& vm) {
+  for (const std::shared_ptr<Entry>& entry : entries_) {
+    VmDisk& disk = entry->disk;
+    if (!MayBeSameProcess(disk.vm, vm) || std::exchange(disk.has_lost_pages, true)) continue;
+    save_timer_.Defer();
+    if (disk.export_names.empty() || disk.is_read_only) continue;
+    router_.AbortSession({.volume_name = disk.volume_name, .volume_id = disk.volume_id}, disk.vm,
+                         {ErrorCode::kPermissionDenied, "the VM's guest memory may be incomplete"});
+  }
 }
 
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {

@@ -95,6 +95,8 @@ class VmTracker final : public ExportProvider {
   // A handover's destination becomes the owner after its Attach, so only the record has its
   // session.
   Task<> ReadWriterSessionId(std::shared_ptr<Entry> entry);
+  // Marks every disk of `vm`, and ends the sessions of its writable NBD disks.
+  void RecordLostPages(const VmIdentity& vm);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.

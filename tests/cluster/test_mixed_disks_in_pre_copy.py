@@ -1,12 +1,13 @@
 """The source's gateway restarts at the switchover of a guest with disks on both front ends."""
 
+import re
 import threading
+import time
 
 import pytest
 
 from harness.cluster import MIB
 from harness.guest import get_attach_arguments
-from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from harness.volume import connect
 from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
@@ -15,7 +16,7 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@parametrize_trigger("is_down_at_switchover", "only vhost-user disks notice an unread dirty log")
+@pytest.mark.parametrize("is_down_at_switchover", [False, True])
 def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume,
                                                             monkeypatch, is_down_at_switchover):
     nbd_volume = create_volume("volume1", MIB)
@@ -25,8 +26,10 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
         if gateway == "gateway1":
             cluster.run("volume", "handover", "start", nbd_volume.name, "--to", gateway)
         arguments = get_attach_arguments(cluster, nbd_volume.name, "nbd", gateway)
-        return [*get_vhost_user_arguments(gateway, options),
-                "-blockdev", arguments[arguments.index("-blockdev") + 1]]
+        node = arguments[arguments.index("-blockdev") + 1]
+        node_name = re.search("node-name=([^,]+)", node)[1]
+        return [*get_vhost_user_arguments(gateway, options), "-blockdev", node,
+                "-device", f"virtio-blk-pci,id=second,drive={node_name},addr=10"]
 
     monkeypatch.setattr(hosts, "get_arguments", get_arguments)
     source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
@@ -36,6 +39,7 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
         restart.start()
         complete_migration(source, destination)
         restart.join()
+        hosts.wait_until_waiting(destination)
     else:
         cluster.start("gateway0")
         assert source.read(1) == "b"
@@ -43,11 +47,10 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
     source.kill()
 
     # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
-    node_name = next(node["node-name"] for node in destination.execute("query-named-block-nodes")
-                     if node["drv"] == "nbd")
     pattern = ord(destination.get_buffer_character(read))
-    destination.execute("human-monitor-command",
-                        **{"command-line": f'qemu-io {node_name} "write -q -P {pattern} 0 4k"'})
+    command = f'qemu-io -d second/virtio-backend "aio_write -q -P {pattern} 0 4k"'
+    assert destination.execute("human-monitor-command", **{"command-line": command}) == ""
+    time.sleep(BLOCKED_SECONDS)
     destination.kill()
     cluster.wait_until(lambda: nbd_volume.get_info()["owner"] is None, "volume1 has no owner")
     with connect(nbd_volume.get_uri("gateway1")) as handle:
