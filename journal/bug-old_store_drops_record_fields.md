@@ -1,0 +1,20 @@
+# Stores of release 0.2 drop the newer fields of the ownership record
+
+Status: open
+
+Found by a model that tested the store.
+
+**Symptom.** The gateways run this release, and the nodes 0.2, as in the manual's order of an upgrade.
+
+- A read-only VM that attaches then cannot migrate within its host, even after the switch to format version 3. `handover start` says that the volume
+  "is already attached by" that gateway, and a destination without a handover is refused. That migration needed no handover before the fix for
+  [restored read-only VMs](bug-restored_read_only_vm_returns.md).
+- While the nodes run 0.2, a plain client can write between a source's exit and its destination's start. The destination attaches, and reads that write.
+
+**Cause.** A store of 0.2 keeps only the fields of `OwnershipRecord` that it knows. `has_had_read_only_vm`, `has_ended_attachment` and
+`outdated_handover_generation` are lost, and the reader's session does not restore the first after the nodes' upgrade. `CheckHandoverMayStart` relies
+on the first, and `AdmitPlainClient` and `AdmitVm` on the others.
+
+**Fix.** No fix has been tried yet. For the first case, `CheckHandoverMayStart` could use the read-only VMs that the gateway lists in etcd.
+
+**Tests.** `tests/cluster/test_record_fields_on_old_stores.py`. The trigger cases are expected to fail.

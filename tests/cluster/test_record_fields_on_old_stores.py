@@ -1,0 +1,43 @@
+"""Gateways of this release record a volume's ownership on nodes of release 0.2."""
+
+import pytest
+
+from harness.known_issues import parametrize_trigger
+from harness.upgrade import RELEASE_0_2, Upgrade
+from test_handover_edge_cases import migrate_under_handover
+
+pytestmark = [pytest.mark.parametrize("front_end", ["nbd"]),
+              parametrize_trigger("has_old_nodes", "stores of 0.2 drop the record's newer fields")]
+
+
+@pytest.fixture
+def upgrade(new_cluster, has_old_nodes):
+    if not RELEASE_0_2.executable.exists():
+        pytest.skip("needs scripts/build-releases.sh")
+    upgrade = Upgrade(new_cluster, RELEASE_0_2)
+    with upgrade.use_old_release():
+        new_cluster.configure(gateways=2)
+        new_cluster.start_all()
+    upgrade.restart_new("gateway0", "gateway1", *([] if has_old_nodes else upgrade.list_nodes()))
+    return upgrade
+
+
+@pytest.fixture
+def cluster(upgrade):
+    return upgrade.cluster
+
+
+def test_read_only_vm_migrates_within_its_host(hosts, directory):
+    hosts.write_from_other_vm("a")
+    source = hosts.start_vm(options=["--read-only"])
+    assert source.read(0) == "a"
+    destination = migrate_under_handover(hosts, directory, source, "gateway0", ["--read-only"])
+    assert destination.read(0) == "a"
+
+
+def test_plain_writer_does_not_precede_the_destination(hosts):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    source.kill()
+    hosts.wait_until_free()
+    assert hosts.is_plain_client_refused("--gateway", "gateway0")
