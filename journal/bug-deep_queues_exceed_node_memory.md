@@ -11,8 +11,9 @@ Found by the models that built and checked walbd, and recorded in its manual or 
 fall behind. Unflushed data alone is within the budget of 2,304 MiB: with the flusher stopped by a full file system and
 a full journal of 2 GiB, a node peaked at 1,826 MiB with writes of 4 KiB, and at 1,822 MiB with 128 KiB. Its memory then took about
 10 s to return, although the journal was flushed within 3 s. So the suspect is freed memory that jemalloc keeps in one thread's
-arena while another thread allocates.
+arena while another thread allocates. A second load right after the flush gave 2,104 MiB with only 764 MiB unflushed, and a peak of 2,158 MiB.
 
-**Fix.** No fix has been tried yet.
+**Fix.** None. One run with jemalloc's `dirty_decay_ms:1000` peaked at 1,745 MiB, but its load was too slow to prove anything.
 
 **Test.** No test shows it. It appeared in one benchmark run, at the full rate of a dedicated 32-core machine.
+The runs above stayed below the budget.
