@@ -183,8 +183,6 @@ def test_same_host_store_connection_is_encrypted_by_default(new_cluster, omits_k
         assert recorded_data.find(b"g" * 64) == -1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="dev up omits encrypt_local = false, and the default is true")
 def test_dev_up_disables_local_encryption(new_cluster):
     new_cluster.configure(encrypt_local=False)
     for name in [*NODES, "gateway0"]:

@@ -53,7 +53,7 @@ std::string FormatFlag(std::string_view key, bool value) {
 std::string MakeClusterSection(const DevLayout& layout) {
   return FormatClusterSection(layout.cluster_id, layout.initial_format_version,
                               ListEtcdEndpoints(ListEtcdMembers(layout))) +
-         FormatFlag("encrypt_local", layout.encrypt_local);
+         fmt::format("encrypt_local = {}\n", layout.encrypt_local);
 }
 
 // A single member elects itself, so the short election timeout only shortens the start.

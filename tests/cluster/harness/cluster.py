@@ -43,15 +43,16 @@ class Cluster:
     def configure(self, *, nodes: int = 3, stores_per_node: int = 1, gateways: int = 1,
                   etcd_members: int = 1, controllers: int = 1,
                   journal_size: int = JOURNAL_SIZE, store_size: str = "8G",
-                  volatile_cache: bool = True, nbd_tcp: bool = False, encrypt_local: bool = False,
-                  **node_settings: object) -> None:
+                  volatile_cache: bool = True, nbd_tcp: bool = False,
+                  encrypt_local: bool | None = None, **node_settings: object) -> None:
         """Writes the configuration files. `node_settings` go into each `[node]` section."""
         self.run_dev("up", "--no-start", "--base-port", self.base_port, "--nodes", nodes,
                      "--stores-per-node", stores_per_node, "--gateways", gateways,
                      "--etcd-members", etcd_members, "--controllers", controllers,
                      "--journal-size", journal_size, "--store-size", store_size,
                      *(["--volatile-cache"] if volatile_cache else []),
-                     f"--encrypt-local={str(encrypt_local).lower()}",
+                     *([] if encrypt_local is None else
+                       [f"--encrypt-local={str(encrypt_local).lower()}"]),
                      *(["--nbd-tcp"] if nbd_tcp else []))
         for index in range(nodes):
             with self.edit_config(f"node{index}") as config:
