@@ -1,6 +1,6 @@
 # A resync waits for a replica whose disk was replaced
 
-Status: open
+Status: fixed
 
 Found by a model that tested the clients' histories under faults.
 
@@ -10,8 +10,10 @@ block stops the whole volume.
 **Cause.** The new store refuses the old replica's id, but `StoreLink` reports that as unreachable, so the
 resync keeps waiting.
 
-**Fix.** None. `status` [names the cause](bug-known31_resync_waits.md) and `force-recover`. Treating the refusal, or the
-controller's `store lost`, as proof was rejected: a disk that is on its way to another node looks the same, and has the last good copy.
+**Fix.** The voter [defers the block](bug-known31_resync_waits.md), and the volume serves the others. Treating the refusal, or the
+controller's `store lost`, as proof of a loss was rejected: a disk that is on its way to another node looks the same, and has the last good copy.
 
-**Test.** `tests/reproductions/history/resync_waits_for_wiped_disk.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Cost.** A read of the block and the replacement of the third replica wait until the disk returns, the block is overwritten, or the
+operator runs `force-recover`, which now accepts a volume with one replica missing and damaged blocks on both others.
+
+**Test.** `ResyncDamageTest.S9DeferredBlockCanBeOverwritten` and `S9ForcedRecoveryEndsAReplacementThatWaitsForADeferredBlock`.

@@ -1,6 +1,6 @@
 # A resync of an unproven log waits for a suspect replica
 
-Status: open
+Status: fixed
 
 Found by a model that read the [fix for unproven logs](bug-unproven_resync_destroys_last_copy.md), and shown by one that tested it.
 
@@ -10,8 +10,8 @@ first has missed is damaged on the third. No request of the volume completes unt
 **Cause.** `BlockCopy::HasNoCopy` gives up on a suspect peer only if `base.seq` is 0, and an unproven base now keeps its seq.
 The suspect replica never supplies the block, and its replacement waits for the same one.
 
-**Fix.** None. A replica with a proven log waits in the same way. Not waiting was rejected, because the source's list is a superset of the
-changes, so the replica could [overwrite the last intact copy](bug-full_resync_destroys_last_copy.md).
-`status` [names the cause](bug-known31_resync_waits.md).
+**Fix.** The voter [defers the block](bug-known31_resync_waits.md), whatever the reason for the third replica's failure. Giving up on a
+suspect peer unconditionally was rejected, because the source's list is a superset of the changes, so the replica could
+[overwrite the last intact copy](bug-full_resync_destroys_last_copy.md).
 
-**Test.** `tests/reproductions/history/unproven_resync_waits_for_suspect.py`, which is expected to fail.
+**Test.** `ResyncDamageTest.S9ReplicaWithAnUnprovenLogDoesNotKeepAnOutdatedCopy`, in which the third replica is cut off instead.

@@ -102,6 +102,14 @@ bool HasWorkingQuorum(const VolumeStatus& volume, const Survey& survey) {
            (member.replica->damaged_block_count == 0 ||
             std::ranges::all_of(volume.members, CanVote));
   };
+  // Only the missing replica may have a block intact. Reads of it wait, and so does a replacement.
+  const auto is_undamaged = [](const MemberStatus& member) {
+    return CanServe(member) && member.replica->damaged_block_count == 0;
+  };
+  if (std::ranges::none_of(volume.members, is_undamaged) &&
+      !std::ranges::all_of(volume.members, CanVote)) {
+    return false;
+  }
   const auto may_serve = [&](size_t index) {
     return CanVote(volume.members[index]) && !IsResyncOutOfSpace(volume.members[index], survey);
   };

@@ -190,8 +190,17 @@ struct ReadBlocksRequest {
 struct HashBlocksReply {
   uint64_t commit_seq = 0;                     // As in ReadBlocksReply.
   std::vector<std::optional<Hash128>> hashes;  // Zero for a hole. Absent for a damaged block.
+  // The block is damaged, and its stored checksum proves that it is not `candidate_block`.
+  bool is_candidate_different = false;
+  // If the block of `candidate_block` is deferred, a seq after which no entry up to `commit_seq`
+  // covers it. Otherwise 0.
+  uint64_t unchanged_after_seq = 0;
 
   static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.hashes); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(20, self.is_candidate_different);
+    visit(21, self.unchanged_after_seq);
+  }
 };
 
 struct HashBlocksRequest : ReadBlocksRequest {

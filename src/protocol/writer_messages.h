@@ -95,6 +95,7 @@ struct AttachReply {
   bool is_unverified = false;   // See ReplicaStatus.
   // Empty unless a replica without `ownership` would refuse it from this writer.
   OwnershipProof ownership_proof;
+  LogPosition deferral_position;  // See ReplicaMetadata.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
@@ -105,6 +106,7 @@ struct AttachReply {
     visit(2, self.ownership);
     visit(3, self.earlier_epochs);
     visit(4, self.is_unverified);
+    visit(20, self.deferral_position);
     visit(39, self.ownership_proof);
   }
 };
@@ -160,6 +162,7 @@ struct FollowRequest {
   OwnershipRecord ownership;
   EpochHistory earlier_epochs;     // See AttachReply.
   OwnershipProof ownership_proof;  // Of the promise whose record the writer adopted.
+  LogPosition deferral_position;   // The highest that a member has reported in an AttachReply.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.marks, self.epochs, self.last_resent_seq);
@@ -167,6 +170,7 @@ struct FollowRequest {
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.ownership);
     visit(2, self.earlier_epochs);
+    visit(20, self.deferral_position);
     visit(39, self.ownership_proof);
   }
 };

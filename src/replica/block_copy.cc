@@ -11,6 +11,7 @@
 #include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/block_data.h"
+#include "replica/log_matching.h"
 #include "store/block_set.h"
 
 namespace walbd {
@@ -52,7 +53,8 @@ BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, Resyn
       record_(record),
       progress_(progress),
       copier_(core.log.CreateCopier()),
-      min_commit_seq_(core.log.GetCommitSeq()) {}
+      min_commit_seq_(core.log.GetCommitSeq()),
+      min_commit_epoch_(FindEpoch(core.log.GetEpochs(), min_commit_seq_).epoch) {}
 
 Task<Result<LogPosition>> BlockCopy::Run(bool has_lacked_space) {
   Status status;
@@ -275,44 +277,96 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     ranges = std::move(*changed);
     if (ranges.empty()) co_return Status();
   }
+  bool can_defer = false;
+  if (!status) can_defer = co_await CanDeferBlocks();
+  Roaring outdated_blocks;
   for (const Member& peer : damaged_peers) {
-    Result<std::vector<BlockRange>> unmatched = co_await KeepMatchingBlocks(peer, ranges);
+    Result<std::vector<BlockRange>> unmatched =
+        co_await KeepMatchingBlocks(peer, ranges, can_defer ? &outdated_blocks : nullptr);
     if (!unmatched) co_return std::unexpected(std::move(unmatched.error()));
     ranges = std::move(*unmatched);
     if (ranges.empty()) co_return Status();
   }
-  if (!status) {
+  const auto is_outdated = [&outdated_blocks](const BlockRange& range) {
+    return outdated_blocks.containsRange(range.first, range.GetEnd());
+  };
+  const bool is_deferred = can_defer && std::ranges::all_of(ranges, is_outdated);
+  if (!status && !is_deferred) {
     if (!std::exchange(progress_.unavailable_block, ranges.front().first)) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits: {}", core_.metadata.layout.name,
                    core_.GetReplicaId(), status.error().message);
     }
     co_return status;
   }
+  co_await WriteDamagedBlocks(std::move(ranges), is_deferred);
+  co_return Status();
+}
+
+// The voter with the intact copies must stay a member. Only a learner can replace it, so a learner
+// never defers, and none may have finished its first resync.
+Task<bool> BlockCopy::CanDeferBlocks() {
+  // A replica of release 0.2 would overwrite its intact copy when it returns.
+  if (core_.context.GetStore().GetFormatVersion() < kIntegrityFormatVersion) co_return false;
+  const std::vector<Member> members = core_.metadata.layout.members;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kVoter) continue;
+    if (member.role != MemberRole::kLearner || member.replica_id == core_.GetReplicaId()) {
+      co_return false;
+    }
+    const bool is_empty = co_await IsEmptyOrSuspect(member);
+    if (!is_empty) co_return false;
+  }
+  co_return true;
+}
+
+Task<> BlockCopy::WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_deferred) {
   BlockData data;
   data.checksums.resize(CountBlocks(ranges), kHoleChecksum);
   data.damaged_indexes.resize(data.checksums.size());
   std::iota(data.damaged_indexes.begin(), data.damaged_indexes.end(), 0);
   repairer_.AddDamagedBlocks(ranges, data);
-  co_await WriteBlocks(std::move(ranges), MaterializeDamage(data));
-  co_return Status();
+  data = MaterializeDamage(data);
+  if (is_deferred) {
+    core_.loop.CountEvent("replica.resync_block_deferred");
+    std::ranges::fill(data.checksums, kDeferredBlockChecksum);
+    // Every later entry is in this replica's log, and overwrites the mark of a block that it
+    // covers.
+    LogPosition& position = core_.metadata.deferral_position;
+    position = std::max(position, {min_commit_epoch_, min_commit_seq_});
+    core_.SaveMetadata();
+    co_await core_.WaitUntilDurable();
+  }
+  co_await WriteBlocks(std::move(ranges), std::move(data));
 }
 
 // The peer compares, because its salt never leaves its store.
-Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(
-    Member peer, std::vector<BlockRange> ranges) {
+Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
+                                                                    std::vector<BlockRange> ranges,
+                                                                    Roaring* outdated_blocks) {
   // A request with an extension would raise the peer's format version before the switch.
   if (core_.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return ranges;
   const BlockData own_data = co_await core_.ReadBlocks(ranges);
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);
   std::vector<BlockRange> unmatched;
   uint64_t matched_commit_seq = min_commit_seq_;
+  const Buffer zeros = Buffer::AllocateZeroed(kBlockSize);
   for (size_t index = 0, offset = 0; index < blocks.size(); ++index) {
-    if (own_data.checksums[index] == kHoleChecksum) {
+    const bool has_data = own_data.checksums[index] != kHoleChecksum;
+    const ByteSpan content =
+        has_data ? own_data.payload.span().subspan(offset, kBlockSize) : zeros.span();
+    if (has_data) offset += kBlockSize;
+    if (!has_data && outdated_blocks == nullptr) {
       AppendBlock(unmatched, blocks[index]);
       continue;
     }
-    const ByteSpan content = own_data.payload.span().subspan(offset, kBlockSize);
-    offset += kBlockSize;
+    // After a read error, the own copy may still be intact.
+    if (std::ranges::binary_search(own_data.damaged_indexes, index)) {
+      if (core_.log.CompareStoredHash(blocks[index], content) == StoredHashMatch::kDeferred) {
+        outdated_blocks->add(static_cast<uint32_t>(blocks[index]));
+      }
+      AppendBlock(unmatched, blocks[index]);
+      continue;
+    }
     HashBlocksRequest request;
     request.replica_id = peer.replica_id;
     request.min_commit_seq = min_commit_seq_;
@@ -320,10 +374,18 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(
     request.candidate_block.assign(content.begin(), content.end());
     const Result<HashBlocksReply> reply = co_await core_.CallPeer(peer, std::move(request));
     if (!reply) co_return std::unexpected(reply.error());
-    if (reply->hashes.size() == 1 && reply->hashes.front() == ComputeHash128(content)) {
+    const bool is_equal =
+        reply->hashes.size() == 1 && reply->hashes.front() == ComputeHash128(content);
+    const bool is_unchanged =
+        reply->unchanged_after_seq != 0 && reply->unchanged_after_seq <= record_.base.seq;
+    if (has_data && (is_equal || is_unchanged)) {
       matched_commit_seq = std::max(matched_commit_seq, reply->commit_seq);
-    } else {
-      AppendBlock(unmatched, blocks[index]);
+      continue;
+    }
+    AppendBlock(unmatched, blocks[index]);
+    // A hole is outdated too if the peer's block was written with zeros.
+    if (outdated_blocks != nullptr && (is_equal || reply->is_candidate_different)) {
+      outdated_blocks->add(static_cast<uint32_t>(blocks[index]));
     }
   }
   if (CountBlocks(unmatched) == blocks.size()) co_return unmatched;
@@ -381,6 +443,10 @@ Task<> BlockCopy::WriteBlocks(std::vector<BlockRange> ranges, BlockData data) {
 Task<bool> BlockCopy::HasNoCopy(Member peer, ErrorCode code) {
   if (code == ErrorCode::kNotFound) co_return true;
   if (record_.base.seq != 0) co_return false;
+  co_return co_await IsEmptyOrSuspect(std::move(peer));
+}
+
+Task<bool> BlockCopy::IsEmptyOrSuspect(Member peer) {
   GetStatusRequest request;
   request.replica_ids.emplace(1, peer.replica_id);
   const Result<GetStatusReply> reply =

@@ -37,9 +37,10 @@ class BlockCopy {
   // Returns a committed position that no copied block is newer than. The copies are durable. A
   // block that is damaged on the source is read from another voter. It is copied as damaged only if
   // every voter has just reported that block as damaged or has no copy, and the own copy matches
-  // none of their stored hashes. If a voter does not answer, the attempt fails. It fails with
-  // kNoSpace instead of waiting for a free extent. `has_lacked_space` says that an earlier attempt
-  // did, and makes this one discard every hole before it copies.
+  // none of their stored hashes. If a voter does not answer, the block is deferred if the own copy
+  // is provably outdated, and otherwise the attempt fails. It fails with kNoSpace instead of
+  // waiting for a free extent. `has_lacked_space` says that an earlier attempt did, and makes this
+  // one discard every hole before it copies.
   Task<Result<LogPosition>> Run(bool has_lacked_space);
 
  private:
@@ -57,10 +58,15 @@ class BlockCopy {
   Task<> CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Permit permit,
                    Callback<Status> done);
   Task<Status> CopyDamagedBlocks(std::vector<BlockRange> ranges);
-  // Keeps the own copies of `ranges` that match the hashes that `peer` has stored for its damaged
-  // ones, and returns the other blocks.
+  // Keeps the own copies of `ranges` that `peer`, whose copies are damaged, proves to be current,
+  // and returns the other blocks. Adds the provably outdated ones to `outdated_blocks`, if not
+  // null.
   Task<Result<std::vector<BlockRange>>> KeepMatchingBlocks(Member peer,
-                                                           std::vector<BlockRange> ranges);
+                                                           std::vector<BlockRange> ranges,
+                                                           Roaring* outdated_blocks);
+  Task<bool> CanDeferBlocks();
+  // A deferred block is a damaged one that is known to be unchanged since the deferral position.
+  Task<> WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_deferred);
   // Returns the blocks of `ranges` that the source may have changed since the base.
   Task<Result<std::vector<BlockRange>>> FindChangedBlocks(std::vector<BlockRange> ranges);
   // Copies the blocks of `ranges` that are intact on `peer`, and returns the others.
@@ -70,6 +76,7 @@ class BlockCopy {
   Task<bool> HasNoCopy(Member peer, ErrorCode code);
   // Returns the blocks of `ranges` whose hashes differ between this replica and the source.
   Task<Result<std::vector<BlockRange>>> FindDifferingBlocks(std::vector<BlockRange> ranges);
+  Task<bool> IsEmptyOrSuspect(Member peer);
   bool HoldsAnyBlock(const std::vector<BlockRange>& ranges) const;
   void SaveCursor(uint64_t cursor_block);
 
@@ -80,6 +87,7 @@ class BlockCopy {
   CopyProgress& progress_;
   const std::unique_ptr<ReplicaLog::Copier> copier_;
   const uint64_t min_commit_seq_;
+  const uint64_t min_commit_epoch_;
   LogPosition newest_position_;  // The highest commit position of a peer that supplied blocks.
   Roaring blocks_to_copy_;
   Roaring own_blocks_;  // Compared by hash first. Empty if the source listed exactly what changed.

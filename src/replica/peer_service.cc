@@ -116,9 +116,12 @@ Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
   const Result<ReadBlocksReply> read = co_await Answer(std::move(read_request));
   if (!read) co_return std::unexpected(read.error());
   HashBlocksReply reply{.commit_seq = read->commit_seq, .hashes = HashBlocks(read->data)};
-  if (!candidate.empty() && !reply.hashes.front() &&
-      core_.log.MatchesStoredHash(first_block, candidate)) {
-    reply.hashes.front() = ComputeHash128(candidate);
+  if (candidate.empty() || reply.hashes.front()) co_return reply;
+  const StoredHashMatch match = core_.log.CompareStoredHash(first_block, candidate);
+  if (match == StoredHashMatch::kEqual) reply.hashes.front() = ComputeHash128(candidate);
+  reply.is_candidate_different = match == StoredHashMatch::kDifferent;
+  if (match == StoredHashMatch::kDeferred) {
+    reply.unchanged_after_seq = core_.metadata.deferral_position.seq;
   }
   co_return reply;
 }

@@ -285,7 +285,8 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .ownership = core_.metadata.ownership,
                           .earlier_epochs = GetEarlierEpochs(),
                           .is_unverified = core_.metadata.is_unverified,
-                          .ownership_proof = CreateOwnershipProof(writer.link->peer, core_)});
+                          .ownership_proof = CreateOwnershipProof(writer.link->peer, core_),
+                          .deferral_position = core_.metadata.deferral_position});
 }
 
 EpochHistory Replica::GetEarlierEpochs() const {
@@ -343,6 +344,7 @@ bool Replica::MatchLog(Claim& claim, const FollowRequest& request) {
   ReplicaLog& log = core_.log;
   EpochHistory epochs = GetFullHistory(request);
   const uint64_t last_seq = log.GetLastPosition().seq;
+  core_.CommitIfInLog(request.deferral_position);
   const LogMatch match = MatchLogs(log.GetEpochs(), last_seq, log.GetCommitSeq(), epochs);
   if (match.kind == LogMatch::Kind::kConflict) {
     HandleConflict(request);
@@ -369,6 +371,8 @@ bool Replica::MatchLog(Claim& claim, const FollowRequest& request) {
       epochs.erase(epochs.begin(), epochs.end() - kMaxSavedEpochCount);
     }
     core_.metadata.matched_epochs = std::move(epochs);
+    core_.metadata.deferral_position =
+        std::max(core_.metadata.deferral_position, request.deferral_position);
   }
   core_.SaveMetadata();
   return true;

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "protocol/validation.h"
+#include "replica/log_matching.h"
 
 namespace walbd {
 
@@ -19,6 +20,13 @@ ReplicaCore::ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
 }
 
 void ReplicaCore::SaveMetadata() { log.SetMetadata(Encode(metadata)); }
+
+void ReplicaCore::CommitIfInLog(LogPosition position) {
+  if (log.GetCommitSeq() < position.seq && position.seq <= log.GetLastPosition().seq &&
+      FindEpoch(log.GetEpochs(), position.seq).epoch == position.epoch) {
+    log.Commit(position.seq);
+  }
+}
 
 std::vector<Member> ReplicaCore::GetPeers() const {
   std::vector<Member> peers = metadata.layout.members;

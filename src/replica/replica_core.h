@@ -20,6 +20,8 @@ struct ReplicaCore {
               ReplicaMetadata stored_metadata);
 
   void SaveMetadata();
+  // `position` is committed. A log that holds the same entry holds the same prefix.
+  void CommitIfInLog(LogPosition position);
 
   // Its id in the layout.
   uint64_t GetReplicaId() const { return metadata.seeded_replica_id.value_or(log.GetReplicaId()); }

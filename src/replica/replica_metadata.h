@@ -47,6 +47,9 @@ struct ReplicaMetadata {
   // See ReplicaStatus for both.
   bool is_diverged = false;
   bool is_unverified = false;
+  // A committed position that no deferred block is newer than. Writers pass it to every member, so
+  // that the one with the intact copies keeps its log up to there even if that log is unproven.
+  LogPosition deferral_position;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
@@ -58,6 +61,7 @@ struct ReplicaMetadata {
     visit(2, self.matched_epochs);
     visit(3, self.is_diverged);
     visit(4, self.is_unverified);
+    visit(20, self.deferral_position);
   }
 };
 

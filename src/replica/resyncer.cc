@@ -7,7 +7,6 @@
 
 #include "base/backoff.h"
 #include "base/codec.h"
-#include "replica/log_matching.h"
 
 namespace walbd {
 namespace {
@@ -79,14 +78,10 @@ Task<> Resyncer::RestartLog(uint64_t start_seq, EpochHistory epochs, uint64_t so
 }
 
 // The source may have been the last to know that `position` is committed, and no writer can commit
-// more without this replica. A log that holds the same entry holds the same prefix, so it commits.
+// more without this replica.
 Task<> Resyncer::WaitUntilStable(LogPosition position) {
-  ReplicaLog& log = core_.log;
-  while (log.GetStableSeq() < position.seq) {
-    if (log.GetCommitSeq() < position.seq && position.seq <= log.GetLastPosition().seq &&
-        FindEpoch(log.GetEpochs(), position.seq).epoch == position.epoch) {
-      log.Commit(position.seq);
-    }
+  while (core_.log.GetStableSeq() < position.seq) {
+    core_.CommitIfInLog(position);
     co_await core_.changed.Wait();
   }
 }

@@ -213,8 +213,12 @@ void FlushRound::PlanEntryBlock(ReplicaRecord& replica, const StoredEntry& store
 void FlushRound::PlanCopiedBlock(ReplicaRecord& replica, uint64_t block, uint32_t checksum,
                                  const Buffer& source, size_t source_offset) {
   const uint8_t* bytes = source.data() + source_offset;
-  if (ComputeBlockChecksum(bytes) != checksum)
-    return PlanWrite(replica, block, core_.superblock.GetUnknownChecksum(), nullptr, 0);
+  if (ComputeBlockChecksum(bytes) != checksum) {
+    return PlanWrite(replica, block,
+                     checksum == kDeferredBlockChecksum ? core_.superblock.GetDeferredChecksum()
+                                                        : core_.superblock.GetUnknownChecksum(),
+                     nullptr, 0);
+  }
   PlanWrite(replica, block,
             stores_hashes_ ? ComputeBlockHash(bytes, core_.superblock.salt) : checksum, &source,
             source_offset);

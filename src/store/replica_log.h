@@ -11,6 +11,17 @@
 
 namespace walbd {
 
+// How some content compares with the checksum that a store has for a block.
+enum class StoredHashMatch : uint8_t {
+  kEqual,      // To the salted hash.
+  kDifferent,  // From the salted hash, or from the CRC32C of before kIntegrityFormatVersion.
+  kUnknown,    // The checksum is lost, marks a hole, or is an equal CRC32C, which proves nothing.
+  kDeferred,   // The block was last written with kDeferredBlockChecksum.
+};
+
+// With a block of zeros, this checksum makes Copier::Write store the block as damaged and deferred.
+inline constexpr uint32_t kDeferredBlockChecksum = 2;
+
 // One replica's part of a store: its log, its blocks and an opaque metadata record.
 //
 // A mutation changes what the getters return at once, and becomes durable later. Mutations become
@@ -123,10 +134,9 @@ class ReplicaLog {
   // Returns the blocks of `ranges`, each as of a commit seq between the call and the callback, with
   // checksums verified. A device read error is reported as damage.
   virtual void Read(std::span<const BlockRange> ranges, Callback<BlockData> done) = 0;
-  // Returns whether the 4 KiB of `content` match the salted hash of the committed version of
-  // `block`, even if that is damaged. Call it after a Read of `block`, which loads the hash. It is
-  // false for a hole, a lost checksum and a CRC32C from before kIntegrityFormatVersion.
-  virtual bool MatchesStoredHash(uint64_t block, ByteSpan content) = 0;
+  // Compares the 4 KiB of `content` with the checksum of the committed version of `block`, even if
+  // that version is damaged. Call it after a Read of `block`, which loads the checksum.
+  virtual StoredHashMatch CompareStoredHash(uint64_t block, ByteSpan content) = 0;
   // Returns consecutive entries after `after_seq`, up to the durable seq: as many as fit in a total
   // cost of `max_blocks` (at least kMaxEntryBlocks), and at least one if any exists. The error is
   // kNotFound if the first one is flushed and no longer kept, and kCorruption if it is damaged.

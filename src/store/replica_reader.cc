@@ -11,6 +11,8 @@ namespace {
 // A journal read continues across this much data of other replicas.
 constexpr uint64_t kMaxJournalReadGap = 16 * kKiB;
 constexpr uint64_t kMaxJournalReadSize = kMiB;
+// What releases 0.1 and 0.2 stored for a block that was copied as damaged or lost its checksum.
+constexpr uint32_t kLegacyUnknownChecksum = 1;
 
 }  // namespace
 
@@ -152,17 +154,27 @@ void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
   read.done(std::move(data));
 }
 
-bool ReplicaReader::MatchesStoredHash(uint64_t block, ByteSpan content) {
+StoredHashMatch ReplicaReader::CompareStoredHash(uint64_t block, ByteSpan content) {
   WALBD_CHECK(content.size() == kBlockSize);
   const uint32_t hash = ComputeBlockHash(content.data(), core_.superblock.salt);
+  uint32_t stored = kHoleChecksum;
   if (const uint64_t seq = replica_.dirty_map.Find(block); seq != 0) {
-    const StoredEntry& stored = replica_.GetEntry(seq);
-    const uint64_t index = block - stored.entry.blocks.first;
-    return index < stored.hashes.size() && stored.hashes[index] == hash;
+    const StoredEntry& dirty = replica_.GetEntry(seq);
+    const uint64_t index = block - dirty.entry.blocks.first;
+    if (index < dirty.hashes.size() && dirty.hashes[index] != kUnknownBlockHash) {
+      stored = dirty.hashes[index];
+    }
+  } else if (const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks)) {
+    stored = core_.checksums.GetKnownChecksums(mapped->extent)[block % kExtentBlocks];
   }
-  const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks);
-  return mapped != nullptr && hash != core_.superblock.GetUnknownChecksum() &&
-         hash == core_.checksums.GetKnownChecksums(mapped->extent)[block % kExtentBlocks];
+  if (stored == core_.superblock.GetDeferredChecksum()) return StoredHashMatch::kDeferred;
+  if (stored == kHoleChecksum || stored == core_.superblock.GetUnknownChecksum() ||
+      stored == kLegacyUnknownChecksum) {
+    return StoredHashMatch::kUnknown;
+  }
+  if (stored == hash) return StoredHashMatch::kEqual;
+  return stored == ComputeBlockChecksum(content.data()) ? StoredHashMatch::kUnknown
+                                                        : StoredHashMatch::kDifferent;
 }
 
 void ReplicaReader::ReadEntries(uint64_t after_seq, uint32_t max_blocks,

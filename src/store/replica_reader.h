@@ -19,7 +19,7 @@ class ReplicaReader {
   ReplicaReader(StoreCore& core, ReplicaRecord& replica);
 
   void Read(std::span<const BlockRange> ranges, Callback<BlockData>&& done);
-  bool MatchesStoredHash(uint64_t block, ByteSpan content);
+  StoredHashMatch CompareStoredHash(uint64_t block, ByteSpan content);
   void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                    Callback<Result<std::vector<LogEntry>>> done);
 

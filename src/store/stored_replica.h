@@ -71,8 +71,8 @@ class StoredReplica final : public ReplicaLog {
   void Read(std::span<const BlockRange> ranges, Callback<BlockData> done) override {
     reader_.Read(ranges, std::move(done));
   }
-  bool MatchesStoredHash(uint64_t block, ByteSpan content) override {
-    return reader_.MatchesStoredHash(block, content);
+  StoredHashMatch CompareStoredHash(uint64_t block, ByteSpan content) override {
+    return reader_.CompareStoredHash(block, content);
   }
   void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                    Callback<Result<std::vector<LogEntry>>> done) override {

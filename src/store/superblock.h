@@ -42,6 +42,8 @@ struct Superblock {
   // Stands in for the checksum of a block whose own is lost. It is secret, so no guest can choose
   // data that matches it.
   uint32_t GetUnknownChecksum() const { return static_cast<uint32_t>(salt >> 32) | 2; }
+  // Likewise, for a block whose copy a resync has deferred.
+  uint32_t GetDeferredChecksum() const { return GetUnknownChecksum() ^ 1; }
 
   RingRegion GetJournal() const { return {kHeaderRegionSize, journal_size}; }
   RingRegion GetCheckpointLog(size_t mirror) const {

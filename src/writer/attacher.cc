@@ -374,10 +374,15 @@ void Attacher::AdoptHighestLog() {
 }
 
 void Attacher::FollowPromisedMembers() {
+  LogPosition deferral_position;
+  for (const auto& member : members_) {
+    deferral_position = std::max(deferral_position, member->GetPromise().deferral_position);
+  }
   for (const auto& member : members_) {
     if (member->GetState() != State::kPromised) continue;
     member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(),
-                    ownership_.GetRecord(), earlier_epochs_, ownership_.GetProof()});
+                    ownership_.GetRecord(), earlier_epochs_, ownership_.GetProof(),
+                    deferral_position});
   }
 }
 

@@ -110,6 +110,7 @@ void MemberSession::Follow(FollowRequest request) {
   if (!promise_.can_save_ownership) {
     request.earlier_epochs.clear();
     request.ownership_proof = {};
+    request.deferral_position = {};
   }
   state_ = State::kMatching;
   RecordSentMarks(request.marks);

@@ -62,7 +62,7 @@ constexpr std::array<ProblemText, 19> kProblemTexts{{
      "If it was interrupted, run `walbd volume force-recover NAME` again."},
     {"Resyncs that wait for a damaged block",
      "Only the volume's third replica may have it intact. Bring back that node or its disk. If the "
-     "disk is lost and the volume is unavailable, run `walbd volume force-recover NAME`."},
+     "disk is lost, run `walbd volume force-recover NAME`."},
     {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
     {"Volumes with one current replica", "They are repaired first."},
     {"Diverged replicas",

@@ -234,7 +234,7 @@ TEST_P(ForcedRecoveryTest, RecordFromBeforeARecoveryIsNotRecoveredAgain) {
   EXPECT_THAT(plan.error().message, testing::HasSubstr("has a quorum"));
 }
 
-// The resync waits for the third replica, which may have the last good copy of the blocks.
+// The resync defers the blocks, because the third replica may have their last good copy.
 TEST_P(ForcedRecoveryTest, ResyncThatWaitsForALostNodeCanBeGivenUp) {
   Scenario scenario(GetParam(), {.node_count = 4});
   const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
@@ -251,7 +251,7 @@ TEST_P(ForcedRecoveryTest, ResyncThatWaitsForALostNodeCanBeGivenUp) {
   }
   lagging_node.Start();
   scenario.RunFor(60s);
-  ASSERT_EQ(scenario.FetchClusterStatus().value().health, Health::kUnavailable);
+  ASSERT_EQ(scenario.FetchClusterStatus().value().health, Health::kDegraded);
   EXPECT_THAT(PlanRecovery(scenario).value().description,
               testing::ContainsRegex("That replica has [0-9]+ damaged blocks. They are lost"));
   Recover(scenario);

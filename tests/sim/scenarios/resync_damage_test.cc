@@ -32,11 +32,23 @@ void DamageBlock(NodeHost& node, uint64_t block) {
   }
 }
 
+// C has neither kept a copy of `block`, nor given up on its peers' copies.
+void ExpectBlockIsDeferredOnC(Scenario& scenario, uint64_t block) {
+  const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  const Member& member = *layout.FindMember(scenario.FetchReplicaStatus(kC).value().replica_id);
+  HashBlocksRequest request;
+  request.replica_id = member.replica_id;
+  request.ranges = {{.first = block, .count = 1}};
+  request.candidate_block.resize(kBlockSize);
+  const HashBlocksReply reply = scenario.CallStore(member.store, request).value();
+  EXPECT_FALSE(reply.hashes.at(0).has_value());
+  EXPECT_GT(reply.unchanged_after_seq, 0);
+}
+
 void ExpectResyncWaitsForB(Scenario& scenario, Client& client, uint64_t write_id) {
   scenario.GetNode(kB).Kill();
   scenario.RunFor(60s);
-  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
-  EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().is_resync_blocked);
+  ExpectBlockIsDeferredOnC(scenario, kLateBlock);
   scenario.StartNodes({kB});
   EXPECT_EQ(scenario.ReadBlock(client, kLateBlock), write_id);
 }
@@ -144,16 +156,20 @@ TEST_P(ResyncDamageTest, S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc) {
   SetCrcCollisions(false);
 }
 
-// Stops C for more epochs than its peers remember. Returns the id of a write of block 0 that it
-// has.
-uint64_t StopCForManyEpochs(Scenario& scenario) {
-  const uint64_t write_id = scenario.WriteAndDetach();
-  scenario.GetNode(kC).BeginStop();
+void ExceedSavedEpochCount(Scenario& scenario) {
   for (size_t index = 0; index < kMaxSavedEpochCount + 4; ++index) {
     scenario.RunFor(100ms);
     scenario.Attach(kFirstGateway).session.Close();
   }
   scenario.RunFor(1s);
+}
+
+// Stops C for more epochs than its peers remember. Returns the id of a write of block 0 that it
+// has.
+uint64_t StopCForManyEpochs(Scenario& scenario) {
+  const uint64_t write_id = scenario.WriteAndDetach();
+  scenario.GetNode(kC).BeginStop();
+  ExceedSavedEpochCount(scenario);
   return write_id;
 }
 
@@ -186,10 +202,124 @@ TEST_P(ResyncDamageTest, S9ReplicaWithAnUnprovenLogDoesNotKeepAnOutdatedCopy) {
   scenario.StartNodes({kC});
   scenario.RunFor(30s);
   EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
-  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
+  ExpectBlockIsDeferredOnC(scenario, 0);
   scenario.GetNetwork().HealAll();
   CheckHealthBecomesOk(scenario);
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9ResyncWaitsForTheThirdReplicaBeforeFormatVersion3) {
+  ClusterOptions options = MakeOptions();
+  options.initial_format_version = kExtensibleFormatVersion;
+  options.controller_count = 0;  // A controller would raise the version.
+  Scenario scenario(GetParam(), options);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, kC);
+  const uint64_t write_id = scenario.WriteBlock(client, kLateBlock);
+  scenario.RunFor(5s);
+  DamageBlock(scenario.GetNode(kA), kLateBlock);
+  scenario.GetNode(kB).Kill();
+  scenario.StartNodes({kC});
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
+  EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().is_resync_blocked);
+  scenario.StartNodes({kB});
+  EXPECT_EQ(scenario.ReadBlock(client, kLateBlock), write_id);
+}
+
+// Leaves C down with the only intact copy of block 0, whose commit it has not learned of. Returns
+// the id of that write, once B has finished a resync.
+uint64_t DeferBlockOnB(Scenario& scenario) {
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  scenario.RunFor(1s);
+  scenario.GetNode(kB).Kill();
+  scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.GetNode(kC).Kill();
+  scenario.RunFor(5s);
+  RestartWithDamagedBlock(scenario, kA, 0);
+  scenario.StartNodes({kB});
+  scenario.WriteBlock(client, 1);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
+  client.session.Close();
+  scenario.RunFor(1s);
+  return write_id;
+}
+
+TEST_P(ResyncDamageTest, S9DeferredBlockCanBeOverwritten) {
+  Scenario scenario(GetParam());
+  DeferBlockOnB(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9UnprovenLogKeepsTheEntryOfADeferredBlock) {
+  for (const size_t stopped_index : {kA, kB}) {
+    Scenario scenario(GetParam());
+    const uint64_t write_id = DeferBlockOnB(scenario);
+    ExceedSavedEpochCount(scenario);
+    scenario.GetNode(stopped_index).Kill();
+    scenario.StartNodes({kC});
+    EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+    EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
+  }
+}
+
+constexpr uint64_t kLargeBlockCount = 128 * kJournalBlocks;
+
+// Discards every second block, until A and B have dropped their records of changes.
+void OverflowChangeRecords(Scenario& scenario, Client& client) {
+  for (uint64_t index = 0;
+       !scenario.HasViolation() && scenario.GetEventCount("store.change_record_dropped") < 2;) {
+    for (const uint64_t end_index = index + 256; index < end_index; ++index) {
+      const uint64_t block = (2 * index + 1) % kLargeBlockCount;
+      client.session.Submit(
+          {RequestKind::kWriteZeroes, {block * kCellsPerBlock, (block + 1) * kCellsPerBlock}});
+    }
+    scenario.WaitUntilIdle(client);
+  }
+}
+
+TEST_P(ResyncDamageTest, S9FullResyncKeepsABlockThatItsOnlySourceHasDeferred) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
+  const uint64_t write_id = DeferBlockOnB(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  OverflowChangeRecords(scenario, client);
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kC});
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_full"), 0);
+}
+
+TEST_P(ResyncDamageTest, S9OverwrittenBlockIsNoLongerDeferred) {
+  Scenario scenario(GetParam());
+  DeferBlockOnB(scenario);
+  const uint64_t write_id = scenario.WriteAndDetach();
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+  RestartWithDamagedBlock(scenario, kB, 0);
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kC});
+  scenario.WriteBlock(client, 1);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_stored_hash_matched"), 0);
+  scenario.StartNodes({kA});
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryEndsAReplacementThatWaitsForADeferredBlock) {
+  Scenario scenario(GetParam());
+  DeferBlockOnB(scenario);
+  Simulation& simulation = scenario.GetSimulation();
+  scenario.GetNode(kC).GetDisk().Wipe();
+  scenario.StartNodes({kC});
+  scenario.RunFor(30s);
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  ASSERT_TRUE(plan);
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  scenario.WriteAndDetach();
 }
 
 }  // namespace
