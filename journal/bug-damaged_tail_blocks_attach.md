@@ -1,6 +1,6 @@
 # One damaged byte in an uncommitted entry keeps a volume unavailable
 
-Status: open
+Status: fixed
 
 Found by a model that tested the stores, the replicas and the writer under faults.
 
@@ -10,8 +10,11 @@ completes, although A and B have every acknowledged write. `status` says `degrad
 **Cause.** The writer adopts A's log, and B cannot fetch the damaged entry. The writer can choose another log only with a quorum
 that excludes A. Recovery corrects a single byte only in the last batch, not in earlier batches or spills.
 
-**Fix.** None has been tried yet. Waiting is right while C may return, because A and C may have acknowledged the entry.
-Correcting single bytes everywhere would leave the same hang for a damaged sector. A replica should report such an entry, so that
-`status` names it and `force-recover` accepts the volume.
+**Fix.** A store corrects one wrong byte in each block of an uncommitted entry when a peer fetches it. With more damage, waiting is right,
+because A and C may have acknowledged the entry. A then reports the entry, `status` says `unavailable` and names it, and `force-recover`
+accepts the volume. Dropping the entry was rejected because reads could return old data. Replicating it as damaged was rejected because it
+would replace an intact block even if it was never acknowledged.
 
-**Test.** `tests/reproductions/history/damaged_tail_blocks_attach.py`, which is expected to fail.
+**Cost.** Extension 23 of `ReplicaStatus`.
+
+**Test.** `StoreFaultTest.S9OneDamagedByteOfAnUncommittedEntryIsCorrected` and `S9DamagedUncommittedEntryIsReportedAndAllowsAForcedRecovery`.

@@ -101,6 +101,16 @@ void AddWriteOnlyVoters(VolumeStatus& volume, const Topology& topology, const Su
   if (!HasQuorum(volume, CanVote)) volume.members = std::move(original_members);
 }
 
+void MarkUnavailableEntries(std::vector<MemberStatus>& members) {
+  for (MemberStatus& member : members) {
+    if (!CanVote(member) || !member.replica->damaged_entry_position) continue;
+    member.has_unavailable_entry = std::ranges::none_of(members, [&](const MemberStatus& other) {
+      return &other != &member && CanServe(other) &&
+             other.replica->last_position >= member.replica->damaged_entry_position;
+    });
+  }
+}
+
 bool HasDurableGeneration(const MemberStatus& member, uint64_t generation) {
   return CanVote(member) && member.replica->generation == generation &&
          member.replica->is_layout_durable;
@@ -148,7 +158,7 @@ void AssessHealth(VolumeStatus& volume) {
   } else if (volume.record.state != VolumeState::kActive) {
     problems.push_back(fmt::format("its state is {}", GetVolumeStateName(volume.record.state)));
   } else if (!HasQuorum(volume, CanServe) || !HasQuorum(volume, CanVoteUnderRecord) ||
-             !HasVerifiedQuorum(volume, CanVote)) {
+             !HasVerifiedQuorum(volume, CanStartEpoch)) {
     problems.emplace_back(DescribeMissingQuorum(volume));
   } else if (IsDeletionPrepared(volume)) {
     problems.emplace_back("a controller must undo its interrupted deletion");
@@ -227,6 +237,7 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
         status.replica && status.replica->ConflictsWith(record.layout.generation, layout_hash);
   }
   MarkLaggingMembers(volume.members);
+  MarkUnavailableEntries(volume.members);
   MarkOutdatedStores(volume.members, survey);
   for (const MemberStatus& member : volume.members) {
     if (!member.replica) continue;
@@ -258,6 +269,10 @@ bool CanVote(const MemberStatus& member) {
   return CanServe(member) || member.condition == MemberCondition::kResyncing;
 }
 
+bool CanStartEpoch(const MemberStatus& member) {
+  return CanVote(member) && !member.has_unavailable_entry;
+}
+
 bool CanVoteUnderRecord(const MemberStatus& member) {
   return CanVote(member) && !member.has_conflicting_layout;
 }
@@ -265,7 +280,7 @@ bool CanVoteUnderRecord(const MemberStatus& member) {
 bool IsIntact(const MemberStatus& member) {
   return member.condition == MemberCondition::kCurrent &&
          member.replica->damaged_block_count == 0 && !member.has_conflicting_layout &&
-         !member.has_outdated_store && !member.is_write_only;
+         !member.has_outdated_store && !member.is_write_only && !member.has_unavailable_entry;
 }
 
 bool IsUnreachable(const MemberStatus& member) {
@@ -359,7 +374,8 @@ bool HasVerifiedQuorum(const VolumeStatus& volume, bool (*includes_member)(const
 
 bool CanRegainQuorum(const VolumeStatus& volume) {
   return HasVerifiedQuorum(volume, [](const MemberStatus& member) { return !IsLost(member); }) &&
-         (FindMember(volume, CanServe) != nullptr || FindMember(volume, IsUnreachable) != nullptr);
+         ((FindMember(volume, CanServe) != nullptr && HasVerifiedQuorum(volume, CanStartEpoch)) ||
+          FindMember(volume, IsUnreachable) != nullptr);
 }
 
 bool HasMemberOnFailedStore(const VolumeStatus& volume) {
@@ -418,6 +434,9 @@ std::string DescribeMember(const MemberStatus& member) {
     text += " and does not count until its node has read the cluster's format version from etcd";
   }
   if (member.is_write_only) text += " and its device fails every read";
+  if (member.has_unavailable_entry) {
+    text += " and has a damaged write that no other reachable replica has";
+  }
   if (member.has_conflicting_layout) text += " and has a conflicting layout";
   if (IsTooSlow(member)) text += " and is too slow for the write rate";
   if (replica.damaged_block_count > 0) {

@@ -27,6 +27,8 @@ bool HasCompleteCopy(const ReplicaStatus& replica);
 bool CanServe(const MemberStatus& member);
 // Promises epochs: it can serve, or is resyncing.
 bool CanVote(const MemberStatus& member);
+// It can vote, and its peers can fetch its log if a writer adopts that.
+bool CanStartEpoch(const MemberStatus& member);
 // It can vote, and has no layout that conflicts with the record's.
 bool CanVoteUnderRecord(const MemberStatus& member);
 // It is current and undamaged, and has no conflicting layout. Only such a replica is redundancy.

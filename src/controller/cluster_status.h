@@ -56,6 +56,8 @@ struct MemberStatus {
   // Its device fails every read, and the quorum needs its vote. Otherwise it would be kUnreachable.
   bool is_write_only = false;
   bool is_out_of_space = false;  // Its store reports a `space_shortage`.
+  // An uncommitted entry of its log is damaged, and no other member that can serve has that entry.
+  bool has_unavailable_entry = false;
 };
 
 struct VolumeStatus {

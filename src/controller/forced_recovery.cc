@@ -113,7 +113,7 @@ bool HasWorkingQuorum(const VolumeStatus& volume, const Survey& survey) {
   const auto may_serve = [&](size_t index) {
     return CanVote(volume.members[index]) && !IsResyncOutOfSpace(volume.members[index], survey);
   };
-  return HasVerifiedQuorum(volume, CanVote) && volume.record.layout.HasQuorum(may_serve) &&
+  return HasVerifiedQuorum(volume, CanStartEpoch) && volume.record.layout.HasQuorum(may_serve) &&
          (HasQuorum(volume, CanServe) || FindMember(volume, is_resync_source) != nullptr);
 }
 
@@ -201,6 +201,12 @@ std::string DescribePlan(const VolumeStatus& volume,
         "That replica has {} damaged blocks. They are lost too: reading one fails until it is "
         "overwritten, even if a discarded replica has it intact.\n",
         count);
+  }
+  if (survivor.has_unavailable_entry) {
+    text +=
+        "That replica has a damaged write, which may have been acknowledged. Reading its damaged "
+        "blocks fails until they are overwritten. To lose that write and all later ones instead, "
+        "stop that replica's node first.\n";
   }
   text += "These replicas are discarded, even if they return with newer data:\n";
   for (const MemberStatus& member : volume.members) {

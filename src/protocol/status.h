@@ -120,6 +120,8 @@ struct ReplicaStatus {
   bool is_reserved = false;
   // Its resync needs a block that is damaged on the source, from a voter that does not supply it.
   bool is_resync_blocked = false;
+  // An uncommitted entry of its log that fails its checksum, and that a peer has asked for.
+  std::optional<LogPosition> damaged_entry_position;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -144,6 +146,7 @@ struct ReplicaStatus {
     visit(20, self.is_diverged);
     visit(21, self.is_unverified);
     visit(22, self.is_resync_blocked);
+    visit(23, self.damaged_entry_position);
     visit(60, self.is_reserved);
   }
 };

@@ -26,6 +26,11 @@ Buffer ConcatenatePayloads(const std::vector<LogEntry>& entries) {
 
 }  // namespace
 
+std::optional<LogPosition> PeerService::FindDamagedEntry() const {
+  if (!core_.HasUncommittedEntry(damaged_entry_position_)) return std::nullopt;
+  return damaged_entry_position_;
+}
+
 Status PeerService::CheckCanServeData() const {
   if (core_.CanServeData()) return {};
   return MakeError(ErrorCode::kUnavailable, "replica {:016x} is {}", core_.GetReplicaId(),
@@ -155,6 +160,10 @@ Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request)
   } else {
     // The entry may exist nowhere else. The writer then times out and adopts another member's log.
     core_.loop.CountEvent("replica.uncommitted_entry_damaged");
+    if (entries.error().code == ErrorCode::kCorruption) {
+      const uint64_t seq = request.after_seq + 1;
+      damaged_entry_position_ = {FindEpoch(core_.log.GetEpochs(), seq).epoch, seq};
+    }
     co_return std::unexpected(std::move(entries.error()));
   }
   co_return reply;

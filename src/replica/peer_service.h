@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/task.h"
 #include "replica/repairer.h"
@@ -24,6 +25,9 @@ class PeerService {
     tasks_.Spawn(SendAnswer(Answer(std::move(request)), client));
   }
 
+  // See ReplicaStatus::damaged_entry_position.
+  std::optional<LogPosition> FindDamagedEntry() const;
+
  private:
   static constexpr size_t kMaxConcurrentRequests = 256;
 
@@ -45,6 +49,7 @@ class PeerService {
 
   ReplicaCore& core_;
   Repairer& repairer_;
+  LogPosition damaged_entry_position_;
   TaskGroup tasks_;
 };
 

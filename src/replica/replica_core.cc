@@ -21,11 +21,13 @@ ReplicaCore::ReplicaCore(StoreContext& store_context, ReplicaLog& replica_log,
 
 void ReplicaCore::SaveMetadata() { log.SetMetadata(Encode(metadata)); }
 
+bool ReplicaCore::HasUncommittedEntry(LogPosition position) const {
+  return log.GetCommitSeq() < position.seq && position.seq <= log.GetLastPosition().seq &&
+         FindEpoch(log.GetEpochs(), position.seq).epoch == position.epoch;
+}
+
 void ReplicaCore::CommitIfInLog(LogPosition position) {
-  if (log.GetCommitSeq() < position.seq && position.seq <= log.GetLastPosition().seq &&
-      FindEpoch(log.GetEpochs(), position.seq).epoch == position.epoch) {
-    log.Commit(position.seq);
-  }
+  if (HasUncommittedEntry(position)) log.Commit(position.seq);
 }
 
 std::vector<Member> ReplicaCore::GetPeers() const {

@@ -32,6 +32,7 @@ struct ReplicaCore {
   bool CanServeData() const { return !IsResyncing() && !log.IsSuspect(); }
   // The end of the log that its votes and acknowledgements stand for.
   LogPosition GetVotingPosition() const { return resync_base.value_or(log.GetLastPosition()); }
+  bool HasUncommittedEntry(LogPosition position) const;
   // The other members of its layout, voters first.
   std::vector<Member> GetPeers() const;
 

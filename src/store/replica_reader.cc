@@ -228,11 +228,18 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   }
   if (core_.device.HasFailed()) co_return;
   if (is_freed) co_return done(MakeError(ErrorCode::kNotFound, "seq {} is freed", after_seq + 1));
-  const auto damaged = std::ranges::find_if_not(entries, [&](const LogEntry& entry) {
+  auto damaged = std::ranges::find_if_not(entries, [&](const LogEntry& entry) {
     return VerifyPayload(entry, core_.superblock.salt, hashes[&entry - entries.data()]);
   });
   if (damaged != entries.end() && damaged == entries.begin()) {
-    co_return done(MakeError(ErrorCode::kCorruption, "seq {} fails its checksum", after_seq + 1));
+    // A resync replaces only committed entries, and an uncommitted one may have no other copy.
+    damaged->payload = Buffer::CopyFrom(damaged->payload.span());
+    if (after_seq < replica_.commit_seq ||
+        !CorrectPayload(*damaged, core_.superblock.salt, hashes.front())) {
+      co_return done(MakeError(ErrorCode::kCorruption, "seq {} fails its checksum", after_seq + 1));
+    }
+    core_.loop.CountEvent("store.payload_corrected");
+    ++damaged;
   }
   entries.erase(damaged, entries.end());
   done(std::move(entries));

@@ -217,6 +217,48 @@ TEST_P(StoreFaultTest, S9ForcedRecoveryFinishesFromADamagedSurvivor) {
   EXPECT_GT(scenario.GetEventCount("replica.resync_source_damaged"), 0);
 }
 
+// Damages a write of block 0 that only A has, and replaces the disk of C. Returns the write's id.
+uint64_t DamageUncommittedEntry(Scenario& scenario, uint64_t damaged_byte_count) {
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.RunFor(1s);
+  for (const size_t index : {kB, kC}) scenario.GetNode(index).Kill();
+  const uint64_t write_id = scenario.BeginWrite(client, 0);
+  scenario.RunFor(2s);
+  client.session.Close();
+  NodeHost& node = scenario.GetNode(kA);
+  node.BeginStop();
+  scenario.WaitUntil("A stops", [&node] { return !node.IsRunning(); });
+  for (const uint64_t offset : ListBlockOffsets(node.GetDisk(), BlockClass::kGuestData)) {
+    for (uint64_t index = 0; index < damaged_byte_count; ++index)
+      node.GetDisk().FlipBit(offset + 100 + index);
+  }
+  scenario.GetNode(kC).GetDisk().Wipe();
+  scenario.StartNodes({kA, kB, kC});
+  return write_id;
+}
+
+TEST_P(StoreFaultTest, S9OneDamagedByteOfAnUncommittedEntryIsCorrected) {
+  Scenario scenario(GetParam());
+  const uint64_t write_id = DamageUncommittedEntry(scenario, 1);
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST_P(StoreFaultTest, S9DamagedUncommittedEntryIsReportedAndAllowsAForcedRecovery) {
+  Scenario scenario(GetParam());
+  DamageUncommittedEntry(scenario, 2);
+  scenario.RunFor(60s);
+  const VolumeStatus status = scenario.FetchClusterStatus().value().volumes.at(0);
+  EXPECT_EQ(status.health, Health::kUnavailable);
+  EXPECT_TRUE(status.problem.contains("damaged write")) << status.problem;
+  EXPECT_TRUE(status.problem.contains("force-recover")) << status.problem;
+  Simulation& simulation = scenario.GetSimulation();
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  ASSERT_TRUE(plan);
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
+  scenario.WriteAndDetach();
+}
+
 // A resync's copies are in checkpoints only, so the journal cannot make up for a lost checkpoint.
 TEST_P(StoreFaultTest, S9BothCopiesOfEachCheckpointAreDamagedInTurn) {
   for (size_t index = 0; !HasFailure(); ++index) {
