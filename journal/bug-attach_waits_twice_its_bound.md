@@ -1,6 +1,6 @@
 # An attach after a power cut waits twice its bound
 
-Status: open
+Status: fixed
 
 Found by a model that tested release 0.1 or read its code.
 
@@ -11,8 +11,9 @@ Found by a model that tested release 0.1 or read its code.
 [reserved for the last session](bug-plain_session_lost_at_node_restart.md), then 10 s for the third replica's promise. Release 0.1
 had no reservation, so its 20.8 s are unexplained.
 
-**Fix.** No fix has been tried yet. The waits could overlap, if the second started again whenever a replica restarts. It
-protects acknowledged writes after a rollback, so it must not become shorter.
+**Fix.** The waits overlap. The 10 s count from the last time at which a voter began or ceased to answer the session, so they start again when a
+replica restarts, and the time without a quorum does not count.
 
-**Test.** `tests/reproductions/history/attach_waits_twice_its_bound.py`, which is expected to fail. The result
-depends on timing, so a pass does not fail the suite.
+**Cost.** After a plain client's session, the third replica has the documented 10 s to reveal a [rollback](bug-known3_old_disk_votes.md), not 17 s.
+
+**Test.** `SessionTest.WaitForTheThirdReplicaOverlapsTheReservation`.

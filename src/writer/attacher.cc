@@ -291,13 +291,23 @@ void Attacher::EvaluatePromises() {
   const bool are_versions_mixed = ownership_.AreFormatVersionsMixed();
   if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
     grace = kPromiseGrace;
-  if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
-    grace = kUnconfirmedPromiseGrace;
-  }
   const TimePoint quorum_time = quorum_time_.value_or(now);
   quorum_time_ = quorum_time;
+  if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
+    grace = std::max(grace, kUnconfirmedPromiseGrace - GetSilenceBefore(quorum_time));
+  }
   const Duration remaining = quorum_time + grace - now;
   remaining > Duration::zero() ? phase_timer_.Start(remaining) : AdoptHighestLog();
+}
+
+Duration Attacher::GetSilenceBefore(TimePoint quorum_time) const {
+  TimePoint change_time = TimePoint::min();
+  for (const auto& member : members_) {
+    if (member->GetMember().role == MemberRole::kLearner) continue;
+    if (member->HasAnswered() && member->GetState() == State::kRequested) return Duration::zero();
+    change_time = std::max(change_time, member->GetAnswerChangeTime());
+  }
+  return quorum_time - std::min(change_time, quorum_time);
 }
 
 void Attacher::AdoptHighestLog() {

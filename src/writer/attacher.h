@@ -74,6 +74,9 @@ class Attacher {
   void EvaluateProbes();
   void EvaluateContention(ContentionRule rule);
   void EvaluatePromises();
+  // For how long before `quorum_time` the missing voters did not answer while the others stayed
+  // connected, such as during a reservation for an earlier session.
+  Duration GetSilenceBefore(TimePoint quorum_time) const;
   void AdoptHighestLog();
   void FollowPromisedMembers();
   void OnPhaseTimer();

@@ -83,9 +83,16 @@ void MemberSession::SendAttach() {
   request_.receipt = receipt_;
   // A store of kFirstFormatVersion accepts no extension.
   request_.committed = promise_.can_save_ownership ? committed_ : LogPosition();
-  state_ = State::kRequested;
   request_time_ = client_.GetLoop().GetTime();
+  if (state_ == State::kIdle) answer_change_time_ = request_time_;
+  state_ = State::kRequested;
   exchange_->Send(request_);
+}
+
+void MemberSession::SetAnswered(bool has_answered) {
+  if (std::exchange(has_answered_, has_answered) != has_answered) {
+    answer_change_time_ = client_.GetLoop().GetTime();
+  }
 }
 
 void MemberSession::ScheduleRetry() { retry_timer_.Start(retry_delay_.TakeDelay()); }
@@ -100,6 +107,7 @@ void MemberSession::Detach(const LogMarks& marks) {
   if (exchange_) exchange_->Send(DetachRequest{.marks = IsFollowing() ? marks : sent_marks_});
   exchange_.reset();
   retry_timer_.Stop();
+  SetAnswered(false);
   state_ = State::kIdle;
 }
 
@@ -215,6 +223,7 @@ void MemberSession::OnPromise(AttachReply& reply) {
   if (acknowledged_.epoch != request_.epoch) acknowledged_ = {.epoch = request_.epoch, .seq = 0};
   promise_ = std::move(reply);
   promise_latency_ = client_.GetLoop().GetTime() - request_time_;
+  SetAnswered(true);
   state_ = State::kPromised;
   handler_.OnAttachEvent(*this);
 }
@@ -225,6 +234,7 @@ void MemberSession::OnRejection(Rejection& rejection) {
     return;
   }
   rejection_ = std::move(rejection);
+  SetAnswered(true);
   state_ = State::kRejected;
   if (rejection_.reason != RejectionReason::kStaleEpoch) ScheduleRetry();
   handler_.OnAttachEvent(*this);

@@ -60,6 +60,10 @@ class MemberSession : private Exchange::Handler {
   const AttachReply& GetPromise() const { return promise_; }
   // The time from the request to that promise.
   Duration GetPromiseLatency() const { return promise_latency_; }
+  // Whether the member has answered an attach request in the current exchange, and since when it
+  // has or has not.
+  bool HasAnswered() const { return has_answered_; }
+  TimePoint GetAnswerChangeTime() const { return answer_change_time_; }
   // The last report. Only its stable_seq is meaningful unless the member is following.
   const Progress& GetProgress() const { return progress_; }
   bool HasPromised() const { return state_ >= State::kPromised; }
@@ -123,6 +127,7 @@ class MemberSession : private Exchange::Handler {
   void OnPromise(AttachReply& reply);
   void OnRejection(Rejection& rejection);
   void SendAttach();
+  void SetAnswered(bool has_answered);
   void ScheduleRetry();
   void RecordSentMarks(const LogMarks& marks);
 
@@ -136,6 +141,8 @@ class MemberSession : private Exchange::Handler {
   Rejection rejection_;
   AttachReply promise_;
   TimePoint request_time_;
+  bool has_answered_ = false;
+  TimePoint answer_change_time_;
   Duration promise_latency_{};
   Progress progress_;
   LogPosition acknowledged_;

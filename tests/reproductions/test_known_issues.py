@@ -20,7 +20,6 @@ EXPECTED_FAILURES = [
     ("field/revoked_gateway_keeps_watch", 40, STRICT),
     ("field/gateway_reads_all_records", 40, STRICT),
     ("field/revoked_role_keeps_etcd", 40, STRICT),
-    ("history/attach_waits_twice_its_bound", 40, RACY),
     ("history/forced_detach_spares_silent_client", 15, STRICT),
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),

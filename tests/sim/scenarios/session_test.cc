@@ -113,6 +113,20 @@ TEST_P(SessionTest, ClientWithAShortTimeoutAttachesAfterAnUncleanRestart) {
   EXPECT_GE(waited_time, kUnconfirmedPromiseGrace);
 }
 
+TEST_P(SessionTest, WaitForTheThirdReplicaOverlapsTheReservation) {
+  Scenario scenario(GetParam(), {.controller_count = 0});
+  scenario.WriteBlock(scenario.Attach(kFirstGateway), 0);
+  scenario.CutAllPower();
+  Client& client = scenario.BeginAttach(kFirstGateway);
+  scenario.StartNodes({kA});
+  scenario.RunFor(30s);  // The time without a quorum does not count.
+  scenario.StartNodes({kB});
+  scenario.RunFor(kUnconfirmedPromiseGrace - 100ms);
+  EXPECT_FALSE(client.session.IsAttached());
+  scenario.RunFor(5s);
+  EXPECT_TRUE(client.session.IsAttached());
+}
+
 TEST_P(SessionTest, R13PartialWriteSpansReattach) {
   // The interruption moves from the read of the block to the acknowledgement of its write.
   for (Duration delay{}; delay < 1ms; delay += 100us) {
