@@ -55,11 +55,14 @@ std::optional<RejectionReason> FindAccessRefusal(const PeerIdentity& peer,
   if (!peer.is_confined) return std::nullopt;
   const VolumeLayout& own = core.metadata.layout;
   const bool is_granted_by_own = MayUseReplica(peer, core);
+  // A suspect replica may have lost the grant, so its refusal must not stop the writer.
+  const RejectionReason denial =
+      core.log.IsSuspect() ? RejectionReason::kSuspect : RejectionReason::kNotGranted;
   if (request.layout.volume_id != own.volume_id || request.layout.generation <= own.generation) {
-    return is_granted_by_own ? std::nullopt : std::optional(RejectionReason::kNotGranted);
+    return is_granted_by_own ? std::nullopt : std::optional(denial);
   }
   if (!IsGatewayGranted(request.layout.settings, core.metadata.ownership, peer.name)) {
-    return RejectionReason::kNotGranted;
+    return denial;
   }
   if (is_granted_by_own || HasValidSignature(request.layout, core.context.GetLayoutKey())) {
     return std::nullopt;

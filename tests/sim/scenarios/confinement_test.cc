@@ -335,6 +335,19 @@ TEST_F(ConfinementTest, PromisesFramesAndConnectionsAreBounded) {
   EXPECT_TRUE(Call(GetStatusRequest()));
 }
 
+TEST_F(ConfinementTest, SuspectReplicaDoesNotDenyAGrantThatItHasLost) {
+  NodeHost& node = scenario_.GetNode(kA);
+  const DiskImage old_copy = node.GetDisk().TakeSnapshot();
+  const AttachRequest request = MakeAttach(kOther);  // With the layout of a restored etcd.
+  SetGrants(kOther, {gateway_.GetName()});
+  scenario_.RunFor(30s);  // The node publishes its progress.
+  node.Kill(KillMode::kCrash);
+  node.GetDisk().RestoreSnapshot(old_copy);
+  scenario_.StartNodes({kA});
+  ASSERT_EQ(FetchStatus(kOther).state, ReplicaState::kSuspect);
+  ExpectRefusal(request, RejectionReason::kSuspect);
+}
+
 TEST_F(ConfinementTest, FalseRollbackReportAffectsOnlyItsOwnReplica) {
   for (const bool is_forged : {false, true}) {
     const size_t volume_index = is_forged ? kOther : kOwn;
