@@ -1,6 +1,6 @@
 # A guest that has lost pages in a migration keeps its NBD disks
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested clients.
 
@@ -13,7 +13,8 @@ content. The NBD disk is served, so a copy from the first disk to the second sto
 
 **Fix.** `VmTracker` ends the sessions of the process's writable NBD disks, and refuses all of its disks from then on.
 
-**Limits.** The gateway learns of the loss when it handles the start of the vhost-user queues. An NBD write can precede that only if its volume's source has
-already exited. Disks of other back ends stay unprotected.
+**What remains.** The gateway learns of the loss when it handles the start of the vhost-user queues. An NBD write can precede that only if its volume's source has
+already exited. A write right after `cont` then stored the outdated buffer in 4 of 16 runs. Disks of other back ends stay unprotected.
 
-**Test.** `tests/cluster/test_mixed_disks_in_pre_copy.py`. QEMU's monitor does the guest's write there.
+**Test.** `tests/cluster/test_mixed_disks_in_pre_copy.py`. QEMU's monitor does the guest's write there. Its case in which the destination
+resumes as the owner races, and is expected to fail.

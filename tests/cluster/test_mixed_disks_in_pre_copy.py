@@ -16,9 +16,14 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@pytest.mark.parametrize("is_down_at_switchover", [False, True])
+@pytest.mark.parametrize("is_down_at_switchover,resumes_as_owner", [
+    (False, False), (True, False), (False, True),
+    pytest.param(True, True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False,
+        reason="the NBD write races with the detection of the lost pages"))])
 def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume,
-                                                            monkeypatch, is_down_at_switchover):
+                                                            monkeypatch, is_down_at_switchover,
+                                                            resumes_as_owner):
     nbd_volume = create_volume("volume1", MIB)
     get_vhost_user_arguments = hosts.get_arguments
 
@@ -29,7 +34,8 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
         node = arguments[arguments.index("-blockdev") + 1]
         node_name = re.search("node-name=([^,]+)", node)[1]
         return [*get_vhost_user_arguments(gateway, options), "-blockdev", node,
-                "-device", f"virtio-blk-pci,id=second,drive={node_name},addr=10"]
+                "-device", f"virtio-blk-pci,id=second,drive={node_name},addr=10",
+                *(["-S"] if resumes_as_owner and gateway == "gateway1" else [])]
 
     monkeypatch.setattr(hosts, "get_arguments", get_arguments)
     source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
@@ -39,7 +45,8 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
         restart.start()
         complete_migration(source, destination)
         restart.join()
-        hosts.wait_until_waiting(destination)
+        if not resumes_as_owner:
+            hosts.wait_until_waiting(destination)
     else:
         cluster.start("gateway0")
         assert source.read(1) == "b"
@@ -49,6 +56,11 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
     # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
     pattern = ord(destination.get_buffer_character(read))
     command = f'qemu-io -d second/virtio-backend "aio_write -q -P {pattern} 0 4k"'
+    if resumes_as_owner:
+        attachment = {"gateway": "gateway1", "process_id": destination.pid, "connected": True}
+        cluster.wait_until(lambda: nbd_volume.get_info()["attachment"] == attachment,
+                           "the destination has volume1")
+        destination.execute("cont")
     assert destination.execute("human-monitor-command", **{"command-line": command}) == ""
     time.sleep(BLOCKED_SECONDS)
     destination.kill()
