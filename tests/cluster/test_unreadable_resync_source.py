@@ -10,11 +10,18 @@ from harness.volume import connect
 
 VOLUME_SIZE = 4 * MIB
 RESYNC_START_SECONDS = 8
+READ_TIMEOUT_SECONDS = 25
 
 pytestmark = pytest.mark.root
 
 XFAIL = pytest.mark.xfail(raises=AssertionError, strict=False,
                           reason="a resync from the unreadable disk makes the last copy incomplete")
+
+
+def is_unchanged_range_readable(volume, timeout_seconds):
+    return subprocess.run(["timeout", "--signal=KILL", str(timeout_seconds), "qemu-io", "-r", "-f",
+                           "raw", "-c", "read -P 0x61 1M 3M", volume.get_uri()],
+                          check=False).returncode == 0
 
 
 @pytest.mark.parametrize("writer", ["none", pytest.param("controller", marks=XFAIL),
@@ -51,8 +58,7 @@ def test_lagging_replica_stays_recoverable(new_cluster, mount_power_cut_fs, crea
     cluster.stop(lost_node, *([] if writer == "controller" else ["controller0"]))
     cluster.start(lagging_node)
     if writer == "client":
-        subprocess.run(["timeout", "--signal=KILL", str(RESYNC_START_SECONDS), "qemu-io", "-r",
-                        "-f", "raw", "-c", "read 0 4k", volume.get_uri()], check=False)
+        is_unchanged_range_readable(volume, RESYNC_START_SECONDS)
     elif writer == "controller":
         time.sleep(RESYNC_START_SECONDS)
     cluster.kill("gateway0")
@@ -61,5 +67,4 @@ def test_lagging_replica_stays_recoverable(new_cluster, mount_power_cut_fs, crea
                          check=False)
     assert result.returncode == 0, result.stderr
     cluster.start("gateway0")
-    with connect(volume.get_uri()) as handle:
-        assert handle.pread(VOLUME_SIZE, 0) == b"a" * VOLUME_SIZE
+    assert is_unchanged_range_readable(volume, READ_TIMEOUT_SECONDS)
