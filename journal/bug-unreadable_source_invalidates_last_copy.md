@@ -10,6 +10,6 @@ resync from the unreadable disk, which cannot end. `force-recover` then fails wi
 **Cause.** A replica becomes resyncing before it knows that its source can be read, and `force-recover` never chooses a resyncing replica. Any writer
 starts that resync. Since `AddWriteOnlyVoters`, the controller does so for a detached volume, because it accepts a readable copy that is behind.
 
-**Fix.** None.
+**Fix.** None. The resync [defers](bug-known31_resync_waits.md) only the blocks whose checksums the unreadable store has cached.
 
 **Test.** `tests/cluster/test_unreadable_resync_source.py`, whose cases with a writer are expected to fail.

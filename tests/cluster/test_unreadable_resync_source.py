@@ -8,7 +8,7 @@ import pytest
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
-VOLUME_SIZE = 4 * MIB
+DATA_SIZE = 4 * MIB
 RESYNC_START_SECONDS = 8
 READ_TIMEOUT_SECONDS = 25
 
@@ -28,19 +28,20 @@ def is_unchanged_range_readable(volume, timeout_seconds):
                                     pytest.param("client", marks=XFAIL)])
 def test_lagging_replica_stays_recoverable(new_cluster, mount_power_cut_fs, create_volume, writer):
     cluster = new_cluster
-    cluster.configure(nodes=5, volatile_cache=False, journal_size=4 * MIB)
+    cluster.configure(nodes=5, volatile_cache=False, journal_size=4 * MIB, scrub_bytes_per_second=0)
     disks = {f"node{index}": mount_power_cut_fs(f"node{index}") for index in range(5)}
     for node, disk in disks.items():
         cluster.set_store_path(node, disk.mount_point / "store.img")
     cluster.start_all()
-    volume = create_volume(size=VOLUME_SIZE)
+    volume = create_volume(size=512 * MIB)
     with connect(volume.get_uri()) as handle:
-        handle.pwrite(b"a" * VOLUME_SIZE, 0)
+        handle.pwrite(b"a" * DATA_SIZE, 0)
     volume.wait_until_healthy()
     unreadable_node, lost_node, lagging_node = [
         replica["node"] for replica in volume.get_info()["replicas"]]
     cluster.stop(lagging_node)
     with connect(volume.get_uri()) as handle:
+        handle.pwrite(b"b" * MIB, 256 * MIB)  # The restart does not load its checksum page.
         for _ in range(16):  # Exceeds the journal, so the lagging replica cannot replay.
             handle.pwrite(b"b" * MIB, 0)
     cluster.wait_until_flushed(unreadable_node)
@@ -50,7 +51,7 @@ def test_lagging_replica_stays_recoverable(new_cluster, mount_power_cut_fs, crea
 
     def is_fault_reported():
         with connect(volume.get_uri()) as handle:
-            for offset in range(2 * MIB, VOLUME_SIZE, 16 * BLOCK_SIZE):
+            for offset in range(2 * MIB, DATA_SIZE, 16 * BLOCK_SIZE):
                 handle.pread(BLOCK_SIZE, offset)
         return "fails every read" in cluster.run("status").stdout
 
