@@ -312,7 +312,9 @@ class Decider {
     if (record_.attachment && (is_of_earlier_handover || record_.may_have_lost_writes)) {
       return RefuseFor(*record_.attachment);
     }
-    if (options_.excludes_plain_source && !record_.attachment && !record_.has_unrecorded_client) {
+    const bool may_have_vm_source =
+        record_.attachment || record_.has_unrecorded_client || record_.has_had_read_only_vm;
+    if (options_.excludes_plain_source && !may_have_vm_source) {
       decision_.state.last_session_id = session_.id;  // As in Revoke.
     }
     if (!record_.destination) record_.destination = {self};
