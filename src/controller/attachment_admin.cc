@@ -6,6 +6,7 @@
 
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
+#include "controller/read_only_vms.h"
 #include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
@@ -48,11 +49,19 @@ Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string 
                                .revoked_gateway_name = std::move(gateway_name)});
 }
 
-Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& destination_name) {
+bool HasDestinationOfEndedHandover(const VolumeStatus& volume) {
+  return volume.ownership.destination && !volume.record.layout.settings.handover;
+}
+
+// `read_only_vms` are those of the gateway `destination_name`. A store of release 0.2 drops
+// `has_had_read_only_vm`.
+Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& destination_name,
+                             const std::vector<ReadOnlyVm>& read_only_vms) {
   const VolumeLayout& layout = volume.record.layout;
   const std::optional<Attachment>& attachment = volume.ownership.attachment;
   if (volume.owner_name == destination_name && !attachment &&
-      !volume.ownership.has_had_read_only_vm) {
+      !volume.ownership.has_had_read_only_vm &&
+      std::ranges::count(read_only_vms, layout.volume_id, &ReadOnlyVm::volume_id) == 0) {
     return MakeError(ErrorCode::kConflict, "volume {} is already attached by {}", layout.name,
                      destination_name);
   }
@@ -80,11 +89,15 @@ Task<Result<VolumeLayout>> OpenHandover(ClusterAccess cluster, std::string name,
   Catalog catalog(cluster.metadata);
   const Result<uint32_t> version = co_await catalog.GetFormatVersion();
   if (!version) co_return std::unexpected(version.error());
+  Result<std::vector<ReadOnlyVm>> read_only_vms;
+  if (!is_takeover) read_only_vms = co_await ListReadOnlyVms(cluster.metadata, destination_name);
+  if (!read_only_vms) co_return std::unexpected(read_only_vms.error());
   const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
     if (settings.is_importing) {
       return MakeError(ErrorCode::kConflict, "volume {} is being imported", name);
     }
-    Status allowed = is_takeover ? Status() : CheckHandoverMayStart(volume, destination_name);
+    Status allowed =
+        is_takeover ? Status() : CheckHandoverMayStart(volume, destination_name, *read_only_vms);
     if (!allowed) return allowed;
     const bool adds_grant =
         *version >= kExtensibleFormatVersion && AddGrant(settings, destination_name);
@@ -261,7 +274,14 @@ Task<Result<VolumeLayout>> DetachByForce(ClusterAccess cluster, std::string name
 
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
                                          std::string destination_name) {
-  return OpenHandover(cluster, std::move(name), std::move(destination_name), /*is_takeover=*/false);
+  Result<VolumeLayout> layout =
+      co_await OpenHandover(cluster, name, destination_name, /*is_takeover=*/false);
+  if (layout || layout.error().code != ErrorCode::kConflict) co_return layout;
+  // One VM of an ended handover may just have exited.
+  const Result<VolumeStatus> volume =
+      co_await WaitForRelease(cluster, name, std::not_fn(HasDestinationOfEndedHandover));
+  if (!volume) co_return layout;
+  co_return co_await OpenHandover(cluster, name, destination_name, /*is_takeover=*/false);
 }
 
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) {

@@ -5,6 +5,21 @@
 #include "metadata/keys.h"
 
 namespace walbd {
+namespace {
+
+std::vector<ReadOnlyVm> DecodeReadOnlyVms(const KeyValue& entry) {
+  return DecodeRecord<GatewayRecord>(entry).value_or(GatewayRecord()).read_only_vms;
+}
+
+}  // namespace
+
+Task<Result<std::vector<ReadOnlyVm>>> ListReadOnlyVms(KeyValueStore& metadata,
+                                                      std::string gateway_name) {
+  std::vector<std::string> gateway_keys{keys::kGatewayPrefix + gateway_name};
+  const Result<std::vector<KeyValue>> entries = co_await metadata.ReadKeys(std::move(gateway_keys));
+  if (!entries) co_return std::unexpected(entries.error());
+  co_return DecodeReadOnlyVms(entries->front());
+}
 
 Task<Status> ReadReadOnlyVms(KeyValueStore& metadata, VolumeStatus& volume) {
   const VolumeLayout& layout = volume.record.layout;
@@ -18,9 +33,7 @@ Task<Status> ReadReadOnlyVms(KeyValueStore& metadata, VolumeStatus& volume) {
   const Result<std::vector<KeyValue>> entries = co_await metadata.ReadKeys(std::move(gateway_keys));
   if (!entries) co_return std::unexpected(entries.error());
   for (size_t index = 0; index < names.size(); ++index) {
-    const GatewayRecord gateway =
-        DecodeRecord<GatewayRecord>(entries->at(index)).value_or(GatewayRecord());
-    for (const ReadOnlyVm& vm : gateway.read_only_vms) {
+    for (const ReadOnlyVm& vm : DecodeReadOnlyVms(entries->at(index))) {
       if (vm.volume_id != layout.volume_id) continue;
       if (names[index] != handover->destination_name) {
         volume.has_read_only_source = true;

@@ -8,6 +8,10 @@
 
 namespace walbd {
 
+// Returns an empty list if `gateway_name` has no record.
+Task<Result<std::vector<ReadOnlyVm>>> ListReadOnlyVms(KeyValueStore& metadata,
+                                                      std::string gateway_name);
+
 // Sets `has_read_only_destination` and `has_read_only_source`, from the records of the granted
 // gateways. It reads nothing unless the volume has an open or unsettled handover.
 Task<Status> ReadReadOnlyVms(KeyValueStore& metadata, VolumeStatus& volume);
