@@ -78,6 +78,8 @@ class ExportProvider {
   virtual std::optional<ExportInfo> AdmitForFlushes(const ExportClient& /*client*/) { return {}; }
   // Whether `client` is a VM that the volume stays attached to, even while its queues are stopped.
   virtual bool HasAttachment(const ExportClient& /*client*/) const { return false; }
+  // Whether an earlier client of `process_id` had ExportClient::has_lost_pages.
+  virtual bool HasLostPages(uint32_t /*process_id*/) const { return false; }
   // Reports a connection of `client` that has closed before ExportHandle::Serve.
   virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}
 };

@@ -172,6 +172,17 @@ bool VmTracker::HasAttachment(const ExportClient& client) const {
   return has_started_without_list_ && vm && processes_.IsOlderThanGateway(*vm);
 }
 
+bool VmTracker::HasLostPages(uint32_t process_id) const {
+  const Result<VmIdentity> vm = processes_.Identify(process_id);
+  return vm && HasDiskWithLostPages(*vm);
+}
+
+bool VmTracker::HasDiskWithLostPages(const VmIdentity& vm) const {
+  return std::ranges::any_of(entries_, [&](const std::shared_ptr<Entry>& entry) {
+    return entry->disk.has_lost_pages && MayBeSameProcess(entry->disk.vm, vm);
+  });
+}
+
 void VmTracker::OnDisconnected(const ExportClient& client, Disconnection disconnection) {
   if (const std::shared_ptr<Entry> entry = FindEntry(client)) {
     OnDisconnected(*entry, client.is_vhost_user, disconnection);
@@ -284,10 +295,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
     use.emplace(*this, *entry);
   }
   entry->disk.was_migrated |= client.has_completed_requests && !entry->disk.has_attached;
-  entry->disk.has_lost_pages =
-      client.has_lost_pages || std::ranges::any_of(entries_, [&](const auto& other) {
-        return other->disk.has_lost_pages && MayBeSameProcess(other->disk.vm, *vm);
-      });
+  entry->disk.has_lost_pages = client.has_lost_pages || HasDiskWithLostPages(*vm);
 
   Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, *layout, client, name);
   const VmDisk& disk = entry->disk;

@@ -56,6 +56,7 @@ class VmTracker final : public ExportProvider {
   Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
   std::optional<ExportInfo> AdmitForFlushes(const ExportClient& client) override;
   bool HasAttachment(const ExportClient& client) const override;
+  bool HasLostPages(uint32_t process_id) const override;
   void OnDisconnected(const ExportClient& client, Disconnection disconnection) override;
 
   // Resumes when the attachments of the VMs that are gone have ended, or after `timeout`.
@@ -97,6 +98,7 @@ class VmTracker final : public ExportProvider {
   Task<> ReadWriterSessionId(std::shared_ptr<Entry> entry);
   // Marks every disk of `vm`, and ends the sessions of its writable NBD disks.
   void RecordLostPages(const VmIdentity& vm);
+  bool HasDiskWithLostPages(const VmIdentity& vm) const;
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.

@@ -357,7 +357,8 @@ Status Device::StartQueue(size_t index) {
   Virtqueue::Options options{.size = queue.size,
                              .addresses = *queue.addresses,
                              .has_event_index = (features_ & kFeatureEventIndex) != 0,
-                             .base = queue.base};
+                             .base = queue.base,
+                             .has_lost_pages = HasLostPages()};
   if (inflight_region_) {
     Result<InflightTable> table = inflight_region_->GetTable(index, queue.size);
     if (!table) return std::unexpected(std::move(table.error()));

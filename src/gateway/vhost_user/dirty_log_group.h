@@ -38,6 +38,7 @@ class DirtyLogGroup {
 
   // Sets kUsedFlagUnsyncedLog in every member's `logged_flags`. It takes the lock.
   void MarkLogUnsynced();
+  void MarkLostPages() { has_lost_pages_ = true; }
   // It stays true, because a guest that resets its devices may keep its memory.
   bool HasLostPages() const { return has_lost_pages_; }
 

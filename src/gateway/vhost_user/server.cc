@@ -213,6 +213,7 @@ std::shared_ptr<DirtyLogGroup> Server::GetLogGroup(uint32_t process_id) {
   absl::erase_if(log_groups_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<DirtyLogGroup> group = log_groups_[process_id].lock();
   if (!group) group = std::make_shared<DirtyLogGroup>(may_mark_rings_);
+  if (provider_.HasLostPages(process_id)) group->MarkLostPages();
   log_groups_[process_id] = group;
   return group;
 }

@@ -37,7 +37,9 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
     return std::unexpected(std::move(mapped.error()));
   }
   queue->published_index_ = LoadShared(queue->used_->idx);
-  if (queue->inflight_) {
+  if (options.has_lost_pages) {
+    queue->MarkLostPages();
+  } else if (queue->inflight_) {
     if (Status status = queue->RecoverRequests(); !status) return std::unexpected(status.error());
   }
   queue->MarkBacklog();
@@ -49,14 +51,18 @@ void Virtqueue::MarkBacklog() {
   backlog_count_ = recovered_heads_.size() + std::min(available_count, size_);
 }
 
+void Virtqueue::MarkLostPages() {
+  StoreUsed(used_->flags, LoadShared(used_->flags) | kUsedFlagUnsyncedLog);
+  inflight_.reset();
+  has_lost_pages_ = has_failed_ = true;
+}
+
 Status Virtqueue::RecoverRequests() {
   const uint16_t flags = LoadShared(used_->flags);
   flags_ = flags & ~kUsedFlagUnsyncedLog;
   reordered_count_ = flags_ >> kReorderedCountShift;
   if (flags != flags_ && !inflight_->IsInitialized()) {
-    // The table stays unused, so that the next back end refuses the guest too.
-    inflight_.reset();
-    has_lost_pages_ = has_failed_ = true;
+    MarkLostPages();
     return {};
   }
   if (!memory_.IsLoggingEnabled()) ClearUnsyncedLogFlag();

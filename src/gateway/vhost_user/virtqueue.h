@@ -32,6 +32,7 @@ class Virtqueue {
     bool has_event_index = false;
     uint16_t base = 0;  // The next available index. With `inflight`, the used ring determines it.
     std::optional<InflightTable> inflight;
+    bool has_lost_pages = false;  // Sets kUsedFlagUnsyncedLog, which a driver's reset has cleared.
   };
 
   enum class FetchMode : uint8_t {
@@ -90,6 +91,8 @@ class Virtqueue {
   bool HasUnfetchedRequests() const {
     return !recovered_heads_.empty() || LoadShared(available_->idx) != next_available_index_;
   }
+  // Fails the queue, and leaves the flag set and the table unused for the next back end.
+  void MarkLostPages();
   Status RecoverRequests();
   // Returns the heads that are available and not used, oldest first.
   Result<std::vector<uint16_t>> FindUnfinishedHeads() const;
