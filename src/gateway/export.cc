@@ -60,7 +60,7 @@ void Export::EndAttachment(Callback<Status> done) {
   update_timer_.Defer();
 }
 
-void Export::AddHandle(uint64_t handle_id, bool is_read_only,
+void Export::AddHandle(uint64_t handle_id, bool is_read_only, bool is_observer,
                        Callback<Result<ExportInfo>> on_attached) {
   if (CountClients() >= kMaxConnectionCount) {
     loop_.CountEvent("gateway.connection_limit");
@@ -72,7 +72,7 @@ void Export::AddHandle(uint64_t handle_id, bool is_read_only,
   // Update applies the volume's setting, because the attach may bring a newer one than etcd's.
   if (!is_read_only && !layout_.settings.is_read_only) AllowWrites();
   handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
-                                     is_read_only});
+                                     is_read_only, is_observer});
   if (!writer_) CreateWriter();
   drain_timer_.Stop();
   catch_up_.reset();
@@ -101,7 +101,8 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   std::unique_ptr<ExportConnection> connection =
       create_connection({loop_, *volume, *this, meter_, memory_}, std::move(stream));
   volume->SetRevocationCheck(std::bind_front(&ExportConnection::IsRevoked, connection.get()));
-  connections_.push_back({std::move(connection), is_read_only, std::move(volume)});
+  connections_.push_back(
+      {std::move(connection), is_read_only, std::move(volume), handle.mapped().is_observer});
   connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
@@ -264,8 +265,25 @@ void Export::ApplyLayout() {
   }
 }
 
+void Export::CloseObserversIfAlone() {
+  const auto is_observer = [](const auto& entry) { return entry.second.is_observer; };
+  const auto is_observer_or_closed = [](const Connection& entry) {
+    return entry.is_observer || entry.connection->IsClosed();
+  };
+  if (!clients_.is_read_only || CountClients() == 0 ||
+      !std::ranges::all_of(handles_, is_observer) ||
+      !std::ranges::all_of(connections_, is_observer_or_closed)) {
+    return;
+  }
+  CloseConnections();
+  FailHandles({ErrorCode::kConflict,
+               fmt::format("the last read-only VM has closed volume {}", layout_.name)},
+              TimePoint::max());
+}
+
 void Export::Update() {
   ApplyLayout();
+  CloseObserversIfAlone();
   for (auto& [handle_id, handle] : handles_) {
     if (!views_ || !handle.on_attached) continue;
     ExportInfo info = DescribeExport(layout_, handle.is_read_only);

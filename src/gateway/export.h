@@ -87,8 +87,10 @@ class Export : private ExportConnection::Owner {
   void EndAttachment(Callback<Status> done);
 
   // `on_attached` runs from the event loop. If it reports an error, the handle has been removed.
-  // At kMaxConnectionCount it runs inside this call, with kConflict.
-  void AddHandle(uint64_t handle_id, bool is_read_only, Callback<Result<ExportInfo>> on_attached);
+  // At kMaxConnectionCount it runs inside this call, with kConflict. A client with
+  // `is_observer` does not prolong a session of read-only VMs.
+  void AddHandle(uint64_t handle_id, bool is_read_only, bool is_observer,
+                 Callback<Result<ExportInfo>> on_attached);
   // Both ignore an unknown `handle_id`. AddConnection also removes the handle.
   void RemoveHandle(uint64_t handle_id);
   void AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
@@ -109,6 +111,7 @@ class Export : private ExportConnection::Owner {
     Callback<Result<ExportInfo>> on_attached;  // Null once it has run.
     TimePoint retry_deadline;
     bool is_read_only = false;
+    bool is_observer = false;
   };
 
   // The writer, as the connections see it.
@@ -126,6 +129,7 @@ class Export : private ExportConnection::Owner {
     std::unique_ptr<ExportConnection> connection;
     bool is_read_only = false;
     std::unique_ptr<RestrictedVolume::ClientView> volume;
+    bool is_observer = false;
     bool is_started = false;
   };
 
@@ -152,6 +156,8 @@ class Export : private ExportConnection::Owner {
   // Removes the handles whose retry deadline is at most `deadline`.
   void FailHandles(const Error& error, TimePoint deadline);
   void ApplyLayout();
+  // Closes the observers of a session of read-only VMs that has no other client.
+  void CloseObserversIfAlone();
   void Update();
   bool ShouldWaitForReplicas();
   void EndRecord();

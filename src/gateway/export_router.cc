@@ -154,8 +154,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   const SessionClients session = SelectSession(*layout, name->access);
   const bool is_beside_vm = SelectSession(*layout, ExportAccess::kLive).vm.has_value();
   // QEMU reconnects by itself, and would own the volume when the observed VM starts again.
-  if (name->access == ExportAccess::kLive && (client.is_vhost_user || name->volume_id != 0) &&
-      !is_beside_vm) {
+  const bool is_live_disk =
+      name->access == ExportAccess::kLive && (client.is_vhost_user || name->volume_id != 0);
+  if (is_live_disk && !is_beside_vm && !session.is_read_only) {
     co_return MakeError(
         ErrorCode::kConflict,
         "a --live disk needs a VM that has volume {} on this gateway; use --read-only without one",
@@ -164,7 +165,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   OpenRequest request{.layout = std::move(*layout),
                       .session = session,
                       .is_read_only = name->IsReadOnly() || session.is_read_only,
-                      .is_observer = session.vm.has_value()};
+                      .is_observer = session.vm.has_value() || is_live_disk};
   Result<std::unique_ptr<ExportHandle>> handle = co_await OpenSession(std::move(request));
   if (!handle && name->access == ExportAccess::kReadOnly && is_beside_vm) {
     handle.error().message += fmt::format(
@@ -207,7 +208,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
       volume_export.RemoveHandle(handle_id);  // An export that was just created ends.
     } else {
       volume_export.AddHandle(
-          handle_id, is_read_only,
+          handle_id, is_read_only, is_observer,
           [&volume_export, done = std::move(done)](Result<ExportInfo> info) mutable {
             done({std::move(info), volume_export.IsServing()});
           });

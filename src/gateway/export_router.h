@@ -36,7 +36,7 @@ class ExportRouter final : public ExportProvider {
     VolumeLayout layout;
     SessionClients session;
     bool is_read_only = false;  // Of this handle.
-    bool is_observer = false;   // The open fails unless the session of `session.vm` is serving.
+    bool is_observer = false;   // The open fails unless `session` is serving a VM.
     VmConditions vm_conditions;
     std::function<void()> on_attachment_recorded;  // Runs on the router's thread.
   };
