@@ -1,6 +1,6 @@
 # A destination displaces its read-only source after `set --writable`
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,6 +10,7 @@ destination's QEMU. The source's requests then wait, although no migration has b
 **Cause.** The destination's device is writable, so it registers at its handshake with `excludes_plain_source` (`GetVmConditions`).
 The record omits the read-only source, and `Decider::AdmitDestination` stops that session like a plain client's.
 
-**Fix.** No fix has been tried yet. One option: ignore `excludes_plain_source` while the record has `has_had_read_only_vm`.
+**Fix.** The registration ignores `excludes_plain_source` while the record has `has_had_read_only_vm`. Every writer clears that flag, so
+the session that continues cannot write. Stores of 0.2 [drop the flag](bug-old_store_drops_record_fields.md).
 
-**Test.** `test_read_only_source_reads_beside_its_destination` in `tests/cluster/test_handover_edge_cases.py`, which is expected to fail.
+**Test.** `test_read_only_source_reads_beside_its_destination` in `tests/cluster/test_handover_edge_cases.py`.

@@ -1,6 +1,6 @@
 # `handover start` advises fencing the only VM
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,6 +11,6 @@ the only one left.
 **Cause.** The source's gateway has not yet ended the attachment. `StartHandover` judges one inspection of the record, whereas
 `EndHandover` and `DetachWithoutForce` first call `WaitForRelease`.
 
-**Fix.** No fix has been tried yet. One option: call `WaitForRelease` there too.
+**Fix.** After a conflict, `StartHandover` calls `WaitForRelease`, which takes up to 2 s, and tries once more.
 
-**Test.** `test_handover_starts_after_the_source_has_exited` in `tests/cluster/test_handover_edge_cases.py`, which is expected to fail.
+**Test.** `test_handover_starts_after_the_source_has_exited` in `tests/cluster/test_handover_edge_cases.py`.

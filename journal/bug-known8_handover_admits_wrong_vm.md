@@ -23,7 +23,7 @@ After a plain source, a new plain writer may be that source's reconnect, and att
 then admits no migrated or restored guest.
 
 Cost: a plain source that [reconnects](bug-plain_source_refused_after_restart.md) between `handover start` and the destination's start needs a new
-handover. Release 0.2 drops both fields.
+handover. Stores of 0.2 drop both fields, which is [an open bug](bug-old_store_drops_record_fields.md).
 
 Tests: `test_handover_of_a_saved_vm_admits_no_plain_writer` in `tests/cluster/test_unverified_guests.py`, and
 `test_restore_needs_a_new_handover_after_a_new_plain_writer` in `tests/cluster/test_plain_client_handover.py`.

@@ -1,6 +1,6 @@
 # A VM's `--live` disk is refused beside a read-only VM
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -9,6 +9,6 @@ vhost-user its requests wait. This worked before [`--live` disks stopped owning 
 
 **Cause.** `ExportRouter::Open` requires a session with `SessionClients::vm`. Read-only VMs share one that has only `is_read_only`.
 
-**Fix.** No fix has been tried yet. A `--live` disk that joined that session would have to leave it with the last read-only VM.
+**Fix.** The disk joins that session as an observer. `Export::CloseObserversIfAlone` closes it with the last other client, so it keeps no writer out.
 
-**Test.** `test_live_disk_reads_beside_a_vm` in `tests/cluster/test_handover_edge_cases.py`, which is expected to fail.
+**Test.** `test_live_disk_reads_beside_a_vm` in `tests/cluster/test_handover_edge_cases.py`.

@@ -10,6 +10,6 @@ On NBD it fails with "volume is attached by gateway0", which names no process. O
 **Cause.** The `--live` connection closes when the attachment ends, but the arguments make QEMU reconnect: at once on vhost-user, and at
 the next request on NBD. With no VM's session to join, `ExportRouter::SelectSession` gives it a plain session, which owns the volume.
 
-**Fix.** A VM's `--live` disk only joins the session of a writable VM. Without one it is refused, and its requests wait until the owner returns.
+**Fix.** A VM's `--live` disk only joins the session of another VM. Without one it is refused, and its requests wait until the owner returns.
 
 **Test.** `test_owner_restarts_beside_a_live_vm` in `tests/cluster/test_read_only_vm_lifecycle.py`.

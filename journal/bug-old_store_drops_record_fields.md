@@ -1,6 +1,6 @@
 # Stores of release 0.2 drop the newer fields of the ownership record
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -15,6 +15,10 @@ Found by a model that tested the store.
 `outdated_handover_generation` are lost, and the reader's session does not restore the first after the nodes' upgrade. `CheckHandoverMayStart` relies
 on the first, and `AdmitPlainClient` and `AdmitVm` on the others.
 
-**Fix.** No fix has been tried yet. For the first case, `CheckHandoverMayStart` could use the read-only VMs that the gateway lists in etcd.
+**Fix of the first case.** `CheckHandoverMayStart` also uses the read-only VMs that the destination's gateway lists in etcd.
 
-**Tests.** `tests/cluster/test_record_fields_on_old_stores.py`. The trigger cases are expected to fail.
+**What remains.** The second case. Without `has_had_read_only_vm`, three protections of read-only VMs are absent too, until their session attaches
+again on upgraded nodes: against a plain writer during a handover, against [a writable destination](bug-destination_displaces_read_only_source.md), and
+[beside the source's other readers](bug-shared_read_only_migration_hangs.md). Those three follow from the code, and have no test.
+
+**Tests.** `tests/cluster/test_record_fields_on_old_stores.py`. The plain writer's trigger case is expected to fail.

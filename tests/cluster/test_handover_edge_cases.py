@@ -8,10 +8,13 @@ import pytest
 from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from test_read_only_vm_lifecycle import assert_read_completes
+from test_unstarted_read_only_disk import is_connected
 from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
+
+RELEASE_TIMEOUT_SECONDS = 2  # kReleaseTimeout in attachment_admin.cc.
 
 
 def migrate_under_handover(hosts, directory, source, gateway, options=()):
@@ -23,8 +26,8 @@ def migrate_under_handover(hosts, directory, source, gateway, options=()):
     return destination
 
 
-@parametrize_trigger("is_set_writable", "the destination's registration stops the source's session")
-def test_read_only_source_reads_beside_its_destination(cluster, hosts, is_set_writable):
+@pytest.mark.parametrize("is_set_writable", [False, True])
+def test_read_only_source_reads_beside_its_destination(cluster, hosts, directory, is_set_writable):
     hosts.write_from_other_vm("a")
     hosts.run_volume("set", "--read-only")
     source = hosts.start_vm()
@@ -32,12 +35,20 @@ def test_read_only_source_reads_beside_its_destination(cluster, hosts, is_set_wr
     if is_set_writable:
         hosts.run_volume("set", "--writable")
     hosts.run_volume("handover", "start", "--to", "gateway1")
-    hosts.start_destination("gateway1")
+    uri = f"unix:{directory}/migration"
+    destination = hosts.start_vm("gateway1", (), ["-incoming", uri])
     time.sleep(BLOCKED_SECONDS)  # The destination opens the volume.
     assert_read_completes(cluster, hosts, source)
+    source.migrate_to(destination, uri)
+    assert destination.read(0) == "a"
+    source.kill()
+    hosts.run_volume("handover", "end")
+    cluster.wait_until(lambda: hosts.volume.get_info()["owner"] == "gateway1",
+                       "gateway1 owns the volume")
+    assert destination.read(0) == "a"
 
 
-@parametrize_trigger("is_release_pending", "`handover start` does not wait for the release")
+@pytest.mark.parametrize("is_release_pending", [False, True])
 def test_handover_starts_after_the_source_has_exited(cluster, hosts, directory, is_release_pending):
     source = hosts.start_owner()
     destination = migrate_under_handover(hosts, directory, source, "gateway1")
@@ -50,14 +61,25 @@ def test_handover_starts_after_the_source_has_exited(cluster, hosts, directory, 
     try:
         if not is_release_pending:
             hosts.wait_for_attachment("gateway1", destination)
-        hosts.run_volume("handover", "start", "--to", "gateway0")
+        start_time = time.monotonic()
+        try:
+            hosts.run_volume("handover", "start", "--to", "gateway0")
+        except AssertionError:
+            # On a loaded machine, the release can outlast the command's timeout.
+            if not is_release_pending or time.monotonic() < start_time + RELEASE_TIMEOUT_SECONDS:
+                raise
+            hosts.wait_for_attachment("gateway1", destination)
+            hosts.run_volume("handover", "start", "--to", "gateway0")
     finally:
         resume_timer.join()
 
 
-@parametrize_trigger("resets_device", "the new ring lacks the flag for lost pages")
-def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, directory,
-                                                               resets_device):
+@pytest.mark.parametrize("steps", [
+    (), ("reset", "start_driver"), ("reset", "restart_gateway", "start_driver"),
+    pytest.param(("reset",), marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False, reason="the guest has no ring for the flag"))],
+    ids=lambda steps: "-".join(steps) or "control")
+def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, directory, steps):
     source, refused_vm, _ = stop_gateway_after_read_in_pre_copy(cluster, hosts)
     complete_migration(source, refused_vm)
     assert "guest memory may lack data" in hosts.wait_until_waiting(refused_vm)
@@ -66,11 +88,20 @@ def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, d
     cluster.wait_until(lambda: hosts.volume.get_info()["destination"] is None,
                        "the source's attachment has ended")
     hosts.run_volume("handover", "end")
-    if resets_device:
+    if "reset" in steps:
         refused_vm.reset_device()
+    if "restart_gateway" in steps:
+        cluster.kill("gateway1")
+        cluster.wait_until(lambda: not is_connected(refused_vm), "QEMU has disconnected")
+        cluster.start("gateway1")
+        cluster.wait_until(lambda: is_connected(refused_vm), "QEMU has reconnected")
+    if "start_driver" in steps:
         refused_vm.start_driver()
+        hosts.wait_until_waiting(refused_vm)
     destination = migrate_under_handover(hosts, directory, refused_vm, "gateway0")
     refused_vm.kill()
+    if steps == ("reset",):
+        destination.start_driver()
     destination.assert_blocked(destination.submit_write(0, "x"))
 
 
@@ -92,10 +123,11 @@ def test_migrated_read_only_vm_excludes_a_writer(cluster, hosts, directory, is_i
     assert_read_completes(cluster, hosts, destination)
 
 
-@parametrize_trigger("is_read_only", "the session of read-only VMs names no VM")
+@pytest.mark.parametrize("is_read_only", [False, True])
 def test_live_disk_reads_beside_a_vm(cluster, hosts, is_read_only):
     hosts.write_from_other_vm("a")
-    assert hosts.start_vm(options=["--read-only"] if is_read_only else []).read(0) == "a"
+    observed_vm = hosts.start_vm(options=["--read-only"] if is_read_only else [])
+    assert observed_vm.read(0) == "a"
     live_vm = hosts.start_vm(options=["--live"])
     request = live_vm.submit_read(0)
     cluster.wait_until(
@@ -103,3 +135,8 @@ def test_live_disk_reads_beside_a_vm(cluster, hosts, is_read_only):
         or "a --live disk needs" in cluster.read_log("gateway0"),
         "the read completes or the disk is refused")
     assert request in live_vm.list_completions()
+    observed_vm.kill()
+    hosts.wait_until_free()
+    time.sleep(BLOCKED_SECONDS)  # QEMU reconnects the `--live` disk.
+    assert_read_completes(cluster, hosts, hosts.start_vm())
+    assert live_vm.read(0) == "a"

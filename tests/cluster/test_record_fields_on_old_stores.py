@@ -6,8 +6,7 @@ from harness.known_issues import parametrize_trigger
 from harness.upgrade import RELEASE_0_2, Upgrade
 from test_handover_edge_cases import migrate_under_handover
 
-pytestmark = [pytest.mark.parametrize("front_end", ["nbd"]),
-              parametrize_trigger("has_old_nodes", "stores of 0.2 drop the record's newer fields")]
+pytestmark = [pytest.mark.parametrize("front_end", ["nbd"])]
 
 
 @pytest.fixture
@@ -27,6 +26,7 @@ def cluster(upgrade):
     return upgrade.cluster
 
 
+@pytest.mark.parametrize("has_old_nodes", [False, True])
 def test_read_only_vm_migrates_within_its_host(hosts, directory):
     hosts.write_from_other_vm("a")
     source = hosts.start_vm(options=["--read-only"])
@@ -35,6 +35,7 @@ def test_read_only_vm_migrates_within_its_host(hosts, directory):
     assert destination.read(0) == "a"
 
 
+@parametrize_trigger("has_old_nodes", "stores of 0.2 drop the record's newer fields")
 def test_plain_writer_does_not_precede_the_destination(hosts):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
