@@ -1,6 +1,6 @@
 # A resync from an unreadable disk leaves no copy that can be recovered
 
-Status: open
+Status: fixed
 
 Found by a model that tested the [repair beside an unreadable disk](bug-unreadable_disk_blocks_repair.md).
 
@@ -10,6 +10,10 @@ resync from the unreadable disk, which cannot end. `force-recover` then fails wi
 **Cause.** A replica becomes resyncing before it knows that its source can be read, and `force-recover` never chooses a resyncing replica. Any writer
 starts that resync. Since `AddWriteOnlyVoters`, the controller does so for a detached volume, because it accepts a readable copy that is behind.
 
-**Fix.** None. The resync [defers](bug-known31_resync_waits.md) only the blocks whose checksums the unreadable store has cached.
+**Fix.** A source reads its superblock before it offers a resync, and offers none if that fails. The store's own fault report was not
+enough, because it comes 15 s after the first failed read.
 
-**Test.** `tests/cluster/test_unreadable_resync_source.py`, whose cases with a writer are expected to fail.
+**Cost.** One read for each offer. A source that fails during the resync still leaves an incomplete copy. So does one whose target has
+missed over 64 epochs, because that resync starts without an offer.
+
+**Test.** `ResyncDamageTest.S9ResyncDoesNotStartFromAnUnreadableDevice` and `tests/cluster/test_unreadable_resync_source.py`.

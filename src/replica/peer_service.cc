@@ -151,6 +151,9 @@ Task<Result<FetchEntriesReply>> PeerService::Answer(FetchEntriesRequest request)
   if (entries) {
     reply.payload = ConcatenatePayloads(*entries);
     reply.entries = std::move(*entries);
+  } else if (entries.error().code == ErrorCode::kUnavailable) {
+    // A resync could copy no block, and would invalidate what may be the last readable copy.
+    co_return std::unexpected(std::move(entries.error()));
   } else if (reply.commit_seq > request.after_seq) {
     reply.is_freed = true;
     reply.can_resync = core_.CanServeData();

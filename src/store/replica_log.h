@@ -140,6 +140,7 @@ class ReplicaLog {
   // Returns consecutive entries after `after_seq`, up to the durable seq: as many as fit in a total
   // cost of `max_blocks` (at least kMaxEntryBlocks), and at least one if any exists. The error is
   // kNotFound if the first one is flushed and no longer kept, and kCorruption if it is damaged.
+  // Either becomes kUnavailable if the device fails every read.
   virtual void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                            Callback<Result<std::vector<LogEntry>>> done) = 0;
   // Lists the blocks in [first_block, end_block) that are not holes as of the commit seq at the

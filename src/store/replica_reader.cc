@@ -182,6 +182,12 @@ void ReplicaReader::ReadEntries(uint64_t after_seq, uint32_t max_blocks,
   tasks_.Spawn(RunReadEntries(after_seq, max_blocks, std::move(done)));
 }
 
+Task<> ReplicaReader::FailReadEntries(Error error, Callback<Result<std::vector<LogEntry>>> done) {
+  const bool is_readable = co_await core_.device.IsSuperblockReadable();
+  if (!is_readable) error = {ErrorCode::kUnavailable, "the store's device fails every read"};
+  done(std::unexpected(std::move(error)));
+}
+
 // Flushed entries are read back from journal space that appends are free to overwrite. The result
 // counts only if the journal's head has still not reached that space after the reads.
 Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
@@ -227,7 +233,10 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
     is_freed = flushed_entries.front().second < core_.journal.GetIntactPosition();
   }
   if (core_.device.HasFailed()) co_return;
-  if (is_freed) co_return done(MakeError(ErrorCode::kNotFound, "seq {} is freed", after_seq + 1));
+  if (is_freed) {
+    Error error{ErrorCode::kNotFound, fmt::format("seq {} is freed", after_seq + 1)};
+    co_return co_await FailReadEntries(std::move(error), std::move(done));
+  }
   auto damaged = std::ranges::find_if_not(entries, [&](const LogEntry& entry) {
     return VerifyPayload(entry, core_.superblock.salt, hashes[&entry - entries.data()]);
   });
@@ -236,7 +245,8 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
     damaged->payload = Buffer::CopyFrom(damaged->payload.span());
     if (after_seq < replica_.commit_seq ||
         !CorrectPayload(*damaged, core_.superblock.salt, hashes.front())) {
-      co_return done(MakeError(ErrorCode::kCorruption, "seq {} fails its checksum", after_seq + 1));
+      Error error{ErrorCode::kCorruption, fmt::format("seq {} fails its checksum", after_seq + 1)};
+      co_return co_await FailReadEntries(std::move(error), std::move(done));
     }
     core_.loop.CountEvent("store.payload_corrected");
     ++damaged;

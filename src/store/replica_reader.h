@@ -52,6 +52,7 @@ class ReplicaReader {
   void StartRead(Locations&& block_locations, Callback<BlockData>&& done);
   static void FinishRead(StoreCore& core, PendingRead& read);
   Task<> LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<BlockData> done);
+  Task<> FailReadEntries(Error error, Callback<Result<std::vector<LogEntry>>> done);
   Task<> RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
                         Callback<Result<std::vector<LogEntry>>> done);
 

@@ -227,6 +227,21 @@ TEST_P(ResyncDamageTest, S9ResyncWaitsForTheThirdReplicaBeforeFormatVersion3) {
   EXPECT_EQ(scenario.ReadBlock(client, kLateBlock), write_id);
 }
 
+TEST_P(ResyncDamageTest, S9ResyncDoesNotStartFromAnUnreadableDevice) {
+  Scenario scenario(GetParam());
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, kC);
+  scenario.RunFor(5s);
+  scenario.GetNode(kB).Kill();
+  scenario.GetNode(kA).GetDisk().GetOptions().read_error_probability = 1;
+  scenario.StartNodes({kC});
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_started"), 0);
+  scenario.GetNode(kA).GetDisk().GetOptions().read_error_probability = 0;
+  scenario.WriteBlock(client, 0);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_ended"), 0);
+}
+
 // Leaves C down with the only intact copy of block 0, whose commit it has not learned of. Returns
 // the id of that write, once B has finished a resync.
 uint64_t DeferBlockOnB(Scenario& scenario) {
