@@ -1,6 +1,6 @@
 # Brief read errors during a resync destroy a block's last intact copy
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,6 +10,7 @@ disk fails reads for a few seconds. The block is then damaged on all three repli
 **Cause.** A's list of changes is a superset that includes the block. `BlockCopy::KeepMatchingBlocks` treats an unreadable own copy as one
 that does not match. Both peers have answered, so `CopyDamagedBlocks` stores the block as damaged, which replaces its checksum.
 
-**Attempts.** None.
+**Fix.** The replica asks its peers about an unreadable copy too. If one has deferred the block no later than the replica's base, the block is
+unchanged, and the replica leaves its copy and checksum as they are.
 
-**Test.** `tests/reproductions/history/read_error_in_resync_destroys_block.py`, which is expected to fail if C chooses A as its source.
+**Test.** `ResyncDamageTest.S9ResyncKeepsItsUnreadableCopyOfADeferredBlock`.

@@ -1,6 +1,6 @@
 # The controller replaces an unreadable disk that has the only copy of some writes
 
-Status: open
+Status: fixed
 
 Found by a model that tested the [repair beside an unreadable disk](bug-unreadable_disk_blocks_repair.md) together with
 [deferred blocks](bug-known31_resync_waits.md).
@@ -11,6 +11,7 @@ replaces the first two. When the fault ends, the first disk has every acknowledg
 **Cause.** The third replica defers those blocks and ends its resync. A learner then copies them as damaged, because an unreadable device reports
 them as damaged and a suspect replica counts as having no copy. `NeedsReplacement` gives up the unreadable voter although no other member is undamaged.
 
-**Fix.** None.
+**Fix.** A learner waits for a block that a peer has deferred, even if every voter has answered, so no replacement finishes. A forced recovery
+ends the deferral. An unreadable device also [offers no resync](bug-unreadable_source_invalidates_last_copy.md).
 
-**Test.** `tests/cluster/test_transient_unreadable_disk.py`, whose trigger is expected to fail.
+**Test.** `ResyncDamageTest.S9LearnerDoesNotCopyADeferredBlockAsDamaged` and `tests/cluster/test_transient_unreadable_disk.py`.

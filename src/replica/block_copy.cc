@@ -43,6 +43,36 @@ Roaring MakeBlockSet(const BlockList& list) {
   return blocks;
 }
 
+HashBlocksRequest MakeCandidateRequest(const Member& peer, uint64_t min_commit_seq, uint64_t block,
+                                       ByteSpan content) {
+  HashBlocksRequest request;
+  request.replica_id = peer.replica_id;
+  request.min_commit_seq = min_commit_seq;
+  AppendBlock(request.ranges, block);
+  request.candidate_block.assign(content.begin(), content.end());
+  return request;
+}
+
+// Fails if one of `peers` has deferred a block of `ranges`.
+Task<Status> CheckNotDeferred(ReplicaCore& core, std::vector<Member> peers,
+                              std::vector<BlockRange> ranges) {
+  if (core.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return Status();
+  const Buffer zeros = Buffer::AllocateZeroed(kBlockSize);
+  for (const uint64_t block : ExpandRanges(ranges)) {
+    for (const Member& peer : peers) {
+      HashBlocksRequest request = MakeCandidateRequest(peer, 0, block, zeros.span());
+      const Result<HashBlocksReply> reply = co_await core.CallPeer(peer, std::move(request));
+      if (!reply) co_return std::unexpected(reply.error());
+      if (reply->unchanged_after_seq != 0) {
+        co_return MakeError(ErrorCode::kUnavailable,
+                            "block {} is deferred at {}, and no peer supplies it", block,
+                            peer.store.address);
+      }
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
@@ -287,6 +317,20 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     ranges = std::move(*unmatched);
     if (ranges.empty()) co_return Status();
   }
+  // A replacement must not finish, because the copy that the deferral relies on may be unreadable
+  // only for a while.
+  const Member* member = core_.metadata.layout.FindMember(core_.GetReplicaId());
+  if (status && (member == nullptr || member->role != MemberRole::kVoter)) {
+    status = co_await CheckNotDeferred(core_, damaged_peers, ranges);
+    // A peer may have repaired its deferred block since it reported the damage.
+    for (size_t index = 0; status && index < damaged_peers.size(); ++index) {
+      Result<std::vector<BlockRange>> damaged =
+          co_await CopyIntactBlocks(damaged_peers[index], ranges);
+      if (!damaged) co_return std::unexpected(std::move(damaged.error()));
+      ranges = std::move(*damaged);
+      if (ranges.empty()) co_return Status();
+    }
+  }
   const auto is_outdated = [&outdated_blocks](const BlockRange& range) {
     return outdated_blocks.containsRange(range.first, range.GetEnd());
   };
@@ -355,36 +399,29 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
     const ByteSpan content =
         has_data ? own_data.payload.span().subspan(offset, kBlockSize) : zeros.span();
     if (has_data) offset += kBlockSize;
-    if (!has_data && outdated_blocks == nullptr) {
-      AppendBlock(unmatched, blocks[index]);
-      continue;
-    }
     // After a read error, the own copy may still be intact.
-    if (std::ranges::binary_search(own_data.damaged_indexes, index)) {
-      if (core_.log.CompareStoredHash(blocks[index], content) == StoredHashMatch::kDeferred) {
-        outdated_blocks->add(static_cast<uint32_t>(blocks[index]));
-      }
+    const bool is_damaged = std::ranges::binary_search(own_data.damaged_indexes, index);
+    if (!has_data && !is_damaged && outdated_blocks == nullptr) {
       AppendBlock(unmatched, blocks[index]);
       continue;
     }
-    HashBlocksRequest request;
-    request.replica_id = peer.replica_id;
-    request.min_commit_seq = min_commit_seq_;
-    AppendBlock(request.ranges, blocks[index]);
-    request.candidate_block.assign(content.begin(), content.end());
+    HashBlocksRequest request = MakeCandidateRequest(peer, min_commit_seq_, blocks[index], content);
     const Result<HashBlocksReply> reply = co_await core_.CallPeer(peer, std::move(request));
     if (!reply) co_return std::unexpected(reply.error());
     const bool is_equal =
         reply->hashes.size() == 1 && reply->hashes.front() == ComputeHash128(content);
     const bool is_unchanged =
         reply->unchanged_after_seq != 0 && reply->unchanged_after_seq <= record_.base.seq;
-    if (has_data && (is_equal || is_unchanged)) {
+    if ((has_data && is_equal) || ((has_data || is_damaged) && is_unchanged)) {
       matched_commit_seq = std::max(matched_commit_seq, reply->commit_seq);
       continue;
     }
     AppendBlock(unmatched, blocks[index]);
     // A hole is outdated too if the peer's block was written with zeros.
-    if (outdated_blocks != nullptr && (is_equal || reply->is_candidate_different)) {
+    const bool is_outdated = is_damaged ? core_.log.CompareStoredHash(blocks[index], content) ==
+                                              StoredHashMatch::kDeferred
+                                        : is_equal || reply->is_candidate_different;
+    if (outdated_blocks != nullptr && is_outdated) {
       outdated_blocks->add(static_cast<uint32_t>(blocks[index]));
     }
   }

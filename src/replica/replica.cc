@@ -494,6 +494,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     if (ownership.epoch != 0) ownership.last_writer_session_id = 2 * request.layout.generation;
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
+    core_.metadata.deferral_position = {};  // Its deferred blocks now count as lost.
     core_.metadata.is_diverged = false;
     core_.metadata.is_unverified = false;
     core_.SaveMetadata();

@@ -7,7 +7,6 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.disks import copy_store
-from harness.known_issues import parametrize_trigger
 from harness.volume import connect
 
 VOLUME_SIZE = 4 * MIB
@@ -17,7 +16,7 @@ READ_TIMEOUT_SECONDS = 60
 pytestmark = pytest.mark.root
 
 
-@parametrize_trigger("exceeds_timeout", "journal/bug-unreadable_voter_replaced_with_last_copy.md")
+@pytest.mark.parametrize("exceeds_timeout", [False, True])
 def test_writes_survive_a_transient_read_fault(new_cluster, mount_power_cut_fs, create_volume,
                                                directory, exceeds_timeout):
     cluster = new_cluster

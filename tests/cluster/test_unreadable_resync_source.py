@@ -14,9 +14,6 @@ READ_TIMEOUT_SECONDS = 25
 
 pytestmark = pytest.mark.root
 
-XFAIL = pytest.mark.xfail(raises=AssertionError, strict=False,
-                          reason="a resync from the unreadable disk makes the last copy incomplete")
-
 
 def is_unchanged_range_readable(volume, timeout_seconds):
     return subprocess.run(["timeout", "--signal=KILL", str(timeout_seconds), "qemu-io", "-r", "-f",
@@ -24,8 +21,7 @@ def is_unchanged_range_readable(volume, timeout_seconds):
                           check=False).returncode == 0
 
 
-@pytest.mark.parametrize("writer", ["none", pytest.param("controller", marks=XFAIL),
-                                    pytest.param("client", marks=XFAIL)])
+@pytest.mark.parametrize("writer", ["none", "controller", "client"])
 def test_lagging_replica_stays_recoverable(new_cluster, mount_power_cut_fs, create_volume, writer):
     cluster = new_cluster
     cluster.configure(nodes=5, volatile_cache=False, journal_size=4 * MIB, scrub_bytes_per_second=0)

@@ -308,6 +308,43 @@ TEST_P(ResyncDamageTest, S9FullResyncKeepsABlockThatItsOnlySourceHasDeferred) {
   EXPECT_GT(scenario.GetEventCount("replica.resync_full"), 0);
 }
 
+TEST_P(ResyncDamageTest, S9ResyncKeepsItsUnreadableCopyOfADeferredBlock) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
+  const uint64_t write_id = DeferBlockOnB(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  OverflowChangeRecords(scenario, client);
+  scenario.Partition(kFirstGateway, {kC});
+  scenario.StartNodes({kC});
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).GetDisk().GetOptions().read_error_probability = 1;
+  scenario.GetNetwork().HealAll();
+  scenario.WaitUntil("C ends its resync",
+                     [&] { return scenario.GetEventCount("replica.resync_ended") > 1; });
+  scenario.GetNode(kC).GetDisk().GetOptions().read_error_probability = 0;
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+// The copy on A may be unreadable only for a while, and a finished replacement lets A be replaced.
+TEST_P(ResyncDamageTest, S9LearnerDoesNotCopyADeferredBlockAsDamaged) {
+  Scenario scenario(GetParam());
+  const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+  const Member& member = *layout.FindMember(scenario.FetchReplicaStatus(kC).value().replica_id);
+  DeferBlockOnB(scenario);
+  for (const char* peer : {"node0", "node1"}) scenario.GetNetwork().Partition("node2", peer);
+  scenario.StartNodes({kC});
+  scenario.RunFor(10s);
+  const DeleteReplicaRequest request{
+      .replica_id = member.replica_id, .generation = layout.generation, .force = true};
+  ASSERT_TRUE(scenario.CallStore(member.store, request));
+  scenario.GetNetwork().HealAll();
+  scenario.RunFor(20s);
+  const VolumeStatus status = scenario.FetchClusterStatus().value().volumes.at(0);
+  EXPECT_TRUE(std::ranges::any_of(status.members, [](const MemberStatus& other) {
+    return other.replica && other.replica->is_resync_blocked;
+  }));
+  scenario.WriteAndDetach();
+}
+
 TEST_P(ResyncDamageTest, S9OverwrittenBlockIsNoLongerDeferred) {
   Scenario scenario(GetParam());
   DeferBlockOnB(scenario);
