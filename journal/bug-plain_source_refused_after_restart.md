@@ -15,5 +15,5 @@ a new one.
 let one write beneath the migrated guest once the source has exited. Fencing the destination at such a write would let any client take a
 running VM's disk.
 
-**Test.** `test_source_reconnects_after_a_gateway_restart` in `tests/cluster/test_plain_client_handover.py`, which is expected to
-fail.
+**Tests.** `test_source_reconnects_after_a_gateway_restart` and `test_destination_starts_after_a_restart_of_the_source_gateway` in
+`tests/cluster/test_plain_client_handover.py`, which are expected to fail.

@@ -14,4 +14,4 @@ The suspect replica never supplies the block, and its replacement waits for the 
 suspect peer unconditionally was rejected, because the source's list is a superset of the changes, so the replica could
 [overwrite the last intact copy](bug-full_resync_destroys_last_copy.md).
 
-**Test.** `ResyncDamageTest.S9ReplicaWithAnUnprovenLogDoesNotKeepAnOutdatedCopy`, in which the third replica is cut off instead.
+**Test.** `ResyncDamageTest.S9ResyncDefersABlockBesideASuspectOrEmptyDisk`.

@@ -54,11 +54,5 @@ def test_restored_guest_sees_growth(cluster, volume, directory, qemu_version):
                            "the guest is restored")
         guest.execute("cont")
         guest.run("dd if=/dev/zero of=/dev/vda count=1 oflag=direct")
-
-        def has_new_size():
-            return int(guest.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size
-
-        if qemu_version == 7:
-            time.sleep(4)
-            assert has_new_size()
-        cluster.wait_until(has_new_size, "the guest has the new size")
+        time.sleep(4)
+        assert int(guest.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size

@@ -55,7 +55,8 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
 
     # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
     pattern = ord(destination.get_buffer_character(read))
-    command = f'qemu-io -d second/virtio-backend "aio_write -q -P {pattern} 0 4k"'
+    operation = "aio_write" if is_down_at_switchover else "write"  # A refused `write` blocks QEMU.
+    command = f'qemu-io -d second/virtio-backend "{operation} -q -P {pattern} 0 4k"'
     if resumes_as_owner:
         attachment = {"gateway": "gateway1", "process_id": destination.pid, "connected": True}
         cluster.wait_until(lambda: nbd_volume.get_info()["attachment"] == attachment,
@@ -66,4 +67,4 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
     destination.kill()
     cluster.wait_until(lambda: nbd_volume.get_info()["owner"] is None, "volume1 has no owner")
     with connect(nbd_volume.get_uri("gateway1")) as handle:
-        assert handle.pread(1, 0) in (b"a", b"\0")
+        assert handle.pread(1, 0) == (b"\0" if is_down_at_switchover else b"a")

@@ -3,18 +3,22 @@
 import os
 
 import nbd
+import pytest
+
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
 WRITE_COUNT, WRITE_STRIDE = 160, 4 * MIB
 
 
-def test_discard_frees_space_for_waiting_writes(new_cluster, create_volume):
+# With the larger `write_size`, the waiting writes exceed the journal's size.
+@pytest.mark.parametrize("write_size", [BLOCK_SIZE, 64 * BLOCK_SIZE])
+def test_discard_frees_space_for_waiting_writes(new_cluster, create_volume, write_size):
     cluster = new_cluster
     cluster.configure(journal_size=4 * MIB, store_size="512M", overcommit_ratio=4.0)
     cluster.start_all()
     volume = create_volume(size=1024 * MIB)
-    content = os.urandom(BLOCK_SIZE)
+    content = os.urandom(write_size)
     with connect(volume.get_uri()) as handle:
         def count_pending_requests():
             while handle.aio_in_flight() and handle.poll(100):
@@ -31,5 +35,5 @@ def test_discard_frees_space_for_waiting_writes(new_cluster, create_volume):
         handle.aio_trim(64 * WRITE_STRIDE, 0)
         cluster.wait_until(lambda: count_pending_requests() == 0, "every request has completed")
         for index in range(WRITE_COUNT):
-            expected = content if index >= 64 else bytes(BLOCK_SIZE)
-            assert handle.pread(BLOCK_SIZE, index * WRITE_STRIDE) == expected
+            expected = content if index >= 64 else bytes(write_size)
+            assert handle.pread(write_size, index * WRITE_STRIDE) == expected

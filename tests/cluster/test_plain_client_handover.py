@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import subprocess
 import time
 
 import nbd
@@ -9,6 +10,7 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE
 from harness.known_issues import parametrize_trigger
+from harness.processes import TIMEOUT_SECONDS
 from harness.scripted_vm import ScriptedVm, get_start_error
 from harness.volume import connect
 from test_vm_switchover import start_handover, start_recorded_destination
@@ -53,6 +55,20 @@ def test_source_reconnects_after_a_gateway_restart(cluster, hosts, plain_source,
         start_recorded_destination(hosts)
     hosts.restart_gateway("gateway0")
     assert_write_is_served(cluster, plain_source, "gateway0")
+
+
+@parametrize_trigger("restarts_gateway", "the reconnected source counts as a new writer")
+def test_destination_starts_after_a_restart_of_the_source_gateway(hosts, plain_source,
+                                                                  restarts_gateway):
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    if restarts_gateway:
+        hosts.restart_gateway("gateway0")
+    plain_source.write(0, "b")
+    result = subprocess.run(
+        ["qemu-system-x86_64", "-nodefaults", "-display", "none", "-monitor", "stdio",
+         *hosts.get_arguments("gateway1"), "-incoming", "defer"],
+        input="quit\n", capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("ends_first", [False, True])

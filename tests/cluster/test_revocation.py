@@ -1,5 +1,6 @@
 """A revoked certificate reaches nothing. See docs/security.md."""
 
+import contextlib
 import datetime
 import shutil
 import ssl
@@ -11,8 +12,9 @@ from harness.access import (copy_credentials, get_gateway_access, get_grants, is
                             is_admitted_by_store, run_as, start_confined_cluster)
 from harness.cluster import MIB, NODES
 from harness.etcd import run_etcdctl
+from harness.network import Network
 from harness.processes import assert_fails, run_command
-from harness.upgrade import OLD_EXECUTABLE, Upgrade
+from harness.upgrade import OLD_EXECUTABLE, RELEASE_0_2, Upgrade
 from harness.volume import connect
 
 SIZE = 16 * MIB
@@ -141,6 +143,22 @@ def test_revocation_reaches_a_store_that_is_cut_off_from_etcd(new_cluster, netwo
     network.drop_connection(new_cluster.base_port, "node2")
     new_cluster.run("cluster", "revoke", "gateway1")
     assert is_gateway1_refused(new_cluster, "node2")
+
+
+@pytest.mark.root
+def test_store_of_release_0_2_that_is_cut_off_from_etcd_is_named(new_cluster, resources):
+    if not RELEASE_0_2.executable.exists():
+        pytest.skip("needs scripts/build-releases.sh")
+    cluster, network = new_cluster, resources.enter_context(contextlib.closing(Network()))
+    with Upgrade(cluster, RELEASE_0_2).use_old_release():
+        cluster.configure(gateways=2)
+        network.start_cluster(cluster)
+    network.drop_connection(cluster.base_port, "node2")
+    result = cluster.run("cluster", "revoke", "gateway1", check=False)
+    assert_fails(result, "of node node2 has not confirmed")
+    assert "node0" not in result.stderr and "node1" not in result.stderr
+    network.heal()
+    cluster.wait_until(lambda: is_gateway1_refused(cluster, "node2"), "node2 has read etcd")
 
 
 @pytest.mark.parametrize("has_backup", [True, False], ids=["restored", "lost"])

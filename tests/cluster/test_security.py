@@ -259,8 +259,10 @@ def test_servers_wait_until_an_expired_certificate_of_etcd_is_renewed(cluster):
 
 
 @pytest.mark.sanitize
-def test_encrypted_cluster_replicates_and_resyncs(new_cluster, create_volume):
-    new_cluster.run_dev("up", "--no-start", "--encrypt-local", "--base-port",
+@pytest.mark.parametrize("encryption_option", ["--encrypt-local", "--encrypt-local=false"],
+                         ids=["all_traffic", "handshake_only"])
+def test_encrypted_cluster_replicates_and_resyncs(new_cluster, create_volume, encryption_option):
+    new_cluster.run_dev("up", "--no-start", encryption_option, "--base-port",
                         new_cluster.base_port, "--journal-size", JOURNAL_SIZE, "--store-size", "8G")
     new_cluster.start_all()
     volume = create_volume()

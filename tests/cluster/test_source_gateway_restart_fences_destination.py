@@ -41,6 +41,8 @@ def test_resume_after_the_queued_writes_fences_the_destination(cluster, hosts, q
     hosts.wait_until_free()
     destination.assert_blocked(queued_request)
     assert hosts.read_block(0, "--read-only") == "c"
+    hosts.run_volume("handover", "end")
+    assert hosts.read_block(0) == "c"
 
 
 # QEMU 7.2 does not reconnect a disk that was resumed without its gateway.

@@ -58,6 +58,8 @@ def test_destination_does_not_write_after_an_unreported_resume_of_the_source(hos
     hosts.wait_until_free()
     destination.assert_blocked(request)
     assert hosts.read_block(0, "--read-only") == "b"
+    hosts.run_volume("handover", "end")
+    assert hosts.read_block(0) == "b"
 
 
 @pytest.mark.parametrize("step", ["source_exit", "takeover"])
@@ -111,6 +113,8 @@ def test_source_that_arrived_by_a_migration_reports_its_switchover(hosts, qemu_v
     destination.assert_blocked(destination.submit_write(0, "x"))
     hosts.wait_until_free()
     assert hosts.read_block(0, "--read-only") == "c"
+    hosts.run_volume("handover", "end")
+    assert hosts.read_block(0) == "c"
 
 
 @on_vhost_user

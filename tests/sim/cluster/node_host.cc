@@ -39,7 +39,7 @@ void NodeHost::OnStart() {
                                     .advertised_address = GetAddress()},
                            .store = options_.store,
                            .replica = options_.replica};
-  options.replica.layout_key = kLayoutKey;
+  options.replica.layout_key = layout_key_;
   options.get_device_id = [this] { return GetName(); };
   options.get_file_identity = [this] {
     return FileIdentity{.boot_id = std::hash<std::string>()(GetName()), .number = file_number_};

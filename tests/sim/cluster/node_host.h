@@ -35,6 +35,8 @@ class NodeHost final : public Host {
   std::string GetAddress() const { return fmt::format("{}:{}", GetName(), port_); }
   // The node must be down.
   void SetPort(uint16_t port) { port_ = port; }
+  // The node must be down.
+  void SetLayoutKey(const LayoutKey& key) { layout_key_ = key; }
   // The disk keeps its content and becomes another file. The node must be down.
   void ReplaceFile() { ++file_number_; }
   // The last report of the running or the previous process.
@@ -63,6 +65,7 @@ class NodeHost final : public Host {
   NodeHostOptions options_;
   Disk disk_;
   uint16_t port_ = 1;
+  LayoutKey layout_key_ = kLayoutKey;
   uint64_t file_number_ = 1;
   StoreReport report_;
   std::string start_failure_;

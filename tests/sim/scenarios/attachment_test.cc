@@ -253,6 +253,17 @@ TEST_P(AttachmentTest, P7NoVmContinuesAfterAForcedRecovery) {
   Write(*vm);
 }
 
+TEST_P(AttachmentTest, HandoverStartWaitsForTheReleaseOfThePreviousSource) {
+  OpenHandover(kSecondGateway);
+  VirtualMachine& destination = StartVm(kSecondGateway);
+  CloseHandover();
+  ASSERT_TRUE(GetStatus().ownership.destination);
+  owner.Exit(/*release_delay=*/1s);
+  OpenHandover(kFirstGateway);
+  Write(destination);
+  CloseHandover();
+}
+
 TEST_P(AttachmentTest, RecoveryFromAReplicaThatMissedAnExitAdmitsANewVm) {
   scenario.RunFor(1s);
   GetMemberNode(0).Kill(KillMode::kCrash);

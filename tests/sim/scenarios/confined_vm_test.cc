@@ -224,6 +224,26 @@ TEST_P(ConfinedVmTest, RecordThatNamesAGatewayWithoutAGrantCommitsWithoutAContro
   RunRevocation(DetachVolumeByForce(scenario, volume, std::nullopt));
 }
 
+// C signs its OwnershipProof with another key, so A ignores the proof, as release 0.2 does.
+TEST_P(ConfinedVmTest, SessionYieldsToTheControllerIfReplicasIgnoreItsRecord) {
+  LeaveUnfinishedAttachOnNodeC();
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(kSecondGateway))));
+  scenario.GetNode(kB).Kill();
+  scenario.GetNode(kC).SetLayoutKey({});
+  scenario.StartNodes({kC});
+  // With that key, C accepts no layout from a gateway.
+  const VolumeLayout layout = scenario.GetLayout(volume);
+  Run(SendLayout(GetAccess().stores, layout.members, layout));
+  VirtualMachine& vm = LaunchVm(kFirstGateway);
+  vm.Exit();
+  scenario.RunFor(30s);
+  ASSERT_GT(scenario.GetEventCount("replica.foreign_record_ignored"), 0);
+  ASSERT_FALSE(vm.IsReleased());
+  scenario.GetControllers().front().Start();
+  WaitUntilReleased(vm);
+  RunRevocation(DetachVolumeByForce(scenario, volume, std::nullopt));
+}
+
 TEST_P(ConfinedVmTest, DetachIsRefusedUntilTheVmHasExited) {
   VirtualMachine& vm = StartVm(kFirstGateway);
   const Result<VolumeLayout> refused = Run(DetachVolume(GetAccess(), volume.name, {}));

@@ -234,28 +234,46 @@ TEST_P(ForcedRecoveryTest, RecordFromBeforeARecoveryIsNotRecoveredAgain) {
   EXPECT_THAT(plan.error().message, testing::HasSubstr("has a quorum"));
 }
 
-// The resync defers the blocks, because the third replica may have their last good copy.
-TEST_P(ForcedRecoveryTest, ResyncThatWaitsForALostNodeCanBeGivenUp) {
-  Scenario scenario(GetParam(), {.node_count = 4});
+// Forces a recovery while a lost node may have the last good copy of a resync's blocks. The resync
+// waits if `is_target_damaged`, and otherwise defers them.
+void RecoverFromDamagedResyncSource(uint64_t seed, bool is_target_damaged) {
+  Scenario scenario(seed, {.node_count = 4});
   const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
   NodeHost& damaged_node = scenario.GetMemberNode(members[0]);
   NodeHost& lost_node = scenario.GetMemberNode(members[1]);
   NodeHost& lagging_node = scenario.GetMemberNode(members[2]);
   Client& client = scenario.Attach(kFirstGateway);
+  if (is_target_damaged) {
+    scenario.WriteBlocks(client, 0, kJournalBlocks);
+    scenario.RunFor(20s);
+  }
   scenario.ForceResync(client, lagging_node);
   scenario.RunFor(5s);
   client.session.Close();
   lost_node.Kill();
-  for (const uint64_t offset : ListBlockOffsets(damaged_node.GetDisk(), BlockClass::kGuestData)) {
-    if (offset > 2 * kMinJournalSize) damaged_node.GetDisk().FlipBit(offset + 100);
-  }
+  const auto damage_blocks = [](Disk& disk) {
+    for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
+      if (offset > 2 * kMinJournalSize) disk.FlipBit(offset + 100);
+    }
+  };
+  damage_blocks(damaged_node.GetDisk());
+  if (is_target_damaged) damage_blocks(lagging_node.GetDisk());
   lagging_node.Start();
   scenario.RunFor(60s);
-  ASSERT_EQ(scenario.FetchClusterStatus().value().health, Health::kDegraded);
+  ASSERT_EQ(scenario.FetchClusterStatus().value().health,
+            is_target_damaged ? Health::kUnavailable : Health::kDegraded);
   EXPECT_THAT(PlanRecovery(scenario).value().description,
               testing::ContainsRegex("That replica has [0-9]+ damaged blocks. They are lost"));
   Recover(scenario);
   scenario.WriteBlocks(scenario.Attach(kFirstGateway), 0, kJournalBlocks);
+}
+
+TEST_P(ForcedRecoveryTest, ResyncThatWaitsForALostNodeCanBeGivenUp) {
+  RecoverFromDamagedResyncSource(GetParam(), /*is_target_damaged=*/true);
+}
+
+TEST_P(ForcedRecoveryTest, BlocksThatAreDeferredForALostNodeCanBeGivenUp) {
+  RecoverFromDamagedResyncSource(GetParam(), /*is_target_damaged=*/false);
 }
 
 // The nodes of the first volume's members, in the order of its layout.

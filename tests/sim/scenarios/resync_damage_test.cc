@@ -208,6 +208,28 @@ TEST_P(ResyncDamageTest, S9ReplicaWithAnUnprovenLogDoesNotKeepAnOutdatedCopy) {
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
 }
 
+TEST_P(ResyncDamageTest, S9ResyncDefersABlockBesideASuspectOrEmptyDisk) {
+  for (const bool is_suspect : {true, false}) {
+    SCOPED_TRACE(is_suspect);
+    Scenario scenario(GetParam());
+    NodeHost& node = scenario.GetNode(kB);
+    const DiskImage old_image = is_suspect ? node.GetDisk().TakeSnapshot() : DiskImage();
+    const uint64_t write_id = StopCForManyEpochs(scenario);
+    Client& writer = scenario.Attach(kFirstGateway);
+    scenario.WriteBlocks(writer, 1, kJournalBlocks, 2);
+    writer.session.Close();
+    scenario.RunFor(5s);
+    node.Kill();
+    node.GetDisk().RestoreSnapshot(old_image);
+    RestartWithDamagedBlock(scenario, kA, 1);
+    scenario.StartNodes({kB, kC});
+    Client& client = scenario.Attach(kFirstGateway);
+    EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+    EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
+    scenario.WriteBlock(client, 1);  // The convergence check reads every block.
+  }
+}
+
 TEST_P(ResyncDamageTest, S9ResyncWaitsForTheThirdReplicaBeforeFormatVersion3) {
   ClusterOptions options = MakeOptions();
   options.initial_format_version = kExtensibleFormatVersion;
