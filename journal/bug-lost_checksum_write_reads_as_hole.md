@@ -15,7 +15,7 @@ delta pages, and a delta page those of its home pages. An outdated sector counts
 A snapshot lists the versions that its own compaction will write, so they hold as soon as the root moves to it and need no further record.
 Reading each page back after its write was rejected, because it misses a page that is reverted later.
 
-A home page may be one version ahead of its delta page. If a crash leaves it so and the page's very next write is lost, that is not detected.
+A crash may leave a home page ahead of its delta page, which caused [another bug](bug-lost_home_page_write_after_crash.md).
 
 **Cost.** A delta sector holds 81 entries in place of 83. A snapshot grows by 8 bytes per 127 MiB.
 

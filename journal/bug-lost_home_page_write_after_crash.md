@@ -1,6 +1,6 @@
 # After a crash, a lost write of a checksum page makes blocks read as zeros
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -13,6 +13,11 @@ are intact. `status` reports nothing, and `volume verify` reports differing bloc
 disk already has. `DecodeChecksums` accepts the outdated page, in which the blocks are holes. It is what remains of
 [an earlier bug](bug-lost_checksum_write_reads_as_hole.md).
 
-**Attempts.** None.
+**Fix.** A compaction reads each home page before it writes it, and selects a version under which every old sector is invalid. It has
+seven increments to choose from, so repeated crashes do not exhaust them. This also covers a damaged delta sector, which resets the
+versions of its home pages to 0. A lost write can still go undetected if that read fails too, or after several torn writes in a row.
 
-**Test.** `tests/reproductions/store/lost_home_page_write_after_crash.py`, which is expected to fail.
+**Cost.** One read of 4 KiB for each home page that a compaction writes. A page that the disk reverts later is detected if it is fewer
+than 192 versions behind, in place of 255.
+
+**Tests.** `InterruptedCompactionTest` and `ChecksumTableTest.LostHomePageWriteIsDetectedAfterADamagedDeltaSector`.

@@ -18,6 +18,9 @@ constexpr size_t kSectorExtents = kGroupExtents / kSectorCount;
 constexpr size_t kMaxSectorEntries = 81;
 // Spreads a home page's version over the bits of its checksums.
 constexpr uint32_t kVersionMultiplier = 0x9e37'79b1;
+// A write raises a home page's version by one of these. They are powers of 2, so that each version
+// on the disk excludes at most two of them in AdvanceHomeVersion.
+constexpr std::array<uint8_t, 7> kVersionIncrements = {1, 2, 4, 8, 16, 32, 64};
 
 std::span<uint8_t> GetSectorBody(const Buffer& page, size_t sector) {
   return page.span().subspan(sector * kSectorSize, kSectorBodySize);
@@ -37,6 +40,16 @@ bool IsSectorIntact(const Superblock& superblock, uint64_t offset, const Buffer&
   uint32_t checksum = 0;
   Decoder(page.span().subspan(sector * kSectorSize + kSectorBodySize))(checksum);
   return checksum == ComputeSectorChecksum(superblock, offset, page, sector, version);
+}
+
+// `version` is from the delta page. A home page is written first, so it may be one increment ahead.
+bool IsHomeSectorValid(const Superblock& superblock, uint32_t extent, const Buffer& page,
+                       size_t sector, uint8_t version) {
+  const auto matches_increment = [&](uint8_t increment) {
+    return IsSectorIntact(superblock, superblock.GetChecksumPageOffset(extent), page, sector,
+                          version + increment);
+  };
+  return matches_increment(0) || std::ranges::any_of(kVersionIncrements, matches_increment);
 }
 
 void SealSectors(const Superblock& superblock, uint64_t offset, const Buffer& page,
@@ -128,12 +141,23 @@ void DeltaPage::FitSector(size_t sector_index, ExtentSet& home_extents) {
   sector.lost_mask &= ~(home_extents >> first_slot).to_ulong();
 }
 
-void DeltaPage::AdvanceVersions(uint64_t version, ExtentSet home_extents) {
-  for (size_t slot = 0; slot < kGroupExtents; ++slot) {
-    Versions& versions = sectors_[slot / kSectorExtents].versions;
-    versions.sector = version;
-    if (home_extents[slot]) ++versions.home_pages[slot % kSectorExtents];
-  }
+void DeltaPage::SetVersion(uint64_t version) {
+  for (Sector& sector : sectors_) sector.versions.sector = version;
+}
+
+void DeltaPage::AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page) {
+  Versions& versions = sectors_[extent % kGroupExtents / kSectorExtents].versions;
+  uint8_t& version = versions.home_pages[extent % kSectorExtents];
+  const auto invalidates_old_page = [&](uint8_t increment) {
+    return old_home_page != nullptr &&
+           std::ranges::none_of(std::views::iota(size_t{0}, kSectorCount), [&](size_t sector) {
+             return IsHomeSectorValid(superblock_, extent, *old_home_page, sector,
+                                      version + increment);
+           });
+  };
+  // The last increment is the default, because it is the least likely to have been used.
+  version +=
+      *std::find_if(kVersionIncrements.begin(), kVersionIncrements.end() - 1, invalidates_old_page);
 }
 
 uint8_t DeltaPage::GetHomeVersion(uint32_t extent) const {
@@ -165,14 +189,11 @@ Buffer EncodeHomePage(const Superblock& superblock, uint32_t extent,
 
 bool DecodeChecksums(const Superblock& superblock, uint32_t extent, const Buffer& home_page,
                      const DeltaPage& delta, ExtentChecksums& checksums) {
-  const uint64_t offset = superblock.GetChecksumPageOffset(extent);
   const uint8_t version = delta.GetHomeVersion(extent);
   bool is_intact = !delta.GetLostExtents()[extent % kGroupExtents];
   for (size_t sector = 0; sector < kSectorCount; ++sector) {
     uint32_t* output = &checksums[sector * kSectorChecksums];
-    // A home page is written before the delta page that has its version.
-    if (IsSectorIntact(superblock, offset, home_page, sector, version) ||
-        IsSectorIntact(superblock, offset, home_page, sector, version + 1)) {
+    if (IsHomeSectorValid(superblock, extent, home_page, sector, version)) {
       std::memcpy(output, GetSectorBody(home_page, sector).data(), kSectorBodySize);
     } else {
       is_intact = false;

@@ -42,9 +42,11 @@ class DeltaPage {
   // Adds `updates`, and drops the entries of `home_extents` and of enough other extents to fit.
   // Returns all dropped extents. Their home pages must be durable before this page is written.
   ExtentSet Merge(std::span<const ChecksumUpdate> updates, ExtentSet home_extents);
-  // Sets the page's version, and increments those of the home pages of `home_extents`. It needs
-  // kIntegrityFormatVersion.
-  void AdvanceVersions(uint64_t version, ExtentSet home_extents);
+  // These two need kIntegrityFormatVersion.
+  void SetVersion(uint64_t version);
+  // Selects a version for the next home page of `extent` under which `old_home_page`, its content
+  // on the disk, is invalid. `old_home_page` is null if it is unreadable.
+  void AdvanceHomeVersion(uint32_t extent, const Buffer* old_home_page);
   uint8_t GetHomeVersion(uint32_t extent) const;
   Buffer Encode() const;
 

@@ -299,11 +299,16 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
   const ExtentSet extents =
       delta.Merge(group.compacting_updates, std::exchange(group.needs_home_write, {}) |
                                                 (delta.GetLostExtents() & group.is_loaded));
-  if (write.version != 0) delta.AdvanceVersions(write.version, extents);
-  write.delta_page = delta.Encode();
+  if (write.version != 0) delta.SetVersion(write.version);
   for (uint32_t extent = first_extent; extent < first_extent + kGroupExtents; ++extent) {
     if (!extents[extent - first_extent] || extent >= superblock_.extent_count) continue;
     if (pacer_.CountWork(kWorkPerPage)) co_await pacer_.Yield();
+    if (write.version != 0) {
+      const Buffer old_home_page = Buffer::Allocate(kBlockSize);
+      const bool is_readable =
+          co_await device_.ReadAndWait(superblock_.GetChecksumPageOffset(extent), old_home_page);
+      delta.AdvanceHomeVersion(extent, is_readable ? &old_home_page : nullptr);
+    }
     if (group.is_removed[extent - first_extent]) continue;
     co_await LoadForCompaction(extent);
     co_await device_.WriteAndWait(
@@ -312,6 +317,7 @@ Task<> ChecksumTable::WriteHomePages(GroupWrite& write) {
         Device::Durability::kAfterSync);
     ++write.home_page_count;
   }
+  write.delta_page = delta.Encode();
 }
 
 Task<> ChecksumTable::WriteDeltaPage(GroupWrite& write) {

@@ -29,7 +29,6 @@ EXPECTED_FAILURES = [
     ("store/delete_on_full_btrfs", 40, RACY),
     ("store/discard_on_full_store_blocks_reads", 35, RACY),
     ("store/full_disk_at_first_start", 40, RACY),
-    ("store/lost_home_page_write_after_crash", 20, RACY),
     ("store/overcommit_full", 40, STRICT),
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),

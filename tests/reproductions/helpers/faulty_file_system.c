@@ -3,16 +3,10 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <fuse.h>
-#include <stdio.h>
 #include <unistd.h>
 static int directory;
 static int get_result(long result) { return result < 0 ? -errno : result; }
 static int has_marker(const char* name) { return faccessat(directory, name, F_OK, 0) == 0; }
-static int has_offset_marker(const char* prefix, off_t offset) {
-  char name[64];
-  snprintf(name, sizeof(name), "%s-%lld", prefix, (long long)offset);
-  return has_marker(name);
-}
 static int get_attributes(const char* path, struct stat* status, struct fuse_file_info* file) {
   return get_result(fstatat(directory, path + 1, status, AT_EMPTY_PATH));
 }
@@ -34,8 +28,7 @@ static int read_file(const char* path, char* data, size_t size, off_t offset,
 }
 static int write_file(const char* path, const char* data, size_t size, off_t offset,
                       struct fuse_file_info* file) {
-  while (has_marker("hang-writes") || has_offset_marker("hang-write", offset)) usleep(10000);
-  if (has_offset_marker("drop-write", offset)) return size;
+  while (has_marker("hang-writes")) usleep(10000);
   if (has_marker("slow")) usleep(10000);
   int result = get_result(pwrite(file->fh, data, size, offset));
   return result >= 0 && result < size ? -ENOSPC

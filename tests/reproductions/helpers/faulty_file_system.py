@@ -1,8 +1,8 @@
 """Mounts a FUSE pass-through under a store. Marker files in the backing directory inject faults.
 
 `fail-reads` makes reads return EIO, `fail-syncs` does so for syncs, `slow` adds 10 ms to each
-write, and `hang-writes` blocks writes. `hang-write-OFFSET` blocks the writes that start at that
-offset, and `drop-write-OFFSET` acknowledges them without effect. It needs gcc and libfuse3-dev.
+write, and `hang-writes` blocks writes. No fault changes a stored byte. It needs gcc and
+libfuse3-dev.
 """
 from full_file_system import *
 

@@ -150,5 +150,50 @@ TEST_F(ChecksumTableTest, S9CompactionRepairsADamagedDeltaSectorFromMemory) {
   for (uint32_t extent = 0; extent < 12; ++extent) simulation_.RunTask(LoadAndVerify(extent));
 }
 
+// The parameter is the number of compactions that write the home page but not the delta page.
+class InterruptedCompactionTest : public ChecksumTableTest,
+                                  public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(InterruptedCompactionTest, LostHomePageWriteIsDetected) {
+  const uint64_t home_offset = superblock_.GetChecksumPageOffset(0);
+  const uint64_t delta_offset = superblock_.GetDeltaPageOffset(0);
+  simulation_.RunTask(Compact());
+  const std::vector<uint8_t> delta_page = disk_.ReadBytes(delta_offset, kBlockSize);
+  for (uint32_t index = 0; index < GetParam(); ++index) {
+    Apply({0, 0, 100, 70 + index});
+    simulation_.RunTask(table_->Compact(written_bytes_, compaction_count_ + 1));
+    Restart();
+    disk_.WriteBytes(delta_offset, delta_page);
+    simulation_.RunTask(LoadAndVerify(0));
+  }
+  const std::vector<uint8_t> home_page = disk_.ReadBytes(home_offset, kBlockSize);
+
+  Apply({0, 300, 200, 7});
+  simulation_.RunTask(Compact());
+  Restart();
+  disk_.WriteBytes(home_offset, home_page);
+
+  expected_[0].fill(superblock_.GetUnknownChecksum());
+  simulation_.RunTask(LoadAndVerify(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(CrashCounts, InterruptedCompactionTest, testing::Values(0, 1, 2, 3, 300));
+
+// A damaged delta sector resets the versions of its home pages to 0.
+TEST_F(ChecksumTableTest, LostHomePageWriteIsDetectedAfterADamagedDeltaSector) {
+  const uint64_t home_offset = superblock_.GetChecksumPageOffset(0);
+  simulation_.RunTask(Compact());
+  const std::vector<uint8_t> home_page = disk_.ReadBytes(home_offset, kBlockSize);
+  disk_.FlipBit(superblock_.GetDeltaPageOffset(0) + 100);
+
+  Apply({0, 300, 200, 7});
+  simulation_.RunTask(Compact());
+  Restart();
+  disk_.WriteBytes(home_offset, home_page);
+
+  expected_[0].fill(superblock_.GetUnknownChecksum());
+  simulation_.RunTask(LoadAndVerify(0));
+}
+
 }  // namespace
 }  // namespace walbd
