@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
-from harness.disks import copy_store
+from harness.disks import copy_store, flip_bits, read_nonzero_blocks
 from harness.volume import connect
 
 VOLUME_SIZE = 4 * MIB
@@ -16,9 +16,19 @@ READ_TIMEOUT_SECONDS = 60
 pytestmark = pytest.mark.root
 
 
-@pytest.mark.parametrize("exceeds_timeout", [False, True])
+def corrupt_last_block(store_path, content):
+    """Damages the last block that equals `content`, which lies after the journal."""
+    flip_bits(store_path, [max(offset for offset, block in read_nonzero_blocks(store_path)
+                               if block == content)])
+
+
+@pytest.mark.parametrize("third_replica, exceeds_timeout", [
+    ("lagging", False), ("lagging", True), ("damaged", False),
+    pytest.param("damaged", True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False,
+        reason="journal/bug-unreadable_voter_replaced_beside_damage.md"))])
 def test_writes_survive_a_transient_read_fault(new_cluster, mount_power_cut_fs, create_volume,
-                                               directory, exceeds_timeout):
+                                               directory, third_replica, exceeds_timeout):
     cluster = new_cluster
     cluster.configure(nodes=5, volatile_cache=False, journal_size=4 * MIB)
     if exceeds_timeout:
@@ -35,10 +45,13 @@ def test_writes_survive_a_transient_read_fault(new_cluster, mount_power_cut_fs, 
     volume.wait_until_healthy()
     cluster.stop("controller0", "node1", "node2")
     copy_store(cluster.get_store_path("node1"), directory / "old.img")
-    cluster.start("node1")
+    cluster.start("node1", *(["node2"] if third_replica == "damaged" else []))
     with connect(volume.get_uri()) as handle:
-        for _ in range(16):  # Exceeds the journal, so node2 cannot replay.
+        for _ in range(16):  # Exceeds the journal, so a stopped node2 cannot replay.
             handle.pwrite(b"b" * MIB, 0)
+    if third_replica == "damaged":
+        volume.wait_until_healthy()
+        cluster.wait_until_flushed("node2")
     cluster.wait_until_flushed("node0")
     cluster.stop("node0")
     cluster.start("node0")  # It has no cached blocks.
@@ -52,6 +65,9 @@ def test_writes_survive_a_transient_read_fault(new_cluster, mount_power_cut_fs, 
 
     cluster.wait_until(is_fault_reported, "the store reports its fault", 1)
     cluster.stop("node1")
+    if third_replica == "damaged":
+        cluster.stop("node2")
+        corrupt_last_block(cluster.get_store_path("node2"), b"b" * BLOCK_SIZE)
     copy_store(directory / "old.img", cluster.get_store_path("node1"))
     cluster.start("node1", "node2", "controller0")
     time.sleep(REPAIR_SECONDS)
