@@ -1,0 +1,15 @@
+# `handover end` gives a read-only source's volume to a destination that never ran
+
+Status: open
+
+Found by a model that tested the store.
+
+**Symptom.** A VM starts while its volume is read-only. The operator runs `volume set --writable` and `handover start`, starts the destination's QEMU,
+and runs `handover end` without migrating. The source's reads then wait, even after the destination has exited. It happens on both front ends.
+
+**Cause.** By reading: the destination is writable, so it is recorded, but the record omits the source. After the handover, `Decider::UpdateDestination`
+finds no attachment. `MayHavePlainSource` does not count a read-only session, so the destination becomes the owner.
+
+**Fix.** No fix has been tried yet. [The fix for the registration](bug-destination_displaces_read_only_source.md) does not cover the handover's end.
+
+**Test.** `tests/cluster/test_read_only_source_at_handover_end.py`, whose trigger is expected to fail.
