@@ -1,6 +1,6 @@
 # A destination that never ran takes the volume
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested virtual machines.
 
@@ -14,9 +14,11 @@ first one takes the volume.
 **Fix.** A queue that stops under the dirty log first completes the requests that were available when the stop began, so none
 migrates. The switchover takes that much longer, which matters under a rate limit.
 
-Requests still migrate if the source's gateway is down at the switchover. A destination that has reconnected therefore takes the volume from a
-disconnected source only after a new request, which shows that its guest runs. Until then its queued writes wait, at most until the source's
-attachment ends or `volume takeover` runs.
+**What remains.** Requests still migrate if the source's gateway is down at the switchover. If the destination's gateway restarts too, it
+receives the same messages as from a running guest, and must run them.
 
-**Tests.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` and
-`test_paused_destination_runs_no_write_after_both_gateways_stop` in `tests/cluster/test_vm_switchover.py`.
+**Failed attempt.** A reconnected destination held its writes until a new request showed that its guest runs. Nothing recorded those writes, so one
+could later [replace an acknowledged write](bug-waiting_destination_not_fenced.md) of the resumed source. That is worse, and the change was reverted.
+
+**Test.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` in `tests/cluster/test_vm_switchover.py`. The expected
+failure after it shows what remains.

@@ -45,7 +45,6 @@ class RestrictedVolume final : public Volume {
       volume_.GetAllocation(offset, size, std::move(done));
     }
     void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
-    void ReportGuestRunning() override { volume_.ReportGuestRunning(); }
 
    private:
     RestrictedVolume& volume_;
@@ -68,7 +67,6 @@ class RestrictedVolume final : public Volume {
   void GetAllocation(uint64_t offset, uint64_t size,
                      Callback<std::vector<AllocationExtent>> done) override;
   void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
-  void ReportGuestRunning() override { volume_.ReportGuestRunning(); }
 
  private:
   struct QueuedRequest {

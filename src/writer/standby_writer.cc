@@ -94,8 +94,6 @@ class StandbyWriter final : public Writer {
     if (IsOwner()) writer_->ReportMigrationStep(step);
   }
 
-  void ReportGuestRunning() override { may_be_paused_ = false; }
-
   std::string DescribeState() const override {
     if (IsOwner()) return writer_->DescribeState();
     if (is_standby_ && options_.has_waiting_write) return DescribeWaitingWrite();
@@ -288,7 +286,7 @@ class StandbyWriter final : public Writer {
   bool IsSourceStopped() const {
     const HandoverDestination destination = ownership_.destination.value_or(HandoverDestination());
     return destination.has_switchover_report ||
-           (MaySourceBeDisconnected() && !may_be_paused_ && destination.idle_seq == 0 &&
+           (MaySourceBeDisconnected() && destination.idle_seq == 0 &&
             loop_.GetTime() >=
                 source_absence_time_.value_or(loop_.GetTime()) + kSourceAbsenceTimeout);
   }
@@ -546,8 +544,6 @@ class StandbyWriter final : public Writer {
   bool is_writer_attached_ = false;
   bool is_registering_ = false;
   bool has_seen_recovery_ = false;
-  // QEMU starts the queues of a paused guest when it reconnects, which runs its migrated writes.
-  bool may_be_paused_ = options_.resumes_attachment;
   Callback<> on_released_;
   std::unique_ptr<Writer> release_writer_;
   absl::btree_map<uint64_t, PendingRead> reads_;

@@ -54,8 +54,6 @@ class Volume {
                              Callback<std::vector<AllocationExtent>> done) = 0;
   // After kSwitchover, and until kPreCopy, a write or kResumed fences the recorded destination.
   virtual void ReportMigrationStep(MigrationStep /*step*/) {}
-  // The guest has submitted a request since its queue started, so it is not paused.
-  virtual void ReportGuestRunning() {}
 };
 
 }  // namespace walbd

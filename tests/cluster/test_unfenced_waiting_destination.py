@@ -22,7 +22,7 @@ def wait_for_completion(vm, request):
     return request in vm.list_completions()
 
 
-@parametrize_trigger("has_reconnected", "the write waits without a record")
+@pytest.mark.parametrize("has_reconnected", [False, True])
 def test_only_one_vm_writes_after_an_outage_of_the_source(cluster, hosts, qemu_version,
                                                           has_reconnected):
     source = hosts.start_owner()
@@ -35,8 +35,7 @@ def test_only_one_vm_writes_after_an_outage_of_the_source(cluster, hosts, qemu_v
     destination_request = destination.submit_write(0, "d")
     if has_reconnected:
         cluster.start("gateway1")
-    else:
-        destination.wait_for(destination_request)
+    destination.wait_for(destination_request)
     wait_for_completion(destination, migrated_request)
 
     source.execute("cont")

@@ -193,10 +193,6 @@ void Connection::FetchRequest(size_t queue_index) {
     const bool has_guest_run = reported_step_ != kNone && reported_step_ != kBacklog;
     ReportMigrationStep(!has_guest_run && queue.ring->HasBacklog() ? kBacklog : kPreCopy);
   }
-  if (!has_reported_running_ && !queue.ring->HasBacklog()) {
-    has_reported_running_ = true;
-    GetVolume().ReportGuestRunning();
-  }
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();
   const Status status = queue.ring->Fetch(fetched.chain);

@@ -96,7 +96,6 @@ class Connection final : public ExportConnection, private PolledSource {
   size_t next_queue_index_ = 0;
   bool is_in_pre_copy_ = false;
   MigrationStep reported_step_ = MigrationStep::kNone;
-  bool has_reported_running_ = false;
   bool is_started_ = false;
   bool has_failed_ = false;
   bool is_unplugged_ = false;
