@@ -65,6 +65,5 @@ def test_lagging_replica_stays_recoverable(new_cluster, mount_power_cut_fs, crea
     assert result.returncode == 0, result.stderr
     cluster.start("gateway0")
     assert is_unchanged_range_readable(volume, READ_TIMEOUT_SECONDS)
-    if writer == "none":  # No resync has started, so the survivor has all of its blocks.
-        with connect(volume.get_uri()) as handle:
-            assert handle.pread(DATA_SIZE, 0) == b"a" * DATA_SIZE
+    with connect(volume.get_uri()) as handle:
+        assert handle.pread(DATA_SIZE, 0) == b"a" * DATA_SIZE
