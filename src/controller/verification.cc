@@ -263,8 +263,7 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
       co_return MakeError(ErrorCode::kUnavailable, "cannot verify volume {}: {}", name,
                           volume.problem);
     }
-    member.member.store =
-        inspection->topology.FindStore(member.member.store.store_id)->record.store;
+    member.member = inspection->topology.ResolveAddress(member.member);
     voters.push_back(std::move(member));
   }
   Verifier verifier(cluster.stores, std::move(voters), volume.record.layout.GetBlockCount(),

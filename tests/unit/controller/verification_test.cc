@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "controller/admin.h"
 #include "controller/block_comparison.h"
+#include "controller/node_admin.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {
@@ -137,6 +139,20 @@ TEST_F(VerificationTest, WaitsForAReplicaThatCatchesUp) {
   });
   timer.Start(5s);
   EXPECT_THAT(Await(VerifyVolume(cluster_, "vm")).value().bad_blocks, ElementsAre(10));
+}
+
+TEST_F(VerificationTest, UnlistedStoreOfANodeInMaintenanceIsAnError) {
+  VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
+  StoreAddress& address = record.layout.members[0].store;
+  const std::string node_name = fmt::format("node{}", address.store_id - 1);
+  ASSERT_TRUE(Await(StartMaintenance(cluster_, {node_name}, 300s)));
+  GetStore(record.layout.members[0]).Stop();
+  address.store_id = 99;  // The node lists another store at that address.
+  record.layout.AdvanceMembership();
+  ASSERT_TRUE(Await(CommitVolumeRecord(cluster_, record)));
+  const Result<VerifyReport> report = Await(VerifyVolume(cluster_, "vm"));
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, testing::HasSubstr(node_name));
 }
 
 TEST_F(VerificationTest, UnreadableReplicaIsAnErrorThatNamesItsNode) {
