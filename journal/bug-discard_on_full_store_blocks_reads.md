@@ -1,6 +1,6 @@
 # A discard beside a full store and a resync blocks reads
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,6 +11,6 @@ the client sends a discard, and then wait too. `status` says `degraded`. A rando
 That epoch inherits the write from the third replica, so the full store cannot take its start. The resyncing replica can, and
 `Attacher::OnPhaseTimer` then waits for the end of that resync instead of adopting another log.
 
-**Attempts.** None.
+**Fix.** A resyncing replica does not count, because no epoch can start from its log. The discard then [waits](bug-overcommit_full.md), as with that node down.
 
-**Test.** `tests/reproductions/store/discard_on_full_store_blocks_reads.py`, which is expected to fail.
+**Test.** `test_discard_beside_a_resync_without_space_does_not_block_reads` in `tests/cluster/test_overcommit.py`.

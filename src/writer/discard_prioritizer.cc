@@ -32,6 +32,7 @@ bool DiscardPrioritizer::CanWithdrawBlockedEntry() const {
     const MemberSession& member = *members_[index];
     return member.GetCountedSeq() == completed_seq ||
            (member.IsFollowing() && !member.GetPromise().is_unverified &&
+            !member.GetProgress().is_resyncing &&
             member.GetProgress().durable_seq <= completed_seq);
   };
   return completed_seq < window_.GetLastSeq() && std::ranges::any_of(members_, is_blocked) &&

@@ -28,7 +28,6 @@ EXPECTED_FAILURES = [
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
     ("store/attaches_exhaust_journal_reserve", 50, RACY),
     ("store/delete_on_full_btrfs", 40, RACY),
-    ("store/discard_on_full_store_blocks_reads", 35, RACY),
     ("store/full_disk_at_first_start", 40, RACY),
     ("store/overcommit_full", 40, STRICT),
     ("store/reads_hang_on_full_file_system", 80, RACY),
