@@ -1,6 +1,6 @@
 # On a full file system, repeated attaches block reads and deletions
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -12,6 +12,11 @@ other files are removed. The count is proportional to the journal's size, which 
 metadata, epoch starts and commit marks, which no limit covers. Once they fill the journal, `Journal::Submit` writes no further batch,
 including that of a deletion.
 
-**Attempts.** None.
+**Fix.** On a full file system, a replica rejects attaches with `kNoSpace` once only 1/32 of the journal, at most 8 MiB, is free. The
+writer retries. A deletion therefore completes, and the space that it frees ends the wait.
 
-**Test.** `tests/reproductions/store/attaches_exhaust_journal_reserve.py`, which is expected to fail.
+**What remains.** Attaches still wait, because each needs durable records. With a small journal they do so earlier than before the fix:
+after 17 connections in place of about 30 with 8 MiB. Changes of layouts are not limited, and can still use the space for deletions.
+
+**Tests.** `DeletionTest.S7AttachesLeaveJournalSpaceForADeletion`. For what remains,
+`tests/reproductions/store/attaches_exhaust_journal_reserve.py`, which is expected to fail.

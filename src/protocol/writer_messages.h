@@ -117,7 +117,7 @@ enum class RejectionReason : uint8_t {
   kOwned,
   kUnknownReplica,
   kSuspect,
-  kNoSpace,           // The store cannot reserve the size in the writer's layout.
+  kNoSpace,           // The store lacks space for the promise, or for the layout's size.
   kDiverged,          // The writer's log conflicts with an entry that the replica has committed.
   kInvalidSignature,  // The writer's layout is newer, and not signed with the node's LayoutKey.
   kNotGranted,        // The writer is a confined gateway that may not use the volume.

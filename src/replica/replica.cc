@@ -242,7 +242,9 @@ void Replica::ReportInvalidSignature(const VolumeLayout& layout) {
 
 void Replica::OnAttach(const AttachRequest& request, const ReplyAddress& writer) {
   std::optional<RejectionReason> reason = FindRejectionReason(request);
-  if (!reason && !AdoptLayout(request.layout)) reason = RejectionReason::kNoSpace;
+  if (!reason && (!core_.log.HasSpaceForAttach() || !AdoptLayout(request.layout))) {
+    reason = RejectionReason::kNoSpace;
+  }
   if (reason == RejectionReason::kInvalidSignature) ReportInvalidSignature(request.layout);
   if (reason) {
     writer.Send(MakeRejection(request.request_id, *reason));

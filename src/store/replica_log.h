@@ -86,6 +86,8 @@ class ReplicaLog {
   // The same for an entry that an epoch start waits for. On a full file system it may use a part of
   // the journal's reserve, so that a new writer can still read.
   virtual bool TryAdmitInherited(const LogEntry& entry) = 0;
+  // False if the file system is full and the rest of the journal is reserved for deletions.
+  virtual bool HasSpaceForAttach() const = 0;
   // Whether the last write or zero entry that was offered was refused for lack of a free extent.
   virtual bool IsOutOfExtents() const = 0;
   // `entry` was just admitted, is valid, has verified checksums and has the next seq. Its payload,

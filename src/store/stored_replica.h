@@ -44,6 +44,9 @@ class StoredReplica final : public ReplicaLog {
   bool TryAdmitInherited(const LogEntry& entry) override {
     return TryAdmitEntry(entry, /*may_use_reserve=*/core_.device.IsWaitingForSpace());
   }
+  bool HasSpaceForAttach() const override {
+    return !core_.device.IsWaitingForSpace() || core_.throttle.HasSpaceForAttach();
+  }
   bool IsOutOfExtents() const override { return is_out_of_extents_; }
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }

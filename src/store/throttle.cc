@@ -24,6 +24,7 @@ constexpr int64_t kMaxCreditBlocks = kMaxEntryBlocks;
 constexpr int64_t kMaxDebtBlocks = 2 * kMaxCreditBlocks;
 // Shared among the delayed replicas.
 constexpr uint32_t kTotalWindowBlocks = 8192;
+constexpr uint64_t kMaxDeletionReserveSize = 8 * kMiB;
 
 // Returns the flush rate over the admitted rate.
 double ComputeSlowdown(double fill) {
@@ -52,6 +53,11 @@ bool Throttle::HasSpace() const {
 
 bool Throttle::FitsInReserve(uint32_t cost) const {
   return journal_.GetHead() + cost * kBlockSize - journal_.GetTail() < journal_size_ / 16 * 15;
+}
+
+bool Throttle::HasSpaceForAttach() const {
+  const uint64_t reserve_size = std::min(journal_size_ / 32, kMaxDeletionReserveSize);
+  return journal_.GetHead() - journal_.GetTail() < journal_size_ - reserve_size;
 }
 
 double Throttle::GetFill() const {

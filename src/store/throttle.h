@@ -25,6 +25,8 @@ class Throttle {
   bool TryAdmit(ReplicaRecord& replica, uint32_t cost);
   // Whether an entry of `cost` leaves half of the space that TryAdmit keeps for control records.
   bool FitsInReserve(uint32_t cost) const;
+  // Whether the free space exceeds the reserve for deletions.
+  bool HasSpaceForAttach() const;
   void Remove(ReplicaRecord& replica);
   uint32_t GetWindowBlocks() const;
 

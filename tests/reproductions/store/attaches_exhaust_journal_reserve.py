@@ -1,10 +1,10 @@
-"""On full file systems, repeated attaches fill the journals. Reads and deletions then wait.
+"""On full file systems, repeated attaches fill the journals. Reads then wait.
 
 Steps: three nodes with journals of 8 MiB, each on its own full tmpfs. One volume's writes wait.
 A client connects to another volume, reads a block and disconnects, 200 times (once with --control).
 Then a third volume is deleted to free space.
 Expected: every read returns, and the deletion completes.
-Actual: an attach waits after about 30 connections, and the deletion times out and frees nothing.
+Actual: an attach waits after about 17 connections. The deletion completes.
 """
 from full_file_system import *
 

@@ -70,5 +70,30 @@ TEST_P(DeletionTest, FirstPhaseOutlastsAPowerCutUntilAControllerUndoesIt) {
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
+TEST_P(DeletionTest, S7AttachesLeaveJournalSpaceForADeletion) {
+  constexpr uint64_t kBlockCount = 8 * kJournalBlocks;
+  Scenario scenario(GetParam(), {.volume_block_counts = {kBlockCount, kBlockCount, kBlockCount}});
+  Client& writer = scenario.Attach(kFirstGateway);
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().SetFileSystemFull(true);
+  for (uint64_t block = 0; writer.session.GetPendingCount() == 0; scenario.RunFor(1s)) {
+    for (int count = 0; count < 16; ++count) scenario.BeginWrite(writer, block++);
+  }
+  Client* reader = nullptr;
+  do {
+    if (reader != nullptr) reader->session.Close();
+    reader = &scenario.BeginAttach(kSecondGateway, AttachMode::kForced, {}, 1);
+    scenario.RunFor(2s);
+  } while (reader->session.IsAttached());
+  scenario.RunFor(30s);
+
+  const std::string name = scenario.GetVolumes().back()->name;
+  scenario.GetVolumes().pop_back();
+  EXPECT_TRUE(scenario.GetSimulation().RunTask(DeleteVolume(scenario.GetAdminAccess(), name)));
+  EXPECT_GT(scenario.GetEventCount("store.deleted_replica_discarded"), 0);
+
+  for (NodeHost& node : scenario.GetNodes()) node.GetDisk().SetFileSystemFull(false);
+  scenario.WaitUntil("the attach completes", [&] { return reader->session.IsAttached(); });
+}
+
 }  // namespace
 }  // namespace walbd::sim
