@@ -143,11 +143,14 @@ TEST_F(VerificationTest, WaitsForAReplicaThatCatchesUp) {
 
 TEST_F(VerificationTest, UnlistedStoreOfANodeInMaintenanceIsAnError) {
   VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
-  StoreAddress& address = record.layout.members[0].store;
-  const std::string node_name = fmt::format("node{}", address.store_id - 1);
+  Member learner = record.layout.members[0];
+  const std::string node_name = fmt::format("node{}", learner.store.store_id - 1);
   ASSERT_TRUE(Await(StartMaintenance(cluster_, {node_name}, 300s)));
-  GetStore(record.layout.members[0]).Stop();
-  address.store_id = 99;  // The node lists another store at that address.
+  GetStore(learner).Stop();
+  record.layout.members[0].store.store_id = 99;  // The node lists the learner's store instead.
+  ++learner.replica_id;
+  learner.role = MemberRole::kLearner;
+  record.layout.members.push_back(learner);
   record.layout.AdvanceMembership();
   ASSERT_TRUE(Await(CommitVolumeRecord(cluster_, record)));
   const Result<VerifyReport> report = Await(VerifyVolume(cluster_, "vm"));
