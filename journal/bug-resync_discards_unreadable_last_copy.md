@@ -1,6 +1,6 @@
 # A resync discards its briefly unreadable copy of a block that both peers have lost
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,6 +11,10 @@ is then damaged on all three replicas for good, although C's copy was intact.
 copy with a peer's hash, so `CopyDamagedBlocks` stores the block as damaged, which replaces its checksum. Only a block that a peer has deferred
 [is kept](bug-read_error_in_resync_destroys_block.md).
 
-**Attempts.** None.
+**Fix.** If the store had a read error during the comparison, the attempt fails and is repeated. The block is stored as damaged only
+after 30 s, so that a bad sector does not block the resync forever, and never while the device is known to fail every read.
 
-**Test.** `tests/reproductions/history/resync_discards_unreadable_last_copy.py`, which is expected to fail.
+**Cost.** A batch with a block that is lost on both peers and on a bad sector here delays the resync by 30 s. A single sector that is
+unreadable for longer than that, and then recovers, is still discarded.
+
+**Test.** `ResyncDamageTest.S9ResyncWaitsUntilItsLastIntactCopyIsReadable`.

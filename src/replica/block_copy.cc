@@ -25,6 +25,8 @@ constexpr Duration kCursorSaveInterval = 100ms;
 constexpr Duration kMaxBatchDelay = 10s;
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kSpaceCheckInterval = 100ms;
+// Longer than Store::IsDeviceWriteOnly takes to detect a device that fails every read.
+constexpr Duration kReadErrorTimeout = 30s;
 // A shorter run of changed blocks is cheaper to read than to look up in the source's allocation.
 constexpr uint64_t kMinHoleRunBlocks = 256;
 // Bounds what one write of holes adds to a checkpoint.
@@ -310,6 +312,7 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   bool can_defer = false;
   if (!status) can_defer = co_await CanDeferBlocks();
   Roaring outdated_blocks;
+  const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
   for (const Member& peer : damaged_peers) {
     Result<std::vector<BlockRange>> unmatched =
         co_await KeepMatchingBlocks(peer, ranges, can_defer ? &outdated_blocks : nullptr);
@@ -335,6 +338,9 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     return outdated_blocks.containsRange(range.first, range.GetEnd());
   };
   const bool is_deferred = can_defer && std::ranges::all_of(ranges, is_outdated);
+  if (status && core_.context.GetStore().GetReadErrorCount() != read_error_count) {
+    status = CheckReadErrorTimeout(ranges.front().first);
+  }
   if (!status && !is_deferred) {
     if (!std::exchange(progress_.unavailable_block, ranges.front().first)) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits: {}", core_.metadata.layout.name,
@@ -344,6 +350,18 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   }
   co_await WriteDamagedBlocks(std::move(ranges), is_deferred);
   co_return Status();
+}
+
+Status BlockCopy::CheckReadErrorTimeout(uint64_t block) {
+  const TimePoint now = core_.loop.GetTime();
+  const TimePoint start_time = progress_.first_read_error_time.value_or(now);
+  progress_.first_read_error_time = start_time;
+  if (now - start_time >= kReadErrorTimeout && !core_.context.GetStore().IsDeviceWriteOnly()) {
+    return {};
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "block {} is damaged on every peer, and the local device has read errors",
+                   block);
 }
 
 // The voter with the intact copies must stay a member. Only a learner can replace it, so a learner
@@ -527,7 +545,10 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
 
 void BlockCopy::SaveCursor(uint64_t cursor_block) {
   record_.cursor_block = cursor_block;
-  if (progress_.unavailable_block < cursor_block) progress_.unavailable_block.reset();
+  if (progress_.unavailable_block < cursor_block) {
+    progress_.unavailable_block.reset();
+    progress_.first_read_error_time.reset();
+  }
   if (core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
   cursor_save_time_ = core_.loop.GetTime();
   core_.SaveMetadata();

@@ -92,6 +92,7 @@ void StoreDevice::RetryBlockRead(uint64_t offset, const Buffer& destination,
         if (error_) return;
         if (status) return done({});
         loop_.CountEvent("store.read_error");
+        ++read_error_count_;
         unreadable_blocks_.add(offset / kBlockSize);
         std::ranges::fill(destination.span(), 0);
         if (probe_task_.GetTaskCount() == 0) probe_task_.Spawn(ProbeUntilReadable());

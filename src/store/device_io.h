@@ -88,6 +88,7 @@ class StoreDevice {
   // See Store::DescribeDeviceFault and Store::IsDeviceWriteOnly.
   std::string DescribeFault() const;
   bool IsWriteOnly() const;
+  uint64_t GetReadErrorCount() const { return read_error_count_; }
 
  private:
   struct PendingWrite {
@@ -121,6 +122,7 @@ class StoreDevice {
   RequestAgeTracker request_ages_;  // Of reads, writes and syncs. A discard may be slow.
   Duration unreadable_duration_{};
   Roaring64Map unreadable_blocks_;
+  uint64_t read_error_count_ = 0;
   UnsyncedWrites unsynced_writes_;
   size_t unsynced_in_flight_count_ = 0;
   absl::InlinedVector<uint64_t, 8> flush_ids_;  // Of those in flight, ascending.

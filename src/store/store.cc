@@ -48,6 +48,7 @@ class DiskStore final : public Store {
   StoreStatistics GetStatistics() const override;
   std::string DescribeDeviceFault() const override { return core_.device.DescribeFault(); }
   bool IsDeviceWriteOnly() const override { return core_.device.IsWriteOnly(); }
+  uint64_t GetReadErrorCount() const override { return core_.device.GetReadErrorCount(); }
   std::string DescribeSpaceShortage() const override;
   const DurationHistogram& GetJournalWriteLatency() const override {
     return core_.journal.GetWriteLatency();

@@ -23,7 +23,6 @@ EXPECTED_FAILURES = [
     ("history/forced_detach_spares_silent_client", 15, STRICT),
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
-    ("history/resync_discards_unreadable_last_copy", 35, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
     ("store/attaches_exhaust_journal_reserve", 50, RACY),

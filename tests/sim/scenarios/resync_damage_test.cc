@@ -129,6 +129,27 @@ TEST_P(ResyncDamageTest, S9ResyncKeepsACopyThatMatchesTheStoredHash) {
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
+TEST_P(ResyncDamageTest, S9ResyncWaitsUntilItsLastIntactCopyIsReadable) {
+  Scenario scenario(GetParam(), MakeOptions());
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = InterruptResyncOfC(scenario, client);
+  scenario.WriteBlocks(client, kJournalBlocks, kBlockCount, 2);
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
+  scenario.GetControllers().front().Kill();
+  scenario.Partition(kFirstGateway, {kC});
+  scenario.StartNodes({kC});
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).GetDisk().GetOptions().read_error_probability = 1;
+  scenario.GetNetwork().HealAll();
+  scenario.RunFor(45s);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_source_damaged"), 0);
+  scenario.GetNode(kC).GetDisk().GetOptions().read_error_probability = 0;
+  scenario.RunFor(5s);
+  scenario.GetControllers().front().Start();
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
 void ExpectOutdatedCopyIsStoredAsDamaged(uint64_t seed, const ClusterOptions& options) {
   Scenario scenario(seed, options);
   Client& client = scenario.Attach(kFirstGateway);
