@@ -1,6 +1,6 @@
 # One damaged byte in an uncommitted entry keeps a volume unavailable
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested the stores, the replicas and the writer under faults.
 
@@ -18,3 +18,6 @@ would replace an intact block even if it was never acknowledged.
 **Cost.** Extension 23 of `ReplicaStatus`.
 
 **Test.** `StoreFaultTest.S9OneDamagedByteOfAnUncommittedEntryIsCorrected` and `S9DamagedUncommittedEntryIsReportedAndAllowsAForcedRecovery`.
+
+**Still open.** Two or more damaged bytes in one block of the entry still block every attach.
+`tests/reproductions/history/damaged_tail_blocks_attach.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A resync without a record of changes destroyed the last intact copy of a block
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that read the [fix for unproven logs](bug-unproven_resync_destroys_last_copy.md), and shown by one that tested it.
 
@@ -21,3 +21,6 @@ If both peers have only that, the replica still stores the block as damaged. Kee
 
 **Test.** `ResyncDamageTest.S9ResyncKeepsACopyThatMatchesTheStoredHash`, and `S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc` for the
 opposite mistake.
+
+**Still open.** The copy is still destroyed if both peers have lost the block's checksum, or have the block damaged with only a CRC32C.
+`tests/reproductions/history/full_resync_destroys_last_copy.py` shows the first case, and is expected to fail.

@@ -1,6 +1,6 @@
 # One damaged block stops a volume while a node is down
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested the clients' histories under faults.
 
@@ -25,3 +25,6 @@ once the others commit without it. Three rules now prevent that:
 equal, or the own copy is damaged.
 
 **Test.** `ResyncDamageTest.S9DeferredBlockCanBeOverwritten`, and the other tests of that suite with `Deferred` in their names.
+
+**Still open.** The whole volume still waits if nothing proves the resyncing copy outdated.
+`tests/reproductions/history/known31_resync_waits.py` damages that copy, and is expected to fail.

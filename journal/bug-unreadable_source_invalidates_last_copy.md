@@ -1,6 +1,6 @@
 # A resync from an unreadable disk leaves no copy that can be recovered
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested the [repair beside an unreadable disk](bug-unreadable_disk_blocks_repair.md).
 
@@ -17,3 +17,7 @@ enough, because it comes 15 s after the first failed read.
 missed over 64 epochs, because that resync starts without an offer.
 
 **Test.** `ResyncDamageTest.S9ResyncDoesNotStartFromAnUnreadableDevice` and `tests/cluster/test_unreadable_resync_source.py`.
+
+**Still open.** A replica that has missed over 64 epochs still resyncs from an unreadable disk. If that store has every needed checksum
+loaded, the resync ends with all changed blocks deferred. Otherwise it waits, and `force-recover` finds no copy.
+`tests/reproductions/history/unreadable_source_invalidates_last_copy.py` shows the second case, and is expected to fail.

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <fuse.h>
+#include <stdio.h>
 #include <unistd.h>
 static int directory;
 static int get_result(long result) { return result < 0 ? -errno : result; }
@@ -24,6 +25,11 @@ static int truncate_file(const char* path, off_t size, struct fuse_file_info* fi
 }
 static int read_file(const char* path, char* data, size_t size, off_t offset,
                      struct fuse_file_info* file) {
+  for (off_t block_offset = offset; block_offset < offset + size; block_offset += 4096) {
+    char name[64];
+    snprintf(name, sizeof(name), "fail-read-%lld", (long long)block_offset);
+    if (has_marker(name)) return -EIO;
+  }
   return has_marker("fail-reads") ? -EIO : get_result(pread(file->fh, data, size, offset));
 }
 static int write_file(const char* path, const char* data, size_t size, off_t offset,

@@ -1,8 +1,8 @@
 """Mounts a FUSE pass-through under a store. Marker files in the backing directory inject faults.
 
 `fail-reads` makes reads return EIO, `fail-syncs` does so for syncs, `slow` adds 10 ms to each
-write, and `hang-writes` blocks writes. No fault changes a stored byte. It needs gcc and
-libfuse3-dev.
+write, and `hang-writes` blocks writes. `fail-read-OFFSET` fails the reads that include that block.
+No fault changes a stored byte. It needs gcc and libfuse3-dev.
 """
 from full_file_system import *
 
@@ -39,3 +39,18 @@ def mount_faulty_file_systems(cluster, names):
 def set_fault(cluster, name, marker, is_enabled):
     path = cluster.path(name, "backing", marker)
     open(path, "w").close() if is_enabled else os.remove(path)
+
+
+def set_block_read_fault(cluster, name, content, is_enabled):
+    """Sets or clears `fail-read-OFFSET` for each block of the store that equals `content`."""
+    if not is_enabled:
+        for marker in os.listdir(cluster.path(name, "backing")):
+            if marker.startswith("fail-read-"):
+                set_fault(cluster, name, marker, False)
+        return
+    with open(cluster.path(name, "backing", "store0.img"), "rb") as image:
+        blocks = iter(lambda: image.read(BLOCK), b"")
+        offsets = [index * BLOCK for index, block in enumerate(blocks) if block == content]
+    assert offsets, f"no block of {name} equals `content`"
+    for offset in offsets:
+        set_fault(cluster, name, f"fail-read-{offset}", True)

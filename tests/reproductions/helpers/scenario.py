@@ -44,10 +44,11 @@ def fill_volume(handle, first_block, block_count, label):
         )
 
 
-def damage_copies(cluster, node, label):
-    """Changes one byte of each block of the node's disk that has `label`. Returns their number."""
+def damage_copies(cluster, node, label, byte_count=1):
+    """Changes `byte_count` bytes of each block of `node` with `label`. Returns the block count."""
     damaged_count, expected = 0, make_block(label)
-    descriptor = os.open(cluster.path(node, "store0.img"), os.O_RDWR)
+    directory = "backing" if os.path.isdir(cluster.path(node, "backing")) else ""
+    descriptor = os.open(cluster.path(node, directory, "store0.img"), os.O_RDWR)
     offset = 0
     try:
         while True:
@@ -55,7 +56,8 @@ def damage_copies(cluster, node, label):
             chunk = os.pread(descriptor, MIB, offset)
             for position in range(0, len(chunk), BLOCK):
                 if chunk[position : position + BLOCK] == expected:
-                    damaged_count += os.pwrite(descriptor, b"!", offset + position + 100)
+                    os.pwrite(descriptor, b"!" * byte_count, offset + position + 100)
+                    damaged_count += 1
             offset += len(chunk)
     except OSError:
         os.close(descriptor)
