@@ -90,7 +90,10 @@ std::string DescribeSilentQuorum(const VolumeStatus& volume, const Topology& top
   if (HasQuorum(volume, CanVoteUnderRecord)) return "";
   std::vector<std::string> names = ListSilentNodes(topology, survey);
   for (const MemberStatus& member : volume.members) {
-    if (member.is_unregistered) names.push_back(member.member.store.address);
+    const std::string& address = member.member.store.address;
+    if (member.is_unregistered && !topology.GetUnopenedStores().contains(address)) {
+      names.push_back(address);
+    }
   }
   if (names.size() < kQuorumSize) return "";
   return fmt::format("stores of {} do not answer, and may hold its current replicas",

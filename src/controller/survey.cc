@@ -168,6 +168,7 @@ std::vector<std::string> ListSilentNodes(const Topology& topology, const Survey&
   for (const auto& [store_id, location] : topology.GetStores()) {
     if (survey.FindReply(store_id) == nullptr) node_names.insert(location.node_name);
   }
+  for (const auto& [address, name] : topology.GetUnopenedStores()) node_names.insert(name);
   return {node_names.begin(), node_names.end()};
 }
 

@@ -39,7 +39,7 @@ struct NewestReplica {
 std::map<uint64_t, NewestReplica> FindNewestReplicas(const Topology& topology,
                                                      const Survey& survey);
 
-// Returns the nodes, sorted, with a store that has failed or is not among `survey`'s answers.
+// Returns the nodes, sorted, with a store that is unopened, has failed, or did not answer `survey`.
 std::vector<std::string> ListSilentNodes(const Topology& topology, const Survey& survey);
 
 // The Request functions ask for all replicas of all stores, for no replica of any store (that is,

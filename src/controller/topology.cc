@@ -22,7 +22,10 @@ Topology::Topology(const std::vector<Registered<NodeRecord>>& nodes) {
         node_indexes.try_emplace(node.name, node_indexes.size()).first->second;
     const size_t rack_index = rack_indexes.try_emplace(rack_key, rack_indexes.size()).first->second;
     for (const StoreRecord& store : node.stores) {
-      if (store.store.store_id == 0) continue;
+      if (store.store.store_id == 0) {
+        if (!store.is_refused) unopened_stores_.emplace(store.store.address, node.name);
+        continue;
+      }
       const StoreLocation* known = FindStore(store.store.store_id);
       if (known != nullptr &&
           GetPrecedence(known->record, known->is_node_live) >= GetPrecedence(store, is_live)) {

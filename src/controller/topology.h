@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,11 @@ class Topology {
 
   // By store id.
   const absl::btree_map<uint64_t, StoreLocation>& GetStores() const { return stores_; }
+  // Maps the address of each store that is registered without an id to its node's name. The node
+  // could not open that store yet, so it may hold any replica. GetStores omits it.
+  const std::multimap<std::string, std::string>& GetUnopenedStores() const {
+    return unopened_stores_;
+  }
   // Returns null if no node lists the store.
   const StoreLocation* FindStore(uint64_t store_id) const;
   // Both substitute the registered addresses of the stores. The generation stays the same.
@@ -42,6 +48,7 @@ class Topology {
 
  private:
   absl::btree_map<uint64_t, StoreLocation> stores_;
+  std::multimap<std::string, std::string> unopened_stores_;
 };
 
 Task<Result<Topology>> ReadTopology(KeyValueStore& metadata);

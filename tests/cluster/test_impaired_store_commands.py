@@ -1,8 +1,10 @@
-"""The `node` commands beside a store that could not be opened, or whose file system is full."""
+"""The commands beside a store that could not be opened, or whose file system is full."""
+
+import shutil
 
 import pytest
 
-from harness.cluster import MIB
+from harness.cluster import MIB, NODES
 from harness.disks import fill_file_system, mount_tmpfs
 from harness.volume import connect
 
@@ -24,6 +26,24 @@ def test_drain_and_remove_count_the_replicas_of_an_unopened_store(cluster, creat
     results = [cluster.run("node", *arguments, check=False)
                for arguments in (["drain", "node0", "--wait"], ["remove", "node0"])]
     assert [result.returncode for result in results] == [1, 1], results
+
+
+@pytest.mark.cluster_options(stores_per_node=2)
+def test_rebuild_fails_beside_unopened_stores(cluster, create_volume):
+    create_volume(size=MIB)
+    nodes = cluster.get_status()["nodes"]
+    cluster.stop("gateway0", "controller0", *NODES, "etcd0")
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    for node in nodes:
+        store_index = [store["replica_count"] for store in node["stores"]].index(1)
+        with cluster.edit_config(node["name"]) as config:
+            config["node"]["stores"][store_index]["path"] = "unmounted/store.img"
+    cluster.start("etcd0", "controller0", *NODES)
+
+    result = cluster.run("catalog", "rebuild", check=False)
+    assert result.returncode == 1, result.stdout
+    assert "stores of node0, node1, node2 do not answer" in result.stderr
+    cluster.run("catalog", "rebuild", "--ignore-absent-stores")
 
 
 @pytest.mark.root
