@@ -10,6 +10,7 @@
 #include "controller/member_requests.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
+#include "protocol/recovery_epoch.h"
 
 namespace walbd {
 namespace {

@@ -10,10 +10,6 @@
 
 namespace walbd {
 
-// A store that does not answer may hold layouts that etcd has lost. A command that cannot wait for
-// it skips this many generations, so that the command's layout supersedes them.
-inline constexpr uint64_t kGenerationGap = 1000;
-
 // Returns the successor of the record's layout and of `layouts`, which are the members' layouts
 // that conflict with it. Returns nullopt if that depends on a member that has none yet, or does not
 // answer.

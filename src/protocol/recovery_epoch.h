@@ -9,6 +9,10 @@
 
 namespace walbd {
 
+// A store that does not answer may hold layouts that etcd has lost. A command that cannot wait for
+// it skips this many generations, so that the command's layout supersedes them.
+inline constexpr uint64_t kGenerationGap = 1000;
+
 inline constexpr uint64_t kEpochsPerGeneration = 1'000'000;
 
 // The generation of a forced recovery follows the Unix time in milliseconds up to this value, which

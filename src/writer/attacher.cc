@@ -98,6 +98,7 @@ void Attacher::OnStartCommitted() {
   if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
   committed_generation_ = GetEpoch().generation;
+  committed_members_ = options_.layout.members;
   avoided_replica_id_ = 0;
   contention_timeout_.Reset();
   start_timeout_.Reset();
@@ -160,6 +161,25 @@ bool Attacher::LacksCommittedEntries(const AttachReply& promise) const {
          promise.last_position.seq < commit_seq ||
          (!epochs_.empty() &&
           HasReplacedEntry(GetFullHistory(promise), {epochs_.back().epoch, commit_seq}));
+}
+
+// Whether a forced recovery has followed the start of `committed_epoch_`.
+bool Attacher::HasRecoverySinceCommit(const AttachReply& promise) const {
+  if (committed_epoch_ == 0) return false;
+  const VolumeLayout& layout = options_.layout;
+  if (HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) ||
+      HasRecoveryGenerationJump(committed_generation_, layout.generation)) {
+    return true;
+  }
+  // A survivor of release 0.1 does not raise its epoch. A recovery replaces two members in one
+  // generation step, which is 1 in that release's command and kGenerationGap in later ones.
+  const uint64_t generation_step = layout.generation - committed_generation_;
+  const auto is_member = [&layout](const Member& member) {
+    return layout.FindMember(member.replica_id) != nullptr;
+  };
+  return !promise.can_save_ownership &&
+         (generation_step == 1 || generation_step >= kGenerationGap) &&
+         std::ranges::count_if(committed_members_, is_member) <= 1;
 }
 
 // Only this session knows of the loss. If it stopped, its client would reconnect and read old data.
@@ -347,10 +367,7 @@ void Attacher::AdoptHighestLog() {
   const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 &&
                              HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch) &&
                              std::ranges::count(GetFullHistory(promise), epochs_.back()) == 0;
-  const bool is_recovered =
-      committed_epoch_ != 0 &&
-      (HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) ||
-       HasRecoveryGenerationJump(committed_generation_, options_.layout.generation));
+  const bool is_recovered = HasRecoverySinceCommit(promise);
   if (LacksCommittedEntries(promise) || may_hide_loss) {
     if (options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 && !is_recovered) {
       WaitForForcedRecovery();

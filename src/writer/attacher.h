@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/backoff.h"
 #include "io/event_loop.h"
@@ -90,6 +91,7 @@ class Attacher {
   void BackOff();
   void StopForcing();
   bool LacksCommittedEntries(const AttachReply& promise) const;
+  bool HasRecoverySinceCommit(const AttachReply& promise) const;
   void WaitForForcedRecovery();
   bool IsSuperseded(const EpochRecord& last_epoch) const;
   // Returns true if `decision` needs an attach. Otherwise stops the session: with the decision's
@@ -121,6 +123,7 @@ class Attacher {
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
   uint64_t committed_generation_ = 0;
+  std::vector<Member> committed_members_;
   EpochHistory epochs_;
   EpochHistory earlier_epochs_;  // See AttachReply.
   bool has_reported_loss_ = false;

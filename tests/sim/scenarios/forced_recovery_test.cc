@@ -6,6 +6,7 @@
 
 #include "controller/layout_conflict.h"
 #include "io/concurrency.h"
+#include "protocol/recovery_epoch.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 

@@ -9,6 +9,7 @@
 #include "controller/volume_resize.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
+#include "protocol/recovery_epoch.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
