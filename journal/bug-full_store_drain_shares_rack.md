@@ -1,6 +1,6 @@
 # An unforced drain of a full store puts two replicas in one rack
 
-Status: open
+Status: fixed
 
 Found by a model that tested the [drain of a full store](bug-full_store_cannot_drain.md).
 
@@ -9,6 +9,8 @@ rack that has another replica. The drain should wait, as it does for a current r
 
 **Cause.** `PlanSlowVoterReplacement` plans that move, and only `MovePlanner` sets `max_shared_rack_count` for `keeps_racks_distinct`.
 
-**Fix.** None.
+**Fix.** Both paths take the limit from `ApplyDrainRackLimit`.
 
-**Test.** `tests/cluster/test_full_store_drain_racks.py`, whose trigger is expected to fail.
+**Cost.** The replica stays behind until its rack has a node again, or the drain is forced.
+
+**Test.** `tests/cluster/test_full_store_drain_racks.py`.

@@ -1,6 +1,6 @@
 # Rebalancing moves replicas to stores whose file systems are full
 
-Status: open
+Status: fixed
 
 Found by a model that tested the [placement of new volumes beside full stores](bug-full_store_gets_new_volumes.md).
 
@@ -10,6 +10,6 @@ to the full stores. A volume with two replicas there stops completing writes onc
 **Cause.** `MovePlanner` makes a target of every store that answers, and passes it as `required_store_id`, so the rank that `Placer` gives a
 full store has no effect. Those stores have the lowest reservations, because placement avoids them. A replica without data needs no space to become current.
 
-**Fix.** None. An automatic move could exclude a store that is out of space.
+**Fix.** A store that is out of space is no target of an automatic move, and balancing ignores it.
 
-**Test.** `tests/cluster/test_full_store_rebalancing.py`, whose trigger is expected to fail.
+**Test.** `tests/cluster/test_full_store_rebalancing.py`.

@@ -50,13 +50,23 @@ PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t rep
   return request;
 }
 
+void ApplyDrainRackLimit(const Topology& topology, PlacementRequest& request) {
+  const StoreLocation* source = topology.FindStore(request.replaced_store_id.value_or(0));
+  if (source == nullptr || !source->node_mode.keeps_racks_distinct) return;
+  request.max_shared_rack_count =
+      std::ranges::count_if(request.peer_store_ids, [&](uint64_t store_id) {
+        const StoreLocation* peer = topology.FindStore(store_id);
+        return peer != nullptr && peer->rack_index == source->rack_index;
+      });
+}
+
 MovePlanner::MovePlanner(const Topology& topology, const Placer& placer) : topology_(topology) {
   std::set<size_t> node_indexes;
   std::set<size_t> rack_indexes;
   for (const auto& [store_id, location] : topology.GetStores()) {
     const std::optional<uint64_t> free_bytes = placer.GetFreeBytes(store_id);
     if (!free_bytes || location.node_mode != NodeMode() || location.record.reservable_bytes == 0 ||
-        placer.IsOnSlowNode(store_id)) {
+        placer.IsOnSlowNode(store_id) || placer.IsOutOfSpace(store_id)) {
       continue;
     }
     stores_.push_back({.location = &location, .free_bytes = *free_bytes});
@@ -92,10 +102,7 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   }
   if (draining_index) {
     drain_moves_.push_back(MakeMove(record, *draining_index, MoveReason::kDrain));
-    if (volume.locations[*draining_index]->node_mode.keeps_racks_distinct) {
-      drain_moves_.back().placement.max_shared_rack_count =
-          CountSharedRacks(volume.locations, *draining_index);
-    }
+    ApplyDrainRackLimit(topology_, drain_moves_.back().placement);
     return;
   }
   for (const Member& member : members) {

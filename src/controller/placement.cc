@@ -260,7 +260,7 @@ Error Placer::DescribeFailure(const PlacementRequest& request) const {
       excluded_nodes.empty()
           ? ""
           : fmt::format(" (excluding {} {}draining or in maintenance)", excluded_nodes.size(),
-                        request.purpose == PlacementPurpose::kAutomaticMove ? "slow, " : "");
+                        request.purpose == PlacementPurpose::kAutomaticMove ? "slow, full, " : "");
   if (free_sizes.size() < request.replica_count) {
     return {ErrorCode::kUnavailable,
             fmt::format("too few nodes have a working store: {} needed, {} available{}",

@@ -64,6 +64,7 @@ class Placer {
   void MarkSlowNodes(const std::set<std::string>& node_names);
   // Requires a store of the topology.
   bool IsOnSlowNode(uint64_t store_id) const { return FindStore(store_id)->is_on_slow_node; }
+  bool IsOutOfSpace(uint64_t store_id) const { return FindStore(store_id)->is_out_of_space; }
   // Returns the largest size that a store is offered, or nothing if it is not a candidate.
   std::optional<uint64_t> GetFreeBytes(uint64_t store_id) const;
 
@@ -105,7 +106,8 @@ class Placer {
     bool IsEligible(PlacementPurpose purpose) const {
       return is_candidate && (purpose == PlacementPurpose::kRepair || !node_mode.is_draining) &&
              (purpose < PlacementPurpose::kMove || !node_mode.is_in_maintenance) &&
-             (purpose != PlacementPurpose::kAutomaticMove || !is_on_slow_node);
+             (purpose != PlacementPurpose::kAutomaticMove ||
+              (!is_on_slow_node && !is_out_of_space));
     }
   };
 

@@ -6,14 +6,13 @@ import pytest
 
 from harness.cluster import MIB
 from harness.disks import mount_tmpfs
-from harness.known_issues import parametrize_trigger
 from harness.volume import connect
 
 MOVE_SECONDS = 8
 
 
 @pytest.mark.root
-@parametrize_trigger("is_store_full", "journal/bug-full_store_drain_shares_rack.md")
+@pytest.mark.parametrize("is_store_full", [False, True])
 def test_unforced_drain_adds_no_shared_rack(new_cluster, create_volume, directory, resources,
                                             is_store_full):
     cluster = new_cluster

@@ -6,7 +6,6 @@ import pytest
 
 from harness.cluster import MIB
 from harness.disks import fill_file_system, mount_tmpfs
-from harness.known_issues import parametrize_trigger
 from harness.processes import run_command
 from harness.volume import connect
 
@@ -16,7 +15,7 @@ WRITE_TIMEOUT_SECONDS = 25
 
 
 @pytest.mark.root
-@parametrize_trigger("is_rebalancing_enabled", "journal/bug-rebalancing_targets_full_stores.md")
+@pytest.mark.parametrize("is_rebalancing_enabled", [False, True])
 def test_volume_stays_writable_beside_two_full_stores(new_cluster, create_volume, directory,
                                                       resources, is_rebalancing_enabled):
     cluster = new_cluster
