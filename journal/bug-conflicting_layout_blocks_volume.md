@@ -12,5 +12,5 @@ for its other members. A gateway that alone knows the undone size cannot attach 
 
 **Fix.** Three simpler rules were [refuted by the model](layout-forks.md). No other fix has been tried yet.
 
-**Test.** It has no expected failure yet, because it has not been shown on real processes. The simulator's
-scenario `ReleaseIsRetriedAfterARestoreOfEtcdHasUndoneAResize` builds the undone resize.
+**Test.** `tests/cluster/test_undone_resize.py`, whose trigger is expected to fail. It writes the resized record itself, in place of a
+`volume resize` that is killed after its commit. No test shows the conflict without a quorum.

@@ -13,5 +13,5 @@ several with `CAN_MULTI_CONN`.
 
 **Fix.** No fix has been tried yet.
 
-**Test.** No test shows it, because it needs the host's `nbd` kernel module and devices, which no namespace
-isolates.
+**Test.** `test_kernel_nbd_write_survives_an_outage` in `tests/cluster/test_guest_kernel_limits.py`, which is expected to fail.
+No test shows the refusal of TLS 1.2 to `nbd-client`.

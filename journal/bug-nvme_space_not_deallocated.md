@@ -11,4 +11,5 @@ as plain Write Zeroes, and dm-crypt passes none.
 
 **Fix.** No fix has been tried yet. One option: use `BLKDISCARD`.
 
-**Test.** No test shows it, because it needs an NVMe drive under that kernel.
+**Test.** `test_deletion_deallocates_nvme_blocks` in `tests/cluster/test_guest_kernel_limits.py`, which is expected to fail.
+It traces the commands that QEMU's NVMe drive receives, and does not cover dm-crypt.

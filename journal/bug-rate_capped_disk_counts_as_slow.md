@@ -11,5 +11,4 @@ that replica, and the volume is degraded under load.
 
 **Fix.** No fix has been tried yet.
 
-**Test.** No test shows it. It was seen on separate machines whose disks had IOPS caps, which the tests'
-machines lack.
+**Test.** `tests/reproductions/store/rate_capped_disk_counts_as_slow.py`, which is expected to fail.

@@ -35,6 +35,7 @@ EXPECTED_FAILURES = [
     ("store/delete_on_full_btrfs", 40, RACY),
     ("store/full_disk_at_first_start", 40, RACY),
     ("store/overcommit_full", 40, STRICT),
+    ("store/rate_capped_disk_counts_as_slow", 40, RACY),
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),
     ("store/slow_replica_stays_behind", 40, RACY),
