@@ -9,7 +9,7 @@ rack that has another replica. The drain should wait, as it does for a current r
 
 **Cause.** `PlanSlowVoterReplacement` plans that move, and only `MovePlanner` sets `max_shared_rack_count` for `keeps_racks_distinct`.
 
-**Fix.** Both paths take the limit from `ApplyDrainRackLimit`.
+**Fix.** `Placer` applies the limit to every move. A first attempt in `VolumeRepair::PlaceLearner` did not fix the bug.
 
 **Cost.** The replica stays behind until its rack has a node again, or the drain is forced.
 

@@ -50,16 +50,6 @@ PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t rep
   return request;
 }
 
-void ApplyDrainRackLimit(const Topology& topology, PlacementRequest& request) {
-  const StoreLocation* source = topology.FindStore(request.replaced_store_id.value_or(0));
-  if (source == nullptr || !source->node_mode.keeps_racks_distinct) return;
-  request.max_shared_rack_count =
-      std::ranges::count_if(request.peer_store_ids, [&](uint64_t store_id) {
-        const StoreLocation* peer = topology.FindStore(store_id);
-        return peer != nullptr && peer->rack_index == source->rack_index;
-      });
-}
-
 MovePlanner::MovePlanner(const Topology& topology, const Placer& placer) : topology_(topology) {
   std::set<size_t> node_indexes;
   std::set<size_t> rack_indexes;
@@ -102,7 +92,6 @@ void MovePlanner::AddVolume(const VolumeRecord& record, bool is_movable) {
   }
   if (draining_index) {
     drain_moves_.push_back(MakeMove(record, *draining_index, MoveReason::kDrain));
-    ApplyDrainRackLimit(topology_, drain_moves_.back().placement);
     return;
   }
   for (const Member& member : members) {

@@ -30,9 +30,6 @@ struct PlannedMove {
 PlacementRequest MakeReplacementRequest(const VolumeLayout& layout, uint64_t replica_id,
                                         PlacementPurpose purpose);
 
-// Keeps `request` from adding a shared rack if the replaced store's node has an unforced drain.
-void ApplyDrainRackLimit(const Topology& topology, PlacementRequest& request);
-
 class MovePlanner {
  public:
   static constexpr size_t kMaxPlannedMoves = 1024;

@@ -184,6 +184,12 @@ const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
   const uint64_t data_bytes = GetDataBytes(request.volume_id);
   const Store* best_store = nullptr;
   const Store* replaced = FindStore(request.replaced_store_id.value_or(0));
+  size_t max_shared_rack_count = request.max_shared_rack_count;
+  if (request.purpose >= PlacementPurpose::kMove && replaced != nullptr &&
+      replaced->node_mode.keeps_racks_distinct) {
+    max_shared_rack_count = std::min<size_t>(
+        max_shared_rack_count, std::ranges::count(peers, replaced->rack_index, &Store::rack_index));
+  }
   std::tuple<bool, bool, size_t, bool, bool, bool, uint32_t, double> best_cost;
   for (const Store& store : stores_) {
     if (!store.IsEligible(request.purpose) ||
@@ -200,7 +206,7 @@ const Placer::Store* Placer::ChooseStore(const PlacementRequest& request,
       shares_node = shares_node || peer->node_index == store.node_index;
       shared_rack_count += peer->rack_index == store.rack_index ? 1 : 0;
     }
-    if (shares_node || shared_rack_count > request.max_shared_rack_count) continue;
+    if (shares_node || shared_rack_count > max_shared_rack_count) continue;
     // Up to one more volume of noise. Without it, equally full stores would form the same triples
     // again and again, and only two nodes could rebuild a lost one.
     const double noise = static_cast<double>(random()) / std::minstd_rand::max();

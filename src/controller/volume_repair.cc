@@ -244,9 +244,6 @@ Result<Member> VolumeRepair::PlaceLearner(uint64_t replaced_replica_id, Placemen
     return *replacement_.learner;
   }
   PlacementRequest request = MakeReplacementRequest(record_.layout, replaced_replica_id, purpose);
-  if (purpose != PlacementPurpose::kRepair) {
-    ApplyDrainRackLimit(context_.cache.GetTopology(), request);
-  }
   request.get_node_activity = [this](const std::string& name) -> uint32_t {
     return claim_.CanAddNode(name) ? 0 : 1;
   };
