@@ -1,6 +1,6 @@
 # The controller replaces an unreadable disk that has the last intact copy of a block
 
-Status: open
+Status: fixed
 
 Found by a model that tested the [fix for deferred blocks](bug-unreadable_voter_replaced_with_last_copy.md).
 
@@ -10,6 +10,8 @@ replaces the first two. When the fault ends, the first disk has that block intac
 **Cause.** Since the [unreadable replica votes](bug-unreadable_disk_blocks_repair.md), the controller repairs such a volume. Each learner copies the block as
 damaged, because the unreadable device reports it as damaged and a suspect replica counts as having no copy. No replica has deferred it.
 
-**Fix.** None.
+**Fix.** A learner does not store a block as damaged while the store of a voter reports a device fault. It waits, as for an unreachable voter.
 
-**Test.** `tests/cluster/test_transient_unreadable_disk.py`, whose case `damaged-True` is expected to fail.
+**Cost.** If that disk is dead, the replacement waits until the block is overwritten, or for `force-recover`.
+
+**Test.** `tests/cluster/test_transient_unreadable_disk.py`, case `damaged-True`.

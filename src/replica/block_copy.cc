@@ -75,6 +75,22 @@ Task<Status> CheckNotDeferred(ReplicaCore& core, std::vector<Member> peers,
   co_return Status();
 }
 
+// A device that fails every read reports intact blocks as damaged.
+Task<Status> CheckDevicesAreReadable(ReplicaCore& core, std::vector<Member> peers) {
+  for (const Member& peer : peers) {
+    GetStatusRequest request;
+    request.replica_ids.emplace(1, peer.replica_id);
+    const Result<GetStatusReply> reply =
+        co_await core.context.GetPeers().Call(peer.store, std::move(request), kStatusTimeout);
+    if (!reply) co_return std::unexpected(reply.error());
+    if (!reply->device_fault.empty()) {
+      co_return MakeError(ErrorCode::kUnavailable, "the store at {} may have an intact copy: {}",
+                          peer.store.address, reply->device_fault);
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 BlockCopy::BlockCopy(ReplicaCore& core, Repairer& repairer, Member source, ResyncRecord& record,
@@ -325,6 +341,7 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   const Member* member = core_.metadata.layout.FindMember(core_.GetReplicaId());
   if (status && (member == nullptr || member->role != MemberRole::kVoter)) {
     status = co_await CheckNotDeferred(core_, damaged_peers, ranges);
+    if (status) status = co_await CheckDevicesAreReadable(core_, damaged_peers);
     // A peer may have repaired its deferred block since it reported the damage.
     for (size_t index = 0; status && index < damaged_peers.size(); ++index) {
       Result<std::vector<BlockRange>> damaged =

@@ -23,10 +23,7 @@ def corrupt_last_block(store_path, content):
 
 
 @pytest.mark.parametrize("third_replica, exceeds_timeout", [
-    ("lagging", False), ("lagging", True), ("damaged", False),
-    pytest.param("damaged", True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False,
-        reason="journal/bug-unreadable_voter_replaced_beside_damage.md"))])
+    ("lagging", False), ("lagging", True), ("damaged", False), ("damaged", True)])
 def test_writes_survive_a_transient_read_fault(new_cluster, mount_power_cut_fs, create_volume,
                                                directory, third_replica, exceeds_timeout):
     cluster = new_cluster
