@@ -19,12 +19,9 @@ namespace walbd {
 namespace {
 
 constexpr Backoff kJoinBackoff(20ms, 500ms);
-// How long a controller may take to create a new gateway's user, or to restore it after a loss.
-constexpr Duration kEnrollmentTimeout = 20s;
 
-// It tests the message, because a failed TLS handshake also has the code kPermissionDenied.
 bool IsRefusedAsUser(const PeerIdentity& identity, const Error& error) {
-  return identity.role == Role::kGateway && error.message.contains("etcdserver: permission denied");
+  return identity.role == Role::kGateway && IsDeniedByEtcd(error);
 }
 
 Error ExplainRefusal(const PeerIdentity& gateway, const Error& error) {

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "metadata/access_policy.h"
+
 namespace walbd {
 namespace {
 
@@ -43,10 +45,9 @@ bool IsCatalogUnreachable(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
 }
 
-// etcd denies a gateway's reads if it lacks the gateway's user. The code kPermissionDenied does not
-// show that, because a failed TLS handshake has it too.
+// etcd denies a gateway's reads if it lacks the gateway's user.
 Error ExplainCatalogError(Error error) {
-  if (!error.message.contains("etcdserver: permission denied")) return error;
+  if (!IsDeniedByEtcd(error)) return error;
   return {error.code,
           fmt::format("the gateway's certificate is revoked; `walbd cluster reissue "
                       "GATEWAY` makes a new one. After a loss or a restore of etcd, wait "

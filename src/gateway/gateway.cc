@@ -20,6 +20,7 @@
 #include "io/loop_pool.h"
 #include "io/system_error.h"
 #include "io/thread.h"
+#include "metadata/access_policy.h"
 #include "metadata/catalog.h"
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
@@ -32,6 +33,7 @@ namespace {
 constexpr size_t kMaxThreadCount = 256;
 constexpr Duration kFormatPollInterval = 2s;
 constexpr Duration kClusterIdRetryDelay = 200ms;
+constexpr Duration kDenialRetryDelay = 500ms;
 
 // Unused threads cost nothing, but each loop has its own connections to the stores.
 size_t GetDefaultThreadCount() {
@@ -70,6 +72,24 @@ Task<Result<uint64_t>> WaitForClusterId(EventLoop& loop, KeyValueStore& store) {
   }
 }
 
+// ApplyAccessPolicy enables authentication before it creates the gateways' users, and grants their
+// permissions one by one. So etcd may deny `operation` although earlier requests succeeded.
+template <typename Operation>
+std::invoke_result_t<Operation> RetryWhileDenied(EventLoop& loop, Operation operation) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    auto result = co_await operation();
+    if (result || !IsDeniedByEtcd(result.error())) co_return result;
+    if (!deadline) {
+      spdlog::warn("waiting up to {} s for a controller to create this gateway's etcd user: {}",
+                   kEnrollmentTimeout / 1s, result.error().message);
+      deadline = loop.GetTime() + kEnrollmentTimeout;
+    }
+    if (loop.GetTime() >= *deadline) co_return result;
+    co_await Sleep(loop, kDenialRetryDelay);
+  }
+}
+
 // Returns false if etcd does not answer.
 Task<bool> HasIntegrityFormat(KeyValueStore& store) {
   Catalog catalog(store);
@@ -95,7 +115,8 @@ Status CreateSocketDirectory(const std::string& nbd_address) {
 class ThreadedGateway final : public Gateway {
  public:
   Task<Status> Initialize(UringLoop& loop, KeyValueStore& store, GatewayOptions options) {
-    const Result<uint64_t> cluster_id = co_await WaitForClusterId(loop, store);
+    const auto read_cluster_id = [&] { return WaitForClusterId(loop, store); };
+    const Result<uint64_t> cluster_id = co_await RetryWhileDenied(loop, read_cluster_id);
     if (!cluster_id) co_return std::unexpected(cluster_id.error());
     for (const std::string& address : options.nbd_addresses) {
       if (Status created = CreateSocketDirectory(address); !created) co_return created;
@@ -111,7 +132,8 @@ class ThreadedGateway final : public Gateway {
                .vhost_user_directory = options.vhost_user_directory,
                .legacy_certificate_name = options.legacy_certificate_name};
     const std::string own_process = DescribeOwnProcess();
-    const Status claimed = co_await ClaimGatewayName(store, record_, own_process);
+    const auto claim_name = [&] { return ClaimGatewayName(store, record_, own_process); };
+    const Status claimed = co_await RetryWhileDenied(loop, claim_name);
     if (!claimed) co_return claimed;
     const bool has_integrity_format = co_await HasIntegrityFormat(store);
     if (Status started = StartTracker(loop, options, *cluster_id); !started) co_return started;

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "base/units.h"
 #include "io/role.h"
 #include "metadata/certificate_list.h"
 #include "metadata/etcd_transport.h"
@@ -36,6 +37,14 @@ inline constexpr std::array kWriteGrants = {
 };
 
 inline constexpr RoleSet kUnrestrictedRoles = {Role::kAdmin, Role::kController};
+
+// How long a controller may take to create a new gateway's user, or to restore it after a loss.
+inline constexpr Duration kEnrollmentTimeout = 20s;
+
+// It tests the message, because a failed TLS handshake also has the code kPermissionDenied.
+inline bool IsDeniedByEtcd(const Error& error) {
+  return error.message.contains("etcdserver: permission denied");
+}
 
 // Creates etcd's missing users, deletes those of revoked gateway certificates, and enables
 // authentication. It is idempotent. The process has one of kUnrestrictedRoles, and `store` is a

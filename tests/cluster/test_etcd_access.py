@@ -14,6 +14,12 @@ def cluster(new_cluster):
     return start_confined_cluster(new_cluster)
 
 
+def read_etcd_user(cluster, gateway):
+    subject = run_command("openssl", "x509", "-noout", "-subject", "-nameopt", "multiline",
+                          "-in", cluster.directory / gateway / "cert.pem").stdout
+    return subject.split("commonName")[1].split()[1]
+
+
 def test_authentication_is_enabled_before_the_gateways_users_are_created(cluster):
     cluster.kill("etcd0")
     config_path = cluster.directory / "etcd0" / "etcd.yml"
@@ -30,15 +36,27 @@ def test_authentication_is_enabled_before_the_gateways_users_are_created(cluster
     assert log.index("enabled authentication") < log.index("gateway:gateway0")
 
 
+def test_starting_gateway_waits_until_its_user_has_all_permissions(cluster):
+    cluster.stop("gateway0", "controller0")
+    user = read_etcd_user(cluster, "gateway0")
+    # The state during the user's creation: it may read, but not yet write its liveness key.
+    run_etcdctl(cluster, "", "role", "revoke-permission", user, "/walbd/live-gateways/gateway0",
+                check=True)
+    run_etcdctl(cluster, "", "del", "--prefix", f"/walbd/access-policies/{user}/", check=True)
+    log_size = len(cluster.read_log("gateway0"))
+    cluster.start("gateway0", wait=False)
+    cluster.wait_until(lambda: "permission denied" in cluster.read_log("gateway0")[log_size:],
+                       "etcd has denied gateway0")
+    cluster.start("controller0")
+    cluster.wait_until(lambda: cluster.has_become_ready("gateway0"), "gateway0 is ready")
+
+
 @pytest.mark.parametrize("front_end", ["nbd"])
 def test_attachment_of_a_vm_that_exits_while_etcd_lacks_the_gateways_user_ends(cluster, hosts):
     hosts.run_volume("attach", "--to", "gateway0")
     vm = hosts.start_owner()
     cluster.stop("controller0")
-    subject = run_command("openssl", "x509", "-noout", "-subject", "-nameopt", "multiline",
-                          "-in", cluster.directory / "gateway0" / "cert.pem").stdout
-    user = subject.split("commonName")[1].split()[1]
-    run_etcdctl(cluster, "", "user", "delete", user, check=True)
+    run_etcdctl(cluster, "", "user", "delete", read_etcd_user(cluster, "gateway0"), check=True)
     assert not is_admitted_by_etcd(cluster, "gateway0")
     vm.kill()
     cluster.wait_until(lambda: "cannot end the attachment" in cluster.read_log("gateway0"),
