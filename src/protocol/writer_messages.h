@@ -214,14 +214,12 @@ struct Progress {
   uint8_t utilization_percent = 0;  // Of its store.
   uint8_t path_utilization_percent = 0;  // Of the network paths to its store.
   bool is_resyncing = false;
-  bool is_out_of_extents = false;  // Its next entry waits for a free extent.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.durable_seq, self.stable_seq, self.commit_seq, self.confirmation_round,
           self.window_blocks, self.utilization_percent, self.path_utilization_percent,
           self.is_resyncing);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(50, self.is_out_of_extents); }
 };
 
 enum class ReadKind : uint8_t { kData, kAllocation, kLast = kAllocation };

@@ -30,17 +30,8 @@ void Follower::OnAppend(AppendRequest& request) {
   is_streaming_ = true;
   if (Status pushed = queue_.Push(std::move(request.entry), request.is_payload_verified); !pushed) {
     writer_.Fail(std::move(pushed.error()));
-  } else if (IsOutOfExtents() != is_shortage_reported_) {
-    ScheduleProgress();
   }
 }
-
-void Follower::AppendAdmittedEntries() {
-  queue_.AppendAdmittedEntries();
-  if (IsOutOfExtents() != is_shortage_reported_) ScheduleProgress();
-}
-
-bool Follower::IsOutOfExtents() const { return !queue_.IsEmpty() && core_.log.IsOutOfExtents(); }
 
 void Follower::OnCatchUp(CatchUpRequest& request) {
   ApplyMarks(request.marks);
@@ -62,7 +53,6 @@ bool Follower::IsCurrent() const {
 }
 
 void Follower::SendProgress() {
-  is_shortage_reported_ = IsOutOfExtents();
   writer_.Send(
       Progress{.durable_seq = core_.log.GetDurableSeq(),
                .stable_seq = core_.resync_base ? core_.resync_base->seq : core_.log.GetStableSeq(),
@@ -72,8 +62,7 @@ void Follower::SendProgress() {
                .utilization_percent = core_.context.GetUtilizationPercent(),
                .path_utilization_percent =
                    core_.context.GetIngressMeter().SamplePercent(core_.loop.GetTime()),
-               .is_resyncing = core_.IsResyncing(),
-               .is_out_of_extents = is_shortage_reported_});
+               .is_resyncing = core_.IsResyncing()});
 }
 
 }  // namespace walbd

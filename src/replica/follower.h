@@ -26,7 +26,7 @@ class Follower {
   void ApplyMarks(const LogMarks& marks);
   void Commit(uint64_t seq) { queue_.Commit(seq); }
 
-  void AppendAdmittedEntries();
+  void AppendAdmittedEntries() { queue_.AppendAdmittedEntries(); }
   // Reports the log's state at the end of this loop iteration.
   void ScheduleProgress() { progress_timer_.Defer(); }
 
@@ -36,7 +36,6 @@ class Follower {
   LogPosition GetReceivedPosition() const { return queue_.GetLastPosition(); }
 
  private:
-  bool IsOutOfExtents() const;
   void SendProgress();
 
   ReplicaCore& core_;
@@ -46,7 +45,6 @@ class Follower {
   uint64_t released_seq_ = 0;
   uint64_t confirmation_round_ = 0;
   bool is_streaming_ = false;
-  bool is_shortage_reported_ = false;  // Progress::is_out_of_extents of the last report.
   Timer progress_timer_;
 };
 

@@ -88,8 +88,6 @@ class ReplicaLog {
   virtual bool TryAdmitInherited(const LogEntry& entry) = 0;
   // False if the file system is full and the rest of the journal is reserved for deletions.
   virtual bool HasSpaceForAttach() const = 0;
-  // Whether the last write or zero entry that was offered was refused for lack of a free extent.
-  virtual bool IsOutOfExtents() const = 0;
   // `entry` was just admitted, is valid, has verified checksums and has the next seq. Its payload,
   // which need not be aligned, is copied or kept. Appends of one loop iteration share a journal
   // write.

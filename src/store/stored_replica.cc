@@ -70,7 +70,6 @@ void StoredReplica::Delete(Callback<> done) {
 bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
   const uint32_t cost = entry.GetCost();
   if (cost == 0) return true;
-  is_out_of_extents_ = false;
   if (record_.unstable_cost + cost > kMaxUnstableBlocks) {
     core_.loop.CountEvent("store.unstable_limit");
     core_.journal.AddPendingCommits();
@@ -80,7 +79,6 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
     core_.journal.AddPendingCommits();
   } else if (entry.kind == EntryKind::kWrite && !core_.CanMapExtents(record_, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
-    is_out_of_extents_ = true;
   } else {
     return (may_use_reserve && core_.throttle.FitsInReserve(cost)) ||
            core_.throttle.TryAdmit(record_, cost);

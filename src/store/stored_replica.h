@@ -47,7 +47,6 @@ class StoredReplica final : public ReplicaLog {
   bool HasSpaceForAttach() const override {
     return !core_.device.IsWaitingForSpace() || core_.throttle.HasSpaceForAttach();
   }
-  bool IsOutOfExtents() const override { return is_out_of_extents_; }
   void Append(const LogEntry& entry) override;
   uint32_t GetWindowBlocks() const override { return core_.throttle.GetWindowBlocks(); }
   void Commit(uint64_t seq) override;
@@ -102,7 +101,6 @@ class StoredReplica final : public ReplicaLog {
   ReplicaReader reader_;
   BlockLister lister_;
   PageVerifier verifier_{core_, record_};
-  bool is_out_of_extents_ = false;
 };
 
 }  // namespace walbd

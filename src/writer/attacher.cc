@@ -396,7 +396,7 @@ void Attacher::AdoptHighestLog() {
                      .generation = options_.layout.generation});
   phase_ = Phase::kStarting;
   phase_timer_.Start(GetStartTimeout());
-  handler_.OnLogAdopted(epochs_, adopted_count);
+  handler_.OnLogAdopted(epochs_, adopted_count.value_or(0));
   FollowPromisedMembers();
 }
 

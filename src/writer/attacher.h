@@ -37,8 +37,8 @@ class Attacher {
     // The adopted log may hold entries that are resent, unless `is_adopted_count_known`.
     virtual Status CheckResend(bool follows_other_writer, bool is_adopted_count_known) = 0;
     // The writer's log now ends with `epochs.back()`, whose epoch-start entry it must append. The
-    // first `adopted_count` pending entries precede that. It is nullopt if the count is unknown.
-    virtual void OnLogAdopted(const EpochHistory& epochs, std::optional<size_t> adopted_count) = 0;
+    // first `adopted_count` pending entries precede that.
+    virtual void OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) = 0;
     virtual void OnNewerLayout(const VolumeLayout& layout) = 0;
     virtual const LogMarks& GetMarks() const = 0;
     virtual const LogWindow& GetWindow() const = 0;

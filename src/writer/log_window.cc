@@ -32,7 +32,6 @@ void LogWindow::CompleteThrough(uint64_t seq, TimePoint now) {
       continue;
     }
     epochs_.erase(epochs_.begin(), epochs_.end() - 1);
-    deferred_count_ = 0;
     for (Slot& adopted_slot : std::exchange(adopted_slots_, {})) CompleteWrite(adopted_slot);
   }
 }
@@ -64,10 +63,7 @@ std::optional<size_t> LogWindow::CountAdoptedEntries(const EpochHistory& epochs,
   return std::nullopt;
 }
 
-void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now,
-                           std::optional<size_t> known_adopted_count, bool defers_resend) {
-  has_unknown_adoption_ = MayRepeatEntries() || !known_adopted_count;
-  const size_t adopted_count = known_adopted_count.value_or(0);
+void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now, size_t adopted_count) {
   TrimThrough(completed_seq_);
   const size_t pending_count = ListPendingSlots(*this).size();
   WALBD_CHECK(adopted_count <= pending_count);
@@ -90,49 +86,8 @@ void LogWindow::StartEpoch(LogEntry epoch_start, TimePoint now,
   first_seq_ = start.seq;
   completed_seq_ = start.seq - 1;
   last_seq_ = start.seq;
-  deferred_count_ = defers_resend && !has_unknown_adoption_ ? pending_count - adopted_count : 0;
-  for (size_t index = adopted_count + deferred_count_; index < pending_count; ++index)
-    NumberNext(start.epoch, now);
+  for (size_t index = adopted_count; index < pending_count; ++index) NumberNext(start.epoch, now);
   last_resent_seq_ = last_seq_;
-}
-
-std::vector<size_t> LogWindow::ListIndependentDiscards(uint64_t after_seq) const {
-  std::vector<size_t> indexes;
-  std::vector<BlockRange> skipped_ranges;
-  // Only the last entry of a request has `done`, so it must stay after the request's other entries.
-  bool is_request_skipped = false;
-  for (size_t index = after_seq + 1 - first_seq_; index < slots_.size(); ++index) {
-    const LogEntry& entry = slots_[index].request.entry;
-    const auto overlaps_entry = [&entry](BlockRange range) {
-      return range.Contains(entry.blocks.first) || entry.blocks.Contains(range.first);
-    };
-    if (entry.kind == EntryKind::kZero && !is_request_skipped &&
-        std::ranges::none_of(skipped_ranges, overlaps_entry)) {
-      indexes.push_back(index);
-    } else {
-      skipped_ranges.push_back(entry.blocks);
-      is_request_skipped = !slots_[index].done;
-    }
-  }
-  return indexes;
-}
-
-size_t LogWindow::MoveIndependentDiscardsFirst() {
-  WALBD_CHECK(deferred_count_ == 0);
-  const std::vector<size_t> discard_indexes = ListIndependentDiscards(last_seq_);
-  const size_t first_index = last_seq_ + 1 - first_seq_;
-  total_cost_ = GetCostBefore(last_seq_ + 1);
-  std::vector<Slot> reordered_slots;
-  for (const bool takes_discards : {true, false}) {
-    for (size_t index = first_index; index < slots_.size(); ++index) {
-      if (std::ranges::binary_search(discard_indexes, index) == takes_discards)
-        reordered_slots.push_back(std::move(slots_[index]));
-    }
-  }
-  slots_.resize(first_index);
-  for (Slot& slot : reordered_slots)
-    Push(std::move(slot.request.entry), std::move(slot.done), slot.is_patch);
-  return discard_indexes.size();
 }
 
 bool LogWindow::HasOverlappingPendingEntries() const {

@@ -52,22 +52,9 @@ class LogWindow {
   // window.
   std::optional<size_t> CountAdoptedEntries(const EpochHistory& epochs, uint64_t last_seq) const;
   // Continues after an adopted log: drops the completed entries and puts `epoch_start` first. Of
-  // the entries that were waiting for a quorum, the first `known_adopted_count` complete with
-  // `epoch_start`, and the others are numbered again, in the same order. If `defers_resend` is set
-  // and MayRepeatEntries is false, they are left to NumberNext, after `epoch_start` has completed.
-  void StartEpoch(LogEntry epoch_start, TimePoint now,
-                  std::optional<size_t> known_adopted_count = 0, bool defers_resend = false);
-  // True from a StartEpoch without `known_adopted_count` until the resent entries complete.
-  bool MayRepeatEntries() const {
-    return has_unknown_adoption_ && completed_seq_ < last_resent_seq_;
-  }
-
-  // A zero entry is independent if it can move before all earlier write entries that are not
-  // completed, without changing the order of the entries of any block or of any request.
-  bool HasIndependentDiscard() const { return !ListIndependentDiscards(completed_seq_).empty(); }
-  // Moves such entries before the other unnumbered ones, and returns their count. The epoch start
-  // must have completed.
-  size_t MoveIndependentDiscardsFirst();
+  // the entries that were waiting for a quorum, the first `adopted_count` complete with
+  // `epoch_start`, and the others are numbered again, in the same order.
+  void StartEpoch(LogEntry epoch_start, TimePoint now, size_t adopted_count = 0);
 
   // Returns the content that the newest entry for `block` gives it, if that entry is in the window.
   std::optional<Buffer> FindBlock(uint64_t block) const;
@@ -98,15 +85,12 @@ class LogWindow {
     std::vector<decltype(&self.slots_.front())> slots;
     slots.reserve(self.adopted_slots_.size() + (self.last_seq_ - self.completed_seq_));
     for (auto& slot : self.adopted_slots_) slots.push_back(&slot);
-    const uint64_t last_pending_seq = self.last_seq_ + self.deferred_count_;
-    for (uint64_t seq = self.completed_seq_ + 1; seq <= last_pending_seq; ++seq) {
+    for (uint64_t seq = self.completed_seq_ + 1; seq <= self.last_seq_; ++seq) {
       auto& slot = self.slots_[seq - self.first_seq_];
       if (slot.request.entry.kind != EntryKind::kEpochStart) slots.push_back(&slot);
     }
     return slots;
   }
-  // Considers the entries after `after_seq`, and returns ascending indexes into `slots_`.
-  std::vector<size_t> ListIndependentDiscards(uint64_t after_seq) const;
   void CompleteWrite(Slot& slot);
   Slot& GetSlot(uint64_t seq) {
     WALBD_CHECK(seq - first_seq_ < slots_.size());
@@ -126,10 +110,6 @@ class LogWindow {
   uint64_t completed_seq_ = 0;
   uint64_t last_seq_ = 0;
   uint64_t last_resent_seq_ = 0;
-  // The unnumbered entries that an earlier epoch sent. Another adopted log may hold them until the
-  // epoch start completes.
-  size_t deferred_count_ = 0;
-  bool has_unknown_adoption_ = false;
   uint64_t total_cost_ = 0;
   Duration commit_latency_{};
 };

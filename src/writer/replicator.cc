@@ -31,7 +31,6 @@ Replicator::Replicator(StoreClient& client, WriterOptions options)
       loop_(client.GetLoop()),
       options_(std::move(options)),
       deferral_(loop_, options_.layout, members_, window_, [this] { SendEntries(); }),
-      discard_prioritizer_(loop_, options_.layout, members_, window_, [this] { OnSendTimer(); }),
       reads_(loop_, options_.layout, members_, marks_, deferral_),
       attacher_(loop_, options_, members_, *this),
       send_timer_(loop_, [this] { OnSendTimer(); }),
@@ -195,14 +194,14 @@ Status Replicator::CheckResend(bool follows_other_writer, bool is_adopted_count_
                    options_.layout.name);
 }
 
-void Replicator::OnLogAdopted(const EpochHistory& epochs, std::optional<size_t> adopted_count) {
+void Replicator::OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) {
   const EpochRecord& epoch = epochs.back();
   window_.StartEpoch({.position = {.epoch = epoch.epoch, .seq = epoch.first_seq},
                       .kind = EntryKind::kEpochStart,
                       .session_id = epoch.session_id,
                       .generation = epoch.generation},
-                     loop_.GetTime(), adopted_count, discard_prioritizer_.IsEpochRequested());
-  if (adopted_count.value_or(0) > 0) loop_.CountEvent("writer.entries_adopted");
+                     loop_.GetTime(), adopted_count);
+  if (adopted_count > 0) loop_.CountEvent("writer.entries_adopted");
   if (window_.GetLastResentSeq() > epoch.first_seq) loop_.CountEvent("writer.entries_resent");
   holding_member_ = nullptr;
 }
@@ -241,7 +240,6 @@ void Replicator::AdvanceCommit() {
   }
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
-    discard_prioritizer_.OnEpochStarted();
     options_.migration_step = MigrationStep::kNone;
     if (!follows_waiting_write_.has_value()) {
       const std::optional<HandoverDestination>& destination = GetOwnership().destination;
@@ -261,8 +259,6 @@ void Replicator::OnSendTimer() {
     return attacher_.Stop(MakeReadOnlyError());
   }
   SendEntries();
-  if (attacher_.GetPhase() == Phase::kActive && discard_prioritizer_.TryRequestEpoch())
-    attacher_.Restart();
 }
 
 void Replicator::SendEntries() {
@@ -321,10 +317,8 @@ void Replicator::NumberEntries() {
     if (IsBehindQuorum(*member) && member->GetLagLimiter().IsPacing(now))
       pacing_members.push_back(member.get());
   }
-  for (size_t count = discard_prioritizer_.SelectEntries();
-       count > 0 &&
-       window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks;
-       --count) {
+  while (window_.CountUnnumbered() > 0 &&
+         window_.GetCost(window_.GetCompletedSeq(), window_.GetLastSeq()) < kMaxUncommittedBlocks) {
     const auto holder = std::ranges::find_if(pacing_members, [&](MemberSession* member) {
       return member->ShouldHoldEntry(window_.GetNextCost(), window_.GetCommitLatency(), now);
     });

@@ -7,7 +7,6 @@
 #include "io/event_loop.h"
 #include "writer/attacher.h"
 #include "writer/copy_deferral.h"
-#include "writer/discard_prioritizer.h"
 #include "writer/log_window.h"
 #include "writer/member_session.h"
 #include "writer/read_dispatcher.h"
@@ -17,7 +16,7 @@ namespace walbd {
 
 // A volume of whole blocks: numbers entries, sends them to every member and commits them by quorum.
 //
-// A block's entries take effect in the order of Append. Only an entry of the writer's own epoch
+// Entries take effect in the order of the Append calls. Only an entry of the writer's own epoch
 // commits by counting. After attaching again, the entries that were waiting for a quorum are sent
 // again in order, except those that the adopted log holds. Its history may be too short to show
 // which. The blocks then pass through older values, so reads wait until the resent entries commit.
@@ -58,7 +57,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   void OnSettingsChanged(const VolumeLayout& layout) override;
   void OnAttachStarted() override { reads_.SetEnabled(false); }
   Status CheckResend(bool follows_other_writer, bool is_adopted_count_known) override;
-  void OnLogAdopted(const EpochHistory& epochs, std::optional<size_t> adopted_count) override;
+  void OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) override;
   void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
   const LogMarks& GetMarks() const override { return marks_; }
   const LogWindow& GetWindow() const override { return window_; }
@@ -92,7 +91,6 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   TimePoint hold_recorded_time_;
   MemberSessions members_;
   CopyDeferral deferral_;
-  DiscardPrioritizer discard_prioritizer_;
   ReadDispatcher reads_;
   Attacher attacher_;
   Timer send_timer_;

@@ -41,49 +41,6 @@ TEST_F(LogWindowTest, NewEpochRenumbersOnlyTheEntriesThatAwaitAQuorum) {
   EXPECT_EQ(completed_blocks_, (std::vector<uint64_t>{10, 11}));
 }
 
-TEST_F(LogWindowTest, DiscardsKeepTheOrderOfEachBlockAndRequest) {
-  StartEpoch(1, 1);
-  window_.CompleteThrough(1, {});
-  window_.Push(MakeWriteEntry(10, Buffer::AllocateZeroed(2 * kBlockSize)), [](const Status&) {});
-  window_.Push({.kind = EntryKind::kZero, .blocks = {11, 1}}, nullptr);
-  PushZero(12);  // The last entry of the same request.
-  PushZero(13);
-
-  EXPECT_EQ(window_.MoveIndependentDiscardsFirst(), 1);
-
-  EXPECT_EQ(window_.GetNextCost(), 1);
-  std::vector<uint64_t> blocks;
-  for (uint64_t seq = 2; seq <= 5; ++seq)
-    blocks.push_back(window_.GetRequest(seq).entry.blocks.first);
-  EXPECT_EQ(blocks, (std::vector<uint64_t>{13, 10, 11, 12}));
-}
-
-TEST_F(LogWindowTest, DeferredEntriesCanBeAdoptedUntilTheEpochStartCompletes) {
-  StartEpoch(1, 1);
-  window_.CompleteThrough(1, {});
-  PushZero(10);
-  window_.NumberNext(1, {});
-
-  window_.StartEpoch({.position = {2, 2}, .kind = EntryKind::kEpochStart}, {}, 0,
-                     /*defers_resend=*/true);
-
-  EXPECT_EQ(window_.GetLastSeq(), 2);
-  EXPECT_EQ(window_.CountAdoptedEntries({{.epoch = 1, .first_seq = 1}}, 2), 1);
-}
-
-TEST_F(LogWindowTest, EntriesThatTheLogMayHoldAreNotDeferred) {
-  StartEpoch(1, 1);
-  window_.CompleteThrough(1, {});
-  PushZero(10);
-  window_.NumberNext(1, {});
-  window_.StartEpoch({.position = {2, 3}, .kind = EntryKind::kEpochStart}, {}, std::nullopt);
-
-  window_.StartEpoch({.position = {3, 4}, .kind = EntryKind::kEpochStart}, {}, 0,
-                     /*defers_resend=*/true);
-
-  EXPECT_EQ(window_.GetLastResentSeq(), 5);
-}
-
 // Epoch 1 has the entries of blocks 10 to 13 at seqs 2 to 5, of which the first has completed.
 class AdoptedEntryTest : public LogWindowTest {
  protected:
