@@ -11,6 +11,7 @@ the client sends a discard, and then wait too. `status` says `degraded`. A rando
 That epoch inherits the write from the third replica, so the full store cannot take its start. The resyncing replica can, and
 `Attacher::OnPhaseTimer` then waits for the end of that resync instead of adopting another log.
 
-**Fix.** A resyncing replica does not count, because no epoch can start from its log. The discard then [waits](bug-overcommit_full.md), as with that node down.
+**Fix.** The prioritization was reverted before any release had it. Not counting a resyncing replica fixed the scripted case, but the random load
+still blocked its reads in an epoch's start.
 
 **Test.** `test_discard_beside_a_resync_without_space_does_not_block_reads` in `tests/cluster/test_overcommit.py`.
