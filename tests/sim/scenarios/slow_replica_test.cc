@@ -14,7 +14,7 @@ constexpr uint64_t kLowWriteRate = 100;
 
 class SlowReplicaTest : public ::testing::Test {
  protected:
-  explicit SlowReplicaTest(size_t node_count = 4, ReplicaOptions replica_options = {},
+  explicit SlowReplicaTest(size_t node_count = 4, const ReplicaOptions& replica_options = {},
                            uint64_t journal_size = kMinJournalSize)
       : scenario_(
             0, {.node_count = node_count,
