@@ -15,6 +15,10 @@ stores accept it, and makes every `AttachRequest` one.
 **Fix.** Such a store answers status requests of any version at once, since they store nothing. If every quorum of a volume includes one, a
 deletion works in one phase, as before the switch, and a change of settings is refused before it is recorded.
 
+**Failed attempt.** The first fix decided from one survey. But a store reports a `space_shortage` only after a write has failed, and its
+node polls etcd for the cluster's version. A command between the switch and that poll saw no shortage, and failed as before.
+`DetectBlockedFormatSwitch` now starts the switch on those stores, and waits up to 10 s until they have switched or report the shortage.
+
 **Cost.** In that state, a client that attaches during a deletion can leave the volume [with fewer replicas](bug-canceled_delete_loses_quorum.md).
 
-**Test.** `tests/cluster/test_full_store_at_switch.py`.
+**Test.** `tests/cluster/test_full_store_at_switch.py`. It reaches the interval before the poll only by chance.

@@ -127,10 +127,11 @@ void MarkOutdatedStores(std::vector<MemberStatus>& members, const Survey& survey
     return get_version(member) >= kExtensibleFormatVersion;
   };
   for (MemberStatus& member : members) {
+    member.has_first_format_version = get_version(member) == kFirstFormatVersion;
     member.has_outdated_store =
-        get_version(member) == kFirstFormatVersion && std::ranges::any_of(members, has_switched);
+        member.has_first_format_version && std::ranges::any_of(members, has_switched);
     member.is_format_switch_blocked =
-        get_version(member) == kFirstFormatVersion &&
+        member.has_first_format_version &&
         !survey.FindReply(member.member.store.store_id)->space_shortage.empty();
   }
 }
@@ -445,9 +446,34 @@ std::string DescribeMember(const MemberStatus& member) {
   return text;
 }
 
-bool IsFormatSwitchBlocked(const VolumeStatus& volume) {
-  return !volume.record.layout.HasQuorum(
-      [&](size_t index) { return !volume.members[index].is_format_switch_blocked; });
+Task<Result<bool>> DetectBlockedFormatSwitch(ClusterAccess cluster, VolumeInspection inspection) {
+  constexpr Duration kSwitchTimeout = 10s;
+  constexpr Duration kSwitchPollInterval = 50ms;
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kSwitchTimeout;
+  const VolumeStatus& volume = inspection.status;
+  const auto is_in_every_quorum = [&](auto flag) {
+    return !volume.record.layout.HasQuorum(
+        [&](size_t index) { return !(volume.members[index].*flag); });
+  };
+  while (!is_in_every_quorum(&MemberStatus::is_format_switch_blocked)) {
+    if (loop.GetTime() >= deadline ||
+        !is_in_every_quorum(&MemberStatus::has_first_format_version)) {
+      co_return false;
+    }
+    Catalog catalog(cluster.metadata);
+    const Result<bool> has_switched = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
+    if (!has_switched || !*has_switched) co_return has_switched;
+    // The extension `volume_id` starts the switch of a store whose node has not read etcd yet.
+    SurveyRequests requests = RequestMembers(volume.record.layout);
+    for (auto& [store_id, request] : requests) request.volume_id = volume.record.layout.volume_id;
+    co_await SurveyStores(cluster.stores, inspection.topology, std::move(requests));
+    co_await Sleep(loop, kSwitchPollInterval);
+    Result<VolumeInspection> next_inspection = co_await InspectRecord(cluster, volume.record);
+    if (!next_inspection) co_return std::unexpected(next_inspection.error());
+    inspection = std::move(*next_inspection);
+  }
+  co_return true;
 }
 
 Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record) {

@@ -36,8 +36,10 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     Catalog catalog(cluster.metadata);
     const Result<uint32_t> version = co_await catalog.GetFormatVersion();
     if (!version) co_return std::unexpected(version.error());
+    const Result<bool> is_blocked = co_await DetectBlockedFormatSwitch(cluster, *inspection);
+    if (!is_blocked) co_return std::unexpected(is_blocked.error());
     // Those stores would refuse every attach with the new layout.
-    if (*version >= kExtensibleFormatVersion && IsFormatSwitchBlocked(inspection->status)) {
+    if (*version >= kExtensibleFormatVersion && *is_blocked) {
       co_return MakeError(
           ErrorCode::kNoSpace,
           "the stores of volume {} have no space for the upgrade's format switch; free space on "

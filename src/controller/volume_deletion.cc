@@ -140,16 +140,19 @@ std::vector<Member> ListWorkingMembers(const VolumeInspection& inspection) {
 }
 
 // Before kIntegrityFormatVersion, a replica can exclude writers only by its deletion.
-Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster, const VolumeStatus& volume,
+Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster,
+                                           const VolumeInspection& inspection,
                                            std::vector<Member> members,
                                            DeleteReplicaRequest request) {
-  if (IsFormatSwitchBlocked(volume)) {
-    request.ownership_epoch = 0;  // An extension, which those stores would not handle.
-    co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
-  }
   Catalog catalog(cluster.metadata);
   const Result<bool> can_prepare = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
   if (!can_prepare) co_return std::unexpected(can_prepare.error());
+  const Result<bool> is_blocked = co_await DetectBlockedFormatSwitch(cluster, inspection);
+  if (!is_blocked) co_return std::unexpected(is_blocked.error());
+  if (*is_blocked) {
+    request.ownership_epoch = 0;  // An extension, which those stores would not handle.
+    co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
+  }
   if (!*can_prepare) co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
   const PrepareDeletionRequest preparation{request};
   co_return co_await PrepareDeletions(cluster.stores, std::move(members), preparation);
@@ -174,7 +177,8 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
       .generation = layout.generation,
       .force = options.is_forced,
       .ownership_epoch = volume.ownership.FindHolder() == nullptr ? volume.ownership.epoch : 0};
-  const Result<MemberResults> results = co_await ExcludeWriters(cluster, volume, members, request);
+  const Result<MemberResults> results =
+      co_await ExcludeWriters(cluster, checked.inspection, members, request);
   if (!results) co_return std::unexpected(results.error());
   std::set<uint64_t> remaining_replica_ids;
   std::vector<Member> responsive_members;
