@@ -1,6 +1,6 @@
 # A resync discards its briefly unreadable copy of a block that both peers have lost
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -14,7 +14,9 @@ copy with a peer's hash, so `CopyDamagedBlocks` stores the block as damaged, whi
 **Fix.** If the store had a read error during the comparison, the attempt fails and is repeated. The block is stored as damaged only
 after 30 s, so that a bad sector does not block the resync forever, and never while the device is known to fail every read.
 
-**Cost.** A batch with a block that is lost on both peers and on a bad sector here delays the resync by 30 s. A single sector that is
-unreadable for longer than that, and then recovers, is still discarded.
+**Cost.** A batch with a block that is lost on both peers and on a bad sector here delays the resync by 30 s.
 
 **Test.** `ResyncDamageTest.S9ResyncWaitsUntilItsLastIntactCopyIsReadable`.
+
+**Still open.** A single block that is unreadable for over 30 s, and then recovers, is still discarded if no peer's record of changes
+shows it unchanged. `tests/reproductions/history/resync_discards_unreadable_last_copy.py` is expected to fail.
