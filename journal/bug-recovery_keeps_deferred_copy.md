@@ -1,6 +1,6 @@
 # A forced recovery keeps a deferred block instead of a briefly unreadable one
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store. It came with [deferred blocks](bug-known31_resync_waits.md).
 
@@ -10,6 +10,7 @@ Found by a model that tested the store. It came with [deferred blocks](bug-known
 **Cause.** A and B have equal logs and equal counts of damaged blocks. The choice of the survivor does not distinguish a deferred block,
 which has no content, from an unreadable one. Without the deferral, B was still resyncing, so A survived.
 
-**Attempts.** None.
+**Fix.** A replica reports `ReplicaStatus::deferred_block_count`. Among equal logs and equal counts of damaged blocks, the survivor has
+the fewest deferred ones. The deferral position cannot decide this, because writers pass it to every member.
 
-**Test.** `tests/reproductions/history/recovery_keeps_deferred_copy.py`, which is expected to fail.
+**Test.** `ResyncDamageTest.S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBlock` and `S9StatusCountsADeferredBlockUntilItIsRepaired`.

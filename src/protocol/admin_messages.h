@@ -195,11 +195,14 @@ struct HashBlocksReply {
   // If the block of `candidate_block` is deferred, a seq after which no entry up to `commit_seq`
   // covers it. Otherwise 0.
   uint64_t unchanged_after_seq = 0;
+  // The block of `candidate_block` is damaged, and a device read failed while it was read.
+  bool has_read_error = false;
 
   static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.hashes); }
   static void VisitExtensions(auto& self, auto& visit) {
     visit(20, self.is_candidate_different);
     visit(21, self.unchanged_after_seq);
+    visit(22, self.has_read_error);
   }
 };
 

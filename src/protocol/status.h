@@ -122,6 +122,7 @@ struct ReplicaStatus {
   bool is_resync_blocked = false;
   // An uncommitted entry of its log that fails its checksum, and that a peer has asked for.
   std::optional<LogPosition> damaged_entry_position;
+  uint64_t deferred_block_count = 0;  // The part of `damaged_block_count` that a resync deferred.
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -147,6 +148,7 @@ struct ReplicaStatus {
     visit(21, self.is_unverified);
     visit(22, self.is_resync_blocked);
     visit(23, self.damaged_entry_position);
+    visit(24, self.deferred_block_count);
     visit(60, self.is_reserved);
   }
 };

@@ -55,9 +55,10 @@ HashBlocksRequest MakeCandidateRequest(const Member& peer, uint64_t min_commit_s
   return request;
 }
 
-// Fails if one of `peers` has deferred a block of `ranges`.
+// Fails if one of `peers` has deferred a block of `ranges`. Sets `has_read_error` if one reports a
+// read error for a block of `ranges`.
 Task<Status> CheckNotDeferred(ReplicaCore& core, std::vector<Member> peers,
-                              std::vector<BlockRange> ranges) {
+                              std::vector<BlockRange> ranges, bool* has_read_error) {
   if (core.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return Status();
   const Buffer zeros = Buffer::AllocateZeroed(kBlockSize);
   for (const uint64_t block : ExpandRanges(ranges)) {
@@ -65,6 +66,7 @@ Task<Status> CheckNotDeferred(ReplicaCore& core, std::vector<Member> peers,
       HashBlocksRequest request = MakeCandidateRequest(peer, 0, block, zeros.span());
       const Result<HashBlocksReply> reply = co_await core.CallPeer(peer, std::move(request));
       if (!reply) co_return std::unexpected(reply.error());
+      if (reply->has_read_error) *has_read_error = true;
       if (reply->unchanged_after_seq != 0) {
         co_return MakeError(ErrorCode::kUnavailable,
                             "block {} is deferred at {}, and no peer supplies it", block,
@@ -339,8 +341,9 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   // A replacement must not finish, because the copy that the deferral relies on may be unreadable
   // only for a while.
   const Member* member = core_.metadata.layout.FindMember(core_.GetReplicaId());
+  bool has_read_error = false;
   if (status && (member == nullptr || member->role != MemberRole::kVoter)) {
-    status = co_await CheckNotDeferred(core_, damaged_peers, ranges);
+    status = co_await CheckNotDeferred(core_, damaged_peers, ranges, &has_read_error);
     if (status) status = co_await CheckDevicesAreReadable(core_, damaged_peers);
     // A peer may have repaired its deferred block since it reported the damage.
     for (size_t index = 0; status && index < damaged_peers.size(); ++index) {
@@ -355,9 +358,8 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     return outdated_blocks.containsRange(range.first, range.GetEnd());
   };
   const bool is_deferred = can_defer && std::ranges::all_of(ranges, is_outdated);
-  if (status && core_.context.GetStore().GetReadErrorCount() != read_error_count) {
-    status = CheckReadErrorTimeout(ranges.front().first);
-  }
+  if (core_.context.GetStore().GetReadErrorCount() != read_error_count) has_read_error = true;
+  if (status && has_read_error) status = CheckReadErrorTimeout(ranges.front().first);
   if (!status && !is_deferred) {
     if (!std::exchange(progress_.unavailable_block, ranges.front().first)) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits: {}", core_.metadata.layout.name,
@@ -377,7 +379,7 @@ Status BlockCopy::CheckReadErrorTimeout(uint64_t block) {
     return {};
   }
   return MakeError(ErrorCode::kUnavailable,
-                   "block {} is damaged on every peer, and the local device has read errors",
+                   "block {} is damaged on every peer, and a member's device has read errors",
                    block);
 }
 
@@ -415,7 +417,10 @@ Task<> BlockCopy::WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_def
     core_.SaveMetadata();
     co_await core_.WaitUntilDurable();
   }
-  co_await WriteBlocks(std::move(ranges), std::move(data));
+  co_await WriteBlocks(ranges, std::move(data));
+  if (!is_deferred) co_return;
+  // The repairer counts a block as deferred only once the store has its mark.
+  for (const uint64_t block : ExpandRanges(ranges)) repairer_.AddBlock(block);
 }
 
 // The peer compares, because its salt never leaves its store.

@@ -17,7 +17,7 @@ struct CopyProgress {
   uint64_t remaining_blocks = 0;
   // A block that is damaged on the source, for which the copy waits for another voter.
   std::optional<uint64_t> unavailable_block;
-  // Since then, the copy has waited for its own device to read such a block.
+  // Since then, the copy has waited for a member's device to read such a block.
   std::optional<TimePoint> first_read_error_time;
   // Of the current attempt.
   TimePoint start_time;
@@ -66,7 +66,7 @@ class BlockCopy {
   Task<Result<std::vector<BlockRange>>> KeepMatchingBlocks(Member peer,
                                                            std::vector<BlockRange> ranges,
                                                            Roaring* outdated_blocks);
-  // Called after a read error. Fails while the own copy of `block` may become readable again.
+  // Called after a read error. Fails while a copy of `block` may become readable again.
   Status CheckReadErrorTimeout(uint64_t block);
   Task<bool> CanDeferBlocks();
   // A deferred block is a damaged one that is known to be unchanged since the deferral position.

@@ -117,11 +117,13 @@ Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
                         candidate.size(), CountBlocks(request.ranges), kBlockSize);
   }
   const uint64_t first_block = request.ranges.empty() ? 0 : request.ranges.front().first;
+  const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
   ReadBlocksRequest read_request = std::move(request);
   const Result<ReadBlocksReply> read = co_await Answer(std::move(read_request));
   if (!read) co_return std::unexpected(read.error());
   HashBlocksReply reply{.commit_seq = read->commit_seq, .hashes = HashBlocks(read->data)};
   if (candidate.empty() || reply.hashes.front()) co_return reply;
+  reply.has_read_error = core_.context.GetStore().GetReadErrorCount() != read_error_count;
   const StoredHashMatch match = core_.log.CompareStoredHash(first_block, candidate);
   if (match == StoredHashMatch::kEqual) reply.hashes.front() = ComputeHash128(candidate);
   reply.is_candidate_different = match == StoredHashMatch::kDifferent;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/backoff.h"
@@ -24,6 +25,7 @@ void Repairer::AddBlock(uint64_t block) {
                  core_.metadata.layout.name, block, core_.GetReplicaId());
   }
   if (damaged_blocks_.size() < kMaxDamagedBlocks) damaged_blocks_.insert(block);
+  UpdateDeferredState(block);
   Resume();
 }
 
@@ -87,8 +89,19 @@ Task<std::vector<BlockRange>> Repairer::FindDamagedBlocks(std::vector<BlockRange
       core_.loop.CountEvent("replica.block_repaired");
       repaired_block_count_ += damaged_blocks_.erase(blocks[index]);
     }
+    UpdateDeferredState(blocks[index]);
   }
   co_return damaged_ranges;
+}
+
+void Repairer::UpdateDeferredState(uint64_t block) {
+  static constexpr std::array<uint8_t, kBlockSize> kZeros{};
+  if (damaged_blocks_.contains(block) &&
+      core_.log.CompareStoredHash(block, kZeros) == StoredHashMatch::kDeferred) {
+    deferred_blocks_.insert(block);
+  } else {
+    deferred_blocks_.erase(block);
+  }
 }
 
 }  // namespace walbd

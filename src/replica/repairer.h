@@ -26,6 +26,7 @@ class Repairer {
   void Resume();
 
   uint64_t CountDamagedBlocks() const { return damaged_blocks_.size(); }
+  uint64_t CountDeferredBlocks() const { return deferred_blocks_.size(); }
   uint64_t GetRepairedBlockCount() const { return repaired_block_count_; }
 
  private:
@@ -33,9 +34,11 @@ class Repairer {
   Task<> CopyFromPeer(Member source, std::vector<BlockRange> ranges);
   // Forgets the blocks of `ranges` that are intact, and returns the others.
   Task<std::vector<BlockRange>> FindDamagedBlocks(std::vector<BlockRange> ranges);
+  void UpdateDeferredState(uint64_t block);
 
   ReplicaCore& core_;
   absl::btree_set<uint64_t> damaged_blocks_;
+  absl::btree_set<uint64_t> deferred_blocks_;  // A subset of `damaged_blocks_`.
   uint64_t repaired_block_count_ = 0;
   TaskGroup tasks_;
 };

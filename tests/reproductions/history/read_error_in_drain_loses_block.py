@@ -1,7 +1,7 @@
 """A drain deletes the last intact copy of a block that is unreadable while it is copied.
 
 Steps: damage one block on two replicas. Drain the third replica's node, while reads of that block
-fail there (not with --control). The fault ends after at most 20 s.
+fail there (not with --control). The fault ends after at most 60 s.
 Expected: a read then returns the block.
 Actual: the new replica has stored the block as damaged, and the intact copy is deleted.
 """
@@ -21,7 +21,7 @@ with Cluster(nodes=4, journal="4M", store="512M", start=False) as cluster:
     set_block_read_fault(cluster, drained_node, make_block("acknowledged"), not IS_CONTROL)
     assert all(damage_copies(cluster, node, "acknowledged") for node in damaged_nodes)
     note("drain:", cluster.cli("node", "drain", drained_node, timeout=10).text)
-    wait_for(lambda: drained_node not in get_member_nodes(cluster, "volume"), 10)
+    wait_for(lambda: drained_node not in get_member_nodes(cluster, "volume"), 50)
     set_block_read_fault(cluster, drained_node, make_block("acknowledged"), False)
     assert wait_for(lambda: drained_node not in get_member_nodes(cluster, "volume"), 60)
     label = read_label(cluster, "volume", 0, 8)

@@ -1,6 +1,7 @@
 // A resync whose sources have damaged blocks.
 
 #include "controller/member_requests.h"
+#include "controller/node_admin.h"
 #include "replica/replica_metadata.h"
 #include "tests/sim/checker/block_content.h"
 #include "tests/sim/random_run/disk_damager.h"
@@ -22,13 +23,27 @@ ClusterOptions MakeOptions() {
           .node = {.replica = {.resync_bytes_per_second = kMiB}}};
 }
 
-// Damages every version of `block` on the node's disk.
-void DamageBlock(NodeHost& node, uint64_t block) {
-  Disk& disk = node.GetDisk();
+// Returns the offset of every version of `block` on `disk`.
+std::vector<uint64_t> FindBlockOffsets(Disk& disk, uint64_t block) {
+  std::vector<uint64_t> offsets;
   for (const uint64_t offset : ListBlockOffsets(disk, BlockClass::kGuestData)) {
     if (GetTaggedBlock(ReadContentTag(disk.GetImage().GetBlock(offset / kBlockSize))) == block) {
-      disk.FlipBit(offset + 100);
+      offsets.push_back(offset);
     }
+  }
+  return offsets;
+}
+
+void DamageBlock(NodeHost& node, uint64_t block) {
+  Disk& disk = node.GetDisk();
+  for (const uint64_t offset : FindBlockOffsets(disk, block)) disk.FlipBit(offset + 100);
+}
+
+// Reads of `block` fail until Disk::CancelFailures.
+void FailBlockReads(NodeHost& node, uint64_t block) {
+  Disk& disk = node.GetDisk();
+  for (const uint64_t offset : FindBlockOffsets(disk, block)) {
+    disk.FailNextReads(offset, UINT32_MAX);
   }
 }
 
@@ -303,6 +318,67 @@ uint64_t DeferBlockOnB(Scenario& scenario) {
   client.session.Close();
   scenario.RunFor(1s);
   return write_id;
+}
+
+TEST_P(ResyncDamageTest, S9StatusCountsADeferredBlockUntilItIsRepaired) {
+  Scenario scenario(GetParam());
+  DeferBlockOnB(scenario);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kA).value().deferred_block_count, 0);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 1);
+  scenario.StartNodes({kC});
+  CheckHealthBecomesOk(scenario);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 0);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBlock) {
+  Scenario scenario(GetParam(), {.node_count = 5});
+  scenario.GetControllers().front().Kill();
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  NodeHost& lagging_node = scenario.GetMemberNode(members[0]);
+  NodeHost& source_node = scenario.GetMemberNode(members[1]);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  scenario.RunFor(1s);
+  lagging_node.Kill();
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  scenario.GetMemberNode(members[2]).Kill();
+  FailBlockReads(source_node, 0);
+  lagging_node.Start();
+  scenario.WriteBlock(client, 1);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
+  client.session.Close();
+  scenario.RunFor(10s);
+  Simulation& simulation = scenario.GetSimulation();
+  const RecoveryPlan plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name))
+          .value();
+  const RecoveryOptions options{.is_client_stopped = true, .unix_time = scenario.GetUnixTime()};
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), plan, options)));
+  source_node.GetDisk().CancelFailures();
+  scenario.GetControllers().front().Start();
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9DrainWaitsUntilTheLastIntactCopyIsReadable) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  NodeHost& drained_node = scenario.GetMemberNode(members[0]);
+  Client& client = scenario.Attach(kFirstGateway);
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  FailBlockReads(drained_node, 0);
+  for (const size_t index : {kB, kC}) DamageBlock(scenario.GetMemberNode(members[index]), 0);
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      StartDrain(scenario.GetAdminAccess(), NodeNames{drained_node.GetName()}, false)));
+  scenario.RunFor(20s);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_source_damaged"), 0);
+  drained_node.GetDisk().CancelFailures();
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).FindMember(members[0].replica_id), nullptr);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
 TEST_P(ResyncDamageTest, S9DeferredBlockCanBeOverwritten) {
