@@ -63,8 +63,9 @@ std::vector<size_t> SelectLoopsToMove(std::span<const Duration> busy_times) {
 }
 
 Result<std::unique_ptr<LoopPool>> LoopPool::Start(const std::string& name,
-                                                  std::span<UringLoop* const> loops) {
-  std::unique_ptr<LoopPool> pool(new LoopPool(loops));
+                                                  std::span<UringLoop* const> loops,
+                                                  CpuClock cpu_clock) {
+  std::unique_ptr<LoopPool> pool(new LoopPool(loops, std::move(cpu_clock)));
   for (size_t index = 0; index < pool->runners_.size(); ++index) {
     Result<std::thread> thread = StartThread(fmt::format("{}{}", name, index),
                                              [&self = *pool, index] { self.RunThread(index); });
@@ -74,8 +75,8 @@ Result<std::unique_ptr<LoopPool>> LoopPool::Start(const std::string& name,
   return pool;
 }
 
-LoopPool::LoopPool(std::span<UringLoop* const> loops)
-    : runners_(std::min(CountUsableCores(), loops.size())) {
+LoopPool::LoopPool(std::span<UringLoop* const> loops, CpuClock cpu_clock)
+    : cpu_clock_(std::move(cpu_clock)), runners_(std::min(CountUsableCores(), loops.size())) {
   for (UringLoop* loop : loops) runners_.front().loops.push_back({loop});
 }
 
@@ -97,10 +98,10 @@ struct LoopPool::Sample {
 };
 
 LoopPool::Sample LoopPool::RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
-                                     const std::atomic<bool>& is_interrupted) {
+                                     const std::atomic<bool>& is_interrupted) const {
   Sample sample{.busy_times = std::vector<Duration>(loops.size())};
   Duration long_rounds_time{};
-  const Duration start_cpu_time = ReadThreadCpuTime();
+  const Duration start_cpu_time = cpu_clock_();
   const TimePoint start_time = ReadClock();
   while (sample.elapsed < kSamplingPeriod && !is_interrupted) {
     Duration round_time{};
@@ -114,7 +115,7 @@ LoopPool::Sample LoopPool::RunPeriod(std::span<UringLoop* const> loops, EventWai
     sample.elapsed = ReadClock() - start_time;
   }
   // Rounds are also long while the thread has no core, and another thread would make that worse.
-  const Duration off_core_time = sample.elapsed - (ReadThreadCpuTime() - start_cpu_time);
+  const Duration off_core_time = sample.elapsed - (cpu_clock_() - start_cpu_time);
   sample.long_round_share = ToSeconds(long_rounds_time - off_core_time) / ToSeconds(sample.elapsed);
   return sample;
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "io/clock.h"
 #include "io/uring_loop.h"
 
 namespace walbd {
@@ -28,9 +30,13 @@ std::vector<size_t> SelectLoopsToMove(std::span<const Duration> busy_times);
 // thread-local state.
 class LoopPool {
  public:
+  // Returns the CPU time of the calling thread.
+  using CpuClock = std::function<Duration()>;
+
   // Starts a thread for each loop, but no more than there are cores. The loops outlive the pool.
   static Result<std::unique_ptr<LoopPool>> Start(const std::string& name,
-                                                 std::span<UringLoop* const> loops);
+                                                 std::span<UringLoop* const> loops,
+                                                 CpuClock cpu_clock = ReadThreadCpuTime);
   LoopPool(const LoopPool&) = delete;
   LoopPool& operator=(const LoopPool&) = delete;
   // Joins the threads. The caller's thread may use the loops afterwards.
@@ -55,12 +61,12 @@ class LoopPool {
 
   struct Sample;
 
-  explicit LoopPool(std::span<UringLoop* const> loops);
+  LoopPool(std::span<UringLoop* const> loops, CpuClock cpu_clock);
 
   void RunThread(size_t runner_index);
   // Runs `loops` for one sampling period, or until `is_interrupted` is set.
-  static Sample RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
-                          const std::atomic<bool>& is_interrupted);
+  Sample RunPeriod(std::span<UringLoop* const> loops, EventWaiter& waiter,
+                   const std::atomic<bool>& is_interrupted) const;
   // These are called with mutex_ locked.
   void Split(Runner& runner, const Sample& sample, double max_utilization, TimePoint now);
   // Moves a loop to the first of `target_count` runners that is in use and has capacity for it.
@@ -70,6 +76,7 @@ class LoopPool {
   // Makes the thread read `loops` and is_stopping_ again.
   static void Interrupt(Runner& runner);
 
+  const CpuClock cpu_clock_;
   std::mutex mutex_;  // Guards the members below, except for the threads.
   std::deque<Runner> runners_;
   bool is_stopping_ = false;

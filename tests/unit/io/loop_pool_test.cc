@@ -12,6 +12,7 @@
 
 #include "io/clock.h"
 #include "io/thread.h"
+#include "tests/unit/io/dedicated_core_clock.h"
 
 namespace walbd {
 namespace {
@@ -45,7 +46,7 @@ class LoopPoolTest : public ::testing::Test {
   LoopPoolTest() {
     std::vector<UringLoop*> loops;
     while (loops.size() < kLoopCount) loops.push_back(loops_.emplace_back(is_loaded_).loop.get());
-    pool_ = LoopPool::Start("test", loops).value();
+    pool_ = LoopPool::Start("test", loops, MakeDedicatedCoreClock(is_loaded_)).value();
   }
 
   size_t CountThreads() const {

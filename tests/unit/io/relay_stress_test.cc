@@ -12,6 +12,7 @@
 #include "io/loop_pool.h"
 #include "io/stream_relay.h"
 #include "io/thread.h"
+#include "tests/unit/io/dedicated_core_clock.h"
 #include "tests/unit/io/device_operations.h"
 #include "tests/unit/io/message_recorder.h"
 #include "tests/unit/io/test_authority.h"
@@ -172,7 +173,8 @@ TEST_P(RelayStressTest, DataSurvivesLoopsMovingBetweenThreads) {
   std::vector<UringLoop*> loops;
   while (loops.size() < 5) loops.push_back(loops_.emplace_back(is_loaded_).loop.get());
   const Server server(loops, address_, device_directory_.GetPath("device"));
-  const std::unique_ptr<LoopPool> pool = LoopPool::Start("test", loops).value();
+  const std::unique_ptr<LoopPool> pool =
+      LoopPool::Start("test", loops, MakeDedicatedCoreClock(is_loaded_)).value();
   for (int cycle = 0; cycle < 3; ++cycle) {
     ASSERT_TRUE(RunLightLoadUntil([this] { return IsOnOneThread(); }));
     is_loaded_ = true;
