@@ -21,4 +21,4 @@ node polls etcd for the cluster's version. A command between the switch and that
 
 **Cost.** In that state, a client that attaches during a deletion can leave the volume [with fewer replicas](bug-canceled_delete_loses_quorum.md).
 
-**Test.** `tests/cluster/test_full_store_at_switch.py`. It reaches the interval before the poll only by chance.
+**Test.** `tests/cluster/test_full_store_at_switch.py`, and `BlockedFormatSwitchTest` for the interval before the poll.

@@ -70,7 +70,8 @@ Message StubStore::Answer(const GetLayoutRequest& request) {
 
 Message StubStore::Answer(const GetStatusRequest& request) {
   GetStatusReply reply{.statistics = base_statistics_,
-                       .recent_blocks_per_second = recent_blocks_per_second_};
+                       .recent_blocks_per_second = recent_blocks_per_second_,
+                       .space_shortage = space_shortage_};
   for (const auto& [replica_id, replica] : replicas_) {
     reply.statistics.reserved_bytes += replica.size_bytes + base_statistics_.replica_overhead_bytes;
     reply.statistics.allocated_bytes += replica.status.allocated_bytes;

@@ -33,6 +33,7 @@ class StubStore {
     on_request_ = std::move(on_request);
   }
   void SetRecentBlocksPerSecond(uint64_t rate) { recent_blocks_per_second_ = rate; }
+  void SetSpaceShortage(std::string description) { space_shortage_ = std::move(description); }
   // The reported statistics are these, with the sizes and the number of the replicas added.
   StoreStatistics& GetBaseStatistics() { return base_statistics_; }
   void ReportFailure() { agent_.ReportStoreFailure(address_.store_id, {.message = "sync failed"}); }
@@ -64,6 +65,7 @@ class StubStore {
   std::map<uint64_t, Replica> replicas_;
   StoreStatistics base_statistics_;
   uint64_t recent_blocks_per_second_ = 0;
+  std::string space_shortage_;
   uint64_t request_count_ = 0;
   uint64_t reported_replica_count_ = 0;
   std::function<Status(const Message&)> on_request_;
