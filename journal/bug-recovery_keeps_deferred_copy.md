@@ -1,6 +1,6 @@
 # A forced recovery keeps a deferred block instead of a briefly unreadable one
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested the store. It came with [deferred blocks](bug-known31_resync_waits.md).
 
@@ -14,3 +14,6 @@ which has no content, from an unreadable one. Without the deferral, B was still 
 the fewest deferred ones. The deferral position cannot decide this, because writers pass it to every member.
 
 **Test.** `ResyncDamageTest.S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBlock` and `S9StatusCountsADeferredBlockUntilItIsRepaired`.
+
+**Still open.** If A also cannot read a block that B has intact, A has two damaged blocks and B has one. `FindBestCopy` compares those
+counts first, so B survives and the deferred block is lost. `tests/reproductions/history/recovery_keeps_deferred_copy.py` is expected to fail.

@@ -28,6 +28,7 @@ EXPECTED_FAILURES = [
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
     ("history/resync_discards_unreadable_last_copy", 55, RACY),
     ("history/read_error_in_drain_loses_block", 50, RACY),
+    ("history/recovery_keeps_deferred_copy", 20, RACY),
     ("history/unreadable_source_invalidates_last_copy", 30, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
