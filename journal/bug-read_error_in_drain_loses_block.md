@@ -1,6 +1,6 @@
 # A drain deletes the last intact copy of a briefly unreadable block
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,12 +10,15 @@ finishes, and reads of the block fail even after the fault has ended.
 **Cause.** A store reports a read error as damage. Every voter has answered and none has deferred the block, so
 `BlockCopy::CopyDamagedBlocks` lets the learner store it as damaged. The controller then removes the intact copy.
 
-**Attempts.** Fixed for faults shorter than 30 s.
-A voter reports the read error in `HashBlocksReply::has_read_error`. The learner then retries for 30 s, as it does after a
-[read error on its own device](bug-resync_discards_unreadable_last_copy.md).
+**Failed attempt.** A voter reports the read error in `HashBlocksReply::has_read_error`, and the learner retried for 30 s. A longer fault
+still lost the block.
 
-**Cost.** A bad sector in a block with no intact copy delays a move by 30 s for each batch that has one. A read error of a single block
-that lasts longer still counts as damage, and the block is then lost: otherwise a bad sector would block the replacement for good.
+**Fix.** `ConfirmDamage` has no timeout. A learner stores a block as damaged only if each voter has read it without an error and found it
+damaged, in one and the same reply. Before, a successful read for that check followed by a failed read for the copy also counted as damage.
+The change only makes a learner wait, so it cannot lose a write.
 
-**Test.** `ResyncDamageTest.S9DrainWaitsUntilTheLastIntactCopyIsReadable` covers a short fault.
-`tests/reproductions/history/read_error_in_drain_loses_block.py` has a longer one, and is expected to fail.
+**Cost.** A permanent bad sector in a block with no readable copy stops the volume's moves and replacements. Its voters keep serving the other
+blocks. `status` lists the resync, and the learner's log names the block. The operator gives the block up by overwriting or discarding it, or
+with `force-recover` if a replica is missing. A voter of release 0.2 reports no read error.
+
+**Test.** `ResyncDamageTest.S9DrainKeepsAnUnreadableLastCopyWithoutATimeout` and `S9DrainWaitsUntilTheLastIntactCopyIsReadable`.

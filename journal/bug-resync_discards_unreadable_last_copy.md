@@ -1,6 +1,6 @@
 # A resync discards its briefly unreadable copy of a block that both peers have lost
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,12 +11,13 @@ is then damaged on all three replicas for good, although C's copy was intact.
 copy with a peer's hash, so `CopyDamagedBlocks` stores the block as damaged, which replaces its checksum. Only a block that a peer has deferred
 [is kept](bug-read_error_in_resync_destroys_block.md).
 
-**Fix.** If the store had a read error during the comparison, the attempt fails and is repeated. The block is stored as damaged only
-after 30 s, so that a bad sector does not block the resync forever, and never while the device is known to fail every read.
+**Failed attempt.** The resync retried for 30 s after a read error, and then stored the block as damaged. A longer fault still lost it.
 
-**Cost.** A batch with a block that is lost on both peers and on a bad sector here delays the resync by 30 s.
+**Fix.** The attempt fails for as long as the own copy is unreadable and a peer may have a checksum that would prove it current. Attempts
+are up to 2 s apart. The change only makes a resync wait, so it cannot lose a write.
 
-**Test.** `ResyncDamageTest.S9ResyncWaitsUntilItsLastIntactCopyIsReadable`.
+**Cost.** With a permanent bad sector there, the replica keeps resyncing until the block is overwritten or discarded. `status` lists the resync,
+and the node's log names the block. The other two replicas serve the volume. Without one of them,
+[the whole volume waits](bug-known31_resync_waits.md).
 
-**Still open.** A single block that is unreadable for over 30 s, and then recovers, is still discarded if no peer's record of changes
-shows it unchanged. `tests/reproductions/history/resync_discards_unreadable_last_copy.py` is expected to fail.
+**Test.** `ResyncDamageTest.S9ResyncKeepsItsUnreadableLastCopyWithoutATimeout` and `S9ResyncWaitsUntilItsLastIntactCopyIsReadable`.

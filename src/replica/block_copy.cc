@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 #include <deque>
 #include <numeric>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 #include "protocol/format_version.h"
@@ -25,8 +27,6 @@ constexpr Duration kCursorSaveInterval = 100ms;
 constexpr Duration kMaxBatchDelay = 10s;
 constexpr Duration kStatusTimeout = 500ms;
 constexpr Duration kSpaceCheckInterval = 100ms;
-// Longer than Store::IsDeviceWriteOnly takes to detect a device that fails every read.
-constexpr Duration kReadErrorTimeout = 30s;
 // A shorter run of changed blocks is cheaper to read than to look up in the source's allocation.
 constexpr uint64_t kMinHoleRunBlocks = 256;
 // Bounds what one write of holes adds to a checkpoint.
@@ -55,23 +55,28 @@ HashBlocksRequest MakeCandidateRequest(const Member& peer, uint64_t min_commit_s
   return request;
 }
 
-// Fails if one of `peers` has deferred a block of `ranges`. Sets `has_read_error` if one reports a
-// read error for a block of `ranges`.
-Task<Status> CheckNotDeferred(ReplicaCore& core, std::vector<Member> peers,
-                              std::vector<BlockRange> ranges, bool* has_read_error) {
+// Fails unless each of `peers` reads each block of `ranges` without an error, and finds it damaged.
+// If `peers` omits a voter, it also fails for a deferred block, which that voter may have intact.
+Task<Status> ConfirmDamage(ReplicaCore& core, std::vector<Member> peers,
+                           std::vector<BlockRange> ranges, bool omits_voter) {
   if (core.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return Status();
-  const Buffer zeros = Buffer::AllocateZeroed(kBlockSize);
+  // Only a reply to a candidate reports read errors. This one matches no guest's block.
+  std::vector<uint8_t> candidate(kBlockSize);
+  const uint64_t replica_id = core.GetReplicaId();
+  std::memcpy(candidate.data(), &replica_id, sizeof(replica_id));
   for (const uint64_t block : ExpandRanges(ranges)) {
     for (const Member& peer : peers) {
-      HashBlocksRequest request = MakeCandidateRequest(peer, 0, block, zeros.span());
+      HashBlocksRequest request = MakeCandidateRequest(peer, 0, block, candidate);
       const Result<HashBlocksReply> reply = co_await core.CallPeer(peer, std::move(request));
       if (!reply) co_return std::unexpected(reply.error());
-      if (reply->has_read_error) *has_read_error = true;
-      if (reply->unchanged_after_seq != 0) {
-        co_return MakeError(ErrorCode::kUnavailable,
-                            "block {} is deferred at {}, and no peer supplies it", block,
-                            peer.store.address);
-      }
+      std::string_view state;
+      if (omits_voter && reply->unchanged_after_seq != 0) state = "deferred";
+      if (reply->has_read_error) state = "unreadable";
+      if (reply->hashes.size() == 1 && reply->hashes.front()) state = "intact again";
+      if (state.empty()) continue;
+      co_return MakeError(ErrorCode::kUnavailable,
+                          "no peer has supplied block {}, which is {} at {}", block, state,
+                          peer.store.address);
     }
   }
   co_return Status();
@@ -305,6 +310,7 @@ Task<> BlockCopy::CopyBatch(std::vector<BlockRange> ranges, BandwidthLimiter::Pe
 Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
   Status status;
   std::vector<Member> damaged_peers(1, source_);
+  bool omits_voter = false;
   for (const Member& peer : core_.GetPeers()) {
     if (peer.role == MemberRole::kLearner || peer.replica_id == source_.replica_id) continue;
     Result<std::vector<BlockRange>> damaged = co_await CopyIntactBlocks(peer, ranges);
@@ -314,6 +320,7 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
       damaged_peers.push_back(peer);
       continue;
     }
+    omits_voter = true;
     const bool has_no_copy = co_await HasNoCopy(peer, damaged.error().code);
     if (has_no_copy) continue;
     status = MakeError(ErrorCode::kUnavailable, "block {} is damaged at {}, and {} failed: {}",
@@ -327,39 +334,29 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     ranges = std::move(*changed);
     if (ranges.empty()) co_return Status();
   }
-  bool can_defer = false;
-  if (!status) can_defer = co_await CanDeferBlocks();
-  Roaring outdated_blocks;
-  const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
+  CopyComparison comparison;
+  if (!status) comparison.can_defer = co_await CanDeferBlocks();
   for (const Member& peer : damaged_peers) {
     Result<std::vector<BlockRange>> unmatched =
-        co_await KeepMatchingBlocks(peer, ranges, can_defer ? &outdated_blocks : nullptr);
+        co_await KeepMatchingBlocks(peer, ranges, comparison);
     if (!unmatched) co_return std::unexpected(std::move(unmatched.error()));
     ranges = std::move(*unmatched);
     if (ranges.empty()) co_return Status();
   }
-  // A replacement must not finish, because the copy that the deferral relies on may be unreadable
-  // only for a while.
+  // A finished replacement lets the controller delete a copy that may become readable again.
   const Member* member = core_.metadata.layout.FindMember(core_.GetReplicaId());
-  bool has_read_error = false;
   if (status && (member == nullptr || member->role != MemberRole::kVoter)) {
-    status = co_await CheckNotDeferred(core_, damaged_peers, ranges, &has_read_error);
+    status = co_await ConfirmDamage(core_, damaged_peers, ranges, omits_voter);
     if (status) status = co_await CheckDevicesAreReadable(core_, damaged_peers);
-    // A peer may have repaired its deferred block since it reported the damage.
-    for (size_t index = 0; status && index < damaged_peers.size(); ++index) {
-      Result<std::vector<BlockRange>> damaged =
-          co_await CopyIntactBlocks(damaged_peers[index], ranges);
-      if (!damaged) co_return std::unexpected(std::move(damaged.error()));
-      ranges = std::move(*damaged);
-      if (ranges.empty()) co_return Status();
+  }
+  bool is_deferred = comparison.can_defer;
+  for (const uint64_t block : ExpandRanges(ranges)) {
+    if (!comparison.outdated_blocks.contains(block)) is_deferred = false;
+    if (status && comparison.unreadable_blocks.contains(block)) {
+      status = MakeError(ErrorCode::kUnavailable,
+                         "no peer has supplied block {}, which is unreadable in this store", block);
     }
   }
-  const auto is_outdated = [&outdated_blocks](const BlockRange& range) {
-    return outdated_blocks.containsRange(range.first, range.GetEnd());
-  };
-  const bool is_deferred = can_defer && std::ranges::all_of(ranges, is_outdated);
-  if (core_.context.GetStore().GetReadErrorCount() != read_error_count) has_read_error = true;
-  if (status && has_read_error) status = CheckReadErrorTimeout(ranges.front().first);
   if (!status && !is_deferred) {
     if (!std::exchange(progress_.unavailable_block, ranges.front().first)) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits: {}", core_.metadata.layout.name,
@@ -367,20 +364,8 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     }
     co_return status;
   }
-  co_await WriteDamagedBlocks(std::move(ranges), is_deferred);
+  co_await WriteDamagedBlocks(std::move(ranges), is_deferred || comparison.has_deferred_block);
   co_return Status();
-}
-
-Status BlockCopy::CheckReadErrorTimeout(uint64_t block) {
-  const TimePoint now = core_.loop.GetTime();
-  const TimePoint start_time = progress_.first_read_error_time.value_or(now);
-  progress_.first_read_error_time = start_time;
-  if (now - start_time >= kReadErrorTimeout && !core_.context.GetStore().IsDeviceWriteOnly()) {
-    return {};
-  }
-  return MakeError(ErrorCode::kUnavailable,
-                   "block {} is damaged on every peer, and a member's device has read errors",
-                   block);
 }
 
 // The voter with the intact copies must stay a member. Only a learner can replace it, so a learner
@@ -426,10 +411,12 @@ Task<> BlockCopy::WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_def
 // The peer compares, because its salt never leaves its store.
 Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
                                                                     std::vector<BlockRange> ranges,
-                                                                    Roaring* outdated_blocks) {
+                                                                    CopyComparison& comparison) {
   // A request with an extension would raise the peer's format version before the switch.
   if (core_.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return ranges;
+  const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
   const BlockData own_data = co_await core_.ReadBlocks(ranges);
+  const bool has_read_error = core_.context.GetStore().GetReadErrorCount() != read_error_count;
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);
   std::vector<BlockRange> unmatched;
   uint64_t matched_commit_seq = min_commit_seq_;
@@ -441,7 +428,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
     if (has_data) offset += kBlockSize;
     // After a read error, the own copy may still be intact.
     const bool is_damaged = std::ranges::binary_search(own_data.damaged_indexes, index);
-    if (!has_data && !is_damaged && outdated_blocks == nullptr) {
+    if (!has_data && !is_damaged && !comparison.can_defer) {
       AppendBlock(unmatched, blocks[index]);
       continue;
     }
@@ -457,12 +444,14 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
       continue;
     }
     AppendBlock(unmatched, blocks[index]);
+    const bool is_deferred = is_damaged && core_.IsBlockDeferred(blocks[index]);
+    if (is_deferred) comparison.has_deferred_block = true;
     // A hole is outdated too if the peer's block was written with zeros.
-    const bool is_outdated = is_damaged ? core_.log.CompareStoredHash(blocks[index], content) ==
-                                              StoredHashMatch::kDeferred
-                                        : is_equal || reply->is_candidate_different;
-    if (outdated_blocks != nullptr && is_outdated) {
-      outdated_blocks->add(static_cast<uint32_t>(blocks[index]));
+    const bool has_peer_checksum = is_equal || reply->is_candidate_different;
+    if (is_damaged ? is_deferred : has_peer_checksum) {
+      comparison.outdated_blocks.insert(blocks[index]);
+    } else if (is_damaged && has_read_error && (has_peer_checksum || reply->has_read_error)) {
+      comparison.unreadable_blocks.insert(blocks[index]);
     }
   }
   if (CountBlocks(unmatched) == blocks.size()) co_return unmatched;
@@ -567,10 +556,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
 
 void BlockCopy::SaveCursor(uint64_t cursor_block) {
   record_.cursor_block = cursor_block;
-  if (progress_.unavailable_block < cursor_block) {
-    progress_.unavailable_block.reset();
-    progress_.first_read_error_time.reset();
-  }
+  if (progress_.unavailable_block < cursor_block) progress_.unavailable_block.reset();
   if (core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
   cursor_save_time_ = core_.loop.GetTime();
   core_.SaveMetadata();

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <roaring/roaring.hh>
+#include <set>
 #include <vector>
 
 #include "base/task.h"
@@ -15,10 +16,9 @@ namespace walbd {
 struct CopyProgress {
   uint64_t total_blocks = 0;
   uint64_t remaining_blocks = 0;
-  // A block that is damaged on the source, for which the copy waits for another voter.
+  // A block that is damaged on the source, for which the copy waits for another voter, or for the
+  // end of a read error.
   std::optional<uint64_t> unavailable_block;
-  // Since then, the copy has waited for a member's device to read such a block.
-  std::optional<TimePoint> first_read_error_time;
   // Of the current attempt.
   TimePoint start_time;
   uint64_t initial_blocks = 0;
@@ -39,13 +39,22 @@ class BlockCopy {
   // Returns a committed position that no copied block is newer than. The copies are durable. A
   // block that is damaged on the source is read from another voter. It is copied as damaged only if
   // every voter has just reported that block as damaged or has no copy, and the own copy matches
-  // none of their stored hashes. If a voter does not answer, the block is deferred if the own copy
-  // is provably outdated, and otherwise the attempt fails. It fails with kNoSpace instead of
-  // waiting for a free extent. `has_lacked_space` says that an earlier attempt did, and makes this
-  // one discard every hole before it copies.
+  // none of their stored hashes. The attempt fails if that would give up an unreadable copy. If a
+  // voter does not answer, the block is deferred if the own copy is provably outdated, and
+  // otherwise the attempt fails. It fails with kNoSpace instead of waiting for a free extent.
+  // `has_lacked_space` says that an earlier attempt did, and makes this one discard every hole
+  // before it copies.
   Task<Result<LogPosition>> Run(bool has_lacked_space);
 
  private:
+  // What is known about the own copies of one batch's blocks that no peer supplies.
+  struct CopyComparison {
+    bool can_defer = false;  // Holes are compared only if this is set.
+    bool has_deferred_block = false;
+    std::set<uint64_t> outdated_blocks;
+    std::set<uint64_t> unreadable_blocks;  // A peer may prove them current once they are readable.
+  };
+
   Task<Status> ListBlocks();
   Task<Result<ListBlocksReply>> ListSourceBlocks(ListBlocksRequest request);
   // Discards the source's holes in the runs of at least `min_run_blocks` blocks to copy, and
@@ -61,13 +70,10 @@ class BlockCopy {
                    Callback<Status> done);
   Task<Status> CopyDamagedBlocks(std::vector<BlockRange> ranges);
   // Keeps the own copies of `ranges` that `peer`, whose copies are damaged, proves to be current,
-  // and returns the other blocks. Adds the provably outdated ones to `outdated_blocks`, if not
-  // null.
+  // and returns the other blocks, which it classifies in `comparison`.
   Task<Result<std::vector<BlockRange>>> KeepMatchingBlocks(Member peer,
                                                            std::vector<BlockRange> ranges,
-                                                           Roaring* outdated_blocks);
-  // Called after a read error. Fails while a copy of `block` may become readable again.
-  Status CheckReadErrorTimeout(uint64_t block);
+                                                           CopyComparison& comparison);
   Task<bool> CanDeferBlocks();
   // A deferred block is a damaged one that is known to be unchanged since the deferral position.
   Task<> WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_deferred);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "base/backoff.h"
@@ -95,9 +94,7 @@ Task<std::vector<BlockRange>> Repairer::FindDamagedBlocks(std::vector<BlockRange
 }
 
 void Repairer::UpdateDeferredState(uint64_t block) {
-  static constexpr std::array<uint8_t, kBlockSize> kZeros{};
-  if (damaged_blocks_.contains(block) &&
-      core_.log.CompareStoredHash(block, kZeros) == StoredHashMatch::kDeferred) {
+  if (damaged_blocks_.contains(block) && core_.IsBlockDeferred(block)) {
     deferred_blocks_.insert(block);
   } else {
     deferred_blocks_.erase(block);

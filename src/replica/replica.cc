@@ -279,6 +279,10 @@ void Replica::OnAttach(const AttachRequest& request, const ReplyAddress& writer)
 void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
   if (!claim_ || claim_->writer != writer || claim_->request_id != request_id) return;
   claim_->may_follow = true;
+  // A peer that adopted a position above the base could no longer prove to this resync that the
+  // blocks which that peer deferred earlier are unchanged.
+  LogPosition deferral_position = core_.metadata.deferral_position;
+  if (core_.resync_base) deferral_position = std::min(deferral_position, *core_.resync_base);
   writer.Send(AttachReply{.request_id = request_id,
                           .last_position = core_.GetVotingPosition(),
                           .epochs = core_.log.GetEpochs(),
@@ -290,7 +294,7 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .earlier_epochs = GetEarlierEpochs(),
                           .is_unverified = core_.metadata.is_unverified,
                           .ownership_proof = CreateOwnershipProof(writer.link->peer, core_),
-                          .deferral_position = core_.metadata.deferral_position});
+                          .deferral_position = deferral_position});
 }
 
 EpochHistory Replica::GetEarlierEpochs() const {

@@ -1,6 +1,7 @@
 #include "replica/replica_core.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/codec.h"
@@ -28,6 +29,11 @@ bool ReplicaCore::HasUncommittedEntry(LogPosition position) const {
 
 void ReplicaCore::CommitIfInLog(LogPosition position) {
   if (HasUncommittedEntry(position)) log.Commit(position.seq);
+}
+
+bool ReplicaCore::IsBlockDeferred(uint64_t block) {
+  static constexpr std::array<uint8_t, kBlockSize> kZeros{};
+  return log.CompareStoredHash(block, kZeros) == StoredHashMatch::kDeferred;
 }
 
 std::vector<Member> ReplicaCore::GetPeers() const {

@@ -33,6 +33,8 @@ struct ReplicaCore {
   // The end of the log that its votes and acknowledgements stand for.
   LogPosition GetVotingPosition() const { return resync_base.value_or(log.GetLastPosition()); }
   bool HasUncommittedEntry(LogPosition position) const;
+  // Call it after a read of `block`, which loads the checksum.
+  bool IsBlockDeferred(uint64_t block);
   // The other members of its layout, voters first.
   std::vector<Member> GetPeers() const;
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMaxSpaceRetryDelay = 5s;
+constexpr Duration kMaxBlockedRetryDelay = 2s;
 
 }  // namespace
 
@@ -93,10 +94,12 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
   LogPosition end_position;
   bool has_lacked_space = false;
   Backoff space_retry_delay(kRetryDelay, kMaxSpaceRetryDelay);
+  Backoff retry_delay(kRetryDelay, kMaxBlockedRetryDelay);
   for (;; ++peer_index) {
     if (core_.log.IsSuspect()) co_return;  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();
     const Member& source = peers[peer_index % peers.size()];
+    const uint64_t cursor_block = GetRecord().cursor_block;
     BlockCopy copy(core_, repairer_, source, GetRecord(), progress_);
     const Result<LogPosition> result = co_await copy.Run(has_lacked_space);
     if (result) {
@@ -109,7 +112,10 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits for free space in the store",
                    core_.metadata.layout.name, core_.GetReplicaId());
     }
-    co_await Sleep(core_.loop, lacks_space ? space_retry_delay.TakeDelay() : kRetryDelay);
+    // An attempt that waits for a block transfers the batches after it again.
+    if (!progress_.unavailable_block || GetRecord().cursor_block != cursor_block)
+      retry_delay.Reset();
+    co_await Sleep(core_.loop, (lacks_space ? space_retry_delay : retry_delay).TakeDelay());
   }
   co_await WaitUntilStable(end_position);
   core_.metadata.resync.reset();

@@ -61,8 +61,9 @@ constexpr std::array<ProblemText, 19> kProblemTexts{{
     {"Volumes in a forced recovery",
      "If it was interrupted, run `walbd volume force-recover NAME` again."},
     {"Resyncs that wait for a damaged block",
-     "Only the volume's third replica may have it intact. Bring back that node or its disk. If the "
-     "disk is lost, run `walbd volume force-recover NAME`."},
+     "Its last intact copy may be on a replica that is down, or whose disk fails to read it. The "
+     "resyncing node's log names the block. Bring back that node or its disk. To give up the "
+     "block, overwrite or discard it. If the disk is lost, run `walbd volume force-recover NAME`."},
     {"Volumes without a quorum", "Requests wait. Bring back one of their unreachable nodes."},
     {"Volumes with one current replica", "They are repaired first."},
     {"Diverged replicas",

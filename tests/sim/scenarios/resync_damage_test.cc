@@ -405,8 +405,9 @@ constexpr uint64_t kLargeBlockCount = 128 * kJournalBlocks;
 
 // Discards every second block, until A and B have dropped their records of changes.
 void OverflowChangeRecords(Scenario& scenario, Client& client) {
-  for (uint64_t index = 0;
-       !scenario.HasViolation() && scenario.GetEventCount("store.change_record_dropped") < 2;) {
+  const uint64_t end_count = scenario.GetEventCount("store.change_record_dropped") + 2;
+  for (uint64_t index = 0; !scenario.HasViolation() &&
+                           scenario.GetEventCount("store.change_record_dropped") < end_count;) {
     for (const uint64_t end_index = index + 256; index < end_index; ++index) {
       const uint64_t block = (2 * index + 1) % kLargeBlockCount;
       client.session.Submit(
@@ -491,6 +492,137 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryEndsAReplacementThatWaitsForADeferredBl
   ASSERT_TRUE(plan);
   ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan)));
   scenario.WriteAndDetach();
+}
+
+bool HasBlockedResync(Scenario& scenario) {
+  const VolumeStatus status = scenario.FetchClusterStatus().value().volumes.at(0);
+  return std::ranges::any_of(status.members, [](const MemberStatus& member) {
+    return member.replica && member.replica->is_resync_blocked;
+  });
+}
+
+// `node` has the only intact copy of block 0, which holds `write_id`, and cannot read it. The wait
+// ends with the fault, or with a write of the block if `overwrites_block`.
+void ExpectResyncWaitsForReadError(Scenario& scenario, Client& client, NodeHost& node,
+                                   uint64_t write_id, bool overwrites_block) {
+  scenario.RunFor(2min);
+  EXPECT_TRUE(HasBlockedResync(scenario));
+  scenario.WriteBlock(client, 1);
+  if (overwrites_block) {
+    write_id = scenario.WriteBlock(client, 0);
+  } else {
+    node.GetDisk().CancelFailures();
+  }
+  scenario.RunFor(30s);
+  EXPECT_FALSE(HasBlockedResync(scenario));
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9DrainKeepsAnUnreadableLastCopyWithoutATimeout) {
+  for (const bool overwrites_block : {false, true}) {
+    Scenario scenario(GetParam(), {.node_count = 4});
+    const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+    NodeHost& drained_node = scenario.GetMemberNode(members[0]);
+    Client& client = scenario.Attach(kFirstGateway);
+    const uint64_t write_id = scenario.WriteBlock(client, 0);
+    scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+    scenario.RunFor(5s);
+    FailBlockReads(drained_node, 0);
+    for (const size_t index : {kB, kC}) DamageBlock(scenario.GetMemberNode(members[index]), 0);
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(
+        StartDrain(scenario.GetAdminAccess(), NodeNames{drained_node.GetName()}, false)));
+    ExpectResyncWaitsForReadError(scenario, client, drained_node, write_id, overwrites_block);
+    EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).FindMember(members[0].replica_id), nullptr);
+  }
+}
+
+TEST_P(ResyncDamageTest, S9ResyncKeepsItsUnreadableLastCopyWithoutATimeout) {
+  for (const bool overwrites_block : {false, true}) {
+    Scenario scenario(GetParam(), MakeOptions());
+    Client& client = scenario.Attach(kFirstGateway);
+    const uint64_t write_id = InterruptResyncOfC(scenario, client);
+    scenario.WriteBlocks(client, kJournalBlocks, kBlockCount, 2);
+    scenario.RunFor(5s);
+    for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
+    FailBlockReads(scenario.GetNode(kC), 0);
+    scenario.StartNodes({kC});
+    ExpectResyncWaitsForReadError(scenario, client, scenario.GetNode(kC), write_id,
+                                  overwrites_block);
+  }
+}
+
+TEST_P(ResyncDamageTest, S9DrainEndsIfTheLastCopyOfADeferredBlockIsDamaged) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  NodeHost& source_node = scenario.GetMemberNode(members[0]);
+  NodeHost& lagging_node = scenario.GetMemberNode(members[1]);
+  NodeHost& absent_node = scenario.GetMemberNode(members[2]);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.ForceResync(client, lagging_node);
+  scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  absent_node.Kill();
+  for (NodeHost* node : {&source_node, &absent_node}) DamageBlock(*node, 0);
+  lagging_node.Start();
+  scenario.WriteBlock(client, 1);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
+  absent_node.Start();
+  scenario.RunFor(10s);
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      StartDrain(scenario.GetAdminAccess(), NodeNames{source_node.GetName()}, false)));
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.GetLayout(scenario.GetVolume()).FindMember(members[0].replica_id), nullptr);
+  scenario.WriteBlock(client, 0);  // The convergence check reads every block.
+}
+
+// In the end, only the mark on B proves that the copy on C is current.
+TEST_P(ResyncDamageTest, S9SecondResyncKeepsABlockDeferred) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
+  const uint64_t write_id = DeferBlockOnB(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kB).Kill();
+  scenario.Partition(kFirstGateway, {kC});
+  scenario.StartNodes({kC});
+  FailBlockReads(scenario.GetNode(kC), 0);
+  scenario.GetNetwork().HealAll();
+  OverflowChangeRecords(scenario, client);
+  scenario.StartNodes({kB});
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.GetEventCount("replica.block_repaired"), 0);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 1);
+  scenario.GetNode(kC).Kill();
+  scenario.GetNode(kC).GetDisk().CancelFailures();
+  OverflowChangeRecords(scenario, client);
+  scenario.GetNode(kA).Kill();
+  scenario.StartNodes({kC});
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+// C defers block 0, and the epoch changes before it reaches the block that B has deferred.
+TEST_P(ResyncDamageTest, S9SecondDeferralKeepsTheProofOfTheFirst) {
+  Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount},
+                                 .node = {.replica = {.resync_bytes_per_second = kMiB}}});
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kB).Kill();
+  const uint64_t write_id = scenario.WriteBlock(client, kLateBlock);
+  scenario.WriteBlocks(client, 0, kLateBlock);
+  scenario.RunFor(5s);
+  scenario.GetNode(kC).Kill();
+  RestartWithDamagedBlock(scenario, kA, kLateBlock);
+  scenario.StartNodes({kB});
+  scenario.WriteBlock(client, 0);
+  ASSERT_EQ(scenario.GetEventCount("replica.resync_block_deferred"), 1);
+  OverflowChangeRecords(scenario, client);
+  scenario.WriteBlocks(client, 1, kLateBlock);
+  scenario.RunFor(5s);
+  scenario.GetNode(kA).Kill();
+  DamageBlock(scenario.GetNode(kB), 0);
+  scenario.StartNodes({kC});
+  scenario.WaitUntil("C defers block 0",
+                     [&] { return scenario.GetEventCount("replica.resync_block_deferred") > 1; });
+  scenario.GetGateway(kFirstGateway).Kill();
+  EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway, AttachMode::kForced), kLateBlock),
+            write_id);
 }
 
 }  // namespace
