@@ -17,8 +17,16 @@ on the first, and `AdmitPlainClient` and `AdmitVm` on the others.
 
 **Fix of the first case.** `CheckHandoverMayStart` also uses the read-only VMs that the destination's gateway lists in etcd.
 
-**What remains.** The second case. Without `has_had_read_only_vm`, three protections of read-only VMs are absent too, until their session attaches
-again on upgraded nodes: against a plain writer during a handover, against [a writable destination](bug-destination_displaces_read_only_source.md), and
-[beside the source's other readers](bug-shared_read_only_migration_hangs.md). Those three follow from the code, and have no test.
+**Fix of the second case.** Until the switch to format version 3, a gateway assumes `has_ended_attachment` for every new plain writer, so an
+incomplete handover refuses it outside the destination. A connected plain source continues. If a handover spans the switch, a later plain
+writer attaches and sets `outdated_handover_generation`, which nothing drops any more, and the guest is refused. The rule only adds a refusal.
 
-**Tests.** `tests/cluster/test_record_fields_on_old_stores.py`. The plain writer's trigger case is expected to fail.
+**Cost.** At format version 2, a plain source that reconnects during a handover is refused until `handover end`.
+
+**What remains.** Without `has_had_read_only_vm`, three protections of read-only VMs are absent, until their session attaches
+again on upgraded nodes: against a plain writer at the destination or after the switch, against [a writable destination](bug-destination_displaces_read_only_source.md), and
+[beside the source's other readers](bug-shared_read_only_migration_hangs.md). The VM then loses its disk. The fields that 0.2 keeps do not tell a read-only VM
+from a plain reader, which must not exclude writers.
+
+**Tests.** `tests/cluster/test_record_fields_on_old_stores.py`. The writable destination's trigger case is expected to fail. The other two
+protections have no test on stores of 0.2.

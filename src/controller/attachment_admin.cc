@@ -10,6 +10,7 @@
 #include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
+#include "protocol/recovery_epoch.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -328,6 +329,29 @@ Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
   co_return MakeError(ErrorCode::kTimeout,
                       "a client of volume {} did not finish attaching within {} s; run the command "
                       "again",
+                      layout.name, kAttachTimeout / 1s);
+}
+
+// The epoch would commit only after a resync. Until then the survivor is in every quorum that can
+// start an epoch, so its record is adopted.
+Task<Status> RecordForcedRecovery(ClusterAccess cluster, VolumeLayout layout) {
+  const auto has_updated_record = [](const MemberStatus& member) {
+    const auto& replica = member.replica;
+    return replica && HasCompleteCopy(*replica) &&
+           !HasForcedRecoveryBetween(replica->last_position.epoch, replica->promised_epoch);
+  };
+  const std::unique_ptr<Writer> writer =
+      Writer::Create(cluster.stores, {.layout = layout, .mode = AttachMode::kMaintenance});
+  EventLoop& loop = cluster.stores.GetLoop();
+  const TimePoint deadline = loop.GetTime() + kAttachTimeout;
+  for (; loop.GetTime() < deadline; co_await Sleep(loop, kReleasePollInterval)) {
+    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, layout.name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    if (std::ranges::any_of(inspection->status.members, has_updated_record)) co_return Status();
+  }
+  co_return MakeError(ErrorCode::kTimeout,
+                      "the survivor of volume {} did not record the recovery within {} s; run "
+                      "force-recover again",
                       layout.name, kAttachTimeout / 1s);
 }
 

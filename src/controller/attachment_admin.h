@@ -33,6 +33,10 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
 // epoch, which adopts or replaces that record, or waits until a connected client has done so.
 Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);
 
+// Applies the forced recovery that created `layout` to the ownership record of its survivor, which
+// release 0.2 does only in part.
+Task<Status> RecordForcedRecovery(ClusterAccess cluster, VolumeLayout layout);
+
 // Ends the ownership record, and fences its VMs or a connected plain client. With `gateway_name`,
 // it affects only clients of that gateway. Succeeds if there is none.
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,

@@ -198,6 +198,7 @@ void Export::CreateWriter() {
   options.handover_generation = vm_conditions_.handover_generation;
   options.known_writer_session_id = vm_conditions_.known_writer_session_id;
   options.switchover_rule = vm_conditions_.switchover_rule;
+  options.may_lose_record_extensions = vm_conditions_.may_lose_record_extensions;
   options.on_attachment_recorded = [this] {
     is_attachment_recorded_ = true;
     callbacks_.on_attachment_recorded();

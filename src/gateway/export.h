@@ -36,6 +36,7 @@ struct VmConditions {
   std::optional<uint64_t> handover_generation;
   std::optional<uint64_t> known_writer_session_id;
   SwitchoverRule switchover_rule = SwitchoverRule::kNone;
+  bool may_lose_record_extensions = false;
 };
 
 struct ExportSample {

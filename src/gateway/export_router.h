@@ -62,6 +62,8 @@ class ExportRouter final : public ExportProvider {
                              std::optional<VolumeLayout> known_layout);
   // Ends the session of `vm`, if there is one, and drops its requests. The attachment stays.
   void AbortSession(const ExportName& name, const VmIdentity& vm, Error error);
+  // Sets whether the cluster has kIntegrityFormatVersion, for the sessions that start from now on.
+  void SetHasIntegrityFormat(bool has_format) { has_integrity_format_ = has_format; }
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.
@@ -112,6 +114,7 @@ class ExportRouter final : public ExportProvider {
   // Shared with the exports, which may outlive the router.
   std::shared_ptr<RateLimitCache> rate_limits_ = std::make_shared<RateLimitCache>();
   uint64_t last_request_id_ = 0;
+  bool has_integrity_format_ = true;
   Condition route_removed_;
   std::shared_ptr<const bool> lifetime_token_ = std::make_shared<bool>();
   TaskGroup tasks_;

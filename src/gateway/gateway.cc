@@ -144,9 +144,7 @@ class ThreadedGateway final : public Gateway {
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
-    if (vhost_user_server_ && !has_integrity_format) {
-      format_task_.Spawn(MarkRingsAfterSwitch(loop, store));
-    }
+    if (!has_integrity_format) format_task_.Spawn(FollowFormatSwitch(loop, store));
     registration_.emplace(loop, store, record_, own_process);
     stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
       record_.stalled_volumes = std::move(volumes);
@@ -215,13 +213,18 @@ class ThreadedGateway final : public Gateway {
   }
 
   // Until the switch, a gateway of release 0.2 may follow this one.
-  Task<> MarkRingsAfterSwitch(EventLoop& loop, KeyValueStore& store) {
-    vhost_user_server_->SetMayMarkRings(false);
+  Task<> FollowFormatSwitch(EventLoop& loop, KeyValueStore& store) {
+    SetHasIntegrityFormat(false);
     for (bool has_format = false; !has_format;) {
       co_await Sleep(loop, kFormatPollInterval);
       has_format = co_await HasIntegrityFormat(store);
     }
-    vhost_user_server_->SetMayMarkRings(true);
+    SetHasIntegrityFormat(true);
+  }
+
+  void SetHasIntegrityFormat(bool has_format) {
+    router_->SetHasIntegrityFormat(has_format);
+    if (vhost_user_server_) vhost_user_server_->SetMayMarkRings(has_format);
   }
 
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {

@@ -107,10 +107,12 @@ struct OwnershipRecord {
     destination.reset();
   }
   // The record is as old as the survivor's data, so it lets no VM return that ran before.
-  void ApplyForcedRecovery() {
+  void ApplyForcedRecovery(uint64_t generation) {
     may_have_lost_writes = attachment.has_value();
     has_unrecorded_client = false;
     FenceDestination();
+    // The recovery counts as a writer for the VMs that the record omits. Session ids are odd.
+    if (epoch != 0) last_writer_session_id = 2 * generation;
   }
   void KeepNewer(const OwnershipRecord& other) {
     if (other.epoch > epoch) *this = other;

@@ -492,13 +492,11 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     // The new replicas end their resync at the commit seq, and can then form a quorum of their own.
     core_.log.Commit(core_.log.GetLastPosition().seq);
     OwnershipRecord& ownership = core_.metadata.ownership;
-    ownership.ApplyForcedRecovery();
     // Without a record, the next attach would admit any running VM as the last client.
     if (ownership.epoch == 0 && CanSaveOwnership()) {
       ownership.epoch = GetEpochAfterForcedRecovery(request.layout.generation);
     }
-    // The recovery counts as a writer for the VMs that the record omits. Session ids are odd.
-    if (ownership.epoch != 0) ownership.last_writer_session_id = 2 * request.layout.generation;
+    ownership.ApplyForcedRecovery(request.layout.generation);
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
     core_.metadata.deferral_position = {};  // Its deferred blocks now count as lost.

@@ -355,7 +355,8 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
-  const Result<OwnershipDecision> decision = ownership_.DecideFromPromises(promise);
+  const Result<OwnershipDecision> decision =
+      ownership_.DecideFromPromises(promise, requested_epoch_);
   if (!ContinueAfter(decision)) return;
   if (IsSuperseded(last_epoch)) {
     Stop({ErrorCode::kConflict,

@@ -53,6 +53,10 @@ class Decider {
   }
   bool IsAtDestination() const { return settings_.IsHandoverDestination(options_.owner_name); }
   bool IsOwner() const { return self_ && record_.attachment == self_; }
+  bool IsNewWriter() const {
+    return record_.last_writer_session_id != session_.id &&
+           !(session_.has_attached && record_.has_unrecorded_client);
+  }
   bool IsRegistered() const {
     return record_.destination && record_.destination->attachment == self_;
   }
@@ -225,11 +229,10 @@ class Decider {
 
   // A plain source's reconnect cannot be told from a client that writes after the source's exit.
   void RecordWriter() {
-    const bool is_new = std::exchange(record_.last_writer_session_id, session_.id) != session_.id &&
-                        !(session_.has_attached && record_.has_unrecorded_client);
-    if (is_new && !self_ && settings_.handover) {
+    if (IsNewWriter() && !self_ && settings_.handover) {
       record_.outdated_handover_generation = settings_.handover->generation;
     }
+    record_.last_writer_session_id = session_.id;
     record_.has_ended_attachment = false;
   }
 
@@ -237,8 +240,11 @@ class Decider {
     if (record_.attachment) return RefuseFor(*record_.attachment);
     // The destination of a read-only VM has no claim until the handover ends. That of a VM which
     // has exited may not be recorded yet.
+    const bool may_follow_vm =
+        record_.has_ended_attachment ||
+        (has_record_ && options_.may_lose_record_extensions && IsNewWriter());
     const bool is_reserved =
-        record_.has_had_read_only_vm || (record_.has_ended_attachment && !IsDestinationSession());
+        record_.has_had_read_only_vm || (may_follow_vm && !IsDestinationSession());
     if (is_reserved && !options_.is_read_only && settings_.handover &&
         !record_.HasCompletedHandover(settings_)) {
       return RefuseForHandover();

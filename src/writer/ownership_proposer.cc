@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/recovery_epoch.h"
+
 namespace walbd {
 namespace {
 
@@ -59,13 +61,20 @@ bool OwnershipProposer::AreFormatVersionsMixed() const {
          !HasQuorum(CanSaveRecord);
 }
 
-Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachReply& adopted) {
+Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachReply& adopted,
+                                                                uint64_t epoch) {
   OwnershipRecord record;
   proof_ = {};
   for (const auto& member : members_) {
     if (!member->HasPromised() || member->GetPromise().ownership.epoch <= record.epoch) continue;
     record = member->GetPromise().ownership;
     proof_ = member->GetPromise().ownership_proof;
+  }
+  // A survivor of release 0.2 only sets `may_have_lost_writes`. For another, this changes nothing.
+  if (record.epoch != 0 && HasForcedRecoveryBetween(record.epoch, epoch) &&
+      (adopted.epochs.empty() ||
+       options_.layout.generation >= adopted.epochs.back().generation + kGenerationGap)) {
+    record.ApplyForcedRecovery(epoch / kEpochsPerGeneration);
   }
   OwnershipState state{
       .last_session_id = adopted.epochs.empty() ? 0 : adopted.epochs.back().session_id,

@@ -35,8 +35,9 @@ class OwnershipProposer {
 
   // Whether some members that have promised can save a record, but not a quorum of them.
   bool AreFormatVersionsMixed() const;
-  // Requires a quorum of promises. `adopted` is the promise whose log the writer continues.
-  Result<OwnershipDecision> DecideFromPromises(const AttachReply& adopted);
+  // Requires a quorum of promises of `epoch`. `adopted` is the promise whose log the writer
+  // continues.
+  Result<OwnershipDecision> DecideFromPromises(const AttachReply& adopted, uint64_t epoch);
   void Propose(const OwnershipDecision& decision, uint64_t epoch);
   // The start entry of the proposed epoch has committed. Schedules on_attachment_recorded.
   void OnCommitted();

@@ -259,6 +259,7 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .source_inactive_seq = outer.source_inactive_seq,
                         .is_read_only = outer.is_read_only,
                         .serves_read_only_vms = outer.serves_read_only_vms,
+                        .may_lose_record_extensions = outer.may_lose_record_extensions,
                         .purpose = purpose};
   options.is_vm_gone = [&outer](const VmIdentity& vm) {
     return outer.is_vm_gone && outer.is_vm_gone(vm);

@@ -57,6 +57,8 @@ struct WriterOptions {
   std::optional<uint64_t> source_inactive_seq;
   bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
   bool serves_read_only_vms = false;
+  // The cluster may have a process of release 0.2, which drops the ownership record's extensions.
+  bool may_lose_record_extensions = false;
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;

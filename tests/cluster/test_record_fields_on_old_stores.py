@@ -1,12 +1,14 @@
 """Gateways of this release record a volume's ownership on nodes of release 0.2."""
 
+import time
+
 import pytest
 
 from harness.known_issues import parametrize_trigger
+from harness.scripted_vm import BLOCKED_SECONDS
 from harness.upgrade import RELEASE_0_2, Upgrade
 from test_handover_edge_cases import migrate_under_handover
-
-pytestmark = [pytest.mark.parametrize("front_end", ["nbd"])]
+from test_read_only_vm_lifecycle import assert_read_completes
 
 
 @pytest.fixture
@@ -26,6 +28,7 @@ def cluster(upgrade):
     return upgrade.cluster
 
 
+@pytest.mark.parametrize("front_end", ["nbd"])
 @pytest.mark.parametrize("has_old_nodes", [False, True])
 def test_read_only_vm_migrates_within_its_host(hosts, directory):
     hosts.write_from_other_vm("a")
@@ -35,10 +38,28 @@ def test_read_only_vm_migrates_within_its_host(hosts, directory):
     assert destination.read(0) == "a"
 
 
-@parametrize_trigger("has_old_nodes", "stores of 0.2 drop the record's newer fields")
+@pytest.mark.parametrize("front_end", ["nbd"])
+@pytest.mark.parametrize("has_old_nodes", [False, True])
 def test_plain_writer_does_not_precede_the_destination(hosts):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
     source.kill()
     hosts.wait_until_free()
     assert hosts.is_plain_client_refused("--gateway", "gateway0")
+    hosts.run_volume("handover", "end")
+    assert not hosts.is_plain_client_refused("--gateway", "gateway0")
+
+
+@pytest.mark.parametrize("front_end", ["vhost-user"])
+@parametrize_trigger("has_old_nodes", "stores of 0.2 drop has_had_read_only_vm")
+def test_writable_destination_does_not_stop_its_read_only_source(cluster, hosts, directory):
+    hosts.write_from_other_vm("a")
+    hosts.run_volume("set", "--read-only")
+    source = hosts.start_vm()
+    if source.read(0) != "a":
+        pytest.fail("block 0 lacks the last write")
+    hosts.run_volume("set", "--writable")
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    hosts.start_vm("gateway1", (), ["-incoming", f"unix:{directory}/migration"])
+    time.sleep(BLOCKED_SECONDS)  # The destination opens the volume.
+    assert_read_completes(cluster, hosts, source)

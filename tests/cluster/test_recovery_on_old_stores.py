@@ -5,7 +5,6 @@ import time
 import pytest
 
 from harness.cluster import BLOCK_SIZE, NODES
-from harness.known_issues import parametrize_trigger
 from harness.upgrade import RELEASE_0_2, Upgrade
 from harness.volume import connect
 
@@ -29,7 +28,7 @@ def cluster(upgrade):
     return upgrade.cluster
 
 
-@parametrize_trigger("has_old_nodes", "a store of 0.2 does not count the recovery as a writer")
+@pytest.mark.parametrize("has_old_nodes", [False, True])
 def test_read_only_vm_does_not_read_older_data(cluster, upgrade, hosts, has_old_nodes):
     with connect(hosts.get_uri()) as handle:
         handle.pwrite(b"a" * BLOCK_SIZE, 0)
@@ -51,3 +50,5 @@ def test_read_only_vm_does_not_read_older_data(cluster, upgrade, hosts, has_old_
     while time.monotonic() < deadline:
         assert request not in vm.list_completions(), f"read 'b', then '{vm.wait_for(request)}'"
         time.sleep(0.2)
+    vm.kill()
+    assert hosts.start_vm(options=["--read-only"]).read(0) == "a"
