@@ -1,0 +1,15 @@
+# A gateway refuses the read-only disk of a first VM that started before it
+
+Status: open
+
+Found by a model that tested clients.
+
+**Symptom.** A gateway that has served no VM is down while a QEMU with a read-only vhost-user disk starts. QEMU waits for the socket and
+connects when the gateway returns. If the volume was ever written, the disk is refused with "has had a writer since", although it has read nothing.
+
+**Cause.** A gateway creates its list of VMs only for [its first VM](bug-unstarted_read_only_disk.md). Without a list,
+`VmTracker::IsMissingFromList` assumes that every older QEMU was in a lost one, and `RestoreDisk` sets its `last_writer_session_id` to 0.
+
+**Fix.** No fix has been tried yet. One option: create the list when the gateway starts. That would not cover a QEMU that precedes the first start.
+
+**Test.** `test_read_only_vm_starts_before_its_gateway` in `tests/cluster/test_waiting_vms.py`. The trigger case is expected to fail.
