@@ -74,10 +74,16 @@ target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")
 set_source_files_properties(src/metadata/record_codec.cc PROPERTIES
                             COMPILE_DEFINITIONS WALBD_VERSION="${WALBD_VERSION}")
 
-add_executable(walbd src/cli/main.cc)
 # glibc's allocator unmaps large buffers and faults them in again (journal/socket-io.md). The
 # sanitizers bring their own.
-target_link_libraries(walbd PRIVATE walbd_cli $<$<CONFIG:Release>:PkgConfig::jemalloc>)
+add_library(walbd_jemalloc INTERFACE)
+if(CMAKE_BUILD_TYPE STREQUAL "Release")
+  target_sources(walbd_jemalloc INTERFACE src/jemalloc_options.cc)
+  target_link_libraries(walbd_jemalloc INTERFACE walbd_base PkgConfig::jemalloc)
+endif()
+
+add_executable(walbd src/cli/main.cc)
+target_link_libraries(walbd PRIVATE walbd_cli walbd_jemalloc)
 
 add_executable(walbd_unit_costs bench/unit_costs.cc)
 target_link_libraries(walbd_unit_costs PRIVATE walbd_io nlohmann_json::nlohmann_json)
@@ -86,7 +92,7 @@ add_subdirectory(packaging)
 
 add_executable(walbd_store_bench bench/store_bench.cc)
 target_link_libraries(walbd_store_bench PRIVATE walbd_store CLI11::CLI11 nlohmann_json::nlohmann_json
-                      $<$<CONFIG:Release>:PkgConfig::jemalloc>)
+                      walbd_jemalloc)
 
 if(BUILD_TESTING)
   add_subdirectory(tests)

@@ -13,7 +13,8 @@ a full journal of 2 GiB, a node peaked at 1,826 MiB with writes of 4 KiB, and at
 10 s to return, although the journal was flushed within 3 s. So the suspect is freed memory that jemalloc keeps in one thread's
 arena while another thread allocates. A second load right after the flush gave 2,104 MiB with only 764 MiB unflushed, and a peak of 2,158 MiB.
 
-**Fix.** None. One run with jemalloc's `dirty_decay_ms:1000` peaked at 1,745 MiB, but its load was too slow to prove anything.
+**Fix.** None is confirmed. All threads [now share one arena](bug-gateway_threads_keep_freed_memory.md), which removes the suspect,
+but the benchmark row has not run since. One earlier run with jemalloc's `dirty_decay_ms:1000` peaked at 1,745 MiB, but its load was too slow to prove anything.
 
 **Test.** No test shows it. It appeared in one benchmark run, at the full rate of a dedicated 32-core machine.
 The runs above stayed below the budget.

@@ -3,12 +3,6 @@
 #include <algorithm>
 #include <new>
 
-// jemalloc's options. By default, the thread that frees memory also returns it to the kernel, which
-// stalls an event loop for milliseconds (journal/store-latency.md).
-extern "C" {
-const char* malloc_conf = "background_thread:true,max_background_threads:1,oversize_threshold:0";
-}
-
 namespace walbd {
 namespace {
 

@@ -38,7 +38,9 @@ def connect_to_new_volumes(cluster, prefix, count, size, *options):
 @pytest.mark.parametrize("write_size", [MIB, 32 * MIB])
 def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_size):
     clients = connect_to_new_volumes(cluster, "volume", 24, write_size)
-    limit_bytes = get_memory_bytes(cluster, "gateway0", "VmData") + 512 * MIB
+    # RLIMIT_DATA counts address space, including the ranges whose memory has been returned.
+    documented_bytes = (256 + (3 + 16) * len(clients)) * MIB
+    limit_bytes = get_memory_bytes(cluster, "gateway0", "VmData") + documented_bytes
     resource.prlimit(cluster.get_pid("gateway0"), resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
     cluster.pause("node1", "node2")
     content = b"a" * write_size
@@ -51,6 +53,22 @@ def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_s
         for _ in range(write_count):
             client.receive_reply()
         assert client.read(0, write_size) == content
+    assert get_memory_bytes(cluster, "gateway0", "VmHWM") < 512 * MIB
+
+
+def test_gateway_threads_reuse_each_others_freed_memory(new_cluster):
+    cluster = new_cluster
+    cluster.configure(volatile_cache=False)
+    thread_count = 16
+    with cluster.edit_config("gateway0") as config:
+        config["gateway"]["threads"] = thread_count
+    cluster.start_all()
+    content = b"a" * 32 * MIB
+    for client in connect_to_new_volumes(cluster, "volume", thread_count, len(content)):
+        client.write(0, content)
+        assert client.read(0, len(content)) == content
+    documented_bytes = (256 + 3 * thread_count) * MIB
+    assert get_memory_bytes(cluster, "gateway0", "VmHWM") < documented_bytes
 
 
 @pytest.mark.cluster_options(volatile_cache=False)

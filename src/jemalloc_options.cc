@@ -1,0 +1,27 @@
+// Configures jemalloc in the executables that link it.
+
+#include <jemalloc/jemalloc.h>
+
+#include "base/check.h"
+#include "base/units.h"
+
+// By default, the thread that frees memory also returns it to the kernel, which stalls an event
+// loop for milliseconds (journal/store-latency.md).
+//
+// Freed memory stays in its arena for 10 s, where no other arena can reuse it. With an arena for
+// each thread, a process would hold its memory budget once for each thread.
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,oversize_threshold:0,narenas:1";
+
+namespace {
+
+// By default, each new mapping is larger than the last. Its unused part counts against RLIMIT_DATA
+// and RLIMIT_AS. `malloc_conf` has no option for this limit.
+[[gnu::constructor]] void LimitMappingGrowth() {
+  size_t limit_bytes = 8 * walbd::kMiB;
+  const int error =
+      mallctl("arena.0.retain_grow_limit", nullptr, nullptr, &limit_bytes, sizeof(limit_bytes));
+  WALBD_CHECK(error == 0);
+}
+
+}  // namespace
