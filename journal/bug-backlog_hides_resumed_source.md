@@ -10,8 +10,8 @@ began another migration. The gateway returned and acknowledged that write. After
 **Cause.** A request that is queued when a connection starts under the dirty log counts as a
 [backlog that the destination has too](bug-source_gateway_restart_fences_destination.md), and fences nothing.
 
-**Fix.** A vhost-user destination records its waiting write only beside a connected source. A later session that finds that record without
-`has_source_backlog` reports its queued requests as new, so a write among them fences the destination.
+**Fix.** A vhost-user destination records its waiting write only beside a connected source. A later session that finds that record
+reports its queued requests as new, so a write among them fences the destination.
 
 **Cost.** If a paused source migrated with unfetched writes, and its gateway restarts while the destination's write waits, the destination is fenced
 too. The source can be resumed.

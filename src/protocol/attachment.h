@@ -95,7 +95,8 @@ struct OwnershipRecord {
   // A VM's attachment has ended since the last writer attached, so no plain client is the source of
   // a handover.
   bool has_ended_attachment = false;
-  // Of the last handover under which a plain writer has attached. A guest's state may predate it.
+  // Of the last handover under which a plain writer has attached, or whose source had
+  // `may_have_lost_writes`. A guest's state may differ from the volume's.
   uint64_t outdated_handover_generation = 0;
 
   void Fence(const VmIdentity& vm) {

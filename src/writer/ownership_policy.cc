@@ -94,6 +94,10 @@ class Decider {
     const uint64_t last_session_id = decision_.state.last_session_id;
     if (record_.epoch == 0) record_.has_unrecorded_client = last_session_id != 0;
     if (HasOpenHandoverTag(settings_, last_session_id)) CompleteOpenHandover();
+    // The handover's guest would have the state of the VM whose writes may be lost.
+    if (record_.may_have_lost_writes && settings_.handover) {
+      record_.outdated_handover_generation = settings_.handover->generation;
+    }
     if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
     if (record_.destination) UpdateDestination(*record_.destination);
     if (record_.attachment && IsGone(*record_.attachment)) EndAttachment();
@@ -354,8 +358,9 @@ class Decider {
   Status RefuseForPlainWriter() const {
     return MakeError(ErrorCode::kPermissionDenied,
                      "a plain NBD client has attached volume {0} for writing since its handover "
-                     "started; if that was this guest's source, run `walbd volume handover end "
-                     "{0}`, start a new handover, and then migrate or restore the guest again",
+                     "started, or the source ran before a forced recovery; if that client was this "
+                     "guest's source, run `walbd volume handover end {0}`, start a new handover, "
+                     "and then migrate or restore the guest again; otherwise stop the VM",
                      name_);
   }
 

@@ -243,8 +243,7 @@ void Replicator::AdvanceCommit() {
     options_.migration_step = MigrationStep::kNone;
     if (!follows_waiting_write_.has_value()) {
       const std::optional<HandoverDestination>& destination = GetOwnership().destination;
-      follows_waiting_write_ =
-          destination && destination->awaits_switchover && !destination->has_source_backlog;
+      follows_waiting_write_ = destination && destination->awaits_switchover;
     }
     // The adopted entries may fill the members' spill reserves.
     for (const auto& member : members_) member->ExpediteMarks();

@@ -83,8 +83,8 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   LogMarks marks_;
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
-  // Whether a destination's write was waiting beside an earlier session of this source, which had
-  // no backlog. The guest may have run since. Absent until the first attach commits.
+  // Whether a destination's write was waiting beside an earlier session of this source. The guest
+  // may have run since. Absent until the first attach commits.
   std::optional<bool> follows_waiting_write_;
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;

@@ -272,6 +272,7 @@ class StandbyWriter final : public Writer {
     } else {
       is_vm_recorded_ = options_.vm && record->destination;
       ReportAttached();
+      if (record->destination && record->destination->idle_seq != 0) CompleteUnchangedWrite();
     }
   }
 
@@ -371,6 +372,7 @@ class StandbyWriter final : public Writer {
 
   // A pflash device rewrites its image when a migrated VM starts, with QEMU's monitor blocked. If
   // `data` equals the volume's content, the write is equivalent to a read and needs no takeover.
+  // It is recorded as a waiting write first, so that a later write of the source fences the VM.
   void QueueWholeVolumeWrite(uint64_t offset, Buffer data, Callback<Status> done) {
     const auto shared_done = std::make_shared<Callback<Status>>(std::move(done));
     queued_writes_.emplace_back([this, offset, data, shared_done] {
@@ -379,13 +381,20 @@ class StandbyWriter final : public Writer {
     Read(offset, data.size(), [this, offset, data, shared_done](Result<BufferList> content) {
       header_read_seq_.reset();  // QEMU has not seen the result of this read.
       if (!is_standby_) return;
-      if (queued_writes_.size() > 1 || !content || !HasSameBytes(*content, data.span())) {
-        return takeover_timer_.Defer();
+      if (content && HasSameBytes(*content, data.span())) {
+        rewrite_end_offset_ = offset + data.size();
+        unchanged_write_callback_ = shared_done;
       }
-      queued_writes_.clear();
-      rewrite_end_offset_ = offset + data.size();
-      (*shared_done)(Status());
+      takeover_timer_.Defer();
     });
+  }
+
+  void CompleteUnchangedWrite() {
+    const auto done = std::exchange(unchanged_write_callback_, nullptr);
+    if (!done || queued_writes_.size() > 1) return;
+    queued_writes_.clear();
+    options_.has_waiting_write = false;
+    (*done)(Status());
   }
 
   void OnWriteQueued() {
@@ -550,6 +559,8 @@ class StandbyWriter final : public Writer {
   uint64_t next_read_id_ = 0;
   Backoff read_backoff_{1ms, 200ms};
   std::vector<Callback<>> queued_writes_;
+  // Of the first queued write, if its data equals the volume's content.
+  std::shared_ptr<Callback<Status>> unchanged_write_callback_;
   Timer attached_timer_;
   Timer update_timer_;
   Timer takeover_timer_{loop_, [this] { OnWriteQueued(); }};

@@ -109,3 +109,20 @@ def test_whole_volume_write_waits_only_if_it_changes_a_byte(cluster, create_volu
         assert write.result() == ""
     assert is_waiting
     assert destination.read(0) == "b"
+
+
+def test_source_write_after_an_unchanged_write_fences_the_destination(cluster, create_volume,
+                                                                      directory):
+    with contextlib.closing(VmHosts(cluster, create_volume("nvram", size=MIB), directory,
+                                    "nbd")) as nvram:
+        source = nvram.start_vm()
+        assert source.read(0) == "\0"
+        nvram.run_volume("handover", "start", "--to", "gateway1")
+        destination = nvram.start_running_destination(source, "gateway1")
+        command = f'qemu-io -d {destination.execute("query-block")[0]["qdev"]} "write -P 0 0 64k"'
+        assert destination.execute("human-monitor-command", **{"command-line": command}) == ""
+        source.write(0, "s")
+        source.kill()
+        cluster.wait_until(lambda: nvram.volume.get_info()["owner"] != "gateway0",
+                           "the source's attachment has ended")
+        destination.assert_blocked(destination.submit_write(0, "x"))

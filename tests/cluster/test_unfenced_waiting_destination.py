@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from test_vm_switchover import start_handover, submit_waiting_write
 
@@ -47,7 +46,7 @@ def test_only_one_vm_writes_after_an_outage_of_the_source(cluster, hosts, qemu_v
         f"both VMs wrote block 0, which holds '{destination.read(0)}'")
 
 
-@parametrize_trigger("migrates_again", "a second backlog counts as the first")
+@pytest.mark.parametrize("migrates_again", [False, True])
 def test_write_in_a_second_backlog_fences_the_destination(cluster, hosts, qemu_version,
                                                           migrates_again):
     source = hosts.start_owner()
