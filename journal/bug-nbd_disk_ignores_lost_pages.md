@@ -13,8 +13,17 @@ content. The NBD disk is served, so a copy from the first disk to the second sto
 
 **Fix.** `VmTracker` ends the sessions of the process's writable NBD disks, and refuses all of its disks from then on.
 
-**What remains.** The gateway learns of the loss when it handles the start of the vhost-user queues. An NBD write can precede that only if its volume's source has
-already exited. A write right after `cont` then stored the outdated buffer in 4 of 16 runs. Disks of other back ends stay unprotected.
+That left a race: a write right after `cont` stored the outdated buffer in 4 of 16 runs, before the gateway had handled the start of the queues.
+QEMU sends that start before the guest runs. So an NBD write now waits while a device of its process that has never started has an unread
+message (`DirtyLogGroup::MayGuestWrite`). If such a device of a migrated guest is disconnected, the write waits up to 3 s for a queue to start.
+Writes only wait, in their order, so none that was acknowledged is lost.
 
-**Test.** `tests/cluster/test_mixed_disks_in_pre_copy.py`. QEMU's monitor does the guest's write there. Its case in which the destination
-resumes as the owner races, and is expected to fail.
+**Cost.** A VM's NBD write takes a lock, and one `poll` for each vhost-user disk that the guest has never started. After a gateway restart, the
+NBD writes of a migrated VM with both front ends wait for the vhost-user reconnect.
+
+**What remains.** If QEMU does not start the queues within those 3 s, the gateway never sees a ring. QEMU 7.2 does that if the guest resumes while
+its gateway is down. Waiting without a limit would stop a correct guest that has no driver for the device, and would deadlock `stop`: QEMU's main
+thread waits for the write, and only that thread reconnects. Disks of other back ends stay unprotected.
+
+**Tests.** `MixedDisksTest`, and `tests/cluster/test_mixed_disks_in_pre_copy.py`, where QEMU's monitor does the guest's write. Its case in which the
+outdated destination resumes without its gateway is expected to fail.

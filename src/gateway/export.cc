@@ -20,6 +20,9 @@ Export::Views::Views(Export& volume_export)
                  owner.rate_limits_->LoadBuckets(owner.layout_.volume_id)),
       read_only(owner.loop_, restricted),
       announced_size_bytes(owner.writer_->GetSize()) {
+  restricted.SetWriteCondition([&conditions = owner.vm_conditions_](TimePoint now) {
+    return !conditions.may_write || conditions.may_write(now);
+  });
   read_only.ApplySettings({.is_read_only = true});
 }
 

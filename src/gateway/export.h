@@ -37,6 +37,7 @@ struct VmConditions {
   std::optional<uint64_t> known_writer_session_id;
   SwitchoverRule switchover_rule = SwitchoverRule::kNone;
   bool may_lose_record_extensions = false;
+  WriteCondition may_write;  // Optional. See RestrictedVolume::SetWriteCondition.
 };
 
 struct ExportSample {
@@ -80,7 +81,7 @@ class Export : private ExportConnection::Owner {
          Callbacks callbacks);
 
   // `conditions` applies to the writers that the export creates from now on.
-  void SetVmConditions(VmConditions conditions) { vm_conditions_ = conditions; }
+  void SetVmConditions(VmConditions conditions) { vm_conditions_ = std::move(conditions); }
   // Whether the writer is attached, and will serve a new connection.
   bool IsServing() const { return views_ && !on_attachment_ended_; }
   // Closes every connection, ends the VM's record and then the session. No handle may be added.

@@ -195,6 +195,9 @@ class ThreadedGateway final : public Gateway {
     };
     tracker_options.read_ownership =
         std::bind_front(ReadOwnership, std::ref(store_client_.emplace(loop, cluster_id)));
+    tracker_options.get_log_group = [this](uint32_t process_id) {
+      return vhost_user_server_ ? vhost_user_server_->GetLogGroup(process_id) : nullptr;
+    };
     tracker_.emplace(loop, *router_, *processes_, std::move(tracker_options));
     return {};
   }

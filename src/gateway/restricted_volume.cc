@@ -8,6 +8,7 @@ namespace {
 
 // At a high rate, one wakeup admits several requests.
 constexpr Duration kMinTimerDelay = 200us;
+constexpr Duration kWriteConditionPollInterval = 2ms;
 
 }  // namespace
 
@@ -39,7 +40,7 @@ void RestrictedVolume::Write(uint64_t offset, Buffer data, Callback<Status> done
 
 void RestrictedVolume::WriteForClient(const ClientView* client, uint64_t offset, Buffer data,
                                       Callback<Status> done) {
-  if (!MustQueue()) return volume_.Write(offset, std::move(data), std::move(done));
+  if (!MustQueue() && MayWrite()) return volume_.Write(offset, std::move(data), std::move(done));
   const uint64_t size = data.size();
   Enqueue(
       size,
@@ -47,7 +48,7 @@ void RestrictedVolume::WriteForClient(const ClientView* client, uint64_t offset,
         if (!RejectIfForbidden(client, done))
           volume_.Write(offset, std::move(data), std::move(done));
       },
-      client);
+      client, /*is_write=*/true);
 }
 
 void RestrictedVolume::WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) {
@@ -56,13 +57,13 @@ void RestrictedVolume::WriteZeroes(uint64_t offset, uint64_t size, Callback<Stat
 
 void RestrictedVolume::WriteZeroesForClient(const ClientView* client, uint64_t offset,
                                             uint64_t size, Callback<Status> done) {
-  if (!MustQueue()) return volume_.WriteZeroes(offset, size, std::move(done));
+  if (!MustQueue() && MayWrite()) return volume_.WriteZeroes(offset, size, std::move(done));
   Enqueue(
       0,
       [this, client, offset, size, done = std::move(done)]() mutable {
         if (!RejectIfForbidden(client, done)) volume_.WriteZeroes(offset, size, std::move(done));
       },
-      client);
+      client, /*is_write=*/true);
 }
 
 void RestrictedVolume::GetAllocation(uint64_t offset, uint64_t size,
@@ -73,10 +74,10 @@ void RestrictedVolume::GetAllocation(uint64_t offset, uint64_t size,
   });
 }
 
-void RestrictedVolume::Enqueue(uint64_t payload_bytes, Callback<> submit,
-                               const ClientView* client) {
+void RestrictedVolume::Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client,
+                               bool is_write) {
   if (queue_.empty()) submit_timer_.Defer();
-  queue_.push_back({payload_bytes, std::move(submit), client});
+  queue_.push_back({payload_bytes, std::move(submit), client, is_write});
 }
 
 void RestrictedVolume::SubmitAdmittedRequests() {
@@ -87,6 +88,9 @@ void RestrictedVolume::SubmitAdmittedRequests() {
     if (delay > Duration::zero() || remaining_count == 0) {
       submit_timer_.Start(std::max(delay, kMinTimerDelay));
       return;
+    }
+    if (queue_.front().is_write && !MayWrite()) {
+      return submit_timer_.Start(kWriteConditionPollInterval);
     }
     QueuedRequest request = std::move(queue_.front());
     queue_.pop_front();

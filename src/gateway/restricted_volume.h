@@ -13,6 +13,8 @@
 
 namespace walbd {
 
+using WriteCondition = std::function<bool(TimePoint now)>;
+
 // Applies a volume's rate limits and read-only setting to the requests of all its connections.
 // Requests wait in one queue, in order of arrival, which the callers bound. Without a restriction
 // they pass straight through. Writes to a read-only volume fail with kReadOnly.
@@ -56,6 +58,8 @@ class RestrictedVolume final : public Volume {
 
   // Also applies to the queued requests.
   void ApplySettings(const VolumeSettings& settings);
+  // A write stays in the queue, ahead of all later requests, until `may_write` returns true.
+  void SetWriteCondition(WriteCondition may_write) { may_write_ = std::move(may_write); }
   size_t GetQueuedCount() const { return queue_.size(); }
   RateLimitBuckets GetBuckets() const { return {request_bucket_, byte_bucket_}; }
 
@@ -73,21 +77,25 @@ class RestrictedVolume final : public Volume {
     uint64_t payload_bytes = 0;
     Callback<> submit;
     const ClientView* client = nullptr;  // Set only for a write.
+    bool is_write = false;
   };
 
   bool MustQueue() const { return is_restricted_ || !queue_.empty(); }
+  bool MayWrite() const { return !may_write_ || may_write_(loop_.GetTime()); }
   // `client` may be null in all of these.
   void WriteForClient(const ClientView* client, uint64_t offset, Buffer data,
                       Callback<Status> done);
   void WriteZeroesForClient(const ClientView* client, uint64_t offset, uint64_t size,
                             Callback<Status> done);
-  void Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client = nullptr);
+  void Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client = nullptr,
+               bool is_write = false);
   void SubmitAdmittedRequests();
   // Fails the write and returns true if the volume is read-only or `client` is revoked.
   bool RejectIfForbidden(const ClientView* client, Callback<Status>& done) const;
 
   EventLoop& loop_;
   Volume& volume_;
+  WriteCondition may_write_;
   bool is_read_only_ = false;
   bool is_restricted_ = false;
   TokenBucket request_bucket_;

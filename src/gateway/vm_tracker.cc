@@ -340,6 +340,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (!is_reader) {
     request.session.vm = disk.vm;
     request.vm_conditions = GetVmConditions(disk, client);
+    if (!client.is_vhost_user) request.vm_conditions.may_write = MakeWriteCondition(disk);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) {
         owner->disk.is_recorded = true;
@@ -493,6 +494,22 @@ void VmTracker::RecordLostPages(const VmIdentity& vm) {
     router_.AbortSession({.volume_name = disk.volume_name, .volume_id = disk.volume_id}, disk.vm,
                          {ErrorCode::kPermissionDenied, "the VM's guest memory may be incomplete"});
   }
+}
+
+WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk) const {
+  std::shared_ptr<vhost_user::DirtyLogGroup> group = options_.get_log_group(disk.vm.process_id);
+  if (!group) return nullptr;
+  const bool awaits_reconnect = std::ranges::any_of(entries_, [&](const auto& entry) {
+    const VmDisk& other = entry->disk;
+    return &other != &disk && MayBeSameProcess(other.vm, disk.vm) && other.is_incoming &&
+           other.export_names.empty() && !other.is_released &&
+           entry->interruption != Entry::Interruption::kNone;
+  });
+  // QEMU does not reconnect a device while its main thread waits for the write, as in `stop`.
+  const TimePoint deadline = loop_.GetTime() + kReconnectTimeout;
+  return [group = std::move(group), awaits_reconnect, deadline](TimePoint now) {
+    return group->MayGuestWrite(/*requires_queue_start=*/awaits_reconnect && now < deadline);
+  };
 }
 
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {

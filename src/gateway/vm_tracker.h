@@ -10,6 +10,7 @@
 
 #include "gateway/export_router.h"
 #include "gateway/process_monitor.h"
+#include "gateway/vhost_user/dirty_log_group.h"
 #include "gateway/vm_list.h"
 #include "metadata/records.h"
 
@@ -45,6 +46,9 @@ class VmTracker final : public ExportProvider {
     std::function<void(bool is_failing)> on_save_state_changed = [](bool) {};
     // Optional. Returns the replicas' record, if a quorum answers.
     std::function<Task<std::optional<OwnershipRecord>>(VolumeLayout)> read_ownership;
+    // Returns the group of a process's vhost-user devices, or null without that front end.
+    std::function<std::shared_ptr<vhost_user::DirtyLogGroup>(uint32_t process_id)> get_log_group =
+        [](uint32_t) { return nullptr; };
   };
 
   // `router` and `processes` outlive the tracker, which starts with the disks in the list.
@@ -99,6 +103,9 @@ class VmTracker final : public ExportProvider {
   // Marks every disk of `vm`, and ends the sessions of its writable NBD disks.
   void RecordLostPages(const VmIdentity& vm);
   bool HasDiskWithLostPages(const VmIdentity& vm) const;
+  // Returns the condition that holds the writes of the NBD disk `disk` while a vhost-user device of
+  // its VM may yet show lost pages. It may be null.
+  WriteCondition MakeWriteCondition(const VmDisk& disk) const;
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.

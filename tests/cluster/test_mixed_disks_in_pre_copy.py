@@ -10,20 +10,21 @@ from harness.cluster import MIB
 from harness.guest import get_attach_arguments
 from harness.scripted_vm import BLOCKED_SECONDS
 from harness.volume import connect
+from test_unstarted_read_only_disk import is_connected
 from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@pytest.mark.parametrize("is_down_at_switchover,resumes_as_owner", [
-    (False, False), (True, False), (False, True),
-    pytest.param(True, True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False,
-        reason="the NBD write races with the detection of the lost pages"))])
-def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume,
-                                                            monkeypatch, is_down_at_switchover,
-                                                            resumes_as_owner):
+@pytest.mark.parametrize("is_down_at_switchover,resumes_as_owner,resumes_without_gateway", [
+    (False, False, False), (True, False, False), (False, True, False), (True, True, False),
+    (False, True, True),
+    pytest.param(True, True, True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False, reason="QEMU 7.2 does not start the queues"))])
+def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(
+        cluster, hosts, create_volume, monkeypatch, is_down_at_switchover, resumes_as_owner,
+        resumes_without_gateway):
     nbd_volume = create_volume("volume1", MIB)
     get_vhost_user_arguments = hosts.get_arguments
 
@@ -61,7 +62,12 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, crea
         attachment = {"gateway": "gateway1", "process_id": destination.pid, "connected": True}
         cluster.wait_until(lambda: nbd_volume.get_info()["attachment"] == attachment,
                            "the destination has volume1")
+        if resumes_without_gateway:
+            cluster.kill("gateway1")
+            cluster.wait_until(lambda: not is_connected(destination), "QEMU has disconnected")
         destination.execute("cont")
+        if resumes_without_gateway:
+            cluster.start("gateway1")
     assert destination.execute("human-monitor-command", **{"command-line": command}) == ""
     time.sleep(BLOCKED_SECONDS)
     destination.kill()

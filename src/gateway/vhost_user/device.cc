@@ -48,7 +48,10 @@ Device::Device(FileDescriptor socket, const ExportName& export_name,
     : socket_(std::move(socket)),
       volume_name_(export_name.volume_name),
       info_{.is_read_only = export_name.IsReadOnly()},
-      log_group_(std::move(log_group)) {}
+      log_group_(std::move(log_group)) {
+  const std::unique_lock lock = log_group_->AcquireLock();
+  log_group_->SetMember(this, UpdateLogMember());
+}
 
 Device::~Device() {
   const std::unique_lock lock = log_group_->AcquireLock();
@@ -65,11 +68,11 @@ Status Device::HandleMessages() {
 
 DirtyLogGroup::Member Device::UpdateLogMember() {
   DirtyLogGroup::Member member;
+  if (IsSuspended() && !has_stopped_queue_) member.unstarted_socket = &socket_;
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
     if (log_group_->MaySetFlag()) queue.ring->AllowUnsyncedLogFlag();
     if (uint16_t* flags = queue.ring->GetLoggedFlags()) member.logged_flags.push_back(flags);
-    member.has_lost_pages |= queue.ring->HasLostPages();
   }
   return member;
 }
@@ -366,6 +369,7 @@ Status Device::StartQueue(size_t index) {
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
+  log_group_->RecordQueueStart((*ring)->HasLostPages());
   // A migrated or restored guest has the size that another process has read.
   const bool has_guest_arrived = reported_size_bytes_ && !has_stopped_queue_ &&
                                  !HasCompletedRequests() && (*ring)->GetUsedIndex() != 0;

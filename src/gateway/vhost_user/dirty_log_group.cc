@@ -1,11 +1,13 @@
 #include "gateway/vhost_user/dirty_log_group.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "gateway/vhost_user/message_socket.h"
 
 namespace walbd::vhost_user {
 
 void DirtyLogGroup::SetMember(const void* device, Member member) {
-  if (member.has_lost_pages) has_lost_pages_ = true;
   members_[device] = std::move(member);
 }
 
@@ -18,6 +20,20 @@ void DirtyLogGroup::MarkLogUnsynced() {
       std::atomic_ref(*flags).fetch_or(kUsedFlagUnsyncedLog);
     }
   }
+}
+
+void DirtyLogGroup::RecordQueueStart(bool has_lost_pages) {
+  has_started_queue_ = true;
+  if (has_lost_pages) MarkLostPages();
+}
+
+bool DirtyLogGroup::MayGuestWrite(bool requires_queue_start) {
+  const std::scoped_lock lock(mutex_);
+  if (has_lost_pages_ || (requires_queue_start && !has_started_queue_)) return false;
+  return std::ranges::none_of(members_, [](const auto& entry) {
+    const MessageSocket* socket = entry.second.unstarted_socket;
+    return socket != nullptr && socket->IsReadable();
+  });
 }
 
 }  // namespace walbd::vhost_user

@@ -11,6 +11,8 @@
 
 namespace walbd::vhost_user {
 
+class MessageSocket;
+
 // A bit of a used ring's flags: the dirty log may have pages that the front end has not read.
 inline constexpr uint16_t kUsedFlagUnsyncedLog = 0x8000;
 
@@ -21,7 +23,7 @@ class DirtyLogGroup {
  public:
   struct Member {
     std::vector<uint16_t*> logged_flags;  // Of the used rings that run with the dirty log on.
-    bool has_lost_pages = false;          // A ring has arrived with kUsedFlagUnsyncedLog.
+    const MessageSocket* unstarted_socket = nullptr;  // The device's, until it starts a queue.
   };
 
   // Release 0.2 misreads kUsedFlagUnsyncedLog, so no ring gets it while `may_set_flag` is false.
@@ -42,11 +44,19 @@ class DirtyLogGroup {
   // It stays true, because a guest that resets its devices may keep its memory.
   bool HasLostPages() const { return has_lost_pages_; }
 
+  // `has_lost_pages`: the ring has arrived with kUsedFlagUnsyncedLog. Requires the lock.
+  void RecordQueueStart(bool has_lost_pages);
+  // Whether a write that the guest has already sent by another protocol may run. QEMU sends the
+  // start of the queues before the guest resumes, so an unread message may still show lost pages.
+  // With `requires_queue_start`, it is false until a queue has started. It takes the lock.
+  bool MayGuestWrite(bool requires_queue_start);
+
  private:
   const std::shared_ptr<const std::atomic<bool>> may_set_flag_;
   std::mutex mutex_;
   absl::flat_hash_map<const void*, Member> members_;
   std::atomic<bool> has_lost_pages_ = false;
+  bool has_started_queue_ = false;
 };
 
 }  // namespace walbd::vhost_user

@@ -33,11 +33,10 @@ class Server {
   void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
   // The default is true. See DirtyLogGroup.
   void SetMayMarkRings(bool may_mark_rings) { *may_mark_rings_ = may_mark_rings; }
+  std::shared_ptr<DirtyLogGroup> GetLogGroup(uint32_t process_id);
 
  private:
   class Session;
-
-  std::shared_ptr<DirtyLogGroup> GetLogGroup(uint32_t process_id);
 
   UringLoop& loop_;
   ExportProvider& provider_;

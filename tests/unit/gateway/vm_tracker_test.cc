@@ -1,10 +1,12 @@
 #include "gateway/vm_tracker.h"
 
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <map>
 
+#include "gateway/vhost_user/device.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 
 namespace walbd::nbd {
@@ -63,6 +65,7 @@ class VmTrackerTest : public GatewayFixture {
     simulation.RunFor(1s);
     VmTracker::Options options{.list_path = list_path};
     options.on_waiting_changed = [this](auto vms) { waiting_vms = std::move(vms); };
+    options.get_log_group = [this](uint32_t) { return log_group; };
     tracker.emplace(gateway_process, *router, processes, std::move(options));
     simulation.RunFor(1s);
   }
@@ -81,6 +84,8 @@ class VmTrackerTest : public GatewayFixture {
 
   std::filesystem::path list_path = fmt::format("{}vms-{}", testing::TempDir(), ::getpid());
   FakeProcessMonitor processes;
+  std::shared_ptr<vhost_user::DirtyLogGroup> log_group =
+      std::make_shared<vhost_user::DirtyLogGroup>(std::make_shared<std::atomic<bool>>(true));
   std::vector<WaitingVm> waiting_vms;
   std::optional<VmTracker> tracker;
 };
@@ -175,6 +180,63 @@ TEST_F(VmTrackerTest, GuestThatReconnectsWhileItsAttachmentEndsIsRefusedLater) {
   processes.Exit(2);
   ASSERT_EQ(GetRecordedProcessId(), 0);
   EXPECT_FALSE(simulation.RunTask(tracker->Open(guest)));
+}
+
+// The NBD disk of a VM that also has a vhost-user disk. A simulated stream has the process id 0.
+class MixedDisksTest : public VmTrackerTest {
+ public:
+  ~MixedDisksTest() override { server.reset(); }
+
+ protected:
+  MixedDisksTest() { processes.tokens[0] = 100; }
+
+  void AttachNbdDisk() {
+    server.emplace(gateway_process, *tracker);
+    ASSERT_TRUE(server->Listen("unix:/run/nbd.sock"));
+    client = Attach();
+  }
+  void ReconnectOnlyNbdDisk() {
+    const VmDisk device{.vm = *processes.Identify(0), .volume_name = "other", .is_incoming = true};
+    ASSERT_TRUE(SaveVmList(list_path, {{device}}));
+    RestartTracker();
+    AttachNbdDisk();
+  }
+  void SendWaitingWrite() {
+    client->SendWrite(0, "data");
+    simulation.RunFor(1s);
+    EXPECT_EQ(client->GetReceivedSize(), 0);
+  }
+
+  std::unique_ptr<TestClient> client;
+};
+
+TEST_F(MixedDisksTest, WriteWaitsForAnUnreadVhostUserMessage) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()), 0);
+  vhost_user::Device device(FileDescriptor{sockets[0]}, {"other"}, log_group);
+  vhost_user::MessageSocket front_end(FileDescriptor{sockets[1]});
+  AttachNbdDisk();
+  EXPECT_EQ(client->Write(0, "data"), ReplyError::kNone);
+  ASSERT_TRUE(front_end.Send({vhost_user::RequestType::kGetFeatures}, {}));
+  SendWaitingWrite();
+  ASSERT_TRUE(device.HandleMessages());
+  EXPECT_EQ(client->ReceiveReply().error, ReplyError::kNone);
+}
+
+TEST_F(MixedDisksTest, WriteNeverRunsIfAReconnectShowsLostPages) {
+  ReconnectOnlyNbdDisk();
+  SendWaitingWrite();
+  log_group->RecordQueueStart(/*has_lost_pages=*/true);
+  simulation.RunFor(2 * VmTracker::kReconnectTimeout);
+  EXPECT_EQ(client->GetReceivedSize(), 0);
+}
+
+TEST_F(MixedDisksTest, WriteRunsWhenAnIntactQueueStarts) {
+  ReconnectOnlyNbdDisk();
+  SendWaitingWrite();
+  log_group->RecordQueueStart(/*has_lost_pages=*/false);
+  simulation.RunFor(100ms);
+  EXPECT_GT(client->GetReceivedSize(), 0);
 }
 
 TEST_F(VmTrackerTest, ListKeepsItsOptionalFields) {
