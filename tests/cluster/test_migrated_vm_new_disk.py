@@ -1,11 +1,12 @@
 """Changes to the disk of a VM that arrived by a migration or a restore."""
 
 import contextlib
-import time
 
 import pytest
 
 from harness.guest import Guest, build_initramfs, get_attach_arguments
+from harness.processes import TIMEOUT_SECONDS, wait_until
+from harness.scripted_vm import BLOCKED_SECONDS
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
@@ -54,5 +55,6 @@ def test_restored_guest_sees_growth(cluster, volume, directory, qemu_version):
                            "the guest is restored")
         guest.execute("cont")
         guest.run("dd if=/dev/zero of=/dev/vda count=1 oflag=direct")
-        time.sleep(4)
-        assert int(guest.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size
+        wait_until(lambda: int(guest.run("cat /sys/block/vda/size")) * 512 == 2 * volume.size,
+                   "the guest has the new size",
+                   timeout_seconds=BLOCKED_SECONDS if qemu_version == 7 else TIMEOUT_SECONDS)

@@ -6,9 +6,11 @@ import time
 import nbd
 
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.processes import wait_until
 from harness.volume import connect
 
 WRITE_STRIDE = 4 * MIB
+READ_TIMEOUT_SECONDS = 30
 
 
 def test_discard_beside_a_resync_without_space_does_not_block_reads(new_cluster, create_volume):
@@ -45,11 +47,14 @@ def test_discard_beside_a_resync_without_space_does_not_block_reads(new_cluster,
             break
         cluster.resume("node0")
         time.sleep(0.1)
+    else:
+        raise AssertionError("no write waits for an extent")
     handle.aio_trim(BLOCK_SIZE, BLOCK_SIZE)
     time.sleep(1)  # Longer than the writer waits before it prioritizes a discard.
     cluster.resume("node0")
     buffer = nbd.Buffer(BLOCK_SIZE)
     cookie = handle.aio_pread(buffer, 0)
-    cluster.wait_until(lambda: has_completed(cookie), "the read completes")
+    wait_until(lambda: has_completed(cookie), "the read completes",
+               timeout_seconds=READ_TIMEOUT_SECONDS)
     assert buffer.to_bytearray() == content
     cluster.kill("gateway0")  # Its write cannot complete.

@@ -46,8 +46,9 @@ def test_writes_survive_a_transient_read_fault(new_cluster, mount_power_cut_fs, 
     with connect(volume.get_uri()) as handle:
         for _ in range(16):  # Exceeds the journal, so a stopped node2 cannot replay.
             handle.pwrite(b"b" * MIB, 0)
+        if third_replica == "damaged":  # Without a controller, only this session updates replicas.
+            volume.wait_until_healthy()
     if third_replica == "damaged":
-        volume.wait_until_healthy()
         cluster.wait_until_flushed("node2")
     cluster.wait_until_flushed("node0")
     cluster.stop("node0")

@@ -94,7 +94,9 @@ def test_destination_does_not_succeed_a_source_that_resumed_wrote_and_exited(hos
     source.write(0, "b")
     source.kill()
     destination.execute("cont")
-    destination.assert_blocked(destination.submit_write(0, "x"))
+    request = destination.submit_write(0, "x")
+    for _ in range(10):  # A slow write must not count as blocked, since the xfail is strict.
+        destination.assert_blocked(request)
 
 
 @on_vhost_user

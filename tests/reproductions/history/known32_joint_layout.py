@@ -12,35 +12,46 @@ Actual: a write has not completed after 60 s, and the volume is unavailable.
 """
 from scenario import *
 
-with Cluster(
-    nodes=6, controller="node_down_timeout_seconds = 5", node='resync_bytes_per_second = "16M"'
-) as cluster:
-    cluster.create("volume")
-    handle = cluster.connect("volume")
-    fill_volume(handle, 0, 10240, "data")
-    drained, failed, _ = members = get_member_nodes(cluster, "volume")
+MAX_SETUP_ATTEMPTS = 5
+
+
+def hold_joint_layout(cluster, drained):
+    """Returns the joining replica's node, or None if the move advanced before a pause."""
 
     def find_role(role):
         return next(
-            (replica for replica in cluster.replicas("volume") if replica["role"] == role), None
+            (replica for replica in cluster.replicas("volume") if replica["role"] == role), {}
         )
 
-    if IS_CONTROL:
-        new_node = next(name for name in cluster.nodes if name not in members)
-    else:
-        cluster.cli("node", "drain", drained, check=True)
-        assert wait_for(
-            lambda: (find_role("learner") or {}).get("resync_remaining_blocks"), 20, 0.02
-        )
-        cluster.signal(signal.SIGSTOP, "controller0")
-        assert wait_for(lambda: find_role("learner")["current"], 20, 0.05)
-        cluster.signal(signal.SIGSTOP, "gateway0")
-        cluster.signal(signal.SIGCONT, "controller0")
-        assert wait_for(lambda: find_role("joining"), 4, 0.02)
-        new_node = find_role("joining")["node"]
-    cluster.kill(new_node, failed)
-    cluster.signal(signal.SIGCONT, "gateway0")
-    result = within(60, lambda: handle.pwrite(make_block("later"), 0) or True)
-    expect(result is True, f"a write completes within 60 s: {result}")
-    cluster.show()
-finish("joint layout")
+    cluster.cli("node", "drain", drained, check=True)
+    if not wait_for(lambda: find_role("learner").get("resync_remaining_blocks"), 20, 0.02):
+        return None
+    cluster.signal(signal.SIGSTOP, "controller0")
+    if not wait_for(lambda: find_role("learner").get("current"), 20, 0.05):
+        return None
+    cluster.signal(signal.SIGSTOP, "gateway0")
+    cluster.signal(signal.SIGCONT, "controller0")
+    # After the gateway's silence timeout, the controller would attach and complete the move.
+    return wait_for(lambda: find_role("joining"), 4, 0.02) and find_role("joining").get("node")
+
+
+for _ in range(MAX_SETUP_ATTEMPTS):
+    with Cluster(
+        nodes=6, controller="node_down_timeout_seconds = 5", node='resync_bytes_per_second = "16M"'
+    ) as cluster:
+        cluster.create("volume")
+        handle = cluster.connect("volume")
+        fill_volume(handle, 0, 10240, "data")
+        drained, failed, _ = members = get_member_nodes(cluster, "volume")
+        if IS_CONTROL:
+            new_node = next(name for name in cluster.nodes if name not in members)
+        elif not (new_node := hold_joint_layout(cluster, drained)):
+            note("the set-up missed the joint layout")
+            continue
+        cluster.kill(new_node, failed)
+        cluster.signal(signal.SIGCONT, "gateway0")
+        result = within(60, lambda: handle.pwrite(make_block("later"), 0) or True)
+        expect(result is True, f"a write completes within 60 s: {result}")
+        cluster.show()
+    finish("joint layout")
+raise RuntimeError(f"no joint layout in {MAX_SETUP_ATTEMPTS} attempts")
