@@ -15,6 +15,8 @@ Found by a model that tested the store.
 `outdated_handover_generation` are lost, and the reader's session does not restore the first after the nodes' upgrade. `CheckHandoverMayStart` relies
 on the first, and `AdmitPlainClient` and `AdmitVm` on the others.
 
+The second case also occurred on upgraded nodes, after a controller of 0.2 had attached the free volume to update a lagging replica.
+
 **Fix of the first case.** `CheckHandoverMayStart` also uses the read-only VMs that the destination's gateway lists in etcd.
 
 **Fix of the second case.** Until the switch to format version 3, a gateway assumes `has_ended_attachment` for every new plain writer, so an

@@ -40,7 +40,7 @@ def test_read_only_vm_migrates_within_its_host(hosts, directory):
 
 @pytest.mark.parametrize("front_end", ["nbd"])
 @pytest.mark.parametrize("has_old_nodes", [False, True])
-def test_plain_writer_does_not_precede_the_destination(hosts):
+def test_plain_writer_does_not_precede_the_destination(cluster, hosts):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
     source.kill()
@@ -63,3 +63,17 @@ def test_writable_destination_does_not_stop_its_read_only_source(cluster, hosts,
     hosts.start_vm("gateway1", (), ["-incoming", f"unix:{directory}/migration"])
     time.sleep(BLOCKED_SECONDS)  # The destination opens the volume.
     assert_read_completes(cluster, hosts, source)
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+@pytest.mark.parametrize("has_old_nodes", [False])
+def test_plain_writer_is_refused_after_an_old_controller_has_attached(cluster, hosts):
+    """The controller of 0.2 attaches the free volume to update the replica on node1."""
+    cluster.stop("node1")
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    source.kill()
+    hosts.wait_until_free()
+    cluster.start("node1")
+    hosts.volume.wait_until_healthy()
+    assert hosts.is_plain_client_refused("--gateway", "gateway0")
