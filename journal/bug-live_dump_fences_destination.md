@@ -1,0 +1,15 @@
+# A live dump of the source fences a destination that has no guest yet
+
+Status: open
+
+Found by a model that tested clients.
+
+**Symptom.** A handover's destination waits for its migration. The vhost-user source first copies its memory elsewhere with `migrate exec:` and
+`cont`. The migration then succeeds, but the guest's requests wait for good. NBD is not affected.
+
+**Cause.** `Connection::UpdateMigrationStep` reports the end of the dump as a switchover, and `cont` as a resumed source.
+`Decider::UpdateDestination` then fences the destination. The gateway cannot see where QEMU sent the memory.
+
+**Fix.** No fix has been tried yet.
+
+**Test.** `tests/cluster/test_live_dump_in_handover.py`. The trigger case is expected to fail.
