@@ -1,6 +1,6 @@
 # Block status reports a discarded range as data
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -9,6 +9,7 @@ blocks are holes. On an idle store that lasts about 100 ms. Reads return zeros, 
 
 **Cause.** `BlockLister::AddWrittenBlocks` lists every block with a flushed checksum, even if the dirty map has a later zero entry.
 
-**Attempts.** None. A resync lists its own blocks with the same function.
+**Fix.** It consults the dirty map first, as a read does. A resync and the scrub use the same list, and now get the answer that
+they got after the flush.
 
-**Test.** `tests/reproductions/store/block_status_misses_discard.py` is expected to fail.
+**Test.** `BlockListerTest.DiscardedBlocksAreHolesBeforeTheFlush`. The finder's script passes too.

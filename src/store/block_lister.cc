@@ -36,14 +36,13 @@ Task<> BlockLister::AddWrittenBlocks(uint32_t logical_index, Roaring& blocks) {
   // load.
   const ChecksumTable::Checksums checksums = core_.checksums.GetKnownChecksums(mapped->extent);
   const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
-  const bool has_unflushed_write = mapped->pending_write_count > 0;
+  const bool may_be_dirty = mapped->pending_write_count > 0 || replica_.dirty_map.HasZeros();
   const auto is_written = [&](uint32_t index) {
     // The last extent may end above 2^32 blocks, and its checksums there may be unknown.
     if (first_block + index >= replica_.settings.block_count) return false;
-    if (checksums[index] != kHoleChecksum) return true;
-    if (!has_unflushed_write) return false;
-    const uint64_t seq = replica_.dirty_map.Find(first_block + index);
-    return seq != 0 && replica_.GetEntry(seq).entry.kind == EntryKind::kWrite;
+    const uint64_t seq = may_be_dirty ? replica_.dirty_map.Find(first_block + index) : 0;
+    if (seq == 0) return checksums[index] != kHoleChecksum;
+    return replica_.GetEntry(seq).entry.kind == EntryKind::kWrite;
   };
   for (uint32_t first = 0, end = 0; first < kExtentBlocks; first = ++end) {
     while (end < kExtentBlocks && is_written(end)) ++end;

@@ -133,7 +133,10 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
                           written_position_);
     }
     const Buffer& record = records[first ? 0 : 1];
-    if (!first || !second) co_await RepairMirror(first ? 1 : 0, written_position_, record);
+    if (!first || !second)
+      repair_tasks_.Spawn(RepairMirror(first ? 1 : 0, written_position_, record));
+    while (repair_tasks_.GetTaskCount() > 0 && !device_.IsWaitingForSpace())
+      co_await repaired_.Wait(kNoSpacePollInterval);
     if (checkpoint.is_snapshot) {
       snapshot_position_ = written_position_;
       snapshot_size_ = record.size();
@@ -149,6 +152,7 @@ Task<> CheckpointLog::RepairMirror(size_t mirror, uint64_t position, Buffer reco
   loop_.CountEvent("store.checkpoint_mirror_repaired");
   const BufferList copy = {std::move(record)};
   co_await WriteMirror(mirror, position, copy);
+  repaired_.NotifyAll();
 }
 
 Task<> CheckpointLog::ScrubMirrors() {
@@ -271,6 +275,8 @@ Task<> CheckpointLog::EraseStaleCheckpoint(uint64_t position) {
 }
 
 Task<> CheckpointLog::Write(BufferList record) {
+  // A repair that waits for space must not land on a later lap of the log.
+  while (repair_tasks_.GetTaskCount() > 0) co_await repaired_.Wait();
   const uint64_t log_size = superblock_.checkpoint_log_size;
   const uint64_t size = GetTotalSize(record);
   const uint64_t end_position = written_position_ + size;

@@ -24,7 +24,7 @@ class CheckpointLog {
                 const StoreHeader& header, ChecksumTable& table);
 
   // Passes each checkpoint to `apply`, in order, with the encoding of its ReplicaCheckpoints, and
-  // repairs a mirror that lacks one.
+  // repairs a mirror that lacks one. On a full file system the repair continues in the background.
   Task<Status> Recover(std::function<Status(const Checkpoint&, ByteSpan)> apply);
   // Whether Recover ended before a block of mirror 0 that it could not read.
   bool IsEndUnreadable() const { return is_end_unreadable_; }
@@ -83,6 +83,8 @@ class CheckpointLog {
   bool is_scrubbing_ = false;  // The root does not move meanwhile.
   Condition compacted_;
   Condition scrubbed_{loop_};
+  Condition repaired_{loop_};
+  TaskGroup repair_tasks_;
   TaskGroup tasks_;
   TaskGroup scrub_task_;
 };

@@ -144,8 +144,8 @@ class ReplicaLog {
   virtual void ReadEntries(uint64_t after_seq, uint32_t max_blocks,
                            Callback<Result<std::vector<LogEntry>>> done) = 0;
   // Lists the blocks in [first_block, end_block) that are not holes as of the commit seq at the
-  // call. It may add blocks with unflushed entries, and omit blocks discarded since. The page may
-  // end early, but after `first_block`.
+  // call. It may add blocks written since, and omit blocks discarded since. The page may end early,
+  // but after `first_block`.
   virtual void ListAllocatedBlocks(uint64_t first_block, uint64_t end_block,
                                    Callback<BlockList> done) = 0;
   // Lists a superset of the blocks in [first_block, end_block) that the entries in

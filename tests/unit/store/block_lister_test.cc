@@ -46,5 +46,21 @@ TEST(BlockListerTest, BlockThatIsRewrittenDuringAListingIsNotAHole) {
   EXPECT_EQ(hole_count, 0U);
 }
 
+TEST(BlockListerTest, DiscardedBlocksAreHolesBeforeTheFlush) {
+  StoreHarness harness;
+  ReplicaLog& log = harness.CreateReplica(1, kExtentBlocks);
+  harness.AppendStable(log, MakeWrite({0, 4}, 10));
+  harness.WaitUntilDrained();
+  harness.AppendStable(log, MakeZero({1, 3}));
+  harness.AppendStable(log, MakeWrite({2, 1}, 20));
+  harness.Append(log, MakeZero({0, 1}));  // It stays uncommitted.
+
+  std::optional<BlockList> list;
+  log.ListAllocatedBlocks(0, kExtentBlocks, [&list](const BlockList& page) { list = page; });
+  harness.WaitUntil([&list] { return list.has_value(); });
+
+  EXPECT_EQ(list.value_or(BlockList()).ranges, (std::vector<BlockRange>{{0, 1}, {2, 1}}));
+}
+
 }  // namespace
 }  // namespace walbd

@@ -118,6 +118,29 @@ TEST_F(DeviceFaultTest, S7StoreOpensAndReadsOnAFullFileSystem) {
   EXPECT_THAT(ReadBlocks(), ElementsAre(10, 11, 12, 13));
 }
 
+TEST_F(DeviceFaultTest, S7StoreOpensWithoutSpaceForTheSecondMirrorAndRepairsItLater) {
+  harness.Flush(GetLog());
+  harness.WaitUntilDrained();
+  const uint64_t offset = FindNewestCheckpoint() + kBlockSize;
+  const auto are_mirrors_equal = [&] {
+    return harness.disk.ReadBytes(offset, kBlockSize) ==
+           harness.disk.ReadBytes(offset + harness.superblock.checkpoint_log_size, kBlockSize);
+  };
+  harness.disk.WriteBytes(offset, std::vector<uint8_t>(kBlockSize));
+  harness.disk.SetFileSystemFull(true);
+  harness.AppendStable(GetLog(), MakeWrite({0, 1}, 20));
+  harness.simulation.RunFor(10s);
+
+  harness.Restart();
+  EXPECT_THAT(ReadBlocks(), ElementsAre(20, 11, 12, 13));
+  EXPECT_FALSE(are_mirrors_equal());
+
+  harness.disk.SetFileSystemFull(false);
+  harness.AppendStable(GetLog(), MakeWrite({1, 1}, 21));
+  harness.WaitUntilDrained();
+  EXPECT_TRUE(are_mirrors_equal());
+}
+
 TEST_F(DeviceFaultTest, S9DamagedBlockIsReportedAndRepairable) {
   harness.Flush(GetLog());
   harness.disk.FlipBit(harness.FindBlock(harness.GetBlockRegion(), 11) + 777);
