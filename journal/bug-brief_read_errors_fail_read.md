@@ -10,7 +10,11 @@ Found by the simulator, with `--read-errors`.
 
 **Fix.** The writer, or a handover's destination, discards those reports and asks again for 2 s.
 
-**Cost.** A read of a block that is lost fails 2 s later. Errors that last longer on all three disks still give EIO. The simulator injected
-those in one of 2,500 seeds with `--read-errors`, and reports that EIO as a violation.
+Errors that lasted longer still gave EIO, in one of 2,500 seeds. So a replica also reads its superblock before it reports damage to a client.
+If that fails too, it gives no answer for the block, and the read waits as for a replica that is down.
 
-**Test.** `ReplicaReadTest.S9BriefReadErrorsOnAllDisksFailNoRead` and `S9BriefReadErrorsOnAllDisksFailNoReadOfADestination`.
+**Cost.** A read of a block that is lost fails 2 s later, and waits for as long as one of its replicas' disks fails every read. A block that is
+unreadable for 2 s on three otherwise readable disks gives EIO, like three bad sectors.
+
+**Test.** `ReplicaReadTest.S9BriefReadErrorsOnAllDisksFailNoRead`, `S9BriefReadErrorsOnAllDisksFailNoReadOfADestination` and
+`S9ReadWaitsWhileAllDevicesFailEveryRead`.

@@ -1,6 +1,6 @@
 # A forced recovery keeps a deferred block instead of a briefly unreadable one
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the store. It came with [deferred blocks](bug-known31_resync_waits.md).
 
@@ -10,10 +10,12 @@ Found by a model that tested the store. It came with [deferred blocks](bug-known
 **Cause.** A and B have equal logs and equal counts of damaged blocks. The choice of the survivor does not distinguish a deferred block,
 which has no content, from an unreadable one. Without the deferral, B was still resyncing, so A survived.
 
-**Fix.** A replica reports `ReplicaStatus::deferred_block_count`. Among equal logs and equal counts of damaged blocks, the survivor has
-the fewest deferred ones. The deferral position cannot decide this, because writers pass it to every member.
+**Failed attempt.** `ReplicaStatus::deferred_block_count` at first only broke ties between equal counts of damaged blocks. B still survived if
+A had a second unreadable block. It also could if C's replica was missing from its store, because B then stored the block as merely damaged.
 
-**Test.** `ResyncDamageTest.S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBlock` and `S9StatusCountsADeferredBlockUntilItIsRepaired`.
+**Fix.** Among equal logs, the survivor has the fewest deferred blocks, and then the fewest damaged ones. A resync marks a block as deferred
+whenever a peer has a read error for it. The deferral position cannot decide this, because writers pass it to every member.
 
-**Still open.** If A also cannot read a block that B has intact, A has two damaged blocks and B has one. `FindBestCopy` compares those
-counts first, so B survives and the deferred block is lost. `tests/reproductions/history/recovery_keeps_deferred_copy.py` is expected to fail.
+**Cost.** One replica survives. A block that only B has is rewritten on A by A's repair, and is lost if A can never read that sector.
+
+**Test.** The three tests `ResyncDamageTest.S9ForcedRecovery*Unreadable*`, and `S9StatusCountsADeferredBlockUntilItIsRepaired`.

@@ -1,6 +1,6 @@
 # A resync from an unreadable disk leaves no copy that can be recovered
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the [repair beside an unreadable disk](bug-unreadable_disk_blocks_repair.md).
 
@@ -13,11 +13,11 @@ starts that resync. Since `AddWriteOnlyVoters`, the controller does so for a det
 **Fix.** A source reads its superblock before it offers a resync, and offers none if that fails. The store's own fault report was not
 enough, because it comes 15 s after the first failed read.
 
-**Cost.** One read for each offer. A source that fails during the resync still leaves an incomplete copy. So does one whose target has
-missed over 64 epochs, because that resync starts without an offer.
+A replica that has missed over 64 epochs resyncs without an offer. It first sends each peer a `HashBlocksRequest` without ranges, which makes
+that peer read its superblock. It leaves its log and blocks unchanged until one succeeds. That only delays a resync that has no source.
 
-**Test.** `ResyncDamageTest.S9ResyncDoesNotStartFromAnUnreadableDevice` and `tests/cluster/test_unreadable_resync_source.py`.
+**Cost.** One read for each offer or probe. A source of release 0.2 does not check. A source that fails during the resync still leaves an incomplete
+copy, as does any loss of the second disk at that time.
 
-**Still open.** A replica that has missed over 64 epochs still resyncs from an unreadable disk. If that store has every needed checksum
-loaded, the resync ends with all changed blocks deferred. Otherwise it waits, and `force-recover` finds no copy.
-`tests/reproductions/history/unreadable_source_invalidates_last_copy.py` shows the second case, and is expected to fail.
+**Test.** `ResyncDamageTest.S9ResyncDoesNotStartFromAnUnreadableDevice`, `S9ResyncOfAnUnprovenLogDoesNotStartFromAnUnreadableDevice`
+and `tests/cluster/test_unreadable_resync_source.py`.

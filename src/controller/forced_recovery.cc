@@ -61,8 +61,8 @@ Task<Result<VolumeRecord>> UpdateFromReplicas(StoreClient& client, VolumeRecord 
 const MemberStatus* FindBestCopy(const std::vector<MemberStatus>& candidates) {
   const auto get_rank = [](const MemberStatus& member) {
     return std::tuple(member.replica->last_position, CanServe(member),
-                      UINT64_MAX - member.replica->damaged_block_count,
-                      UINT64_MAX - member.replica->deferred_block_count);
+                      UINT64_MAX - member.replica->deferred_block_count,
+                      UINT64_MAX - member.replica->damaged_block_count);
   };
   const MemberStatus* best = nullptr;
   for (const MemberStatus& member : candidates) {

@@ -206,6 +206,7 @@ struct HashBlocksReply {
   }
 };
 
+// Without ranges, it fails if the replica's device fails every read. Release 0.2 does not check.
 struct HashBlocksRequest : ReadBlocksRequest {
   using Reply = HashBlocksReply;
   // Empty, or the sender's copy of the only block in `ranges`. If that block is damaged and the

@@ -364,7 +364,11 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     }
     co_return status;
   }
-  co_await WriteDamagedBlocks(std::move(ranges), is_deferred || comparison.has_deferred_block);
+  if (comparison.may_have_intact_peer_copy &&
+      core_.context.GetStore().GetFormatVersion() >= kIntegrityFormatVersion) {
+    is_deferred = true;
+  }
+  co_await WriteDamagedBlocks(std::move(ranges), is_deferred);
   co_return Status();
 }
 
@@ -445,7 +449,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
     }
     AppendBlock(unmatched, blocks[index]);
     const bool is_deferred = is_damaged && core_.IsBlockDeferred(blocks[index]);
-    if (is_deferred) comparison.has_deferred_block = true;
+    if (is_deferred || reply->has_read_error) comparison.may_have_intact_peer_copy = true;
     // A hole is outdated too if the peer's block was written with zeros.
     const bool has_peer_checksum = is_equal || reply->is_candidate_different;
     if (is_damaged ? is_deferred : has_peer_checksum) {

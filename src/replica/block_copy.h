@@ -50,7 +50,8 @@ class BlockCopy {
   // What is known about the own copies of one batch's blocks that no peer supplies.
   struct CopyComparison {
     bool can_defer = false;  // Holes are compared only if this is set.
-    bool has_deferred_block = false;
+    // A block is already deferred, or a peer has a read error for it.
+    bool may_have_intact_peer_copy = false;
     std::set<uint64_t> outdated_blocks;
     std::set<uint64_t> unreadable_blocks;  // A peer may prove them current once they are readable.
   };

@@ -37,6 +37,13 @@ Status PeerService::CheckCanServeData() const {
                    core_.log.IsSuspect() ? "suspect" : "resyncing");
 }
 
+Task<Status> PeerService::CheckDeviceIsReadable() {
+  const bool is_readable = co_await core_.context.GetStore().IsDeviceReadable();
+  if (is_readable) co_return Status();
+  co_return MakeError(ErrorCode::kUnavailable, "the device of replica {:016x} fails every read",
+                      core_.GetReplicaId());
+}
+
 Task<Status> PeerService::WaitForCommit(uint64_t seq) {
   auto is_decided = [this, seq] {
     return !core_.CanServeData() || core_.log.GetCommitSeq() >= seq;
@@ -106,6 +113,10 @@ Task<Result<ReadBlocksReply>> PeerService::ReadBlocksForClient(const ReadBlocksR
     co_return MakeError(ErrorCode::kUnavailable, "the writer of replica {:016x} is changing",
                         core_.GetReplicaId());
   }
+  if (reply && !reply->data.damaged_indexes.empty()) {
+    const Status readable = co_await CheckDeviceIsReadable();
+    if (!readable) co_return std::unexpected(readable.error());
+  }
   co_return reply;
 }
 
@@ -115,6 +126,10 @@ Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
     co_return MakeError(ErrorCode::kInvalidArgument,
                         "candidate_block has {} bytes for {} blocks, not {} bytes for 1 block",
                         candidate.size(), CountBlocks(request.ranges), kBlockSize);
+  }
+  if (request.ranges.empty()) {
+    const Status readable = co_await CheckDeviceIsReadable();
+    if (!readable) co_return std::unexpected(readable.error());
   }
   const uint64_t first_block = request.ranges.empty() ? 0 : request.ranges.front().first;
   const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();

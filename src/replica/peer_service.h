@@ -46,6 +46,7 @@ class PeerService {
   Task<Result<ReadBlocksReply>> ReadBlocksForClient(const ReadBlocksRequest& request);
   Task<Status> WaitForCommit(uint64_t seq);
   Status CheckCanServeData() const;
+  Task<Status> CheckDeviceIsReadable();
 
   ReplicaCore& core_;
   Repairer& repairer_;

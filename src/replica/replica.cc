@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/codec.h"
@@ -99,7 +100,7 @@ bool Replica::IsRolledBack(const AttachRequest& request) const {
   const ReplicaMetadata& metadata = core_.metadata;
   if (core_.log.IsSuspect() || request.layout.generation < metadata.layout.generation) return false;
   const uint64_t last_seq = core_.log.GetLastPosition().seq;
-  // MatchLog cuts an unproven log at its commit seq, and matches it only after it has restarted.
+  // An unproven log is cut at its commit seq, and matched only after it has restarted.
   const bool is_log_cut = metadata.resync && metadata.resync->IsBaseUnproven() &&
                           metadata.matched_epoch < metadata.promised_epoch;
   return LogPosition{metadata.promised_epoch, last_seq} < request.acknowledged ||
@@ -358,20 +359,20 @@ bool Replica::MatchLog(Claim& claim, const FollowRequest& request) {
     HandleConflict(request);
     return false;
   }
-  if (match.seq < last_seq) {
-    core_.loop.CountEvent("replica.log_truncated");
-    log.Truncate(match.seq);
-  }
   if (match.kind == LogMatch::Kind::kUnproven) {
-    if (!core_.is_resetting) {
-      core_.loop.CountEvent("replica.log_unproven");
-      resyncer_.StartWithoutBase(request.epochs.front());
+    if (core_.IsResyncing()) {
+      ResyncUnprovenLog(request.epochs.front());
+    } else {
+      for (const Member& peer : core_.GetPeers()) {
+        tasks_.Spawn(ResyncIfSourceIsReadable(peer, request.epochs.front()));
+      }
     }
     // The writer asks again, and the restarted log then matches.
     claim.may_follow = false;
     claim.writer.SendError({ErrorCode::kUnavailable, "the replica restarts its log for a resync"});
     return false;
   }
+  TruncateLog(match.seq);
   core_.metadata.matched_epoch = request.epochs.back().epoch;
   core_.metadata.ownership = request.ownership;
   if (CanSaveOwnership()) {
@@ -384,6 +385,34 @@ bool Replica::MatchLog(Claim& claim, const FollowRequest& request) {
   }
   core_.SaveMetadata();
   return true;
+}
+
+void Replica::TruncateLog(uint64_t last_seq) {
+  if (last_seq >= core_.log.GetLastPosition().seq) return;
+  core_.loop.CountEvent("replica.log_truncated");
+  core_.log.Truncate(last_seq);
+}
+
+// A resync that can copy no block would invalidate what may be the last readable copy.
+Task<> Replica::ResyncIfSourceIsReadable(Member source, EpochRecord first_epoch) {
+  const auto get_state = [this] {
+    return std::tuple(core_.metadata.promised_epoch, core_.metadata.matched_epoch,
+                      core_.metadata.layout.generation, core_.log.GetCommitSeq());
+  };
+  const auto unproven_state = get_state();
+  HashBlocksRequest request;
+  request.replica_id = source.replica_id;
+  request.min_commit_seq = first_epoch.first_seq;
+  const Result<HashBlocksReply> reply = co_await core_.CallPeer(source, std::move(request));
+  if (reply && get_state() == unproven_state && core_.CanServeData())
+    ResyncUnprovenLog(first_epoch);
+}
+
+void Replica::ResyncUnprovenLog(const EpochRecord& first_epoch) {
+  TruncateLog(core_.log.GetCommitSeq());
+  if (core_.is_resetting) return;
+  core_.loop.CountEvent("replica.log_unproven");
+  resyncer_.StartWithoutBase(first_epoch);
 }
 
 // The refusal is final once the writer's log has a committed entry of a later epoch. Until then
@@ -440,14 +469,28 @@ void Replica::OnRead(Follower& follower, const ReplyAddress& writer, const ReadR
   log.Read({&blocks, 1},
            GuardCallback([this, writer, blocks, read_id = request.read_id,
                           charge = ReadCharge(*writer.link, size_t{blocks.count} * kBlockSize),
-                          start_time = core_.loop.GetTime()](BlockData data) {
+                          start_time = core_.loop.GetTime()](BlockData data) mutable {
              ++activity_.completed_read_count;
              core_.context.GetClientReads().Record(blocks.count * kBlockSize,
                                                    core_.loop.GetTime() - start_time);
-             reading_block_count_ -= blocks.count;
              repairer_.AddDamagedBlocks({&blocks, 1}, data);
-             writer.Send(DataReply{read_id, std::move(data)});
+             DataReply reply{read_id, std::move(data)};
+             if (!reply.data.damaged_indexes.empty()) {
+               tasks_.Spawn(SendDamagedData(writer, std::move(reply), std::move(charge)));
+               return;
+             }
+             reading_block_count_ -= blocks.count;
+             writer.Send(reply);
            }));
+}
+
+// A writer fails a read that every voter reports as damaged. A device that fails every read says
+// nothing about the block, so the reply is then empty, which makes the writer ask again.
+Task<> Replica::SendDamagedData(ReplyAddress writer, DataReply reply, ReadCharge /*charge*/) {
+  const bool is_readable = co_await core_.context.GetStore().IsDeviceReadable();
+  reading_block_count_ -= reply.data.checksums.size();
+  if (!is_readable) reply.data = {};
+  writer.Send(reply);
 }
 
 void Replica::OnDurable() {

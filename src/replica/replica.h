@@ -88,7 +88,7 @@ class Replica : private ReplicaLog::Observer {
   // Wraps a callback of the log so that it does nothing once the replica is destroyed.
   auto GuardCallback(auto callback) {
     return [self = std::weak_ptr(self_),
-            callback = std::move(callback)]<typename... Args>(Args&&... args) {
+            callback = std::move(callback)]<typename... Args>(Args&&... args) mutable {
       if (!self.expired()) callback(std::forward<Args>(args)...);
     };
   }
@@ -107,10 +107,15 @@ class Replica : private ReplicaLog::Observer {
   void OnFollow(Claim& claim, const FollowRequest& request);
   // Returns false if the replica cannot follow the writer now, which it has then been told.
   bool MatchLog(Claim& claim, const FollowRequest& request);
+  void TruncateLog(uint64_t last_seq);
+  // `first_epoch` is the first that the writer lists.
+  Task<> ResyncIfSourceIsReadable(Member source, EpochRecord first_epoch);
+  void ResyncUnprovenLog(const EpochRecord& first_epoch);
   void HandleConflict(const FollowRequest& request);
   EpochHistory GetEarlierEpochs() const;
   uint64_t GetLastSessionId() const;
   void OnRead(Follower& follower, const ReplyAddress& writer, const ReadRequest& request);
+  Task<> SendDamagedData(ReplyAddress writer, DataReply reply, ReadCharge charge);
 
   ReplicaCore core_;
   Repairer repairer_;

@@ -48,6 +48,7 @@ class DiskStore final : public Store {
   StoreStatistics GetStatistics() const override;
   std::string DescribeDeviceFault() const override { return core_.device.DescribeFault(); }
   bool IsDeviceWriteOnly() const override { return core_.device.IsWriteOnly(); }
+  Task<bool> IsDeviceReadable() override { return core_.device.IsSuperblockReadable(); }
   uint64_t GetReadErrorCount() const override { return core_.device.GetReadErrorCount(); }
   std::string DescribeSpaceShortage() const override;
   const DurationHistogram& GetJournalWriteLatency() const override {

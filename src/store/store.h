@@ -79,6 +79,8 @@ class Store {
   virtual std::string DescribeDeviceFault() const = 0;
   // Whether the device has a fault, and still completes its writes.
   virtual bool IsDeviceWriteOnly() const = 0;
+  // Reads a superblock, which distinguishes bad sectors from a device that fails every read.
+  virtual Task<bool> IsDeviceReadable() = 0;
   // The failed reads of blocks since the store was opened, without checksum mismatches.
   virtual uint64_t GetReadErrorCount() const = 0;
   // Returns why writes wait until an operator frees space, or an empty string.

@@ -93,6 +93,30 @@ TEST_P(ReplicaReadTest, S9BriefReadErrorsOnAllDisksFailNoReadOfADestination) {
   ASSERT_TRUE(simulation.RunTask(EndHandover(scenario.GetAdminAccess(), volume.name)));
 }
 
+TEST_P(ReplicaReadTest, S9ReadWaitsWhileAllDevicesFailEveryRead) {
+  for (const bool is_destination : {false, true}) {
+    SCOPED_TRACE(is_destination);
+    Scenario scenario(GetParam());
+    Client* client = &AttachWithFlushedBlock(scenario);
+    Simulation& simulation = scenario.GetSimulation();
+    CheckedVolume& volume = scenario.GetVolume();
+    const std::string& gateway_name = scenario.GetGateway(kSecondGateway).GetName();
+    volume.handover_destinations.insert(gateway_name);
+    ASSERT_TRUE(
+        simulation.RunTask(StartHandover(scenario.GetAdminAccess(), volume.name, gateway_name)));
+    if (is_destination) client = &scenario.Attach(kSecondGateway);
+    for (NodeHost& node : scenario.GetNodes())
+      node.GetDisk().GetOptions().read_error_probability = 1;
+    client->session.Submit({RequestKind::kRead, CellRange::FromBlocks(0)});
+    scenario.RunFor(60s);
+    EXPECT_FALSE(client->workload.IsIdle());
+    for (NodeHost& node : scenario.GetNodes()) node.ClearDiskFaults();
+    scenario.WaitUntilIdle(*client);
+    scenario.RunFor(5s);
+    ASSERT_TRUE(simulation.RunTask(EndHandover(scenario.GetAdminAccess(), volume.name)));
+  }
+}
+
 TEST_P(ReplicaReadTest, WaitingReadRetainsNoCompletedReads) {
   constexpr size_t kReadCount = 10'000;
   bool is_read_complete = false;

@@ -330,8 +330,10 @@ TEST_P(ResyncDamageTest, S9StatusCountsADeferredBlockUntilItIsRepaired) {
   EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 0);
 }
 
-TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBlock) {
-  Scenario scenario(GetParam(), {.node_count = 5});
+enum class ExtraFault : uint8_t { kNone, kSecondUnreadableBlock, kMissingThirdReplica };
+
+void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
+  Scenario scenario(seed, {.node_count = 5});
   scenario.GetControllers().front().Kill();
   const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
   NodeHost& lagging_node = scenario.GetMemberNode(members[0]);
@@ -343,12 +345,26 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBloc
   const uint64_t write_id = scenario.WriteBlock(client, 0);
   scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
   scenario.RunFor(5s);
-  scenario.GetMemberNode(members[2]).Kill();
+  if (fault == ExtraFault::kMissingThirdReplica) {
+    const DeleteReplicaRequest request{
+        .replica_id = members[2].replica_id,
+        .generation = scenario.GetLayout(scenario.GetVolume()).generation,
+        .force = true};
+    ASSERT_TRUE(scenario.CallStore(members[2].store, request));
+  } else {
+    scenario.GetMemberNode(members[2]).Kill();
+  }
   FailBlockReads(source_node, 0);
   lagging_node.Start();
   scenario.WriteBlock(client, 1);
   EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
   client.session.Close();
+  if (fault == ExtraFault::kSecondUnreadableBlock) {
+    FailBlockReads(source_node, 2);
+    const ReadBlocksRequest request{.replica_id = members[1].replica_id,
+                                    .ranges = {{.first = 2, .count = 1}}};
+    ASSERT_TRUE(scenario.CallStore(members[1].store, request));
+  }
   scenario.RunFor(10s);
   Simulation& simulation = scenario.GetSimulation();
   const RecoveryPlan plan =
@@ -359,6 +375,18 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBloc
   source_node.GetDisk().CancelFailures();
   scenario.GetControllers().front().Start();
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBlock) {
+  ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kNone);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersTwoUnreadableBlocksToADeferredBlock) {
+  ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kSecondUnreadableBlock);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryKeepsAnUnreadableBlockBesideAMissingReplica) {
+  ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kMissingThirdReplica);
 }
 
 TEST_P(ResyncDamageTest, S9DrainWaitsUntilTheLastIntactCopyIsReadable) {
@@ -623,6 +651,21 @@ TEST_P(ResyncDamageTest, S9SecondDeferralKeepsTheProofOfTheFirst) {
   scenario.GetGateway(kFirstGateway).Kill();
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway, AttachMode::kForced), kLateBlock),
             write_id);
+}
+
+TEST_P(ResyncDamageTest, S9ResyncOfAnUnprovenLogDoesNotStartFromAnUnreadableDevice) {
+  Scenario scenario(GetParam());
+  const uint64_t write_id = StopCForManyEpochs(scenario);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.GetNode(kB).Kill();
+  scenario.GetNode(kA).GetDisk().GetOptions().read_error_probability = 1;
+  scenario.StartNodes({kC});
+  scenario.RunFor(60s);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_started"), 0);
+  scenario.GetNode(kA).GetDisk().GetOptions().read_error_probability = 0;
+  scenario.WriteBlock(client, 1);
+  EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
 }
 
 }  // namespace
