@@ -1,0 +1,18 @@
+# After a loss of etcd, a forced recovery discards three intact replicas that it does not mention
+
+Status: open
+
+Found by a model that tested the store.
+
+**Symptom.** All three replicas of a volume have moved, and a node that was down meanwhile still has its former one. etcd loses its data while
+the three present nodes are stopped. `catalog rebuild` reports `no_quorum`, and advises `force-recover`. That command needs no
+`--client-stopped`, and lists only two missing replicas as discarded. When the present nodes start, the controller deletes their three intact
+replicas. The volume keeps the former member's content.
+
+**Cause.** [The check for silent members](bug-recovery_discards_silent_members.md), `DescribeSilentQuorum`, counts registered nodes and the
+record's members. A stopped node is not registered in an empty etcd, and the rebuilt record has the former layout, whose stores all answer.
+
+**Fix.** No fix has been tried yet. Both peers' stores have kept their ids and lack the replica. That indicates a move or a deletion and not a
+lost disk, so the command could refuse, or advise starting every node first.
+
+**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`, whose trigger is expected to fail.

@@ -1,0 +1,17 @@
+# A handover's destination reads older data after a volume's second forced recovery
+
+Status: open
+
+Found by a model that tested the store.
+
+**Symptom.** A volume has been through `force-recover` before. One node stops. A VM then starts, writes a block and migrates, and its
+destination reads that block. The other two disks are lost. After `force-recover`, the running destination keeps its disk and reads the
+block's earlier content, on NBD and on vhost-user. After a volume's first recovery, it is refused.
+
+**Cause.** A standby session [detects a recovery](bug-known19_recovery_readmits_vm.md) by `HasRecoveryGenerationJump`, which needs a step of
+10^9 generations. A recovery's generation is the Unix time in milliseconds, so a second one within 11.6 days makes a smaller step. The step
+before format version 3, which is 1,000, is too small as well; no test covers that case.
+
+**Fix.** No fix has been tried yet. The standby could compare the promised epochs of its samples, which every recovery raises.
+
+**Test.** `tests/cluster/test_repeated_forced_recovery.py`, whose trigger is expected to fail.
