@@ -1,13 +1,17 @@
 """A store file on a copy-on-write file system that is full."""
 
+import os
 import shutil
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import MIB
+from harness.cluster import BLOCK_SIZE, MIB
 from harness.disks import fill_file_system
 from harness.processes import run_command
+from harness.volume import connect
+
+WRITE_SIZE = 16 * BLOCK_SIZE
 
 pytestmark = pytest.mark.root
 
@@ -29,9 +33,19 @@ def test_s7_deletion_returns_space_on_a_full_btrfs(new_cluster, create_volume, d
     volume = create_volume()
     load = volume.start_load(depth=8)
     load.wait_for_writes(4 * MIB)
-    fill_file_system(mount_point / "filler")
-    load.wait_for_writes(4 * MIB)
     volume.check_promises()
+    new_cluster.wait_until_flushed("node0")
+    fill_file_system(mount_point / "filler")
+    # node0 cannot flush now. An unbounded load could fill its journal, and leave it behind.
+    offsets = range(0, volume.size, volume.size // (4 * MIB // WRITE_SIZE))
+    blocks = {offset: os.urandom(WRITE_SIZE) for offset in offsets}
+    with connect(volume.get_uri()) as handle:
+        for offset, block in blocks.items():
+            handle.pwrite(block, offset)
+        assert all(handle.pread(WRITE_SIZE, offset) == block for offset, block in blocks.items())
+    volume.wait_until_healthy()
+    volume.verify()
+    volume.assert_undamaged()
     full_block_count = store_path.stat().st_blocks
     new_cluster.run("volume", "delete", volume.name, "--yes")
     new_cluster.wait_until(lambda: store_path.stat().st_blocks < full_block_count,
