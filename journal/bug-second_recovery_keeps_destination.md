@@ -10,8 +10,9 @@ block's earlier content, on NBD and on vhost-user. After a volume's first recove
 
 **Cause.** A standby session [detects a recovery](bug-known19_recovery_readmits_vm.md) by `HasRecoveryGenerationJump`, which needs a step of
 10^9 generations. A recovery's generation is the Unix time in milliseconds, so a second one within 11.6 days makes a smaller step. The step
-before format version 3, which is 1,000, is too small as well; no test covers that case.
+before format version 3, which is 1,000, is too small as well: with one gateway left at 0.2, a first recovery had the same result on both
+front ends. No test covers that case.
 
 **Fix.** No fix has been tried yet. The standby could compare the promised epochs of its samples, which every recovery raises.
 
-**Test.** `tests/cluster/test_repeated_forced_recovery.py`, whose trigger is expected to fail.
+**Test.** `tests/cluster/test_repeated_forced_recovery.py`, whose trigger is expected to fail. It races, and failed in 4 of 6 runs.

@@ -1,0 +1,20 @@
+"""`volume import NAME -` reads stdin from its present offset."""
+
+import subprocess
+
+from harness.cluster import BLOCK_SIZE
+from harness.known_issues import parametrize_trigger
+from harness.processes import TIMEOUT_SECONDS
+
+
+@parametrize_trigger("has_header", "journal/bug-import_rewinds_stdin.md")
+def test_consumed_header_is_not_imported(cluster, directory, has_header):
+    header, image = b"h" * BLOCK_SIZE if has_header else b"", b"a" * BLOCK_SIZE
+    (directory / "input").write_bytes(header + image)
+    with (directory / "input").open("rb", buffering=0) as input_file:
+        input_file.seek(len(header))
+        subprocess.run([cluster.executable, "volume", "import", "db", "-", "--config",
+                        cluster.get_config_path()],
+                       stdin=input_file, check=True, timeout=TIMEOUT_SECONDS)
+    cluster.run("volume", "export", "db", directory / "output")
+    assert (directory / "output").read_bytes()[:1] == b"a"
