@@ -22,5 +22,11 @@ If both peers have only that, the replica still stores the block as damaged. Kee
 **Test.** `ResyncDamageTest.S9ResyncKeepsACopyThatMatchesTheStoredHash`, and `S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc` for the
 opposite mistake.
 
+**Why the rest has no automatic fix.** The peers' data may be intact beneath their lost checksums, but equality with it proves nothing. A discard
+changes only a block's checksum. So suppose that the block was discarded while the node was away, and both peers then lost that checksum and their
+records of changes. The data and checksums on all three disks are as in the reproduction, and serving the copy would undo an acknowledged discard.
+Likewise, an equal CRC32C fits an overwrite of a block that embeds its own. Only an operator can state that the block has not changed. That needs a
+command and a message, which are not built. The resync replaces only the checksum, so the bytes stay on the disk until the block is written.
+
 **Still open.** The copy is still destroyed if both peers have lost the block's checksum, or have the block damaged with only a CRC32C.
 `tests/reproductions/history/full_resync_destroys_last_copy.py` shows the first case, and is expected to fail.

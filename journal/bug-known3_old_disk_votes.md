@@ -37,6 +37,9 @@ cut at the moment of the image, after which B does not return. A, C and etcd hol
 serve with no operator. No rule on those bytes can refuse only the first. The same holds for the clone of a whole machine, and for a
 former holder's disk under a restored etcd. B is [kept and reported](bug-diverged_replica_rejoins.md) when it returns.
 
+Another witness, such as the gateway's disk, would have to be synced before each acknowledgement, and read before each attach. It is then a fourth
+replica that every quorum needs.
+
 Not built: a node could record on its disk that it has failed to publish for some seconds. That would expose an image taken later in an
 outage, but not one taken before it or at its start, as in the reproduction. It would also stop two intact replicas from serving after a
 power cut that takes etcd's hosts down first.

@@ -31,6 +31,12 @@ bytes per byte written. The number of device writes is unchanged.
 Two or more damaged blocks in the last batch, or one in a batch from before version 3, still get it cut. More parity only moves that limit. A
 batch that is erased altogether leaves the same disk as a write that never started, so no recovery can tell them apart.
 
+The same holds for any damaged payload blocks. A sector that a power cut leaves unwritten keeps the journal's previous lap, which is arbitrary guest
+data. So for each damaged batch there is a torn write that leaves the same bytes, and that one must be cut without waiting for the third replica.
+
+Not built: delaying each acknowledgement until a later header shows its batch durable. That takes two synced writes in sequence for every
+acknowledgement, and damage that also covers the adjacent header would lose the write as before.
+
 Reporting the cut entries as possibly acknowledged, and waiting for the third replica, was rejected. A power cut under load tears the
 last batch as a rule, so two replicas would then not serve without the third.
 
