@@ -79,6 +79,7 @@ test_packages=(
   shellcheck
   systemd
   systemd-boot-efi
+  xfsprogs
   zsh
   sqlite3
 )
