@@ -10,7 +10,13 @@ for its other members. A gateway that alone knows the undone size cannot attach 
 
 **Cause.** Two layouts have one generation, and a writer never takes a smaller layout.
 
-**Fix.** Three simpler rules were [refuted by the model](layout-forks.md). No other fix has been tried yet.
+**Fix of the resize.** A session stops once no quorum is left beside the members that have a smaller layout of its generation or a later one.
+Its clients reconnect, and the new session has the real size. Stopping acknowledges nothing, so it cannot lose a write. Shrinking the
+running session was rejected, because its requests may lie beyond the smaller size.
 
-**Test.** `tests/cluster/test_undone_resize.py`, whose trigger is expected to fail. It writes the resized record itself, in place of a
-`volume resize` that is killed after its commit. No test shows the conflict without a quorum.
+**Cost.** A plain client must reconnect, even if the controller would have resolved the conflict with the larger size.
+
+**What remains.** The conflict without a quorum. Three simpler rules were [refuted by the model](layout-forks.md): the members that do not answer may
+have committed a third layout.
+
+**Tests.** `tests/cluster/test_undone_resize.py` writes the resized record itself, in place of a `volume resize` that is killed after its commit.

@@ -22,6 +22,9 @@ A list of deleted volume ids on each store was considered, and not built. It can
 other two are exactly as before the deletion, and that volume must serve. When the store returns, acting on its list would delete writes that were acknowledged since.
 The list could only remove the record of a volume that has no replica left, which returns no data, and which `volume delete` removes.
 
+Refusing a deletion that reaches no quorum would close those cases, but a volume whose nodes are gone for good could then never be deleted.
+That refusal is the default, and `--ignore-unreachable` is the operator's statement that overrides it.
+
 **Cost.** A volume with a replica on an old disk image from before its creation is also restored only by its id.
 
 **Tests.** `CatalogRebuildTest.VolumeThatWasDeletedOnOneStoreIsRestoredOnlyByItsId`. `test_volume_deleted_without_any_store_stays_deleted_after_a_loss_of_etcd` is expected to fail.

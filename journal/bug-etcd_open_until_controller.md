@@ -11,7 +11,16 @@ after the backup.
 
 **Cause.** etcd starts with authentication off, and only a controller [turns it on](tls-authentication.md).
 
-**Fix.** None exists within walbd. etcd keeps that switch and its users in the data that was lost or restored, and no setting overrides them. It serves clients before any
-process can send it a request. A running controller [ends the exposure](bug-etcd_authentication_delayed_after_loss.md) within seconds.
+**Fix.** While authentication is off, etcd lets any client manage its users (`IsAdminPermitted` in `server/auth/store.go`). So if the cluster's
+id is absent in two checks, 7 s apart, the first live node creates the users from the list that the stores have restored, and enables
+authentication. A running controller [acts sooner](bug-etcd_authentication_delayed_after_loss.md). The node must create the gateways' users
+first, because it loses that right with its last request.
 
-**Test.** `tests/reproductions/field/etcd_open_until_controller.py`, which is expected to fail.
+**Cost.** One read of etcd by each node every 7 s.
+
+**What remains.** The time until then, an etcd that neither a controller nor a node reaches, and revoked gateways after a restore, whose users a node
+may not delete. No complete fix exists within walbd. etcd keeps that switch and its users in the data that was lost or restored, and no setting
+overrides them. It serves clients before any process can send it a request.
+
+**Tests.** `test_node_enables_authentication_after_a_loss_without_a_controller`. `tests/reproductions/field/etcd_open_until_controller.py`, which
+stops the nodes too, is expected to fail.

@@ -1,6 +1,6 @@
 # A node exits, and needs an operator, where it could wait
 
-Status: partly fixed
+Status: fixed
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 
@@ -13,9 +13,16 @@ restored from an earlier and then a later backup.
 **Fix.** A store that finds no space for its format, or whose device fails a request at the start, is reported as failed. The node
 tries again until it succeeds. A path that cannot be opened is still an error, because the cause is usually the configuration.
 
-**What remains.** The exit after two restores. The later backup has a claim that outranks the node's own, as that of a second
-process with a copy of the disk would. The store must stop for that, and only a restart opens it again.
+A store that fails between its opening and its first request, as when it records its holder, is opened again in the same way. It serves only
+once that boot count is published.
 
-**Tests.** `test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free` and
-`NodeTest.NodeWaitsForItsOnlyDiskAfterWriteErrorsAtItsStart`. For the restores,
-`tests/reproductions/store/full_disk_at_first_start.py`, which is expected to fail.
+After two restores, the later backup has a claim that outranks the node's own, as that of a second process with a copy of the disk would.
+The store still stops at once. If the claim has the node's name and address, the node waits for a lease to expire. If nothing then keeps
+its liveness key, it starts again within its process, and finds its disk behind the published progress. Otherwise it exits. Restarting
+without that check was rejected: a duplicate would then outrank the running original.
+
+**Cost.** Such a duplicate exits 15 s after it has stopped serving.
+
+**Tests.** `test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free`,
+`NodeTest.NodeWaitsForItsOnlyDiskAfterWriteErrorsAtItsStart`, `NodeTest.NodeServesAfterAnErrorOfAnyOneWriteOrSyncOfItsStart` and
+`tests/cluster/test_repeated_restores.py`.

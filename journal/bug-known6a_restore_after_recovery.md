@@ -20,6 +20,11 @@ volume with one node down, which must serve:
 - The recovery cannot leave a mark on a reachable party. Its marks are in etcd, which forgets them, and on stores that may all be down.
 - etcd does not show a restore. A copy of its data directory has the same cluster id, term and revisions as the original had.
 - To refuse, an attach would need the third replica or every other store, so no volume would serve with one node down.
+- An attach that asks only the stores that answer learns what a controller's next survey does, and fails in the same state: with the
+  recovered replicas down.
+- `force-recover` cannot wait until it has fenced the discarded replicas, because it exists for replicas that never answer.
+
+So no fix exists.
 
 **Cost.** One pass over the replicas in each survey.
 

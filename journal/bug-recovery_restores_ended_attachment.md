@@ -11,7 +11,7 @@ Found by the models that built and checked walbd, and recorded in its manual or 
 **Fix.** The recovery already marks the record, so that its VM never attaches again. A new client now fences that VM and takes the volume.
 
 Ending the attachment in the recovery itself was rejected. A VM that still runs could then complete a migration under an open
-handover, with caches that hold the lost writes. So the record still refuses every VM [while a handover is open](bug-recovery_reopens_handover.md).
+handover, with caches that hold the lost writes. So the record still refuses a migrated guest [while a handover is open](bug-recovery_reopens_handover.md).
 
 **Cost.** `volume info` names the earlier VM until the next attach.
 

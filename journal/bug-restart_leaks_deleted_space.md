@@ -13,8 +13,11 @@ release 0.1, a deletion of a large thin volume also gave up after 10 s, which ha
 **Fix.** After a start, a store finds with `SEEK_DATA` the free extents that still take space in its file, and discards them in the
 background. That also returns what earlier releases leaked.
 
-**What remains.** A deletion is still reported only when its extents are discarded, one at a time, so the command can time out.
+From format version 3 the command cannot time out: the tombstone commits the deletion before any discard, and the command succeeds
+whether or not the stores finish within its wait.
+
+**What remains.** Before that version, only the replicas' deletion excludes a writer, and it is reported after the discards. So the command can time out.
 On a block device, which cannot list its allocated ranges, extents whose discard a restart interrupted are free but not trimmed.
 
-**Tests.** `DeviceFaultTest.RestartDuringADeletionReturnsTheSpace`. For the block device,
+**Tests.** `DeviceFaultTest.RestartDuringADeletionReturnsTheSpace` and `VolumeDeletionTest.SucceedsWhileTheStoresStillDiscardTheReplicas`. For the block device,
 `tests/reproductions/store/restart_leaks_deleted_space.py`, which is expected to fail. No test shows the timeout, which depends on the disk's speed.

@@ -50,6 +50,14 @@ Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string 
                                .revoked_gateway_name = std::move(gateway_name)});
 }
 
+// A member with an earlier record may have missed a later client.
+bool HasDisconnectedClient(const VolumeStatus& volume, const std::string& gateway_name) {
+  return !volume.owner_name && std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
+    return member.replica && member.replica->ownership.epoch == volume.ownership.epoch &&
+           member.replica->owner_name == gateway_name;
+  });
+}
+
 bool HasDestinationOfEndedHandover(const VolumeStatus& volume) {
   return volume.ownership.destination && !volume.record.layout.settings.handover;
 }
@@ -139,7 +147,8 @@ Task<Status> WaitForRegistration(ClusterAccess cluster, std::string name) {
   const VolumeStatus& volume = inspection->status;
   const VolumeSettings& settings = volume.record.layout.settings;
   const auto is_claimed_by_destination = [&](const MemberStatus& member) {
-    return member.replica && settings.IsHandoverDestination(member.replica->owner_name);
+    return member.replica && member.replica->has_client_owner &&
+           settings.IsHandoverDestination(member.replica->owner_name);
   };
   if (std::ranges::none_of(volume.members, is_claimed_by_destination) ||
       !HasQuorum(volume, CanVote) || HasStartedPromisedEpoch(volume)) {
@@ -370,7 +379,8 @@ Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
                           volume.problem);
     }
     if (!gateway_name || volume.ownership.FindHolder() != nullptr ||
-        volume.owner_name == gateway_name) {
+        volume.owner_name == gateway_name ||
+        (has_new_epoch && HasDisconnectedClient(volume, *gateway_name))) {
       // No gateway can have this name, so the session does not count as a handover's destination.
       co_return co_await FenceOwner(cluster, volume.record.layout, "volume detach --force",
                                     std::move(gateway_name));

@@ -1,12 +1,16 @@
 #include "metadata/access_policy.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/checksum.h"
+#include "metadata/catalog.h"
 #include "metadata/protobuf.h"
 
 namespace walbd {
@@ -24,6 +28,8 @@ constexpr uint32_t kPermissionKey = 2;
 constexpr uint32_t kPermissionRangeEnd = 3;
 constexpr uint32_t kListedUsers = 2;
 }  // namespace field
+
+constexpr Duration kLossCheckInterval = 7s;  // Longer than a controller's.
 
 enum class Permission : uint8_t { kRead = 0, kReadWrite = 2 };
 
@@ -167,10 +173,9 @@ Task<Status> CreateAccount(KeyValueStore& store, EtcdTransport& transport, const
   co_return Status();
 }
 
-}  // namespace
-
-Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
-                               CertificateList certificates) {
+// A process without `is_unrestricted` can create no user once authentication is enabled.
+Task<Status> SynchronizeAccounts(KeyValueStore& store, EtcdOptions options,
+                                 CertificateList certificates, bool is_unrestricted) {
   const Result<std::unique_ptr<EtcdTransport>> transport =
       EtcdTransport::Create(store.GetLoop(), options);
   if (!transport) co_return std::unexpected(transport.error());
@@ -197,8 +202,11 @@ Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
            std::ranges::binary_search(markers->entries, account.GetMarkerKey(), {}, &KeyValue::key);
   });
   // Hundreds of gateways' users take a minute, for which etcd must not admit every certificate.
+  const auto is_deferred = [is_unrestricted](const Account& account) {
+    return is_unrestricted && IsNamedGatewayAccount(account);
+  };
   for (const Account& account : accounts) {
-    if (status && !IsNamedGatewayAccount(account)) {
+    if (status && !is_deferred(account)) {
       status = co_await CreateAccount(store, **transport, account);
     }
   }
@@ -206,11 +214,44 @@ Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
   std::vector<Request> enabling = {{"Auth/AuthEnable", ""}};
   if (status) status = co_await SendRequests(**transport, std::move(enabling));
   for (const Account& account : accounts) {
-    if (status && IsNamedGatewayAccount(account)) {
+    if (status && is_deferred(account)) {
       status = co_await CreateAccount(store, **transport, account);
     }
   }
   co_return status;
+}
+
+Task<bool> IsFirstLiveNode(KeyValueStore& store, std::string node_name) {
+  const Result<RangePage> page = co_await store.ReadPrefix(keys::kLiveNodePrefix);
+  co_return page && !page->entries.empty() &&
+      page->entries.front().key == keys::kLiveNodePrefix + node_name;
+}
+
+}  // namespace
+
+Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
+                               CertificateList certificates) {
+  return SynchronizeAccounts(store, std::move(options), std::move(certificates),
+                             /*is_unrestricted=*/true);
+}
+
+// The cluster's id is recorded after the policy. It must be absent in two checks, between which a
+// controller acts, and the nodes register and restore the certificate list.
+Task<> RestoreLostAccessPolicy(KeyValueStore& store, EtcdOptions options, std::string node_name) {
+  Catalog catalog(store);
+  for (bool was_absent = false;;) {
+    co_await Sleep(store.GetLoop(), kLossCheckInterval);
+    const Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
+    const bool is_absent = !cluster_id && cluster_id.error().code == ErrorCode::kNotFound;
+    if (!std::exchange(was_absent, is_absent) || !is_absent) continue;
+    const bool is_first = co_await IsFirstLiveNode(store, node_name);
+    if (!is_first) continue;
+    const Result<RecordedCertificates> certificates = co_await ReadCertificates(store);
+    if (!certificates) continue;
+    const Status applied =
+        co_await SynchronizeAccounts(store, options, certificates->list, /*is_unrestricted=*/false);
+    if (applied) spdlog::warn("etcd has lost its data; this node has enabled its authentication");
+  }
 }
 
 }  // namespace walbd

@@ -52,4 +52,8 @@ inline bool IsDeniedByEtcd(const Error& error) {
 Task<Status> ApplyAccessPolicy(KeyValueStore& store, EtcdOptions options,
                                CertificateList certificates = {});
 
+// Runs on each node. If etcd has lost its data and no controller initializes it, the first live
+// node applies the policy, which etcd permits while its authentication is off. It never returns.
+Task<> RestoreLostAccessPolicy(KeyValueStore& store, EtcdOptions options, std::string node_name);
+
 }  // namespace walbd

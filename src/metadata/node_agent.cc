@@ -222,7 +222,11 @@ void NodeAgent::Yield(uint64_t store_id, const StoreHolder& holder) {
   holding_status_ = MakeError(ErrorCode::kAlreadyExists, "store {:016x} of {} is now held by {}",
                               store_id, DescribeHolder(record_.name, claim.address),
                               DescribeHolder(holder.node_name, holder.claim.address));
-  on_superseded_(store_id, holding_status_.error());
+  Error error = holding_status_.error();
+  if (holder.node_name == record_.name && holder.claim.address == claim.address) {
+    error.code = kMayBeEarlierClaim;
+  }
+  on_superseded_(store_id, error);
 }
 
 }  // namespace walbd

@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <tuple>
 #include <utility>
 
+#include "metadata/keys.h"
 #include "metadata/node_name.h"
 
 namespace walbd {
@@ -16,6 +18,7 @@ namespace {
 // How long the stores that are ready wait for one that recovers, and for one that is not admitted.
 constexpr Duration kRecoveryTimeout = 10s;
 constexpr Duration kAdmissionTimeout = 60s;
+constexpr Duration kLeaseExpiryMargin = 5s;  // etcd extends its leases when it elects a leader.
 
 // A store that recovers is listed without a failure, so that its replicas are not replaced at once.
 // The id of a store that is not admitted may be another node's.
@@ -54,6 +57,16 @@ Task<Status> NodeCoordinator::WaitUntilStarted() {
 
 Task<> NodeCoordinator::WaitUntilSuperseded() {
   while (!supersession_) co_await changed_.Wait();
+}
+
+// A duplicate that has written its claim reaches etcd, and keeps the node's liveness key. A lease
+// from a backup expires.
+Task<bool> NodeCoordinator::StopAndDetectRestoredClaim() {
+  if (!supersession_ || supersession_->code != NodeAgent::kMayBeEarlierClaim) co_return false;
+  std::ignore = co_await Stop();
+  co_await Sleep(loop_, kLeaseTimeToLive + kLeaseExpiryMargin);
+  const Result<KeyValue> entry = co_await metadata_.Get(keys::kLiveNodePrefix + record_.name);
+  co_return entry && entry->revision == 0;
 }
 
 Task<Status> NodeCoordinator::Stop() {
@@ -137,14 +150,19 @@ void NodeCoordinator::OpenIdentifiedStores() {
 
 Task<> NodeCoordinator::PublishAndServe() {
   UpdateAgent();
-  std::vector<size_t> opened_indexes;
-  for (size_t index = 0; index < reports_.size(); ++index) {
-    if (reports_[index].phase == StorePhase::kOpened) opened_indexes.push_back(index);
-  }
+  const std::vector<StoreReport> published_reports = reports_;
+  // A store may fail and open again meanwhile, with a boot count that is not published.
+  const auto may_serve = [&](size_t index) {
+    return published_reports[index].phase == StorePhase::kOpened &&
+           reports_[index].phase == StorePhase::kOpened &&
+           reports_[index].record.boot_count == published_reports[index].record.boot_count;
+  };
   co_await agent_->WaitUntilPublished();
-  for (const size_t index : opened_indexes) send_command_(index, StoreCommand::kServe);
-  for (const size_t index : opened_indexes) {
-    while (reports_[index].phase == StorePhase::kOpened) co_await changed_.Wait();
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    if (may_serve(index)) send_command_(index, StoreCommand::kServe);
+  }
+  for (size_t index = 0; index < reports_.size(); ++index) {
+    while (may_serve(index)) co_await changed_.Wait();
   }
 }
 

@@ -51,6 +51,7 @@ StoreHost::StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions 
       metadata_(metadata),
       options_(std::move(options)),
       peers_(loop, options_.cluster_id),
+      reopen_backoff_(kReopenBackoff),
       report_timer_(loop, [this] { options_.on_report(StoreReport(report_)); }),
       progress_timer_(loop, [this] { SampleProgress(); }),
       failure_timer_(loop, [this] { OnStoreFailure(); }) {
@@ -61,7 +62,7 @@ StoreHost::StoreHost(EventLoop& loop, KeyValueStore& metadata, StoreHostOptions 
 void StoreHost::Execute(StoreCommand command) {
   if (is_stopping_) return;
   if (command == StoreCommand::kOpen && report_.phase == StorePhase::kIdentified) {
-    tasks_.Spawn(OpenOrRebuild());
+    tasks_.Spawn(OpenOrRebuild(OpenStore()));
   } else if (command == StoreCommand::kServe && report_.phase == StorePhase::kOpened) {
     tasks_.CancelAll();
     tasks_.Spawn(Serve());
@@ -93,8 +94,8 @@ Task<> StoreHost::Identify() {
   status ? SetPhase(StorePhase::kIdentified) : SetOpenFailure(status.error());
 }
 
-Task<> StoreHost::OpenOrRebuild() {
-  Status status = co_await OpenStore();
+Task<> StoreHost::OpenOrRebuild(Task<Status> first_attempt) {
+  Status status = co_await std::move(first_attempt);
   for (int count = 0; count < kMaxIoRetryCount && HasErrorCode(status, ErrorCode::kIo); ++count) {
     co_await Sleep(loop_, kReopenBackoff.GetDelay());
     status = co_await ReopenStore(/*forces_format=*/false);
@@ -180,6 +181,11 @@ Task<Status> StoreHost::ReopenStore(bool forces_format) {
   const Status status = co_await OpenDevice(forces_format);
   if (!status) co_return status;
   co_return co_await OpenStore();
+}
+
+Task<Status> StoreHost::ReopenAfterBackoff() {
+  co_await Sleep(loop_, reopen_backoff_.TakeDelay());
+  co_return co_await ReopenStore(/*forces_format=*/false);
 }
 
 Task<Status> StoreHost::OpenDevice(bool forces_format) {
@@ -348,6 +354,12 @@ void StoreHost::DropStore() {
 void StoreHost::OnStoreFailure() {
   loop_.CountEvent("node.store_failed");
   DropStore();
+  if (!is_stopping_ && report_.phase != StorePhase::kServing &&
+      report_.phase != StorePhase::kRefused && store_failure_->code == ErrorCode::kIo) {
+    SetFailure(StorePhase::kIoError, *store_failure_);
+    tasks_.Spawn(OpenOrRebuild(ReopenAfterBackoff()));
+    return;
+  }
   SetFailure(is_stopping_ ? StorePhase::kStopped : StorePhase::kFailed, *store_failure_);
 }
 

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/backoff.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "io/device.h"
@@ -86,11 +87,12 @@ class StoreHost {
 
  private:
   Task<> Identify();
-  Task<> OpenOrRebuild();
+  Task<> OpenOrRebuild(Task<Status> first_attempt);
   Task<Status> ReopenOrFormatDamagedStore();
   bool HasUnreadableBlock(const Status& opened) const;
   bool HasDeviceIoError(const Status& status) const;
   Task<Status> ReopenStore(bool forces_format);
+  Task<Status> ReopenAfterBackoff();
   Task<Status> OpenDevice(bool forces_format);
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
   Task<Status> ClaimStoreId();
@@ -110,6 +112,7 @@ class StoreHost {
   KeyValueStore& metadata_;
   StoreHostOptions options_;
   StoreClient peers_;
+  Backoff reopen_backoff_;  // For a store that fails after it has opened, and before it serves.
   StoreReport report_;
   bool is_new_store_ = false;     // It has just been formatted.
   bool was_path_opened_ = false;  // By the last OpenDevice.

@@ -94,6 +94,8 @@ struct ReplicaStatus {
   uint64_t commit_seq = 0;        // Likewise.
   uint64_t owner_session_id = 0;  // Of the connected writer, or 0.
   bool has_client_owner = false;  // False for a maintenance writer.
+  // In a reply without a client owner: that of the last client, if the store saw it lose its
+  // connection.
   std::string owner_name;
   uint64_t resync_total_blocks = 0;
   uint64_t resync_remaining_blocks = 0;

@@ -214,6 +214,18 @@ void Replica::ReleaseClaim() {
   claim_.reset();
 }
 
+void Replica::OnWriterDisconnected() {
+  if (claim_ && claim_->is_client && claim_->session_id == GetLastSessionId()) {
+    disconnected_session_id_ = claim_->session_id;
+    disconnected_owner_name_ = claim_->owner_name;
+  }
+  ReleaseClaim();
+}
+
+std::string Replica::GetDisconnectedOwnerName() const {
+  return disconnected_session_id_ == GetLastSessionId() ? disconnected_owner_name_ : "";
+}
+
 Status Replica::AdoptLayout(const VolumeLayout& layout) {
   if (layout.generation <= core_.metadata.layout.generation) return {};
   if (layout.size_bytes < core_.metadata.layout.size_bytes) {

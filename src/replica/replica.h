@@ -58,6 +58,10 @@ class Replica : private ReplicaLog::Observer {
   // A message on the exchange that holds the claim.
   void OnWriterMessage(Message& message);
   void ReleaseClaim();
+  // Releases the claim, whose session may still run.
+  void OnWriterDisconnected();
+  // Returns the owner name of the last client session if it has lost its connection, or else "".
+  std::string GetDisconnectedOwnerName() const;
 
   // Journals the request's layout if it is newer.
   Status SetLayout(const SetLayoutRequest& request);
@@ -124,6 +128,8 @@ class Replica : private ReplicaLog::Observer {
   uint64_t durable_generation_;
   uint64_t layout_hash_;
   std::optional<Claim> claim_;
+  uint64_t disconnected_session_id_ = 0;
+  std::string disconnected_owner_name_;
   std::optional<Follower> follower_;
   // See ReserveForLastSession.
   TimePoint reservation_deadline_ = TimePoint::min();

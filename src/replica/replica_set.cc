@@ -274,7 +274,8 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
       continue;
     if ((!request.replica_ids || std::ranges::binary_search(*request.replica_ids, id)) &&
         MayUseReplica(client.link->peer, replica->GetCore())) {
-      reply.replicas.push_back(replica->GetStatus());
+      ReplicaStatus& status = reply.replicas.emplace_back(replica->GetStatus());
+      if (!status.has_client_owner) status.owner_name = replica->GetDisconnectedOwnerName();
     }
   }
   client.Send(reply);

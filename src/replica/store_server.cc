@@ -60,7 +60,8 @@ class ClientConnection : private Channel::Handler {
     ClientLink& link = *client_.link;
     if (link.peer.is_confined) replicas_.GetConfinedLinks().Remove(link);
     link.channel = nullptr;
-    while (!link.claimed_replicas.empty()) link.claimed_replicas.begin()->second->ReleaseClaim();
+    while (!link.claimed_replicas.empty())
+      link.claimed_replicas.begin()->second->OnWriterDisconnected();
   }
 
   // `on_closed` destroys the connection.

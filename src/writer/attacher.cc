@@ -35,6 +35,14 @@ bool IsNotGranted(const std::unique_ptr<MemberSession>& member) {
   return member->IsRejectedFor(RejectionReason::kNotGranted);
 }
 
+bool HasUndoneResize(const MemberSession& member, const VolumeLayout& layout) {
+  const Rejection* rejection = member.GetRejection();
+  if (rejection == nullptr) return false;
+  const std::optional<VolumeLayout>& reported = rejection->layout;
+  return reported && reported->generation >= layout.generation &&
+         reported->size_bytes < layout.size_bytes;
+}
+
 bool MayAcceptSession(const MemberSession& member) {
   return member.GetState() != State::kUnreachable &&
          !member.IsRejectedFor(RejectionReason::kNotGranted) &&
@@ -123,6 +131,14 @@ void Attacher::Evaluate() {
           fmt::format(
               "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
               options_.layout.name, options_.owner_name)});
+    return;
+  }
+  // Clients may have requests beyond the members' size, so only a new session can use their layout.
+  if (options_.mode != AttachMode::kMaintenance &&
+      !HasQuorum([this](auto& member) { return !HasUndoneResize(member, options_.layout); })) {
+    Stop({ErrorCode::kConflict,
+          fmt::format("the resize of volume {} to {} bytes was undone, as by a restore of etcd",
+                      options_.layout.name, options_.layout.size_bytes)});
     return;
   }
   // A member that missed a handover keeps this session's claim, and the new owner may need that

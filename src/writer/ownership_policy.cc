@@ -80,7 +80,8 @@ class Decider {
   // Its entry then only keeps out a VM that may have its state, or another state from before the
   // loss.
   bool MaySucceedRecoveredVm() const {
-    return record_.may_have_lost_writes && IsClient() && !settings_.handover &&
+    return record_.may_have_lost_writes &&
+           (settings_.handover ? self_ && IsAtDestination() : IsClient()) &&
            !options_.requires_handover && !options_.resumes_attachment;
   }
   // Whether the session acts for the destination of the open handover.
@@ -217,7 +218,10 @@ class Decider {
     }
     if (options_.mode == AttachMode::kMaintenance) return {};
     const bool is_new_client = !session_.has_attached && !IsOwner() && !IsRegistered();
-    if (is_new_client && MaySucceedRecoveredVm()) FenceAttachment();
+    if (is_new_client && MaySucceedRecoveredVm()) {
+      FenceAttachment();
+      CompleteOpenHandover();  // So no migrated guest follows, even if this VM exits.
+    }
     Status admitted = self_ ? AdmitVm(*self_) : AdmitPlainClient();
     if (!admitted) return admitted;
     if (is_new_client && settings_.IsBeingDetached(options_.owner_name)) return RefuseForDetach();

@@ -36,6 +36,19 @@ def test_authentication_is_enabled_before_the_gateways_users_are_created(cluster
     assert log.index("enabled authentication") < log.index("gateway:gateway0")
 
 
+def test_node_enables_authentication_after_a_loss_without_a_controller(cluster):
+    cluster.stop("controller0")
+    cluster.kill("etcd0")
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    cluster.start("etcd0")
+    cluster.wait_until(
+        lambda: "permission denied" in run_etcdctl(cluster, "gateway0", "put", "/key", "").stderr,
+        "etcd refuses the gateway's write")
+    assert is_admitted_by_etcd(cluster, "gateway0")
+    cluster.start("controller0")
+    cluster.run("volume", "create", "new-volume", "--size", "1M")
+
+
 def test_starting_gateway_waits_until_its_user_has_all_permissions(cluster):
     cluster.stop("gateway0", "controller0")
     user = read_etcd_user(cluster, "gateway0")

@@ -4,14 +4,12 @@ import json
 import shutil
 import time
 
-import nbd
+import pytest
 
-from harness.cluster import BLOCK_SIZE, MIB, NODES
+from harness.cluster import NODES
 from harness.etcd import put_key, read_persistent_keys
-from harness.known_issues import parametrize_trigger
 
 WATCH_DELAY_SECONDS = 2
-WRITE_TIMEOUT_SECONDS = 40
 
 
 def commit_resize(cluster, volume):
@@ -25,12 +23,11 @@ def commit_resize(cluster, volume):
     put_key(cluster, key, json.dumps(record))
 
 
-@parametrize_trigger("is_resized", "journal/bug-conflicting_layout_blocks_volume.md")
-def test_client_writes_after_an_undone_resize(cluster, create_volume, directory, is_resized):
-    volume = create_volume(size=MIB)
-    handle = nbd.NBD()
-    handle.connect_uri(volume.get_uri())
-    handle.pwrite(b"a" * BLOCK_SIZE, 0)
+@pytest.mark.parametrize("is_resized", [False, True])
+def test_vm_writes_after_an_undone_resize(cluster, hosts, directory, is_resized):
+    volume = hosts.volume
+    vm = hosts.start_vm()
+    vm.write(0, "a")
     data, backup = cluster.directory / "etcd0" / "data", directory / "backup"
     cluster.stop("controller0", "etcd0")
     shutil.copytree(data, backup)
@@ -47,8 +44,5 @@ def test_client_writes_after_an_undone_resize(cluster, create_volume, directory,
     cluster.run("volume", "set", volume.name, "--writable")
     cluster.resume("gateway0")
 
-    deadline = time.monotonic() + WRITE_TIMEOUT_SECONDS
-    cookie = handle.aio_pwrite(b"b" * BLOCK_SIZE, 0)
-    while not handle.aio_command_completed(cookie):
-        assert time.monotonic() < deadline, "the write still waits"
-        handle.poll(200)
+    vm.write(1, "b")
+    assert [vm.read(0), vm.read(1)] == ["a", "b"]

@@ -32,7 +32,6 @@ EXPECTED_FAILURES = [
     ("store/attaches_exhaust_journal_reserve", 50, RACY),
     ("store/delete_on_full_btrfs", 40, RACY),
     ("store/delete_on_full_xfs", 25, RACY),
-    ("store/full_disk_at_first_start", 40, RACY),
     ("store/overcommit_full", 40, STRICT),
     ("store/rate_capped_disk_counts_as_slow", 40, RACY),
     ("store/reads_hang_on_full_file_system", 80, RACY),
@@ -45,7 +44,6 @@ EXPECTED_FAILURES = [
     ("vm/qemu7_cut_reconnect_hangs_disk", 40, STRICT),
     ("vm/qemu7_first_restart_hangs_disk", 40, STRICT),
     ("vm/qemu7_stops_reconnecting", 40, STRICT),
-    ("vm/recovery_reopens_handover", 40, STRICT),
     ("vm/restart_during_pause_breaks_saved_state", 40, STRICT),
     ("vm/restore_without_handover_waits", 40, STRICT),
 ]

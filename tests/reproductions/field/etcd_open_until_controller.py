@@ -1,7 +1,7 @@
-"""After a loss of its data, etcd admits every certificate until a controller reaches it.
+"""After a loss of its data, etcd admits every certificate until a controller or a node acts.
 
-Steps: stop the controller, restart etcd without its data (with it, for --control), and write a key
-with a gateway's certificate.
+Steps: stop the nodes and the controller, restart etcd without its data (with it, for --control),
+and write a key with a gateway's certificate.
 Expected: etcd refuses the write.
 Actual: it accepts it.
 """
@@ -10,7 +10,7 @@ from fleet import *
 
 def test_access_after_loss():
     with Fleet() as fleet:
-        fleet.stop("controller0", "etcd0")
+        fleet.stop(*fleet.nodes, "controller0", "etcd0")
         if not IS_CONTROL:
             shutil.rmtree(fleet.get_path("etcd0", "data"))
         fleet.start("etcd0")

@@ -1,11 +1,11 @@
 """`detach --force --from GATEWAY` does not close the plain client of a paused, unconfined gateway.
 
-Steps: connect a plain client, and pause its gateway for longer than the silence timeout. Detach the
-volume from that gateway by force, and resume the gateway.
+Steps: connect a plain client, pause its gateway, and restart the nodes. Detach the volume from that
+gateway by force, and resume the gateway.
 
 Expected: the client's connection closes.
 Actual: the command succeeds, and the client's next write is acknowledged.
---control leaves out the pause.
+--control leaves out the pause and the restart.
 """
 from scenario import *
 
@@ -15,6 +15,8 @@ with Cluster(journal="4M") as cluster:
     handle.pwrite(make_block("before"), 0)
     if not IS_CONTROL:
         cluster.signal(signal.SIGSTOP, "gateway0")
+        cluster.stop("node0", "node1", "node2")
+        assert cluster.start("node0", "node1", "node2")
         time.sleep(9)
     cluster.cli("volume", "detach", "volume", "--force", "--from", "gateway0", check=True)
     cluster.signal(signal.SIGCONT, "gateway0")

@@ -41,6 +41,17 @@ TEST_F(VolumeDeletionTest, FreesTheReplicasAndTheName) {
   EXPECT_TRUE(Create("vm"));
 }
 
+TEST_F(VolumeDeletionTest, SucceedsWhileTheStoresStillDiscardTheReplicas) {
+  for (StubStore& store : stores_) {
+    store.SetRequestHook([](const Message& message) -> Status {
+      if (!std::holds_alternative<DeleteReplicaRequest>(message)) return {};
+      return MakeError(ErrorCode::kTimeout, "no reply");
+    });
+  }
+  EXPECT_TRUE(Await(DeleteVolume(cluster_, "vm")));
+  EXPECT_EQ(Await(catalog_.GetVolume("vm")).error().code, ErrorCode::kNotFound);
+}
+
 TEST_F(VolumeDeletionTest, AttachedVolumeIsRefusedWithItsOwner) {
   AttachClient();
   EXPECT_THAT(Await(DeleteVolume(cluster_, "vm", {.ignores_unreachable = true})).error().message,

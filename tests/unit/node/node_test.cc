@@ -383,6 +383,28 @@ TEST_F(NodeTest, NodeWaitsForItsOnlyDiskAfterWriteErrorsAtItsStart) {
   }
 }
 
+TEST_F(NodeTest, NodeServesAfterAnErrorOfAnyOneWriteOrSyncOfItsStart) {
+  bool has_injected_error = true;
+  for (int index = 0; std::exchange(has_injected_error, false); ++index) {
+    SCOPED_TRACE(index);
+    sim::Disk& disk = AddDisk();
+    int operation_count = 0;
+    disk.GetOptions().get_extra_delay = [&](sim::DiskOperation operation, uint64_t, uint64_t) {
+      const bool is_write = operation == sim::DiskOperation::kWrite;
+      if ((is_write || operation == sim::DiskOperation::kSync) && operation_count++ == index) {
+        is_write ? disk.FailNextWrite() : disk.FailNextSync();
+        has_injected_error = true;
+      }
+      return Duration::zero();
+    };
+    const auto node = StartNode({&disk}, fmt::format("node{}", index));
+    disk.GetOptions().get_extra_delay = nullptr;
+    disk.CancelFailures();
+    simulation.RunFor(30s);
+    EXPECT_TRUE(GetStatus(node->GetStore()));
+  }
+}
+
 class DamagedStoreTest : public NodeTest {
  protected:
   void SetUp() override {

@@ -176,6 +176,23 @@ TEST_F(OwnershipPolicyTest, WithoutARecordOnlyTheHandoverTagRefuses) {
               HasSubstr("was handed over to destination"));
 }
 
+TEST_F(OwnershipPolicyTest, OnlyABootingVmAtTheDestinationSucceedsARecoveredSource) {
+  OpenHandover();
+  GetRecord().ApplyForcedRecovery(kHandoverGeneration + 1);
+  const auto register_migrated_guest = [this] {
+    WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
+    options.requires_handover = true;
+    return Attach(std::move(options));
+  };
+  EXPECT_FALSE(register_migrated_guest());
+  EXPECT_FALSE(Attach(MakeOptions("source", 3)));
+  ASSERT_TRUE(Register(4));
+  EXPECT_EQ(GetOwnerId(), 4);
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(1)));
+  ASSERT_TRUE(Release("destination", 4));
+  EXPECT_FALSE(register_migrated_guest());
+}
+
 TEST_F(OwnershipPolicyTest, ReadOnlySessionKeepsTheLastWriter) {
   const uint64_t writer_id = GetRecord().last_writer_session_id;
   ASSERT_TRUE(Release("source", 1));
