@@ -1,6 +1,6 @@
 # Full stores of release 0.1 block a deletion, and reads after a grant
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -23,6 +23,6 @@ node polls etcd for the cluster's version. A command between the switch and that
 
 **Test.** `tests/cluster/test_full_store_at_switch.py`, and `BlockedFormatSwitchTest` for the interval before the poll.
 
-**Still open.** With one such store and another member down, the deletion still fails, and a grant still blocks reads.
-`DetectBlockedFormatSwitch` counts the unreachable member toward a quorum of stores that have switched.
-`tests/cluster/test_full_store_at_switch_with_node_down.py` is expected to fail.
+**With a node down.** With one such store and another member down, the deletion still failed, and a grant still blocked reads.
+`DetectBlockedFormatSwitch` counted the unreachable member toward a quorum of stores that have switched. It now counts only members that can vote.
+Test: `tests/cluster/test_full_store_at_switch_with_node_down.py`.

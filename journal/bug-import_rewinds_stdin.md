@@ -1,6 +1,6 @@
 # An import from stdin includes the bytes that another program has already read
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -9,6 +9,6 @@ consumed.
 
 **Cause.** `ImageReader::Open` treats a seekable stdin like a named file: `MeasureSize` and `ReadEnds` seek to offset 0.
 
-**Fix.** No fix has been tried yet. The command could refuse a stdin whose offset is not 0.
+**Fix.** A stdin whose offset is not 0 is read like a pipe, with the remaining size. `--format` refuses it, as it does a pipe.
 
-**Test.** `tests/cluster/test_import_from_offset.py`, whose trigger is expected to fail.
+**Test.** `tests/cluster/test_import_from_offset.py`.

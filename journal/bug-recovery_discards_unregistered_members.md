@@ -1,6 +1,6 @@
 # After a loss of etcd, a forced recovery discards three intact replicas that it does not mention
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -12,7 +12,10 @@ replicas. The volume keeps the former member's content.
 **Cause.** [The check for silent members](bug-recovery_discards_silent_members.md), `DescribeSilentQuorum`, counts registered nodes and the
 record's members. A stopped node is not registered in an empty etcd, and the rebuilt record has the former layout, whose stores all answer.
 
-**Fix.** No fix has been tried yet. Both peers' stores have kept their ids and lack the replica. That indicates a move or a deletion and not a
-lost disk, so the command could refuse, or advise starting every node first.
+**Fix.** A store that has kept its id and lacks its replica indicates a move, and not a lost disk. If one does, and a quorum of the members shows
+no replica, the command advises starting every node and needs `--client-stopped`, as for silent members. If the former members' disks
+were replaced too, nothing shows the move. So every plan also states that it discards the replicas of unregistered nodes.
 
-**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`, whose trigger is expected to fail.
+**Cost.** The flag is also needed after an old disk image has removed a replica.
+
+**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`.

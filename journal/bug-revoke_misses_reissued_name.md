@@ -1,6 +1,6 @@
 # `cluster revoke` reports a revocation, and the name's new certificate stays valid
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -12,6 +12,7 @@ same steps print `Revoked` and exit 0.
 runs with the cluster directory's configuration. `FindCertificates` finds no valid certificate of the name in etcd, and returns the revoked
 one, as for a repeated command.
 
-**Fix.** No fix has been tried yet. `issue` could publish every role, and `revoke` could say that it has revoked nothing new.
+**Fix.** `issue` copies the list to etcd whenever it reuses a name. A certificate that was issued without etcd exists only in the cluster
+directory, and no other administrator can know it. So `revoke` states when it has only repeated a revocation, and names that case.
 
-**Test.** `tests/cluster/test_revocation_of_reused_name.py`, whose trigger is expected to fail.
+**Test.** `tests/cluster/test_revocation_of_reused_name.py`.

@@ -1,6 +1,6 @@
 # A handover's destination reads older data after a volume's second forced recovery
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -13,6 +13,7 @@ block's earlier content, on NBD and on vhost-user. After a volume's first recove
 before format version 3, which is 1,000, is too small as well: with one gateway left at 0.2, a first recovery had the same result on both
 front ends. No test covers that case.
 
-**Fix.** No fix has been tried yet. The standby could compare the promised epochs of its samples, which every recovery raises.
+**Fix.** The standby also counts a step of 1,000 generations that keeps at most one member, which every recovery of this release and of 0.2
+makes. `catalog rebuild` makes that step too, but keeps the members. The change only stops sessions.
 
-**Test.** `tests/cluster/test_repeated_forced_recovery.py`, whose trigger is expected to fail. It races, and failed in 4 of 6 runs.
+**Test.** `tests/cluster/test_repeated_forced_recovery.py`. Without the fix, it failed in 4 of 6 runs.

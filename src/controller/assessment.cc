@@ -453,8 +453,11 @@ Task<Result<bool>> DetectBlockedFormatSwitch(ClusterAccess cluster, VolumeInspec
   const TimePoint deadline = loop.GetTime() + kSwitchTimeout;
   const VolumeStatus& volume = inspection.status;
   const auto is_in_every_quorum = [&](auto flag) {
-    return !volume.record.layout.HasQuorum(
-        [&](size_t index) { return !(volume.members[index].*flag); });
+    const bool has_quorum = HasQuorum(volume, CanVote);
+    return !volume.record.layout.HasQuorum([&](size_t index) {
+      const MemberStatus& member = volume.members[index];
+      return !(member.*flag) && (CanVote(member) || !has_quorum);
+    });
   };
   while (!is_in_every_quorum(&MemberStatus::is_format_switch_blocked)) {
     if (loop.GetTime() >= deadline ||

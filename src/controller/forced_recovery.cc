@@ -164,6 +164,17 @@ std::string DescribeUnfencedQuorum(const VolumeStatus& volume) {
                      absl::StrJoin(names, ", "));
 }
 
+// A store that has kept its id and lacks its replica may have deleted it after a move. The new
+// members' nodes are then unknown to an etcd that has lost its data, until they start.
+bool MayHaveMovedToUnknownNodes(const VolumeStatus& volume) {
+  const auto is_missing = [](const MemberStatus& member) {
+    return member.condition == MemberCondition::kMissing;
+  };
+  return volume.record.state == VolumeState::kActive &&
+         std::ranges::any_of(volume.members, is_missing) &&
+         HasQuorum(volume, [](const MemberStatus& member) { return !member.replica; });
+}
+
 // A suspect replica reserves only what it holds, and as the survivor it needs its full size again.
 Status CheckSurvivorReservation(const MemberStatus& survivor, const Topology& topology,
                                 const Survey& survey) {
@@ -227,6 +238,7 @@ std::string DescribePlan(const VolumeStatus& volume,
     if (&member == &survivor) continue;
     text += fmt::format("  the former member on {}{}\n", member.node_name, DescribeLog(member));
   }
+  text += "  any replica on a node that has not registered since a loss of etcd\n";
   if (HasMemberOnFailedStore(volume)) {
     text.insert(0, "Restart the node of the failed store first: that may restore every write.\n");
   }
@@ -380,6 +392,11 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
     plan.description += fmt::format(
         "If etcd was restored from a backup, start the nodes first: {}, which are discarded too.\n",
         silent_quorum);
+  }
+  if (plan.unfenced_client_reason.empty() && MayHaveMovedToUnknownNodes(volume)) {
+    plan.unfenced_client_reason =
+        "a member's store no longer has its replica, so they may have moved to nodes that etcd "
+        "does not list. If etcd was lost or restored, start every node first";
   }
   const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
   if (!is_reservable) co_return std::unexpected(is_reservable.error());

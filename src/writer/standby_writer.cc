@@ -40,6 +40,16 @@ bool HasSameBytes(const BufferList& buffers, ByteSpan bytes) {
   return bytes.empty();
 }
 
+// A recovery skips generations and keeps at most one member. `catalog rebuild` does only the first.
+bool FollowsForcedRecovery(const VolumeLayout& layout, const VolumeLayout& previous) {
+  const auto is_kept = [&](const Member& member) {
+    return layout.FindMember(member.replica_id) != nullptr;
+  };
+  return HasRecoveryGenerationJump(previous.generation, layout.generation) ||
+         (layout.generation >= previous.generation + kGenerationGap &&
+          std::ranges::count_if(previous.members, is_kept) <= 1);
+}
+
 class StandbyWriter final : public Writer {
  public:
   StandbyWriter(StoreClient& client, WriterOptions options)
@@ -64,7 +74,7 @@ class StandbyWriter final : public Writer {
 
   void UpdateLayout(const VolumeLayout& layout) override {
     if (!layout.Supersedes(options_.layout)) return;
-    has_seen_recovery_ |= HasRecoveryGenerationJump(options_.layout.generation, layout.generation);
+    has_seen_recovery_ |= FollowsForcedRecovery(layout, options_.layout);
     options_.layout = layout;
     if (writer_) writer_->UpdateLayout(layout);
     if (release_writer_) release_writer_->UpdateLayout(layout);

@@ -6,15 +6,13 @@ import pytest
 
 from harness.cluster import MIB, NODES
 from harness.disks import fill_file_system, mount_tmpfs
-from harness.known_issues import parametrize_trigger
 from harness.upgrade import OLD_EXECUTABLE, Upgrade
 from harness.volume import connect
 
 VOLUME_SIZE = 8 * MIB
 READ_TIMEOUT_SECONDS = 20
 
-pytestmark = [pytest.mark.root, parametrize_trigger(
-    "is_full_at_switch", "journal/bug-full_store_of_version_1.md")]
+pytestmark = [pytest.mark.root, pytest.mark.parametrize("is_full_at_switch", [False, True])]
 
 
 @pytest.fixture

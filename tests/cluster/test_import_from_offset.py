@@ -2,12 +2,13 @@
 
 import subprocess
 
+import pytest
+
 from harness.cluster import BLOCK_SIZE
-from harness.known_issues import parametrize_trigger
 from harness.processes import TIMEOUT_SECONDS
 
 
-@parametrize_trigger("has_header", "journal/bug-import_rewinds_stdin.md")
+@pytest.mark.parametrize("has_header", [False, True])
 def test_consumed_header_is_not_imported(cluster, directory, has_header):
     header, image = b"h" * BLOCK_SIZE if has_header else b"", b"a" * BLOCK_SIZE
     (directory / "input").write_bytes(header + image)

@@ -6,12 +6,11 @@ import shutil
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
-from harness.known_issues import parametrize_trigger
 from harness.volume import connect
 
 
 @pytest.mark.cluster_options(nodes=6)
-@parametrize_trigger("loses_etcd", "journal/bug-recovery_discards_unregistered_members.md")
+@pytest.mark.parametrize("loses_etcd", [False, True])
 def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_etcd):
     def list_member_nodes():
         return [replica["node"] for replica in volume.get_info()["replicas"]]

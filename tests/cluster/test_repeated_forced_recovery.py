@@ -5,7 +5,6 @@ import time
 import pytest
 
 from harness.cluster import BLOCK_SIZE, NODES
-from harness.known_issues import parametrize_trigger
 from harness.volume import connect
 
 REFUSAL_SECONDS = 15
@@ -21,7 +20,7 @@ def recover_from_stopped_node2(cluster, hosts):
 
 
 @pytest.mark.cluster_options(gateways=2)
-@parametrize_trigger("was_recovered", "journal/bug-second_recovery_keeps_destination.md")
+@pytest.mark.parametrize("was_recovered", [False, True])
 def test_destination_does_not_read_older_data(cluster, hosts, was_recovered):
     if was_recovered:
         cluster.stop("node2")

@@ -3,10 +3,9 @@
 import pytest
 
 from harness.access import is_admitted_by_store, run_as
-from harness.known_issues import parametrize_trigger
 
 
-@parametrize_trigger("is_unpublished", "journal/bug-revoke_misses_reissued_name.md")
+@pytest.mark.parametrize("is_unpublished", [False, True])
 def test_reported_revocation_ends_the_new_certificate(cluster, is_unpublished):
     cluster.run("cluster", "issue", "admin", "alice", "bob", "--dir", cluster.directory)
     cluster.run("cluster", "revoke", "bob", check=False)

@@ -347,6 +347,11 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
   };
   if (!client && !issue.is_offline && !check_names()) MergeRecordedCertificates(*config, *list);
   if (Status are_free = check_names(); !are_free) return are_free;
+  const bool reuses_name = std::ranges::any_of(*holders, [&](const Holder& holder) {
+    return std::ranges::any_of(kRevocableRoles, [&](Role role) {
+      return !list->ListIssued(holder.subject.name, role).empty();
+    });
+  });
 
   const std::string cluster_section = FormatClusterSection(
       config->cluster_id, config->initial_format_version, config->etcd.endpoints);
@@ -358,7 +363,14 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
     fmt::print("{}\n", directory.string());
   }
   if (client) return PublishCertificates(*client, *list);
-  return UpdateCertificateFiles(options.directory, *list);
+  Status updated = UpdateCertificateFiles(options.directory, *list);
+  if (!updated || !reuses_name || issue.is_offline) return updated;
+  // Connecting copies the list to etcd, where `cluster revoke` would find only the old certificate.
+  if (const auto connected = ClusterClient::Connect(*config); !connected) {
+    fmt::print(stderr, "note: the next command with --config {} records the certificate: {}\n",
+               config->path.string(), connected.error().message);
+  }
+  return {};
 }
 
 Status RenewCertificates(const ClusterDirectoryOptions& options,

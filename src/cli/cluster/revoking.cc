@@ -41,7 +41,13 @@ Result<std::vector<PeerIdentity>> FindCertificates(const ClusterClient& client,
       if (!list.ListUnrevoked(name, role).empty()) return list.ListIssued(name, role);
     }
     for (const Role role : kRevocableRoles) {
-      if (auto revoked = list.ListIssued(name, role); !revoked.empty()) return revoked;
+      std::vector<PeerIdentity> revoked = list.ListIssued(name, role);
+      if (revoked.empty()) continue;
+      fmt::print(stderr,
+                 "note: every recorded certificate of {} was revoked before; for one that was "
+                 "issued without etcd since, pass the cluster's --dir\n",
+                 name);
+      return revoked;
     }
     return MakeError(ErrorCode::kNotFound,
                      "no gateway is named {}, and '{}' holds no certificate; pass the cluster's "

@@ -72,7 +72,7 @@ constexpr std::array<ProblemText, 19> kProblemTexts{{
      "force-recover NAME`. To discard them, drain the node."},
     {"Replicas that share a node with another of their volume", kReplacement},
     {"Replicas on stores that have missed the format switch",
-     "They count toward no quorum until their node reaches etcd."},
+     "They count toward no quorum until their node reaches etcd and their store has space."},
     {"Replicas on failed stores",
      "The controller replaces them if their volumes have a quorum. Otherwise restart the node. "
      "Replace the disk only when no volume is unavailable."},

@@ -37,6 +37,11 @@ Result<uint64_t> MeasureSize(const FileDescriptor& descriptor, const std::string
   return size;
 }
 
+// Returns how much of a seekable stdin another program has read. The rest is read like a pipe.
+off_t GetConsumedSize(const std::string& path) {
+  return path == kStandardStreamPath ? std::max<off_t>(lseek(STDIN_FILENO, 0, SEEK_CUR), 0) : 0;
+}
+
 // Returns an absolute path that is not a symbolic link. The file need not exist.
 Result<std::filesystem::path> FollowSymbolicLinks(const std::string& path) {
   constexpr int kMaxLinkCount = 40;  // As in Linux.
@@ -62,6 +67,7 @@ bool IsStandardOutput(const std::string& path) {
 }
 
 bool IsPipe(const std::string& path) {
+  if (GetConsumedSize(path) > 0) return true;
   struct stat attributes{};
   const int result = path == kStandardStreamPath ? fstat(STDIN_FILENO, &attributes)
                                                  : stat(path.c_str(), &attributes);
@@ -113,8 +119,15 @@ Result<std::unique_ptr<ImageReader>> ImageReader::Open(const std::string& path,
   reader->is_regular_file_ = S_ISREG(attributes.st_mode);
   reader->is_pipe_ = !reader->is_regular_file_ && !S_ISBLK(attributes.st_mode);
   if (!reader->is_pipe_) {
-    const Result<uint64_t> size = MeasureSize(reader->descriptor_, path);
+    const off_t consumed_size = GetConsumedSize(path);
+    Result<uint64_t> size = MeasureSize(reader->descriptor_, path);
     if (!size) return std::unexpected(size.error());
+    if (consumed_size > 0) {
+      if (lseek(STDIN_FILENO, consumed_size, SEEK_SET) < 0) return MakeFileError("seek in", path);
+      *size -= std::min<uint64_t>(*size, consumed_size);
+      reader->is_pipe_ = true;
+      reader->is_regular_file_ = false;
+    }
     if (expected_size.value_or(*size) != *size) {
       return MakeError(ErrorCode::kInvalidArgument, "image '{}' has {} bytes, but --size is {}",
                        path, *size, expected_size.value_or(0));
