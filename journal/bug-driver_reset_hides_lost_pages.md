@@ -20,8 +20,18 @@ and `Device::UpdateLogMember` forgets the refusal with the ring. The gateway can
 **Fix of the third order.** The refusal now lasts as long as the process, and the gateway's list of VMs keeps it. Cost: `system_reset` no longer
 ends it, so the guest must boot in a new QEMU.
 
-**What remains.** The two orders with a reset on the source. One option, not implemented: let the ownership record say that the source has served
+**Fix of the first order.** The source's gateway notes the handover that is open when a VM first reconnects after a restart. If that VM exits
+and none of its devices has had a ring since, its release fences that handover's destination instead of promoting it. Until then the
+destination's writes wait, because its source is connected and has reported no switchover. The change only adds fencing.
+Cost: the gateway cannot know whether a page was lost, so every guest that migrates that way must boot in a new QEMU.
+
+**What remains.** A reset on the source, if the gateway is still down at the switchover or restarts again before the source's release.
+Nothing that the gateway can write then reaches the destination. A reset clears the rings, their indexes and the negotiated features. QEMU frees the
+in-flight table, and never sends the migrated configuration space to a back end. The destination sees the same as after a correct migration of a
+guest without a driver during an outage.
+
+One option needs a new format: let the ownership record say that the source has served
 requests under the dirty log, until it reports a switchover. That report commits after the reply to `GET_VRING_BASE`, so a source that exits at once
 would cost a correct destination its disk. The reply would have to wait for the commit, which adds an attach to every migration's downtime.
 
-**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py` has the first order, which is expected to fail, and the third.
+**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py`. Its case `disconnected_source` is expected to fail.

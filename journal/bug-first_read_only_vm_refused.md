@@ -1,6 +1,6 @@
 # A gateway refuses the read-only disk of a first VM that started before it
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 
@@ -10,6 +10,8 @@ connects when the gateway returns. If the volume was ever written, the disk is r
 **Cause.** A gateway creates its list of VMs only for [its first VM](bug-unstarted_read_only_disk.md). Without a list,
 `VmTracker::IsMissingFromList` assumes that every older QEMU was in a lost one, and `RestoreDisk` sets its `last_writer_session_id` to 0.
 
-**Fix.** No fix has been tried yet. One option: create the list when the gateway starts. That would not cover a QEMU that precedes the first start.
+**Fix.** From format version 3, a gateway creates the list when it starts. Before that, release 0.1 may follow it and serve VMs that the list lacks.
 
-**Test.** `test_read_only_vm_starts_before_its_gateway` in `tests/cluster/test_waiting_vms.py`. The trigger case is expected to fail.
+**What remains.** A QEMU that precedes a gateway's very first start is still refused. That gateway finds the same state as one that has lost its list.
+
+**Test.** `test_read_only_vm_starts_before_its_gateway` in `tests/cluster/test_waiting_vms.py`. Its case without a list is expected to fail.

@@ -1,6 +1,6 @@
 # `handover end` gives a read-only source's volume to a destination that never ran
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,6 +10,9 @@ and runs `handover end` without migrating. The source's reads then wait, even af
 **Cause.** By reading: the destination is writable, so it is recorded, but the record omits the source. After the handover, `Decider::UpdateDestination`
 finds no attachment. `MayHavePlainSource` does not count a read-only session, so the destination becomes the owner.
 
-**Fix.** No fix has been tried yet. [The fix for the registration](bug-destination_displaces_read_only_source.md) does not cover the handover's end.
+**Fix.** An attached session of read-only VMs counts as a possible source, so its attach at the handover's end leaves the destination registered.
+That VM gets the volume when the source has exited. It stays in the record meanwhile, which keeps every other writer out.
 
-**Test.** `tests/cluster/test_read_only_source_at_handover_end.py`, whose trigger is expected to fail.
+**Cost.** If the migration did complete, the destination's requests wait from `handover end` until the source exits.
+
+**Test.** `tests/cluster/test_read_only_source_at_handover_end.py`.

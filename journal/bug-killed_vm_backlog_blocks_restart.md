@@ -1,6 +1,6 @@
 # A killed VM's rate-limited requests keep its successor from starting
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -10,6 +10,7 @@ Found by a model that tested clients.
 **Cause.** `Export::EndAttachment` closes the connections, but their requests stay in the queue of `RestrictedVolume`. The session keeps its
 claims until they have run, or for `kDrainTimeout` (10 s). A new attach is retried for only 2 s.
 
-**Fix.** No fix has been tried yet. One option: drop the queued requests when the attachment ends. None of them has been acknowledged.
+**Fix.** A VM's session that has no client left and still has queued requests ends at once, as it did after `kDrainTimeout`. None of those
+requests has been acknowledged, and the next session's attach orders any that were in flight before its own.
 
-**Test.** `test_vm_starts_after_the_owner_was_killed` in `tests/cluster/test_rate_limited_vms.py`. The trigger case is expected to fail.
+**Test.** `test_vm_starts_after_the_owner_was_killed` in `tests/cluster/test_rate_limited_vms.py`.

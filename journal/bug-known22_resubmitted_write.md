@@ -20,4 +20,6 @@ The first attempt made reads wait for A's reply, which [stopped them on a full f
 
 **What remains.** A guest that reads and rewrites bytes while its own write of them is unanswered can still read A, B, A. On NBD no fix
 exists: the resent A has the same bytes as a new write of that data, which must take effect, and the gateway cannot know which of its replies
-arrived. [The other options](resubmitted-writes.md#options-for-what-remains) were rejected. The expected failure is in `tests/cluster/test_resubmission.py`.
+arrived. On vhost-user, the next gateway must know whether A committed. The in-flight table cannot be updated atomically with the commit, so
+that needs a request id in each log entry, which is a new format, or reads that wait for overlapping writes, which was the first attempt.
+[The other options](resubmitted-writes.md#options-for-what-remains) were rejected. The expected failure is in `tests/cluster/test_resubmission.py`.

@@ -12,17 +12,19 @@ that 32 later ones had evicted from the record. With the list intact, that evict
 
 **Fix.** The list records the start time of the gateway that created it. A QEMU that is older, and whose command line names the volume,
 must have attached it earlier. Its writable NBD disk or read-only disk attaches only if the record names that VM or has never had a writer.
+The same holds for every NBD disk of such a QEMU whose name has no `+N`, because it may have been hot-plugged earlier.
 
-**Cost.** After a loss of the list, a read-only VM of a volume that was ever written must restart. An NBD disk that such a QEMU
-had unplugged needs a `+N` name.
+**Cost.** After a loss of the list, a read-only VM of a volume that was ever written must restart. A QEMU that is older than the list, as after an upgrade
+from 0.1, needs a `+N` name to hot-plug an NBD disk of a volume whose record has had a writer.
 
 **What remains.** The gateway has no evidence in these cases, since an NBD reconnect has the same bytes as a first connection:
 
-- The disk was hot-plugged or has a `+N` name, or `/proc` hides the VM. Refusing every older process would refuse all hot plugs after an
-  upgrade from 0.1.
+- The disk has a `+N` name or is a hot-plugged read-only vhost-user disk, or `/proc` hides the VM. Refusing those too would leave an older
+  QEMU no way to hot-plug the disk. A hidden process has no visible age, so it would be refused for good.
 - The list exists, but the gateway restarted while it could not save it. Only read-only disks and waiting destinations return that way.
+  Refusing them while the list is unsaved would let a full state disk stop every incoming migration and read-only VM.
 - A VM without a volume id reaches a later volume of the same name that has never been written.
 - Another client writes while the cluster still has format version 1, which records no writer.
 
-**Test.** `tests/cluster/test_vm_lost_list.py`, whose expected failure shows a hot-plugged disk, and
+**Test.** `tests/cluster/test_vm_lost_list.py`, whose expected failure shows a disk with a `+N` name, and
 `test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another` in `tests/cluster/test_upgrade.py`.

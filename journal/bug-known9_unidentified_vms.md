@@ -13,5 +13,7 @@ in their export names, if `/proc` hides them.
 same address and certificate. One client's second connection, or its reconnect while the old one is half open, must be admitted, and cannot be told
 from the second VM. Allowing one connection at a time would break both, and would still admit the second VM while the first is
 disconnected. A token in the export name [was rejected](vm-identity.md), because it is copied with the VM's definition.
+Two TCP clients may differ in address or certificate, but neither shows that a client is a VM, and plain clients on several hosts must share a volume.
+Nor does a closed TCP connection show whether its VM has exited, so the attachment could end only by a timeout, which admits the second writer again.
 
 **Test.** `test_second_vm_behind_a_proxy_is_refused` in `tests/cluster/test_vm_lost_list.py`, which is expected to fail.

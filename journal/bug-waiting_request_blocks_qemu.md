@@ -1,6 +1,6 @@
 # QEMU ignores SIGTERM while a request waits for another VM
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 
@@ -14,7 +14,11 @@ Found by a model that tested clients.
 `vhost_user/server.cc` does not close the connection as it does for [a fenced VM](bug-fenced_qemu_cannot_exit.md), so `GET_VRING_BASE` has no
 reply. The destination's write stays in `StandbyWriter::queued_writes_`.
 
-**Fix.** No fix has been tried yet. One option for vhost-user: close the connection while `GET_VRING_BASE` waits for such a request.
+**Fix of the first case.** Any refusal of a `--live` disk closes the connection while a message waits.
+
+**What remains.** The destination's write. On NBD, only an error reply ends QEMU's wait, and the gateway cannot see that QEMU is stopping.
+On vhost-user, closing the connection while `GET_VRING_BASE` waits has not been tried. A pause sends the same message, and a reconnect
+during a pause [can hang the disk on QEMU 7.2](bug-qemu7_first_restart_hangs_disk.md).
 
 **Tests.** `test_live_reader_exits_after_the_owner` and `test_destination_exits_before_its_paused_source` in
-`tests/cluster/test_waiting_vms.py`. The trigger cases are expected to fail.
+`tests/cluster/test_waiting_vms.py`. The trigger of the second is expected to fail.

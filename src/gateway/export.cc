@@ -202,6 +202,7 @@ void Export::CreateWriter() {
   options.known_writer_session_id = vm_conditions_.known_writer_session_id;
   options.switchover_rule = vm_conditions_.switchover_rule;
   options.may_lose_record_extensions = vm_conditions_.may_lose_record_extensions;
+  options.fenced_handover_generation = vm_conditions_.fenced_handover_generation;
   options.on_attachment_recorded = [this] {
     is_attachment_recorded_ = true;
     callbacks_.on_attachment_recorded();
@@ -305,6 +306,9 @@ void Export::Update() {
   StartConnections();
 
   if (CountClients() > 0 || is_ending_record_) return;
+  if (clients_.vm && views_ && views_->restricted.GetQueuedCount() > 0) {
+    return Abort({ErrorCode::kUnavailable, "the VM has disconnected with requests still queued"});
+  }
   if (!connections_.empty()) {
     if (!drain_timer_.IsPending()) drain_timer_.Start(kDrainTimeout);
     return;
@@ -320,6 +324,7 @@ void Export::Update() {
 void Export::EndRecord() {
   is_ending_record_ = true;
   views_.reset();
+  if (vm_conditions_.fenced_handover_generation != 0) writer_.reset();  // Its options lack that.
   if (!writer_) CreateWriter();
   writer_->EndAttachment([this] {
     writer_.reset();

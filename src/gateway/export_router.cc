@@ -231,7 +231,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
 }
 
 Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm,
-                                         std::optional<VolumeLayout> known_layout) {
+                                         std::optional<VolumeLayout> known_layout,
+                                         VmConditions conditions) {
   // The replicas decide on the grant, because a restored record may lack it.
   Result<VolumeLayout> layout = co_await LookUpName(name.volume_name, std::move(known_layout));
   if (Status same = layout ? CheckVolumeId(*layout, name.volume_id) : Status(); !same) {
@@ -248,8 +249,13 @@ Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm,
   route.has_attached = false;
   Future<Status> ended;
   PostToRoute(route, std::move(request),
-              [done = MakeWorkerCallback(*workers_[route.worker_index], ended)](
-                  Export& volume_export) mutable { volume_export.EndAttachment(std::move(done)); });
+              [conditions = std::move(conditions),
+               done = MakeWorkerCallback(*workers_[route.worker_index], ended)](
+                  Export& volume_export) mutable {
+                if (conditions.fenced_handover_generation != 0)
+                  volume_export.SetVmConditions(conditions);
+                volume_export.EndAttachment(std::move(done));
+              });
   co_return co_await ended;
 }
 

@@ -59,7 +59,8 @@ class ExportRouter final : public ExportProvider {
   // `name.volume_id` is nonzero. Returns success if the volume has been deleted, or if its replicas
   // do not grant it to this gateway. `known_layout` is used while the catalog is unreachable.
   Task<Status> EndAttachment(ExportName name, VmIdentity vm,
-                             std::optional<VolumeLayout> known_layout);
+                             std::optional<VolumeLayout> known_layout,
+                             VmConditions conditions = {});
   // Ends the session of `vm`, if there is one, and drops its requests. The attachment stays.
   void AbortSession(const ExportName& name, const VmIdentity& vm, Error error);
   // Sets whether the cluster has kIntegrityFormatVersion, for the sessions that start from now on.

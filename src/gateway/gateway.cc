@@ -136,7 +136,9 @@ class ThreadedGateway final : public Gateway {
     const Status claimed = co_await RetryWhileDenied(loop, claim_name);
     if (!claimed) co_return claimed;
     const bool has_integrity_format = co_await HasIntegrityFormat(store);
-    if (Status started = StartTracker(loop, options, *cluster_id); !started) co_return started;
+    if (Status started = StartTracker(loop, options, *cluster_id, has_integrity_format); !started) {
+      co_return started;
+    }
 
     nbd_server_.emplace(loop, *tracker_);
     for (const std::string& address : options.nbd_addresses) {
@@ -171,7 +173,8 @@ class ThreadedGateway final : public Gateway {
   const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
 
  private:
-  Status StartTracker(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
+  Status StartTracker(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id,
+                      bool has_integrity_format) {
     if (::mkdir(options.state_directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       return MakeSystemError(
           errno, fmt::format("cannot create state_directory '{}'", options.state_directory));
@@ -179,7 +182,8 @@ class ThreadedGateway final : public Gateway {
     VmTracker::Options tracker_options{
         .list_path = std::filesystem::path(options.state_directory) /
                      fmt::format("vms-{:016x}-{}.json", cluster_id, options.name),
-        .gateway_name = options.name};
+        .gateway_name = options.name,
+        .creates_list = has_integrity_format};
     tracker_options.on_waiting_changed = [this](std::vector<WaitingVm> waiting_vms) {
       record_.waiting_vms = std::move(waiting_vms);
       if (registration_) registration_->UpdateRecord(record_);

@@ -50,6 +50,9 @@ struct VmTracker::Entry {
   std::optional<VolumeLayout> layout;           // Of the last attach, for a release without etcd.
   std::unique_ptr<Watch> exit_watch;
   std::optional<Timer> unplug_timer;
+  // Both are set at the first vhost-user reconnect after a restart of the gateway.
+  std::shared_ptr<vhost_user::DirtyLogGroup> log_group;
+  uint64_t reconnect_handover_generation = 0;
 };
 
 // Counts a running open, which may be cancelled.
@@ -95,6 +98,8 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
     if (disk.is_unplugged) entry->unplug = Entry::Unplug::kCertain;
   }
   PublishReadOnlyVms();
+  requires_saved_list_ = options_.creates_list;
+  if (requires_saved_list_) save_timer_.Defer();
 }
 
 VmTracker::~VmTracker() = default;
@@ -283,7 +288,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::OpenForVm(ExportClient cl
     if (FindEntry(*vm, name)) co_return co_await OpenForVm(std::move(client), std::move(name));
     Result<VmDisk> disk = MakeDisk(*vm, *layout, name);
     if (!disk) co_return std::unexpected(std::move(disk.error()));
-    const Result<bool> is_missing = IsMissingFromList(*disk);
+    const Result<bool> is_missing = IsMissingFromList(*disk, client, name);
     if (!is_missing) co_return std::unexpected(is_missing.error());
     if (*is_missing) *disk = RestoreDisk(std::move(*disk), *layout, client, name);
     entry = AddEntry(std::move(*disk));
@@ -322,6 +327,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
                                                               ExportClient client,
                                                               ExportName name) {
   VmDisk& disk = entry->disk;
+  if (client.is_vhost_user && disk.has_attached && !entry->log_group &&
+      entry->interruption == Entry::Interruption::kAnyFrontEnd) {
+    entry->log_group = options_.get_log_group(client.process_id);
+    entry->reconnect_handover_generation = GetHandoverGeneration(layout);
+  }
   if (IsNumberedDisk(client, name)) disk.export_names.insert(client.export_name);
   co_await WaitUntilSaved();
   if (Status current = CheckDiskIsCurrent(disk, client); !current) {
@@ -411,8 +421,13 @@ Result<VmDisk> VmTracker::MakeDisk(const VmIdentity& vm, const VolumeLayout& lay
   return disk;
 }
 
-Result<bool> VmTracker::IsMissingFromList(const VmDisk& disk) const {
+Result<bool> VmTracker::IsMissingFromList(const VmDisk& disk, const ExportClient& client,
+                                          const ExportName& name) const {
   if (!processes_.IsOlderThan(disk.vm, list_creator_start_)) return false;
+  // A hot plug has the same bytes as the reconnect of a disk that was hot-plugged earlier.
+  if (!client.is_vhost_user && !IsNumberedDisk(client, name)) {
+    return processes_.IsEmulator(disk.vm.process_id);
+  }
   return processes_.HasStartedWithVolume(disk.vm.process_id, disk.volume_name);
 }
 
@@ -554,9 +569,19 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   entry->disk.is_unplugged = !entry->has_exited;
   save_timer_.Defer();
   const ExportName name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
+  // Without a ring, the guest's memory could be neither sent again nor marked as incomplete.
+  VmConditions conditions;
+  if (entry->has_exited && entry->reconnect_handover_generation != 0 && entry->log_group &&
+      entry->log_group->HasOnlyResetDevices()) {
+    conditions.fenced_handover_generation = entry->reconnect_handover_generation;
+    spdlog::warn(
+        "volume {}: fencing any destination of process {}, whose migration may have lost pages in "
+        "the gateway's restart; boot that guest in a new QEMU",
+        disk.volume_name, disk.vm.process_id);
+  }
   std::string logged_message;
   for (Backoff backoff = kEndBackoff; !disk.is_read_only;) {
-    const Status status = co_await router_.EndAttachment(name, disk.vm, entry->layout);
+    const Status status = co_await router_.EndAttachment(name, disk.vm, entry->layout, conditions);
     if (status) break;
     if (std::exchange(logged_message, status.error().message) != status.error().message) {
       spdlog::warn("volume {}: cannot end the attachment of process {}: {}", disk.volume_name,

@@ -38,6 +38,8 @@ class VmTracker final : public ExportProvider {
   struct Options {
     std::filesystem::path list_path;
     std::string gateway_name;
+    // Creates a missing list at once. No gateway of release 0.1, which keeps none, may follow.
+    bool creates_list = false;
     // Called when the set of VMs that were refused at their last attempt changes.
     std::function<void(std::vector<WaitingVm>)> on_waiting_changed;
     // Called with the running VMs that have attached read-only, at least whenever they change.
@@ -84,8 +86,9 @@ class VmTracker final : public ExportProvider {
   // Returns the entry of a disk that connects for the first time.
   Result<VmDisk> MakeDisk(const VmIdentity& vm, const VolumeLayout& layout,
                           const ExportName& name) const;
-  // Whether the VM of `disk` started with it before the list was created, so that it has attached.
-  Result<bool> IsMissingFromList(const VmDisk& disk) const;
+  // Whether `disk` counts as having attached before the list was created.
+  Result<bool> IsMissingFromList(const VmDisk& disk, const ExportClient& client,
+                                 const ExportName& name) const;
   // Lists a vhost-user device before it can receive a migration, so that no later handover admits
   // its guest.
   Task<Status> ListAtHandshake(VmIdentity vm, VolumeLayout layout);

@@ -139,7 +139,8 @@ class Decider {
   bool MayHavePlainSource(const HandoverDestination& destination) const {
     if (options_.purpose == AttachPurpose::kRelease) return IsRegistered();
     if (options_.purpose == AttachPurpose::kRevoke) return destination.idle_seq != 0;
-    return IsClient() && session_.has_attached && !options_.is_read_only;
+    return IsClient() && session_.has_attached &&
+           (!options_.is_read_only || options_.serves_read_only_vms);
   }
 
   void CompleteOpenHandover() {
@@ -165,6 +166,10 @@ class Decider {
 
   void Release() {
     if (IsOwner()) {
+      if (record_.destination && options_.fenced_handover_generation != 0 &&
+          record_.destination->handover_generation == options_.fenced_handover_generation) {
+        record_.FenceDestination();
+      }
       EndAttachment();
       decision_.contention_rule = ContentionRule::kWait;
     } else if (IsRegistered() ||

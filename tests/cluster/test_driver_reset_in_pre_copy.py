@@ -12,8 +12,8 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
 
 
 @pytest.mark.parametrize("reset_side,resets_device", [
-    ("source", False), ("destination", False), ("destination", True),
-    pytest.param("source", True, marks=pytest.mark.xfail(
+    ("source", False), ("destination", False), ("destination", True), ("source", True),
+    pytest.param("disconnected_source", True, marks=pytest.mark.xfail(
         raises=AssertionError, strict=False,
         reason="a device reset discards the mark of an unread dirty log"))])
 def test_guest_does_not_write_an_outdated_read_buffer(cluster, hosts, reset_side, resets_device):
@@ -25,9 +25,11 @@ def test_guest_does_not_write_an_outdated_read_buffer(cluster, hosts, reset_side
         hosts.wait_for_attachment("gateway0", source)
         if not resets_device:
             source.read(1)  # QEMU has started the queue on the new connection.
+    elif reset_side == "disconnected_source":
+        source.reset_device()
     complete_migration(source, destination)
     source.kill()
-    if reset_side == "destination":
+    if reset_side != "source":
         cluster.start("gateway0")
     buffer_content = destination.get_buffer_character(read)
     if resets_device:

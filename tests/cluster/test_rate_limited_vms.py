@@ -2,8 +2,6 @@
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
-
 pytestmark = pytest.mark.cluster_options(gateways=2)
 
 WRITE_COUNT = 16  # QEMU's NBD client has at most this many requests in flight.
@@ -29,7 +27,7 @@ def test_switchover_does_not_wait_for_the_rate_limit(hosts):
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-@parametrize_trigger("is_limited", "journal/bug-killed_vm_backlog_blocks_restart.md")
+@pytest.mark.parametrize("is_limited", [False, True])
 def test_vm_starts_after_the_owner_was_killed(hosts, is_limited):
     owner = hosts.start_owner()
     if is_limited:

@@ -1,6 +1,9 @@
 """A VM returns to a gateway that has lost its list of VMs, or that cannot tell VMs apart."""
 
+import concurrent.futures
 import contextlib
+import os
+import signal
 import socket
 import threading
 import time
@@ -76,14 +79,36 @@ def test_refused_vm_adds_the_volume_as_a_new_disk(cluster, hosts):
     assert vm.add_nbd_node("accepted", path, export_name + "+1") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new disk")
 @on_nbd
 def test_hot_plugged_read_only_disk_does_not_return_after_a_writer(cluster, hosts, directory):
     hosts.write_from_other_vm("a")
     path, export_name = hosts.get_nbd_export(["--read-only"])
     vm = start_diskless_vm(directory)
     try:
-        refusal = vm.add_nbd_node("disk", path, export_name)
+        assert vm.add_nbd_node("disk", path, export_name) is None
+        with lose_list(cluster):
+            hosts.write_from_other_vm("b", "gateway1")
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            # The monitor waits for the read.
+            executor.submit(vm.execute, "human-monitor-command",
+                            **{"command-line": 'qemu-io disk "read 0 512"'})
+            try:
+                cluster.wait_until(lambda: "has had a writer since" in cluster.read_log("gateway0"),
+                                   "the reconnect is refused")
+            finally:
+                os.kill(vm.pid, signal.SIGKILL)
+    finally:
+        vm.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a new disk")
+@on_nbd
+def test_numbered_read_only_disk_does_not_return_after_a_writer(cluster, hosts, directory):
+    hosts.write_from_other_vm("a")
+    path, export_name = hosts.get_nbd_export(["--read-only"])
+    vm = start_diskless_vm(directory)
+    try:
+        refusal = vm.add_nbd_node("disk", path, export_name + "+1")
         with lose_list(cluster):
             hosts.write_from_other_vm("b", "gateway1")
         vm.execute("human-monitor-command", **{"command-line": 'qemu-io disk "aio_read 0 512"'})

@@ -17,8 +17,11 @@ HANG_TIMEOUT_SECONDS = 10
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@parametrize_trigger("is_first_vm", "journal/bug-first_read_only_vm_refused.md")
-def test_read_only_vm_starts_before_its_gateway(cluster, hosts, monkeypatch, is_first_vm):
+@pytest.mark.parametrize("is_first_vm,is_first_start", [
+    (False, False), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False, reason="journal/bug-first_read_only_vm_refused.md"))])
+def test_read_only_vm_starts_before_its_gateway(cluster, hosts, monkeypatch, is_first_vm,
+                                                is_first_start):
     with connect(hosts.volume.get_uri()) as handle:
         handle.pwrite(b"a" * BLOCK_SIZE, 0)
     if not is_first_vm:
@@ -26,6 +29,8 @@ def test_read_only_vm_starts_before_its_gateway(cluster, hosts, monkeypatch, is_
     arguments = hosts.get_arguments(options=["--read-only"])
     monkeypatch.setattr(hosts, "get_arguments", lambda *_: arguments)
     cluster.stop("gateway0")
+    if is_first_start:
+        next((cluster.directory / "gateway0").glob("vms-*.json")).unlink()
 
     def start_gateway():
         time.sleep(1)  # QEMU waits for the socket meanwhile.
@@ -43,8 +48,8 @@ def test_read_only_vm_starts_before_its_gateway(cluster, hosts, monkeypatch, is_
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@parametrize_trigger("has_unfinished_read", "journal/bug-waiting_request_blocks_qemu.md")
-def test_live_reader_exits_after_the_owner(hosts, monkeypatch, has_unfinished_read):
+@pytest.mark.parametrize("has_unfinished_read", [False, True])
+def test_live_reader_exits_after_the_owner(hosts, has_unfinished_read):
     owner = hosts.start_owner()
     reader = hosts.start_vm(options=["--live"])
     assert reader.read(0) == "a"
@@ -53,7 +58,6 @@ def test_live_reader_exits_after_the_owner(hosts, monkeypatch, has_unfinished_re
         for block in range(5):
             reader.submit_read(block)
         reader.wait_for(reader.submit_flush())
-        monkeypatch.setattr(scripted_vm, "TIMEOUT_SECONDS", HANG_TIMEOUT_SECONDS)
     owner.kill()
     hosts.wait_until_free()
     hosts.cluster.wait_until(

@@ -264,6 +264,8 @@ Status Device::HandleQueueMessage(Message& message) {
     }
     case RequestType::kSetQueueCall: {
       const Status status = TakeEvent(message, queue.call);
+      // QEMU's handshake ends with this message. SET_FEATURES follows at once if a driver runs.
+      if (has_started_handshake_ && features_ == 0) log_group_->SetIdleAfterHandshake(true);
       // An interrupt may have gone to the previous descriptor.
       if (status && queue.ring) SignalEvent(queue.call);
       return status;
@@ -280,6 +282,7 @@ Status Device::SendReply(const Message& request, ByteSpan payload,
 
 Status Device::SetFeatures(uint64_t features) {
   features_ = features;
+  log_group_->SetIdleAfterHandshake(false);
   are_queues_always_enabled_ = (features & kFeatureProtocolFeatures) == 0;
   memory_.SetLoggingEnabled((features & kFeatureLogAll) != 0);
   for (const Queue& queue : queues_) {

@@ -50,6 +50,10 @@ class DirtyLogGroup {
   // start of the queues before the guest resumes, so an unread message may still show lost pages.
   // With `requires_queue_start`, it is false until a queue has started. It takes the lock.
   bool MayGuestWrite(bool requires_queue_start);
+  // `is_idle`: a device has finished its handshake, and no start has followed. Requires the lock.
+  void SetIdleAfterHandshake(bool is_idle) { is_idle_after_handshake_ = is_idle; }
+  // Whether the guest has had no ring since its devices connected. It takes the lock.
+  bool HasOnlyResetDevices();
 
  private:
   const std::shared_ptr<const std::atomic<bool>> may_set_flag_;
@@ -57,6 +61,7 @@ class DirtyLogGroup {
   absl::flat_hash_map<const void*, Member> members_;
   std::atomic<bool> has_lost_pages_ = false;
   bool has_started_queue_ = false;
+  bool is_idle_after_handshake_ = false;
 };
 
 }  // namespace walbd::vhost_user

@@ -87,7 +87,9 @@ class Server::Session {
   // Returns false, and closes the connection, if the front end waits for a reply that needs a
   // missing or forbidden volume. QEMU would otherwise stop its guest and its monitor for good.
   bool PrepareRetry(const Error& error) {
-    if ((error.code == ErrorCode::kNotFound || error.code == ErrorCode::kPermissionDenied) &&
+    const bool has_lost_owner = name_.access == ExportAccess::kLive && IsRefusal(error);
+    if ((error.code == ErrorCode::kNotFound || error.code == ErrorCode::kPermissionDenied ||
+         has_lost_owner) &&
         device_->HasWaitingMessage()) {
       Fail(error);
       return false;
