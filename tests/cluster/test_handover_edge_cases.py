@@ -15,6 +15,7 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 RELEASE_TIMEOUT_SECONDS = 2  # kReleaseTimeout in attachment_admin.cc.
+UNSYNCED_LOG_FLAG = 0x8000  # kUsedFlagUnsyncedLog in dirty_log_group.h.
 
 
 def migrate_under_handover(hosts, directory, source, gateway, options=()):
@@ -74,15 +75,35 @@ def test_handover_starts_after_the_source_has_exited(cluster, hosts, directory, 
         resume_timer.join()
 
 
+def start_vm_with_lost_pages(cluster, hosts):
+    """Returns the source, and its destination once that cannot migrate."""
+    source, refused_vm, _ = stop_gateway_after_read_in_pre_copy(cluster, hosts)
+    complete_migration(source, refused_vm)
+    assert "guest memory may lack data" in hosts.wait_until_waiting(refused_vm)
+    cluster.wait_until(lambda: is_migration_blocked(refused_vm), "QEMU refuses to migrate")
+    return source, refused_vm
+
+
+def is_migration_blocked(vm):
+    return bool(vm.execute("query-migrate").get("blocked-reasons"))
+
+
+def test_guest_with_lost_pages_cannot_migrate_after_a_reset(cluster, hosts, qemu_version):
+    _, refused_vm = start_vm_with_lost_pages(cluster, hosts)
+    refused_vm.reset_device()
+    assert is_migration_blocked(refused_vm)
+
+
+# QEMU 10 permits the migration again when it loses the gateway.
+@pytest.mark.parametrize("qemu_version", [10], indirect=True)
 @pytest.mark.parametrize("steps", [
     (), ("reset", "start_driver"), ("reset", "restart_gateway", "start_driver"),
     pytest.param(("reset",), marks=pytest.mark.xfail(
         raises=AssertionError, strict=False, reason="the guest has no ring for the flag"))],
     ids=lambda steps: "-".join(steps) or "control")
-def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, directory, steps):
-    source, refused_vm, _ = stop_gateway_after_read_in_pre_copy(cluster, hosts)
-    complete_migration(source, refused_vm)
-    assert "guest memory may lack data" in hosts.wait_until_waiting(refused_vm)
+def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, directory, steps,
+                                                               qemu_version):
+    source, refused_vm = start_vm_with_lost_pages(cluster, hosts)
     source.kill()
     cluster.start("gateway0")
     cluster.wait_until(lambda: hosts.volume.get_info()["destination"] is None,
@@ -97,9 +118,13 @@ def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, d
         cluster.wait_until(lambda: is_connected(refused_vm), "QEMU has reconnected")
     if "start_driver" in steps:
         refused_vm.start_driver()
-        hosts.wait_until_waiting(refused_vm)
+        cluster.wait_until(lambda: refused_vm.get_used_ring_flags() & UNSYNCED_LOG_FLAG,
+                           "the new ring has the flag")
+    cluster.kill("gateway1")
+    cluster.wait_until(lambda: not is_migration_blocked(refused_vm), "QEMU has disconnected")
     destination = migrate_under_handover(hosts, directory, refused_vm, "gateway0")
     refused_vm.kill()
+    cluster.start("gateway1")
     if steps == ("reset",):
         destination.start_driver()
     destination.assert_blocked(destination.submit_write(0, "x"))

@@ -190,7 +190,9 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kGetFeatures:
       has_started_handshake_ = true;
       has_read_only_feature_ = IsReadOnly();
-      return SendReply(message, GetBytes(kFeatures | (IsReadOnly() ? kFeatureReadOnly : 0)));
+      // Without kFeatureLogAll, QEMU refuses to migrate or save the guest.
+      return SendReply(message, GetBytes((kFeatures & ~(HasLostPages() ? kFeatureLogAll : 0)) |
+                                         (IsReadOnly() ? kFeatureReadOnly : 0)));
     case RequestType::kSetFeatures:
       return SetFeatures(message.GetPayload<uint64_t>());
     case RequestType::kGetProtocolFeatures:

@@ -21,6 +21,8 @@ constexpr Duration kSizeTimeout = 3s;
 constexpr Duration kLookupInterval = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
 constexpr Duration kWarningInterval = 10s;
+// After this time without a message, the front end is not in the middle of starting its queues.
+constexpr Duration kRenegotiationDelay = 1s;
 
 }  // namespace
 
@@ -94,6 +96,7 @@ class Server::Session {
       Fail(error);
       return false;
     }
+    renegotiation_timer_.StartOrKeepEarlier(kRenegotiationDelay);
     const TimePoint now = server_.loop_.GetTime();
     if (std::exchange(last_error_message_, error.message) != error.message ||
         now >= next_warning_time_) {
@@ -123,6 +126,7 @@ class Server::Session {
   }
 
   void HandleMessages() {
+    renegotiation_timer_.Start(kRenegotiationDelay);
     const Status status = device_->HandleMessages();
     if (device_->IsWaitingForSize()) size_timer_.StartOrKeepEarlier(kSizeTimeout);
     if (!status || !ShouldAttach()) {
@@ -137,6 +141,14 @@ class Server::Session {
     if (!device_ || !device_->IsWaitingForSize()) return;
     Fail({ErrorCode::kTimeout,
           fmt::format("etcd did not report the volume's size within {} s", kSizeTimeout / 1s)});
+  }
+
+  // A reset would discard the ring's mark, so a guest with lost pages must not migrate. Only a new
+  // handshake can withdraw that feature.
+  void RenegotiateIfPagesWereLost() {
+    if (!device_ || had_lost_pages_ || !server_.provider_.HasLostPages(client_.process_id)) return;
+    Fail(
+        {ErrorCode::kPermissionDenied, "its guest memory may be incomplete, and must not migrate"});
   }
 
   bool ShouldAttach() const {
@@ -196,12 +208,14 @@ class Server::Session {
   bool may_be_destination_ = false;
   bool is_writable_ = false;        // As of the last LendDevice.
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
+  const bool had_lost_pages_ = device_->HasLostPages();  // Before the handshake.
   std::unique_ptr<Watch> watch_;
   std::string last_error_message_;
   TimePoint next_warning_time_;
   Timer handshake_timer_;
   Timer removal_timer_;
   Timer size_timer_{server_.loop_, [this] { FailIfWaitingForSize(); }};
+  Timer renegotiation_timer_{server_.loop_, [this] { RenegotiateIfPagesWereLost(); }};
   Lifetime lifetime_;
   TaskGroup lookup_task_;
   TaskGroup attach_task_;

@@ -155,6 +155,9 @@ class ScriptedVm:
         return [self._call("readl", used_address + 4 + 8 * index) // 3
                 for index in range(self._call("readw", used_address + 2))]
 
+    def get_used_ring_flags(self) -> int:
+        return self._call("readw", self._get_ring_addresses()[1])
+
     def wait_for(self, request: int) -> str:
         """Returns the character in the buffer of a request that must succeed."""
         wait_until(lambda: request in self.list_completions(), "the request completes", 0.01)
