@@ -29,6 +29,8 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 
 - A source without a report resumes, writes and exits before the destination has tried to write. The gateways then see the same
   requests as in a correct migration whose last write preceded the switchover. Only QEMU's run state differs, which no disk protocol carries.
+  On vhost-user, the gateway does see the resume of a paused source. Fencing the destination at every such resume has not been tried. It would
+  also take the disk from a guest that merely paused or rebooted between its destination's start and the migration.
 - A vhost-user source that has had no session for 2 s need not report, so that a migration can complete without its gateway. It may
   have resumed without a report and written before its gateway stopped. The replicas then have the same log and record as after a
   correct migration during an outage, so only refusing every such migration would exclude it.
