@@ -10,6 +10,8 @@ Found by a model that tested clients.
 **Cause.** `Connection::UpdateMigrationStep` reports the end of the dump as a switchover, and `cont` as a resumed source.
 `Decider::UpdateDestination` then fences the destination. The gateway cannot see where QEMU sent the memory.
 
-**Fix.** No fix has been tried yet.
+**Fix.** None was implemented. The destination may be loading that very dump, or load it later with `migrate-incoming`. Both gateways then see
+the same messages until the source has resumed, and without the fence an outdated guest would get the volume. A later switchover cannot
+lift the fence either, because it may be another dump. A fix needs proof of which switchover the destination's guest comes from.
 
 **Test.** `tests/cluster/test_live_dump_in_handover.py`. The trigger case is expected to fail.

@@ -1,6 +1,6 @@
 # After a gateway restart, a plain reader stops a read-only VM's disk
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -11,6 +11,10 @@ reconnect, so the restart may be long past. A vhost-user VM reconnects within ab
 **Cause.** `ExportRouter::SelectSession` lets a plain reader join the session of read-only VMs. `VmTracker::Attach` never joins a plain
 session, whose claims refuse the VM's own.
 
-**Fix.** No fix has been tried yet. One option: give plain readers of a read-only volume the kind of session that VMs use.
+**Fix.** If the volume has no session and the gateway lists a running VM that has read it, a plain reader starts the session of read-only
+VMs. It would have joined that session without the restart. The session cannot write, and the VM's reconnect still checks that the volume
+has had no writer.
 
-**Test.** `tests/cluster/test_plain_reader_beside_vm.py`. The trigger case is expected to fail.
+**Cost.** A plain client cannot write beside that reader, as it cannot while the VM is connected.
+
+**Test.** `tests/cluster/test_plain_reader_beside_vm.py`.

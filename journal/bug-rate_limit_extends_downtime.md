@@ -10,7 +10,13 @@ on vhost-user and 29.0 s on NBD, against 61 and 32 ms without the limit. The gue
 **Cause.** QEMU stops the guest and then waits for its requests. `RestrictedVolume::SubmitAdmittedRequests` keeps admitting those at the
 limit. On vhost-user, `Device::MustFetchBacklog` adds the requests that are still in the queues.
 
-**Fix.** No fix has been tried yet. One option for vhost-user: admit a stopping queue's requests at once, and keep their cost as debt.
-NBD does not show the gateway that the guest has stopped.
+**Fix for vhost-user.** While `GET_VRING_BASE` waits under the dirty log, the session admits its requests at once and in their order. The
+buckets keep the cost as debt. Only the time of the requests changes: the read-only check, the write condition and the fencing still apply.
 
-**Test.** `test_switchover_does_not_wait_for_the_rate_limit` in `tests/cluster/test_rate_limited_vms.py`, which is expected to fail.
+**Cost.** The volume exceeds its limit during a switchover, and a source that is resumed waits for the debt. A guest that resets its device
+during pre-copy gets the same advance.
+
+**What remains.** NBD does not show the gateway that the guest has stopped. Suspending the limit for a whole handover was rejected, because
+a handover can stay open for any time.
+
+**Test.** `test_switchover_does_not_wait_for_the_rate_limit` in `tests/cluster/test_rate_limited_vms.py`. Its NBD case is expected to fail.

@@ -288,6 +288,10 @@ void Export::CloseObserversIfAlone() {
 
 void Export::Update() {
   ApplyLayout();
+  if (views_) {
+    views_->restricted.SetLimitsSuspended(std::ranges::any_of(
+        connections_, &ExportConnection::IsInSwitchover, &Connection::connection));
+  }
   CloseObserversIfAlone();
   for (auto& [handle_id, handle] : handles_) {
     if (!views_ || !handle.on_attached) continue;

@@ -39,8 +39,8 @@ class ExportConnection {
   class Owner {
    public:
     virtual ~Owner() = default;
-    // The connection has closed, or the last request of a closed or draining connection has
-    // completed.
+    // The connection has closed, the last request of a closed or draining connection has completed,
+    // or IsInSwitchover has changed.
     virtual void OnConnectionStateChanged() = 0;
     // Whether the replicas' record names the connection's VM by now.
     virtual bool IsAttachmentRecorded() const = 0;
@@ -84,6 +84,8 @@ class ExportConnection {
   // Whether its client may have closed it, so that later connections must wait for its outstanding
   // requests. It submits no more writes meanwhile.
   virtual bool IsDraining() const { return false; }
+  // Whether a migration has stopped its guest, and waits for its requests.
+  virtual bool IsInSwitchover() const { return false; }
   // Whether its client's certificate is revoked. It is also called on a closed connection.
   virtual bool IsRevoked() const { return false; }
   // The volume's GetSize has increased. It is called on an open connection, started or not.

@@ -33,6 +33,8 @@ struct ExportClient {
   bool has_completed_requests = false;  // Some back end has served its guest before.
   bool has_started_queues = false;      // If false, `has_completed_requests` is unknown.
   bool has_lost_pages = false;          // See vhost_user::Device::HasLostPages.
+  // The volume of that name which a running read-only VM has read through this gateway, or 0.
+  uint64_t read_only_vm_volume_id = 0;
 };
 
 inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {

@@ -152,7 +152,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   if (!name) co_return std::unexpected(name.error());
   Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
-  const SessionClients session = SelectSession(*layout, name->access);
+  SessionClients session = SelectSession(*layout, name->access);
   const bool is_beside_vm = SelectSession(*layout, ExportAccess::kLive).vm.has_value();
   // QEMU reconnects by itself, and would own the volume when the observed VM starts again.
   const bool is_live_disk =
@@ -162,6 +162,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
         ErrorCode::kConflict,
         "a --live disk needs a VM that has volume {} on this gateway; use --read-only without one",
         name->volume_name);
+  }
+  // A disconnected read-only VM could not join a new plain session.
+  if (client.read_only_vm_volume_id == layout->volume_id && !HasAttachedSession(*layout) &&
+      (name->IsReadOnly() || layout->settings.is_read_only)) {
+    session.is_read_only = true;
   }
   OpenRequest request{.layout = std::move(*layout),
                       .session = session,
@@ -329,6 +334,13 @@ const VolumeLayout* ExportRouter::FindCachedLayout(const std::string& name) cons
     }
   }
   return newest_route != nullptr ? &newest_route->layout : nullptr;
+}
+
+bool ExportRouter::HasAttachedSession(const VolumeLayout& layout) const {
+  return std::ranges::any_of(FindRoutes(routes_, layout.name), [&](const auto& entry) {
+    const auto& [key, route] = entry;
+    return key.second.volume_id == layout.volume_id && route.has_attached;
+  });
 }
 
 SessionClients ExportRouter::SelectSession(const VolumeLayout& layout, ExportAccess access) const {

@@ -55,6 +55,7 @@ class ExportRouter final : public ExportProvider {
   // Unless `may_be_cached`, only the catalog answers.
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name, bool may_be_cached = true);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
+  bool HasAttachedSession(const VolumeLayout& layout) const;
   // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
   // `name.volume_id` is nonzero. Returns success if the volume has been deleted, or if its replicas
   // do not grant it to this gateway. `known_layout` is used while the catalog is unreachable.

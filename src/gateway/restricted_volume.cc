@@ -27,6 +27,11 @@ void RestrictedVolume::ApplySettings(const VolumeSettings& settings) {
   if (!queue_.empty()) submit_timer_.Start(Duration::zero());
 }
 
+void RestrictedVolume::SetLimitsSuspended(bool is_suspended) {
+  are_limits_suspended_ = is_suspended;
+  if (is_suspended && !queue_.empty()) submit_timer_.Start(Duration::zero());
+}
+
 void RestrictedVolume::Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
   if (!MustQueue()) return volume_.Read(offset, size, std::move(done));
   Enqueue(size, [this, offset, size, done = std::move(done)]() mutable {
@@ -84,7 +89,9 @@ void RestrictedVolume::SubmitAdmittedRequests() {
   const TimePoint now = loop_.GetTime();
   // The callback of a rejected write may queue another request, which waits for the next run.
   for (size_t remaining_count = queue_.size(); !queue_.empty(); --remaining_count) {
-    const Duration delay = std::max(request_bucket_.GetDelay(now), byte_bucket_.GetDelay(now));
+    const Duration delay =
+        are_limits_suspended_ ? Duration::zero()
+                              : std::max(request_bucket_.GetDelay(now), byte_bucket_.GetDelay(now));
     if (delay > Duration::zero() || remaining_count == 0) {
       submit_timer_.Start(std::max(delay, kMinTimerDelay));
       return;

@@ -60,6 +60,8 @@ class RestrictedVolume final : public Volume {
   void ApplySettings(const VolumeSettings& settings);
   // A write stays in the queue, ahead of all later requests, until `may_write` returns true.
   void SetWriteCondition(WriteCondition may_write) { may_write_ = std::move(may_write); }
+  // While `is_suspended`, no request waits for a rate limit. Their cost delays later requests.
+  void SetLimitsSuspended(bool is_suspended);
   size_t GetQueuedCount() const { return queue_.size(); }
   RateLimitBuckets GetBuckets() const { return {request_bucket_, byte_bucket_}; }
 
@@ -98,6 +100,7 @@ class RestrictedVolume final : public Volume {
   WriteCondition may_write_;
   bool is_read_only_ = false;
   bool is_restricted_ = false;
+  bool are_limits_suspended_ = false;
   TokenBucket request_bucket_;
   TokenBucket byte_bucket_;
   std::deque<QueuedRequest> queue_;

@@ -35,6 +35,11 @@ struct VmTracker::Entry {
   enum class Interruption : uint8_t { kNone, kVhostUserOnly, kAnyFrontEnd };
 
   bool IsOver() const { return use_count == 0 && (has_exited || unplug != Unplug::kNone); }
+  // Whether the VM runs, and is not known to have unplugged the disk or lost the volume.
+  bool MayReconnect() const {
+    return exit_watch && !has_exited && unplug == Unplug::kNone && !unplug_timer &&
+           !disk.is_released && !has_lost_volume;
+  }
 
   VmDisk disk;
   size_t use_count = 0;  // Of running opens, handles and connections.
@@ -144,7 +149,53 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Open(ExportClient client)
   const Result<bool> is_vm = name ? IsVm(client, *name) : false;
   if (!is_vm) co_return std::unexpected(is_vm.error());
   if (*is_vm) co_return co_await OpenForVm(std::move(client), std::move(*name));
+  std::unique_ptr<ExportHandle> owner_handle;
+  if (name && name->access == ExportAccess::kLive) {
+    owner_handle = co_await ResumeOwnerSession(*name);
+  }
+  if (name) client.read_only_vm_volume_id = FindReadOnlyVmVolumeId(name->volume_name);
   co_return co_await router_.Open(std::move(client));
+}
+
+uint64_t VmTracker::FindReadOnlyVmVolumeId(const std::string& volume_name) const {
+  uint64_t volume_id = 0;  // The last entry decides: an earlier one may be of a deleted volume.
+  for (const std::shared_ptr<Entry>& entry : entries_) {
+    const VmDisk& disk = entry->disk;
+    if (disk.volume_name == volume_name && disk.last_writer_session_id && entry->MayReconnect()) {
+      volume_id = disk.volume_id;
+    }
+  }
+  return volume_id;
+}
+
+// QEMU reconnects an NBD disk only for a request of its guest.
+Task<std::unique_ptr<ExportHandle>> VmTracker::ResumeOwnerSession(ExportName live_name) {
+  const auto is_owner = [&](const std::shared_ptr<Entry>& entry) {
+    const VmDisk& disk = entry->disk;
+    return disk.volume_name == live_name.volume_name && disk.has_attached && disk.is_recorded &&
+           !disk.export_names.empty() && entry->MayReconnect() &&
+           entry->interruption == Entry::Interruption::kAnyFrontEnd;
+  };
+  if (std::ranges::none_of(entries_, is_owner)) co_return nullptr;
+  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(live_name);
+  if (!layout || router_.HasAttachedSession(*layout)) co_return nullptr;
+  std::shared_ptr<Entry> entry;
+  for (const std::shared_ptr<Entry>& candidate : entries_) {
+    if (is_owner(candidate) && candidate->disk.volume_id == layout->volume_id) entry = candidate;
+  }
+  if (!entry) co_return nullptr;
+  const ExportClient client{*entry->disk.export_names.begin(), entry->disk.vm.process_id};
+  const Result<ExportName> name = ExportName::Parse(client.export_name);
+  if (!name) co_return nullptr;
+  const Use use(*this, *entry);
+  Result<std::unique_ptr<ExportHandle>> handle = co_await Attach(entry, *layout, client, *name);
+  if (handle) {
+    entry->layout = *layout;
+    co_return std::move(*handle);
+  }
+  if (handle.error().code != ErrorCode::kPermissionDenied) co_return nullptr;
+  entry->has_lost_volume = true;
+  co_return co_await ResumeOwnerSession(std::move(live_name));  // Its successor may be listed too.
 }
 
 // A new disk must be refused, and looks like a reconnect except that QEMU does not retry it. If

@@ -79,6 +79,11 @@ class VmTracker final : public ExportProvider {
   std::shared_ptr<Entry> AddEntry(VmDisk disk);
   void RemoveEntry(Entry& entry);
 
+  // See ExportClient::read_only_vm_volume_id.
+  uint64_t FindReadOnlyVmVolumeId(const std::string& volume_name) const;
+  // Starts the session of the disconnected NBD VM that has the volume of `live_name`, as its own
+  // reconnect would. Returns null if the volume has a session or no such VM, or if that is refused.
+  Task<std::unique_ptr<ExportHandle>> ResumeOwnerSession(ExportName live_name);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenForVm(ExportClient client, ExportName name);
   Task<Result<std::unique_ptr<ExportHandle>>> Attach(std::shared_ptr<Entry> entry,
                                                      VolumeLayout layout, ExportClient client,

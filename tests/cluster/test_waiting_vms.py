@@ -81,16 +81,67 @@ def test_destination_exits_before_its_paused_source(hosts, monkeypatch, has_wait
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-@parametrize_trigger("is_owner_idle", "journal/bug-live_reader_waits_for_idle_vm.md")
+@pytest.mark.parametrize("is_owner_idle", [False, True])
 def test_live_reader_continues_after_a_gateway_restart(hosts, is_owner_idle):
     owner = hosts.start_owner()
     reader = hosts.start_vm(options=["--live"])
     assert reader.read(0) == "a"
     hosts.restart_gateway()
     request = reader.submit_read(0)
-    if is_owner_idle:
+    if not is_owner_idle:
+        assert owner.read(0) == "a"
+    assert reader.wait_for(request) == "a"
+    owner.write(0, "b")
+    assert reader.read(0) == "b"
+    owner.kill()
+    hosts.wait_until_free()
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_live_reader_does_not_readmit_a_detached_vm(hosts):
+    owner = hosts.start_owner()
+    hosts.restart_gateway()
+    hosts.run_volume("detach", "--force")
+    hosts.write_from_other_vm("b")
+    assert hosts.read_block(0, "--live") == "b"
+    owner.assert_blocked(owner.submit_write(0, "c"))
+    assert hosts.read_block(0, "--live") == "b"
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+@parametrize_trigger("is_vm_idle", "journal/bug-live_reader_waits_for_idle_vm.md")
+def test_live_disk_continues_beside_a_read_only_vm(hosts, is_vm_idle):
+    hosts.write_from_other_vm("a")
+    vm = hosts.start_vm(options=["--read-only"])
+    reader = hosts.start_vm(options=["--live"])
+    hosts.restart_gateway()
+    request = reader.submit_read(0)
+    if is_vm_idle:
         time.sleep(HANG_TIMEOUT_SECONDS)
         assert request in reader.list_completions()
     else:
-        assert owner.read(0) == "a"
+        assert vm.read(0) == "a"
     assert reader.wait_for(request) == "a"
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+@pytest.mark.parametrize("resumes_source", [False, True])
+def test_live_reader_of_a_migrated_source_fences_nothing(hosts, resumes_source):
+    source = hosts.start_owner()
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination, uri = hosts.start_destination("gateway1")
+    source.migrate_to(destination, uri)
+    request = destination.submit_write(0, "b")
+    assert hosts.wait_until_completed_or_waiting(destination, request)
+    hosts.restart_gateway()
+    with connect(hosts.get_uri("--live", "--gateway", "gateway0")) as handle:
+        assert handle.pread(1, 0) == b"a"
+        if resumes_source:
+            source.execute("cont")
+            source.write(0, "c")
+    source.kill()
+    if resumes_source:
+        hosts.wait_until_free()
+        destination.assert_blocked(request)
+    else:
+        destination.wait_for(request)

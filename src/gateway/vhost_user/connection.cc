@@ -170,6 +170,10 @@ Status Connection::WatchDescriptors() {
 void Connection::UpdateMigrationStep() {
   const bool is_logging = GetDevice().GetMemory().IsLoggingEnabled();
   const bool is_running = GetDevice().NeedsVolume();
+  const bool is_in_switchover = is_logging && GetDevice().HasWaitingMessage();
+  if (std::exchange(is_in_switchover_, is_in_switchover) != is_in_switchover) {
+    GetOwner().OnConnectionStateChanged();
+  }
   const bool was_in_pre_copy =
       std::exchange(is_in_pre_copy_, is_started_ && is_logging && is_running);
   if (is_started_ && is_running && !is_logging) ReportMigrationStep(MigrationStep::kResumed);

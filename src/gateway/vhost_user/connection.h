@@ -39,6 +39,7 @@ class Connection final : public ExportConnection, private PolledSource {
   bool HasPeerClosed() const override { return GetDevice().GetSocket().HasPeerClosed(); }
   void CloseIfPeerClosed() override;
   void OnConnectionAdded() override {}  // CloseIfPeerClosed is exact on a Unix socket.
+  bool IsInSwitchover() const override { return is_in_switchover_ && !IsClosed(); }
   void OnSizeChanged() override;
 
  private:
@@ -95,6 +96,7 @@ class Connection final : public ExportConnection, private PolledSource {
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
   bool is_in_pre_copy_ = false;
+  bool is_in_switchover_ = false;
   MigrationStep reported_step_ = MigrationStep::kNone;
   bool is_started_ = false;
   bool has_failed_ = false;
