@@ -1,0 +1,72 @@
+"""The source's gateway restarts during pre-copy, and returns to a guest that has no ring."""
+
+import re
+import time
+
+import pytest
+
+from harness.cluster import MIB
+from harness.guest import get_attach_arguments
+from harness.known_issues import parametrize_trigger
+from harness.scripted_vm import BLOCKED_SECONDS
+from harness.volume import connect
+from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
+
+pytestmark = [pytest.mark.cluster_options(gateways=2),
+              pytest.mark.parametrize("front_end", ["vhost-user"]),
+              parametrize_trigger("resets_device", "journal/bug-release_fence_is_bypassed.md")]
+
+
+def migrate_across_restart(cluster, hosts, resets_device):
+    """Returns the source, the destination, and the character in the buffer of its read of "a"."""
+    source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
+    if resets_device:
+        source.reset_device()
+    cluster.start("gateway0")
+    hosts.wait_for_attachment("gateway0", source)
+    if not resets_device:
+        source.read(1)  # QEMU has started the queue on the new connection.
+    complete_migration(source, destination)
+    return source, destination, destination.get_buffer_character(read)
+
+
+def read_byte_after_exit(cluster, volume, destination):
+    time.sleep(BLOCKED_SECONDS)  # The gateway may refuse the guest or complete the write.
+    destination.kill()
+    cluster.wait_until(lambda: volume.get_info()["owner"] is None, "the volume has no owner")
+    cluster.run("volume", "handover", "end", volume.name)
+    with connect(volume.get_uri("gateway1")) as handle:
+        return handle.pread(1, 0)
+
+
+def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_device):
+    source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
+    hosts.run_volume("takeover", "--to", "gateway1", "--yes")
+    source.kill()
+    if resets_device:
+        destination.start_driver()
+    destination.submit_write(0, character)
+    assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
+
+
+def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume, monkeypatch,
+                                                       resets_device):
+    nbd_volume = create_volume("volume1", MIB)
+    get_vhost_user_arguments = hosts.get_arguments
+
+    def get_arguments(gateway, options):
+        if gateway == "gateway1":
+            cluster.run("volume", "handover", "start", nbd_volume.name, "--to", gateway)
+        arguments = get_attach_arguments(cluster, nbd_volume.name, "nbd", gateway)
+        node = arguments[arguments.index("-blockdev") + 1]
+        node_name = re.search("node-name=([^,]+)", node)[1]
+        return [*get_vhost_user_arguments(gateway, options), "-blockdev", node,
+                "-device", f"virtio-blk-pci,id=second,drive={node_name},addr=10"]
+
+    monkeypatch.setattr(hosts, "get_arguments", get_arguments)
+    source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
+    source.kill()
+    # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
+    command = f'qemu-io -d second/virtio-backend "aio_write -q -P {ord(character)} 0 4k"'
+    destination.execute("human-monitor-command", **{"command-line": command})
+    assert read_byte_after_exit(cluster, nbd_volume, destination) in (b"\0", b"a")
