@@ -13,4 +13,4 @@ which the first punch refills. `StoreDevice::Discard` ignores the error, so `Ext
 
 **Attempts.** None. A node could keep a small file beside the store, and remove it when a punch fails.
 
-**Test.** `tests/reproductions/store/delete_on_full_xfs.py` is expected to fail. It passes without running if `mkfs.xfs` is missing.
+**Test.** `tests/reproductions/store/delete_on_full_xfs.py` is expected to fail.

@@ -20,6 +20,8 @@ could hold its own peak. Each arena also maps address space in growing steps, he
 | One arena, limited steps | 12 | 184 to 213 | 345 to 438 | Chosen. |
 | One arena, `retain:false` | 5 | 184 to 185 | 179 to 200 | Each hole splits a mapping, so a large node could reach `vm.max_map_count`. |
 
+The first version aborted under `MALLOC_CONF=retain:false`, where the limit cannot be set. A model that tested it found that.
+
 Address space still exceeds resident memory: a write of 32 MiB maps 48, and small buffers then fragment that range.
 
 **The test changed too.** Its 512 MiB were below the documented size of 24 volumes with lagging replicas, 712 MiB, and applied to address space,

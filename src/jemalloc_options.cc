@@ -2,7 +2,6 @@
 
 #include <jemalloc/jemalloc.h>
 
-#include "base/check.h"
 #include "base/units.h"
 
 // By default, the thread that frees memory also returns it to the kernel, which stalls an event
@@ -16,12 +15,11 @@ const char* malloc_conf =
 namespace {
 
 // By default, each new mapping is larger than the last. Its unused part counts against RLIMIT_DATA
-// and RLIMIT_AS. `malloc_conf` has no option for this limit.
+// and RLIMIT_AS. `malloc_conf` has no option for this limit. The call fails under
+// `MALLOC_CONF=retain:false`, which needs no limit.
 [[gnu::constructor]] void LimitMappingGrowth() {
   size_t limit_bytes = 8 * walbd::kMiB;
-  const int error =
-      mallctl("arena.0.retain_grow_limit", nullptr, nullptr, &limit_bytes, sizeof(limit_bytes));
-  WALBD_CHECK(error == 0);
+  mallctl("arena.0.retain_grow_limit", nullptr, nullptr, &limit_bytes, sizeof(limit_bytes));
 }
 
 }  // namespace

@@ -29,8 +29,6 @@ def write_strided_blocks(handle, stride_blocks):
         handle.pwrite(make_block("data"), offset)
 
 
-if not shutil.which("mkfs.xfs"):
-    finish("skipped, because mkfs.xfs is not installed")
 with Cluster(journal="256M", start=False) as cluster:
     mount_store_file_systems(cluster, 600, "xfs")
     cluster.up()
