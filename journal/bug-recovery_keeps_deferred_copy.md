@@ -16,6 +16,8 @@ A had a second unreadable block. It also could if C's replica was missing from i
 **Fix.** Among equal logs, the survivor has the fewest deferred blocks, and then the fewest damaged ones. A resync marks a block as deferred
 whenever a peer has a read error for it. The deferral position cannot decide this, because writers pass it to every member.
 
+That order alone [kept a failing disk](bug-recovery_keeps_failing_disk.md), so the command refuses if the two counts disagree.
+
 **Cost.** One replica survives. A block that only B has is rewritten on A by A's repair, and is lost if A can never read that sector.
 
 **Test.** The three tests `ResyncDamageTest.S9ForcedRecovery*Unreadable*`, and `S9StatusCountsADeferredBlockUntilItIsRepaired`.

@@ -1,16 +1,19 @@
-# A forced recovery keeps a failing disk instead of a replica with one deferred block
+# A forced recovery kept a failing disk instead of a replica that lacked one block
 
-Status: open
+Status: fixed
 
-Found by a model that tested the store. It came with the [preference for unreadable blocks](bug-recovery_keeps_deferred_copy.md).
+Found by a model that tested [the previous fix](bug-recovery_keeps_deferred_copy.md), which caused it.
 
-**Symptom.** C is lost, and B has deferred one block that A cannot read. A's disk then fails to read 2,048 more blocks, also after their
-repair. B serves them. `force-recover` keeps A, so reads of all 2,049 fail afterwards. The command states both counts before its
-confirmation, but the operator cannot choose B. B's copies stay on its disk until the volume is healthy, and no repair reads them.
+**Symptom.** Replica B has deferred one block that A cannot read, and C is lost. A's disk then fails 2,048 more blocks, which B has intact.
+`force-recover` kept A, and reads of those blocks failed afterwards.
 
-**Cause.** `FindBestCopy` compares the counts of deferred blocks first, so one of them outweighs any number of damaged ones.
-With the earlier order, B survived and only the deferred block was lost.
+**Cause.** One deferred block outweighed any number of unreadable ones. The opposite order loses a block if A's errors are brief.
+No order is right, because nothing shows whether a read error will last.
 
-**Fix.** No fix has been tried yet. Either order loses blocks in one of the two cases, because only one replica supplies them.
+**Fix.** `CheckSurvivorIsLeastDamaged` refuses if the counts disagree, and states them. The operator waits for the disk, or stops one node.
 
-**Test.** `tests/reproductions/history/recovery_keeps_failing_disk.py` is expected to fail.
+**Cost.** One more step for the operator. The stopped node cannot take a new replica until the recovery is done.
+
+**Test.** `ResyncDamageTest.S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADeferredOne`. It expected A to survive without a refusal,
+and still checks A's block after B's node has stopped.
+The finder's script is refused too, and its blocks are readable after A's node has stopped.

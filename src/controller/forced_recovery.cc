@@ -85,6 +85,23 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
   return is_former_better ? former : member;
 }
 
+// Among equal logs, the survivor may have fewer deferred blocks than another copy and more damaged
+// ones. Only the operator can know whether its disk will read those again.
+Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatus& survivor) {
+  const MemberStatus* other = FindMember(volume, [&](const MemberStatus& member) {
+    return CanServe(member) && member.replica->last_position == survivor.replica->last_position &&
+           member.replica->damaged_block_count < survivor.replica->damaged_block_count;
+  });
+  if (other == nullptr) return {};
+  return MakeError(
+      ErrorCode::kConflict,
+      "each of two replicas of volume {} may have blocks that the other lacks: {} has {} damaged "
+      "or unreadable blocks, and {} has {}, of which it could not copy {}. Wait until the first "
+      "disk is readable again, or stop the node whose replica is to be discarded",
+      volume.record.layout.name, survivor.node_name, survivor.replica->damaged_block_count,
+      other->node_name, other->replica->damaged_block_count, other->replica->deferred_block_count);
+}
+
 // Whether a writer has reached one of the new replicas of an interrupted recovery.
 bool MayHaveNewWrites(const VolumeStatus& volume) {
   return std::ranges::count_if(volume.members, [](const MemberStatus& member) {
@@ -380,6 +397,8 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
     co_return MakeError(ErrorCode::kUnavailable, "no complete copy of volume {} answers: {}", name,
                         volume.problem);
   }
+  const Status is_least_damaged = CheckSurvivorIsLeastDamaged(volume, *survivor);
+  if (!is_least_damaged) co_return std::unexpected(is_least_damaged.error());
   const Status is_conclusive = co_await CheckReportIsConclusive(cluster.metadata, *survivor);
   if (!is_conclusive) co_return std::unexpected(is_conclusive.error());
   plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};

@@ -367,9 +367,17 @@ void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
   }
   scenario.RunFor(10s);
   Simulation& simulation = scenario.GetSimulation();
-  const RecoveryPlan plan =
-      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name))
-          .value();
+  const auto plan_recovery = [&] {
+    return simulation.RunTask(
+        PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  };
+  if (fault == ExtraFault::kSecondUnreadableBlock) {
+    const Result<RecoveryPlan> refusal = plan_recovery();
+    ASSERT_FALSE(refusal);
+    EXPECT_TRUE(refusal.error().message.contains("may have blocks that the other lacks"));
+    lagging_node.Kill();
+  }
+  const RecoveryPlan plan = plan_recovery().value();
   const RecoveryOptions options{.is_client_stopped = true, .unix_time = scenario.GetUnixTime()};
   ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), plan, options)));
   source_node.GetDisk().CancelFailures();
@@ -381,7 +389,7 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersAnUnreadableBlockToADeferredBloc
   ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kNone);
 }
 
-TEST_P(ResyncDamageTest, S9ForcedRecoveryPrefersTwoUnreadableBlocksToADeferredBlock) {
+TEST_P(ResyncDamageTest, S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADeferredOne) {
   ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kSecondUnreadableBlock);
 }
 
