@@ -1,6 +1,6 @@
 # A resync that waits for several blocks names only the first
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,6 +10,6 @@ and that a discard gives it up. After that discard the drain waits for the next 
 **Cause.** `BlockCopy::CopyDamagedBlocks` logs only if `CopyProgress::unavailable_block` is empty. It is cleared only when the cursor
 passes it, and the next failing block replaces it before that.
 
-**Fix.** No fix has been tried yet.
+**Fix.** The resync logs each different reason once, until its cursor has passed the block.
 
-**Test.** `tests/reproductions/history/resync_logs_only_first_block.py` is expected to fail.
+**Test.** `ResyncDamageTest.S9WaitingResyncNamesEachBlockInTurn`. The finder's script passes too.

@@ -1,6 +1,6 @@
 # Reads that wait for one block stop every other read of the volume
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,6 +10,8 @@ those reads [failed before](bug-brief_read_errors_fail_read.md).
 
 **Cause.** A waiting read keeps its share of `kMaxSentBlocks`, and `ReadDispatcher::Dispatch` sends nothing beyond that limit.
 
-**Fix.** No fix has been tried yet.
+**Fix.** A read returns its share once a replica has reported damage for it. The gateway's memory budget still bounds such reads.
 
-**Test.** `tests/reproductions/history/waiting_reads_block_other_reads.py` is expected to fail.
+**Cost.** More than 16 MiB of reads can now be retried twice a second. A connection whose own 64 MiB are waiting still accepts no further request.
+
+**Test.** `ReplicaReadTest.S9WaitingReadsDoNotDelayOtherReads`. The finder's script passes too.

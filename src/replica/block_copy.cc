@@ -358,7 +358,8 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     }
   }
   if (!status && !is_deferred) {
-    if (!std::exchange(progress_.unavailable_block, ranges.front().first)) {
+    progress_.unavailable_block = ranges.front().first;
+    if (progress_.logged_wait_reasons.insert(status.error().message).second) {
       spdlog::warn("volume {}: the resync of replica {:016x} waits: {}", core_.metadata.layout.name,
                    core_.GetReplicaId(), status.error().message);
     }
@@ -560,7 +561,10 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::FindDifferingBlocks(
 
 void BlockCopy::SaveCursor(uint64_t cursor_block) {
   record_.cursor_block = cursor_block;
-  if (progress_.unavailable_block < cursor_block) progress_.unavailable_block.reset();
+  if (progress_.unavailable_block < cursor_block) {
+    progress_.unavailable_block.reset();
+    progress_.logged_wait_reasons.clear();
+  }
   if (core_.loop.GetTime() - cursor_save_time_ < kCursorSaveInterval) return;
   cursor_save_time_ = core_.loop.GetTime();
   core_.SaveMetadata();

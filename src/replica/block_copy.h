@@ -5,6 +5,7 @@
 #include <optional>
 #include <roaring/roaring.hh>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/task.h"
@@ -19,6 +20,7 @@ struct CopyProgress {
   // A block that is damaged on the source, for which the copy waits for another voter, or for the
   // end of a read error.
   std::optional<uint64_t> unavailable_block;
+  std::set<std::string> logged_wait_reasons;
   // Of the current attempt.
   TimePoint start_time;
   uint64_t initial_blocks = 0;

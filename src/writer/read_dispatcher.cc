@@ -193,6 +193,8 @@ void ReadDispatcher::AcceptData(Read& read, const MemberSession& member, BlockDa
     return;
   }
   if (!attempt.merger) {
+    sent_cost_ -= read.GetCost();
+    ScheduleDispatch();
     attempt.merger = std::make_unique<BlockMerger>(
         Buffer::AllocateZeroed(size_t{read.blocks.count} * kBlockSize));
   }
@@ -264,7 +266,7 @@ void ReadDispatcher::OnProgress(const MemberSession& member) {
 
 void ReadDispatcher::OnMemberLost(const MemberSession& member) {
   loads_[member.GetIndex()] = {};
-  if (sent_cost_ == 0) return;
+  if (reads_.empty() || reads_.begin()->first >= first_unsent_id_) return;
   for (auto& [read_id, read] : reads_) {
     if (read_id >= first_unsent_id_) break;
     Read::Attempt& attempt = read.attempt;

@@ -63,7 +63,9 @@ class ReadDispatcher {
     } attempt;
 
     bool HasAnswer() const { return attempt.data || attempt.allocation; }
+    // A read that has met damage may wait indefinitely, so it does not count against other reads.
     uint32_t GetCost() const {
+      if (attempt.merger) return 0;
       return kind == ReadKind::kData ? blocks.count : kAllocationReadCost;
     }
   };

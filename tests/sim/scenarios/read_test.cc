@@ -140,6 +140,21 @@ TEST_P(ReplicaReadTest, WaitingReadRetainsNoCompletedReads) {
   EXPECT_FALSE(client.workload.IsIdle());
 }
 
+TEST_P(ReplicaReadTest, S9WaitingReadsDoNotDelayOtherReads) {
+  bool is_read_complete = false;
+  Scenario scenario(GetParam());
+  Client& client = AttachWithFlushedBlock(scenario);
+  scenario.GetNode(kC).Kill();
+  for (const size_t index : {kA, kB}) FailBlockReads(scenario.GetNode(index), 0);
+  for (int index = 0; index < 20; ++index)
+    client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(0, kMaxReadBlocks)});
+  client.session.Submit({RequestKind::kRead, CellRange::FromBlocks(1)},
+                        [&is_read_complete] { is_read_complete = true; });
+  scenario.RunFor(3s);
+  EXPECT_TRUE(is_read_complete);
+  EXPECT_FALSE(client.workload.IsIdle());
+}
+
 TEST_P(ReplicaReadTest, R15ReadsAvoidASlowDiskAfterAPauseOfTheOtherNodes) {
   for (const size_t slow_index : {kA, kB, kC}) {
     Scenario scenario(GetParam());

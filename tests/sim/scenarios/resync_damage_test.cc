@@ -6,6 +6,7 @@
 #include "tests/sim/checker/block_content.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
+#include "tests/sim/scenarios/warning_log.h"
 
 namespace walbd::sim {
 namespace {
@@ -395,6 +396,27 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADef
 
 TEST_P(ResyncDamageTest, S9ForcedRecoveryKeepsAnUnreadableBlockBesideAMissingReplica) {
   ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kMissingThirdReplica);
+}
+
+TEST_P(ResyncDamageTest, S9WaitingResyncNamesEachBlockInTurn) {
+  Scenario scenario(GetParam(), {.node_count = 4});
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  NodeHost& drained_node = scenario.GetMemberNode(members[0]);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, 0, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  for (const uint64_t block : {0, 5}) {
+    FailBlockReads(drained_node, block);
+    for (const size_t index : {kB, kC}) DamageBlock(scenario.GetMemberNode(members[index]), block);
+  }
+  const WarningLog log;
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      StartDrain(scenario.GetAdminAccess(), NodeNames{drained_node.GetName()}, false)));
+  for (const uint64_t block : {0, 5}) {
+    scenario.RunFor(30s);
+    EXPECT_TRUE(log.GetText().contains(fmt::format("supplied block {},", block))) << log.GetText();
+    scenario.WriteBlock(client, block);
+  }
 }
 
 TEST_P(ResyncDamageTest, S9DrainWaitsUntilTheLastIntactCopyIsReadable) {
