@@ -31,3 +31,8 @@ on the peak of all resident memory, which the old limit bounded only at about 61
 **Cost.** Threads share one lock for allocations that miss their caches. It was not measured alone.
 
 **Test.** `test_gateway_threads_reuse_each_others_freed_memory` in `test_memory_limits.py`.
+
+**Review.** A model that tested the store found both tests too weak. With the request pool tripled, the old test of 1 MiB writes failed, and the new one
+passed. It now also asserts the documented 328 MiB while there is no quorum (206 to 233 MiB measured), and fails with the pool doubled.
+The test of threads passed in most runs without the fix, and exceeded its bound with the fix if a node was paused (373 MiB). It now waits
+for the third replica, and disables jemalloc's decay: 368 to 459 MiB without the fix, and 102 to 143 MiB with it.

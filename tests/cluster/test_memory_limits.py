@@ -47,6 +47,8 @@ def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_s
     write_count = 64 * MIB // write_size
     unsent = send_until_blocked(clients, encode_write(0, content) * write_count)
     cluster.check_processes()
+    # Nothing has committed, so no replica lags.
+    assert get_memory_bytes(cluster, "gateway0", "VmHWM") < (256 + 3 * len(clients)) * MIB
     cluster.resume("node1", "node2")
     for client in clients[0], clients[-1]:
         client.stream.sendall(unsent[client.stream])
@@ -56,7 +58,9 @@ def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_s
     assert get_memory_bytes(cluster, "gateway0", "VmHWM") < 512 * MIB
 
 
-def test_gateway_threads_reuse_each_others_freed_memory(new_cluster):
+def test_gateway_threads_reuse_each_others_freed_memory(new_cluster, monkeypatch):
+    # By default jemalloc returns freed memory within 10 s, which a slow run would outlast.
+    monkeypatch.setenv("MALLOC_CONF", "dirty_decay_ms:-1")
     cluster = new_cluster
     cluster.configure(volatile_cache=False)
     thread_count = 16
@@ -67,6 +71,10 @@ def test_gateway_threads_reuse_each_others_freed_memory(new_cluster):
     for client in connect_to_new_volumes(cluster, "volume", thread_count, len(content)):
         client.write(0, content)
         assert client.read(0, len(content)) == content
+        # Each volume with a lagging replica may take 16 MiB more.
+        cluster.wait_until(lambda: all(
+            len({replica["commit_seq"] for replica in volume["replicas"]}) == 1
+            for volume in cluster.get_status()["volumes"]), "no replica lags", 0.02)
     documented_bytes = (256 + 3 * thread_count) * MIB
     assert get_memory_bytes(cluster, "gateway0", "VmHWM") < documented_bytes
 
