@@ -1,6 +1,6 @@
 # A forced recovery kept a failing disk instead of a replica that lacked one block
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested [the previous fix](bug-recovery_keeps_deferred_copy.md), which caused it.
 
@@ -17,3 +17,7 @@ No order is right, because nothing shows whether a read error will last.
 **Test.** `ResyncDamageTest.S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADeferredOne`. It expected A to survive without a refusal,
 and still checks A's block after B's node has stopped.
 The finder's script is refused too, and its blocks are readable after A's node has stopped.
+
+**Still open.** The counts are in memory, and cover only blocks that were read. After a restart of A's node, A reports one damaged block,
+so the command keeps A without a refusal, and states a loss of one block. `tests/reproductions/history/recovery_keeps_failing_disk.py`
+is expected to fail. With four nodes, stopping one as the refusal advises also leaves too few for the new replicas.
