@@ -38,6 +38,7 @@ EXPECTED_FAILURES = [
     ("store/reads_hang_on_full_file_system", 80, RACY),
     ("store/restart_leaks_deleted_space", 60, RACY),
     ("store/slow_replica_stays_behind", 40, RACY),
+    ("stress/read_storm", 20, RACY),
     ("stress/slow_node_delays_writes", 40, RACY),
     ("vm/full_queue_never_starts_after_migration", 40, STRICT),
     ("vm/lost_list_keeps_attachment", 40, STRICT),
