@@ -8,8 +8,16 @@ Found by a model that tested the store. Release 0.2 passes the test.
 and libvirt stops the source only after `cont`. It needs no fault, and shows on QEMU 7.2 and 10. No data is lost.
 
 **Cause.** The device [rewrites its image](bug-nvram_write_blocks_migration.md) with the monitor blocked. `StandbyWriter::MayBeImageRewrite`
-recognizes that only from offset 0. In a qcow2 image it starts at the first data cluster, so it waits for the source like any other write.
+recognized that only from offset 0. In a qcow2 image it starts at the first data cluster, so it waited for the source like any other write.
 
-**Fix.** No fix has been tried yet.
+**Fix.** On a volume of at most 256 MiB, a write of 64 KiB or more at any offset starts a rewrite. From then on, the standby compares writes of
+any size, also concurrent ones, because qcow2 submits its extents together. Each is [recorded as a waiting write](bug-unchanged_write_not_recorded.md)
+before its reply. It completes only if it changes no byte and no earlier write is queued, so no write is lost or reordered, and the owner stays.
 
-**Test.** `tests/cluster/test_qcow2_variable_store.py`. The trigger case is expected to fail. The control has a raw image.
+**Cost.** More of a destination's first writes to a small volume are read first.
+
+**What remains.** If the rewrite must allocate an L2 table, it changes the volume, and still waits. By reading, the same holds for compressed clusters,
+for new clusters over nonzero bytes, and for a first extent below 64 KiB. A real change must wait, because an NBD source reports no switchover and may resume.
+
+**Tests.** `tests/cluster/test_qcow2_variable_store.py`, whose case `missing_l2_table` is expected to fail, and
+`test_unchanged_write_does_not_overtake_a_waiting_write` in `tests/cluster/test_blocked_destination_resume.py`.

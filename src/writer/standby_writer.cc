@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -131,7 +132,7 @@ class StandbyWriter final : public Writer {
     if (queued_writes_.empty() && IsQcow2ActivationWrite(offset, data.span())) {
       options_.source_inactive_seq = header_read_seq_;
     }
-    if (is_standby_ && queued_writes_.empty() && MayBeImageRewrite(offset, data.size()) &&
+    if (is_standby_ && MayBeImageRewrite(data.size()) &&
         options_.switchover_rule == SwitchoverRule::kRequired) {
       return QueueWholeVolumeWrite(offset, std::move(data), std::move(done));
     }
@@ -158,6 +159,11 @@ class StandbyWriter final : public Writer {
     uint64_t offset = 0;
     uint64_t size = 0;
     Callback<Result<BufferList>> done;
+  };
+
+  struct RewritePart {
+    Callback<Status> done;
+    bool is_unchanged = false;  // A read has returned the bytes of the write.
   };
 
   bool IsOwner() const { return !is_standby_ && is_writer_attached_; }
@@ -373,38 +379,42 @@ class StandbyWriter final : public Writer {
     if (is_standby_) takeover_timer_.Defer();
   }
 
-  // Whether a write may be the next part of a write of the whole volume. QEMU splits that at
-  // kMaxRequestSize, and a gateway without free memory splits it further.
-  bool MayBeImageRewrite(uint64_t offset, uint64_t size) const {
-    return GetSize() <= kMaxFlashImageSize && (offset == 0 || offset == rewrite_end_offset_) &&
-           (size >= kMinRewritePartSize || offset + size == GetSize());
+  // Whether a write may be a part of a write of a whole image. QEMU and a gateway without free
+  // memory split that by size. qcow2 writes its extents concurrently, at any offsets.
+  bool MayBeImageRewrite(uint64_t size) const {
+    return GetSize() <= kMaxFlashImageSize && queued_writes_.size() == rewrite_parts_.size() &&
+           (has_rewrite_started_ || size >= std::min(kMinRewritePartSize, GetSize()));
   }
 
   // A pflash device rewrites its image when a migrated VM starts, with QEMU's monitor blocked. If
   // `data` equals the volume's content, the write is equivalent to a read and needs no takeover.
   // It is recorded as a waiting write first, so that a later write of the source fences the VM.
   void QueueWholeVolumeWrite(uint64_t offset, Buffer data, Callback<Status> done) {
-    const auto shared_done = std::make_shared<Callback<Status>>(std::move(done));
-    queued_writes_.emplace_back([this, offset, data, shared_done] {
-      writer_->Write(offset, data, std::move(*shared_done));
-    });
-    Read(offset, data.size(), [this, offset, data, shared_done](Result<BufferList> content) {
-      header_read_seq_.reset();  // QEMU has not seen the result of this read.
+    has_rewrite_started_ = true;
+    const auto part = std::make_shared<RewritePart>(std::move(done));
+    rewrite_parts_.push_back(part);
+    QueueWrite([this, offset, data, part] { writer_->Write(offset, data, std::move(part->done)); });
+    Read(offset, data.size(), [this, offset, data, part](Result<BufferList> content) {
+      if (offset == 0) header_read_seq_.reset();  // QEMU has not seen the result of this read.
       if (!is_standby_) return;
-      if (content && HasSameBytes(*content, data.span())) {
-        rewrite_end_offset_ = offset + data.size();
-        unchanged_write_callback_ = shared_done;
-      }
-      takeover_timer_.Defer();
+      part->is_unchanged = content && HasSameBytes(*content, data.span());
+      update_timer_.Defer();
     });
   }
 
+  // Only the first queued write may complete, because an earlier write may overlap a later one.
   void CompleteUnchangedWrite() {
-    const auto done = std::exchange(unchanged_write_callback_, nullptr);
-    if (!done || queued_writes_.size() > 1) return;
-    queued_writes_.clear();
-    options_.has_waiting_write = false;
-    (*done)(Status());
+    if (rewrite_parts_.empty() || !rewrite_parts_.front()->is_unchanged) return;
+    Callback<Status> done = std::move(rewrite_parts_.front()->done);
+    rewrite_parts_.pop_front();
+    queued_writes_.pop_front();
+    if (queued_writes_.empty()) {
+      takeover_timer_.Stop();
+      options_.has_waiting_write = false;
+    } else {
+      update_timer_.Defer();
+    }
+    done(Status());
   }
 
   void OnWriteQueued() {
@@ -529,6 +539,7 @@ class StandbyWriter final : public Writer {
     is_standby_ = false;
     DestroyWriter();
     queued_writes_.clear();
+    rewrite_parts_.clear();
     for (Timer* timer : {&attached_timer_, &takeover_timer_, &probe_timer_}) timer->Stop();
     for (TaskGroup* tasks :
          {&standby_tasks_, &read_tasks_, &allocation_tasks_, &size_task_, &expiry_task_}) {
@@ -554,7 +565,6 @@ class StandbyWriter final : public Writer {
   std::optional<TimePoint> source_absence_time_;  // Since when no sample has shown a client.
   std::optional<TimePoint> size_sample_time_;     // The start of the last successful SampleSize.
   std::optional<uint64_t> header_read_seq_;       // The barrier of the last read at offset 0.
-  uint64_t rewrite_end_offset_ = 0;               // Of the last write that completed as a read.
   // Of a plain client's last sample before its first write.
   std::optional<LogPosition> idle_position_;
   std::unique_ptr<Writer> writer_;  // In standby: null, a maintenance writer or a registration.
@@ -568,9 +578,9 @@ class StandbyWriter final : public Writer {
   absl::btree_map<uint64_t, PendingRead> reads_;
   uint64_t next_read_id_ = 0;
   Backoff read_backoff_{1ms, 200ms};
-  std::vector<Callback<>> queued_writes_;
-  // Of the first queued write, if its data equals the volume's content.
-  std::shared_ptr<Callback<Status>> unchanged_write_callback_;
+  std::deque<Callback<>> queued_writes_;
+  std::deque<std::shared_ptr<RewritePart>> rewrite_parts_;  // For a prefix of `queued_writes_`.
+  bool has_rewrite_started_ = false;
   Timer attached_timer_;
   Timer update_timer_;
   Timer takeover_timer_{loop_, [this] { OnWriteQueued(); }};

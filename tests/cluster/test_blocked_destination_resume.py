@@ -84,8 +84,9 @@ def test_destination_activates_a_bitmap_after_a_gateway_restart(cluster, hosts, 
 # QEMU splits the write of 64 MiB, which is the size of an AArch64 variable store.
 @pytest.mark.parametrize("size", [MIB, 64 * MIB])
 def test_whole_volume_write_waits_only_if_it_changes_a_byte(cluster, create_volume, directory,
-                                                            size):
+                                                            request, size):
     nvram = VmHosts(cluster, create_volume("nvram", size=size), directory, "nbd")
+    request.addfinalizer(nvram.close)
     with connect(nvram.get_uri()) as handle:
         for offset in range(0, size, MIB):
             handle.pwrite(b"a" * MIB, offset)
@@ -126,3 +127,21 @@ def test_source_write_after_an_unchanged_write_fences_the_destination(cluster, c
         cluster.wait_until(lambda: nvram.volume.get_info()["owner"] != "gateway0",
                            "the source's attachment has ended")
         destination.assert_blocked(destination.submit_write(0, "x"))
+
+
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_unchanged_write_does_not_overtake_a_waiting_write(cluster, hosts):
+    source = hosts.start_vm()
+    assert source.read(0) == "\0"
+    hosts.run_volume("handover", "start", "--to", "gateway1")
+    destination = hosts.start_running_destination(source, "gateway1")
+    command = f'qemu-io -d {destination.execute("query-block")[0]["qdev"]} "write -P 0 64k 64k"'
+    assert destination.execute("human-monitor-command", **{"command-line": command}) == ""
+    requests = []
+    for character in "b\0":
+        requests.append(destination.submit_write(0, character))
+        destination.assert_blocked(*requests)
+    source.kill()
+    for request in requests:
+        destination.wait_for(request)
+    assert destination.read(0) == "\0"
