@@ -11,8 +11,12 @@ migration completes, and the destination's read buffer lacks the data of a compl
 - The guest writes it to a second disk, which is on NBD.
 
 **Cause.** [The fix for that order](bug-driver_reset_hides_lost_pages.md) fences the destination only in `Decider::Release`. A takeover promotes it
-earlier. `VmTracker::EndAttachment` sets `fenced_handover_generation` only for a disk that reconnected on vhost-user.
+earlier. `VmTracker::EndAttachment` set `fenced_handover_generation` only for a disk that reconnected on vhost-user.
 
-**Fix.** No fix has been tried yet. The NBD disk's release could use the state of the VM's vhost-user disks. A takeover needs it in the record.
+**Fix.** When the vhost-user disk reconnects under a handover, the tracker also notes the open handovers of the VM's writable NBD disks. Their
+releases then fence those destinations too. That only adds fencing, so it admits no writer.
 
-**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The trigger cases are expected to fail.
+**What remains.** The takeover. It does not involve the source's gateway, so it needs a new field in the ownership record, which has not been tried.
+By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
+
+**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail.

@@ -55,7 +55,7 @@ struct VmTracker::Entry {
   std::optional<VolumeLayout> layout;           // Of the last attach, for a release without etcd.
   std::unique_ptr<Watch> exit_watch;
   std::optional<Timer> unplug_timer;
-  // Both are set at the first vhost-user reconnect after a restart of the gateway.
+  // Both are set at the VM's first vhost-user reconnect after a restart of the gateway.
   std::shared_ptr<vhost_user::DirtyLogGroup> log_group;
   uint64_t reconnect_handover_generation = 0;
 };
@@ -382,6 +382,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
       entry->interruption == Entry::Interruption::kAnyFrontEnd) {
     entry->log_group = options_.get_log_group(client.process_id);
     entry->reconnect_handover_generation = GetHandoverGeneration(layout);
+    if (entry->reconnect_handover_generation != 0) ShareLogGroupWithNbdDisks(*entry);
   }
   if (IsNumberedDisk(client, name)) disk.export_names.insert(client.export_name);
   co_await WaitUntilSaved();
@@ -560,6 +561,23 @@ void VmTracker::RecordLostPages(const VmIdentity& vm) {
     router_.AbortSession({.volume_name = disk.volume_name, .volume_id = disk.volume_id}, disk.vm,
                          {ErrorCode::kPermissionDenied, "the VM's guest memory may be incomplete"});
   }
+}
+
+// An idle NBD disk may never reconnect, but its destination has the same guest memory.
+void VmTracker::ShareLogGroupWithNbdDisks(const Entry& vhost_user_entry) {
+  for (const std::shared_ptr<Entry>& entry : entries_) {
+    const VmDisk& disk = entry->disk;
+    if (!MayBeSameProcess(disk.vm, vhost_user_entry.disk.vm) || entry->log_group) continue;
+    if (disk.export_names.empty() || disk.is_read_only) continue;
+    entry->log_group = vhost_user_entry.log_group;
+    tasks_.Spawn(RecordReconnectHandover(entry));
+  }
+}
+
+Task<> VmTracker::RecordReconnectHandover(std::shared_ptr<Entry> entry) {
+  const ExportName name{.volume_name = entry->disk.volume_name, .volume_id = entry->disk.volume_id};
+  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
+  if (layout) entry->reconnect_handover_generation = GetHandoverGeneration(*layout);
 }
 
 WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk) const {

@@ -94,6 +94,8 @@ class VmTracker final : public ExportProvider {
   // Whether `disk` counts as having attached before the list was created.
   Result<bool> IsMissingFromList(const VmDisk& disk, const ExportClient& client,
                                  const ExportName& name) const;
+  void ShareLogGroupWithNbdDisks(const Entry& vhost_user_entry);
+  Task<> RecordReconnectHandover(std::shared_ptr<Entry> entry);
   // Lists a vhost-user device before it can receive a migration, so that no later handover admits
   // its guest.
   Task<Status> ListAtHandshake(VmIdentity vm, VolumeLayout layout);

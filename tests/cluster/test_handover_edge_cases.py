@@ -128,6 +128,7 @@ def test_guest_with_lost_pages_stays_refused_after_a_migration(cluster, hosts, d
     if steps == ("reset",):
         destination.start_driver()
     destination.assert_blocked(destination.submit_write(0, "x"))
+    assert "guest memory may lack data" in hosts.wait_until_waiting(destination)
 
 
 @parametrize_trigger("is_in_standby", "a standby has no claim")

@@ -13,8 +13,7 @@ from harness.volume import connect
 from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
-              pytest.mark.parametrize("front_end", ["vhost-user"]),
-              parametrize_trigger("resets_device", "journal/bug-release_fence_is_bypassed.md")]
+              pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
 def migrate_across_restart(cluster, hosts, resets_device):
@@ -39,6 +38,7 @@ def read_byte_after_exit(cluster, volume, destination):
         return handle.pread(1, 0)
 
 
+@parametrize_trigger("resets_device", "journal/bug-release_fence_is_bypassed.md")
 def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_device):
     source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
     hosts.run_volume("takeover", "--to", "gateway1", "--yes")
@@ -49,6 +49,7 @@ def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_
     assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
 
 
+@pytest.mark.parametrize("resets_device", [False, True], ids=["control", "trigger"])
 def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume, monkeypatch,
                                                        resets_device):
     nbd_volume = create_volume("volume1", MIB)
