@@ -23,7 +23,4 @@ def test_migration_follows_a_live_dump(cluster, hosts, dumps_memory):
     source.migrate_to(destination, uri)
     source.kill()
     request = destination.submit_write(0, "c")
-    cluster.wait_until(
-        lambda: request in destination.list_completions() or hosts.volume.get_info()["waiting_vms"],
-        "the write completes or the VM is refused")
-    assert request in destination.list_completions(), hosts.wait_until_waiting(destination)
+    hosts.assert_request_completes(destination, request)

@@ -17,7 +17,4 @@ def test_read_only_vm_continues_beside_a_plain_reader(cluster, hosts, restarts_g
         hosts.restart_gateway()
     with connect(hosts.get_uri(option, "--gateway", "gateway0")):
         request = vm.submit_read(0)
-        cluster.wait_until(
-            lambda: request in vm.list_completions() or hosts.volume.get_info()["waiting_vms"],
-            "the read completes or the VM is refused")
-        assert request in vm.list_completions(), hosts.wait_until_waiting(vm)
+        hosts.assert_request_completes(vm, request)

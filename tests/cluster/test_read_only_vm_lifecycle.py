@@ -109,10 +109,6 @@ def test_owner_restarts_beside_a_live_vm(cluster, hosts, has_live_vm):
 
 
 def assert_read_completes(cluster, hosts, vm):
-    """Fails as soon as `volume info` lists a waiting VM."""
     request = vm.submit_read(0)
-    cluster.wait_until(
-        lambda: request in vm.list_completions() or hosts.volume.get_info()["waiting_vms"],
-        "the read completes or the VM is refused")
-    assert request in vm.list_completions()
+    hosts.assert_request_completes(vm, request)
     assert vm.wait_for(request) == "a"

@@ -29,7 +29,4 @@ def test_read_only_disk_starts_after_a_gateway_restart(cluster, hosts, monkeypat
     cluster.wait_until(lambda: is_connected(vm), "QEMU has reconnected")
     vm.start_driver()
     request = vm.submit_read(0)
-    cluster.wait_until(
-        lambda: request in vm.list_completions() or hosts.volume.get_info()["waiting_vms"],
-        "the read completes or the VM is refused")
-    assert request in vm.list_completions(), hosts.wait_until_waiting(vm)
+    hosts.assert_request_completes(vm, request)

@@ -449,6 +449,7 @@ def test_migration_without_a_handover_spans_the_switch(cluster, upgrade, hosts):
     request = destination.submit_write(0, "b")
     cluster.wait_until(lambda: request in destination.list_completions()
                        or hosts.volume.get_info()["waiting_vms"], "the write completes or waits")
+    assert request in destination.list_completions()
     assert not hosts.volume.get_info()["waiting_vms"]
 
 

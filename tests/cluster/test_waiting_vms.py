@@ -41,10 +41,7 @@ def test_read_only_vm_starts_before_its_gateway(cluster, hosts, monkeypatch, is_
         vm = hosts.start_vm()
         gateway_start.result()
     request = vm.submit_read(0)
-    cluster.wait_until(
-        lambda: request in vm.list_completions() or hosts.volume.get_info()["waiting_vms"],
-        "the read completes or the VM is refused")
-    assert request in vm.list_completions(), hosts.wait_until_waiting(vm)
+    hosts.assert_request_completes(vm, request)
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])

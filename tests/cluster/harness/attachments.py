@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import re
+import time
 from pathlib import Path
 from typing import Callable, Iterable, Iterator
 
@@ -11,6 +12,9 @@ import nbd
 from .cluster import BLOCK_SIZE, Cluster
 from .scripted_vm import ScriptedVm, get_start_error, get_vm_arguments
 from .volume import Volume, connect
+
+# `waiting_vms` also lists a VM briefly before an attach that succeeds.
+REFUSAL_TIMEOUT_SECONDS = 15
 
 
 class VmHosts:
@@ -154,6 +158,24 @@ class VmHosts:
                          if entry["process_id"] == vm.pid), None)
 
         return self.cluster.wait_until(find_reason, f"process {vm.pid} is waiting")
+
+    def assert_request_completes(self, vm: ScriptedVm, request: int) -> None:
+        """Fails once `waiting_vms` lists `vm` REFUSAL_TIMEOUT_SECONDS after it first did."""
+        deadline: float | None = None
+
+        def has_completed() -> bool:
+            nonlocal deadline
+            poll_time = time.monotonic()
+            entries = [entry for entry in self.volume.get_info()["waiting_vms"]
+                       if entry["process_id"] == vm.pid]
+            if request in vm.list_completions():
+                return True
+            if entries:
+                deadline = deadline or time.monotonic() + REFUSAL_TIMEOUT_SECONDS
+                assert poll_time < deadline, f"request {request} has not completed: {entries}"
+            return False
+
+        self.cluster.wait_until(has_completed, f"request {request} completes")
 
     def get_uri(self, *options: str) -> str:
         return self.run_volume("uri", *options).strip()

@@ -16,7 +16,8 @@ def test_access_after_loss():
         fleet.start("etcd0")
         assert wait_until(lambda: fleet.etcdctl("get", "/walbd/test-key").returncode == 0, 60)
         result = fleet.etcdctl("put", "/walbd/test-key", "", directory=fleet.get_path("host0"))
-        expect(result.returncode != 0, f"etcd refuses the gateway's write: {result.text}")
+        expect("permission denied" in result.text,
+               f"etcd refuses the gateway's write: {result.text}")
 
 
 run_test(test_access_after_loss)
