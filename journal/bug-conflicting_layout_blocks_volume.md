@@ -20,3 +20,4 @@ running session was rejected, because its requests may lie beyond the smaller si
 have committed a third layout.
 
 **Tests.** `tests/cluster/test_undone_resize.py` writes the resized record itself, in place of a `volume resize` that is killed after its commit.
+`tests/cluster/test_conflicting_layouts.py` is expected to fail. It likewise writes the two records that start a move, before and after the restore.

@@ -1,6 +1,6 @@
 # After a loss of etcd, a forced recovery discards three intact replicas that it does not mention
 
-Status: fixed
+Status: open
 
 Found by a model that tested the store.
 
@@ -13,9 +13,11 @@ replicas. The volume keeps the former member's content.
 record's members. A stopped node is not registered in an empty etcd, and the rebuilt record has the former layout, whose stores all answer.
 
 **Fix.** A store that has kept its id and lacks its replica indicates a move, and not a lost disk. If one does, and a quorum of the members shows
-no replica, the command advises starting every node and needs `--client-stopped`, as for silent members. If the former members' disks
-were replaced too, nothing shows the move. So every plan also states that it discards the replicas of unregistered nodes.
+no replica, the command advises starting every node and needs `--client-stopped`, as for silent members.
 
 **Cost.** The flag is also needed after an old disk image has removed a replica.
 
-**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`.
+**What remains.** If the other two former members' disks were replaced too, nothing shows the move. The command needs no flag, and the
+writes since the move are lost. Every plan states that it discards the replicas of unregistered nodes, which is only a warning.
+
+**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`. Its case with a loss of etcd and replaced disks is expected to fail.

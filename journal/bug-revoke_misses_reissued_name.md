@@ -1,6 +1,6 @@
 # `cluster revoke` reports a revocation, and the name's new certificate stays valid
 
-Status: fixed
+Status: open
 
 Found by a model that tested the store.
 
@@ -12,7 +12,9 @@ same steps print `Revoked` and exit 0.
 runs with the cluster directory's configuration. `FindCertificates` finds no valid certificate of the name in etcd, and returns the revoked
 one, as for a repeated command.
 
-**Fix.** `issue` copies the list to etcd whenever it reuses a name. A certificate that was issued without etcd exists only in the cluster
-directory, and no other administrator can know it. So `revoke` states when it has only repeated a revocation, and names that case.
+**Fix.** `issue` copies the list to etcd whenever it reuses a name.
 
-**Test.** `tests/cluster/test_revocation_of_reused_name.py`.
+**What remains.** A certificate that was issued without etcd, as with `--offline`, exists only in the cluster directory, and no other
+administrator can know it. `revoke` still reports the revocation as recorded, and the certificate stays valid. A note names that case, which is only a warning.
+
+**Test.** `tests/cluster/test_revocation_of_reused_name.py`. Its case of an unpublished offline certificate is expected to fail.

@@ -10,8 +10,12 @@ from harness.volume import connect
 
 
 @pytest.mark.cluster_options(nodes=6)
-@pytest.mark.parametrize("loses_etcd", [False, True])
-def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_etcd):
+@pytest.mark.parametrize("loses_etcd,replaces_disks", [
+    (False, False), (False, True), (True, False),
+    pytest.param(True, True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False,
+        reason="journal/bug-recovery_discards_unregistered_members.md"))])
+def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_etcd, replaces_disks):
     def list_member_nodes():
         return [replica["node"] for replica in volume.get_info()["replicas"]]
 
@@ -36,6 +40,11 @@ def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_et
         cluster.run("node", "drain", node, "--wait")
     write_block(b"b")
     present_nodes = list_member_nodes()
+    if replaces_disks:
+        for node in former_nodes[1:]:
+            cluster.stop(node)
+            cluster.get_store_path(node).unlink()
+            cluster.start(node)
     cluster.stop(*present_nodes)
     cluster.start(former_nodes[0])
     if loses_etcd:
