@@ -5,6 +5,8 @@ abandon 1,100 attaches (100 with --control). Start node2.
 Expected: a read completes.
 Actual: node0 and node1 close the gateway's connections.
 """
+import contextlib
+
 from common import confine_gateway
 from scenario import *
 
@@ -29,9 +31,10 @@ with Cluster(journal="4M", start=False) as cluster:
     assert cluster.start("gateway0")
     for _ in range(100 if IS_CONTROL else 1100):
         handle = nbd.NBD()
-        handle.aio_connect_uri(cluster.uri("volume"))
-        while handle.poll(20):
-            pass
+        with contextlib.suppress(nbd.Error):  # A refused connection is no set-up failure.
+            handle.aio_connect_uri(cluster.uri("volume"))
+            while handle.poll(20):
+                pass
         del handle
         time.sleep(0.01)
     assert cluster.start("node2")

@@ -10,6 +10,7 @@ from full_file_system import get_free_mib, mount_store_file_systems
 from scenario import *
 
 VOLUME_MIB = 100
+WRITE_TIMEOUT_MILLISECONDS = 60_000
 
 
 def allocate_free_space(directory):
@@ -41,8 +42,9 @@ with Cluster(journal="256M", start=False) as cluster:
     if not IS_CONTROL:
         for index in range(2, 6000, 2):
             handle.aio_pwrite(make_block("scattered"), index * BLOCK, lambda error: 1)
-        while handle.aio_in_flight():
-            handle.poll(-1)
+        # Writes may wait for space, so an unbounded poll could outlast the script's timeout.
+        while handle.aio_in_flight() and handle.poll(WRITE_TIMEOUT_MILLISECONDS):
+            pass
     time.sleep(2)
     result = cluster.cli("volume", "delete", "volume", "--yes", "--force", timeout=60)
     note(f"volume delete exits {result.returncode}: {result.text}")
