@@ -17,6 +17,9 @@ earlier. `VmTracker::EndAttachment` set `fenced_handover_generation` only for a 
 releases then fence those destinations too. That only adds fencing, so it admits no writer.
 
 **What remains.** The takeover. It does not involve the source's gateway, so it needs a new field in the ownership record, which has not been tried.
+The NBD case remains if the source exits cleanly, as on SIGTERM. QEMU then disconnects the disk first, which counts as an unplug, and
+`VmTracker::EndAttachment` fences only if `has_exited` is set.
 By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
 
-**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail.
+**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail,
+and so is the NBD case with a reset and SIGTERM.

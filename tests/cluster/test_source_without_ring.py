@@ -49,9 +49,12 @@ def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_
     assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
 
 
-@pytest.mark.parametrize("resets_device", [False, True], ids=["control", "trigger"])
+@pytest.mark.parametrize("resets_device,sends_sigterm", [
+    (False, False), (False, True), (True, False),
+    pytest.param(True, True, marks=pytest.mark.xfail(
+        raises=AssertionError, strict=False, reason="journal/bug-release_fence_is_bypassed.md"))])
 def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume, monkeypatch,
-                                                       resets_device):
+                                                       resets_device, sends_sigterm):
     nbd_volume = create_volume("volume1", MIB)
     get_vhost_user_arguments = hosts.get_arguments
 
@@ -66,6 +69,8 @@ def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_vo
 
     monkeypatch.setattr(hosts, "get_arguments", get_arguments)
     source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
+    if sends_sigterm:
+        source.terminate_process()
     source.kill()
     # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
     command = f'qemu-io -d second/virtio-backend "aio_write -q -P {ord(character)} 0 4k"'
