@@ -494,6 +494,8 @@ class StandbyWriter final : public Writer {
 
   void DestroyWriter() {
     writer_.reset();
+    admission_task_.CancelAll();
+    probe_timer_.Stop();
     is_writer_attached_ = false;
     is_registering_ = false;
   }
@@ -511,7 +513,19 @@ class StandbyWriter final : public Writer {
     }
     if (!is_standby_ && HasExpiredWrites()) return LeaveStandby();
     if (!is_standby_ && options_.start_client_probes) options_.start_client_probes();
+    if (is_standby_ && ownership_.epoch == 0) return admission_task_.Spawn(ConfirmAdmission());
     FinishAttach();
+  }
+
+  // The two new replicas of a forced recovery are a quorum without a record until an attach, and a
+  // maintenance writer refuses no client.
+  Task<> ConfirmAdmission() {
+    for (Backoff backoff = kWaitingWritePollBackoff;;) {
+      const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
+      if (ApplySample(sample)) break;
+      co_await Sleep(loop_, backoff.TakeDelay());
+    }
+    probe_timer_.Defer();
   }
 
   void FinishAttach() {
@@ -590,6 +604,7 @@ class StandbyWriter final : public Writer {
   TaskGroup allocation_tasks_;
   TaskGroup size_task_;
   TaskGroup expiry_task_;
+  TaskGroup admission_task_;
 };
 
 }  // namespace
