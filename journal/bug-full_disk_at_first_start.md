@@ -1,6 +1,6 @@
 # A node exits, and needs an operator, where it could wait
 
-Status: fixed
+Status: partly fixed
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 
@@ -16,13 +16,12 @@ tries again until it succeeds. A path that cannot be opened is still an error, b
 A store that fails between its opening and its first request, as when it records its holder, is opened again in the same way. It serves only
 once that boot count is published.
 
-After two restores, the later backup has a claim that outranks the node's own, as that of a second process with a copy of the disk would.
-The store still stops at once. If the claim has the node's name and address, the node waits for a lease to expire. If nothing then keeps
-its liveness key, it starts again within its process, and finds its disk behind the published progress. Otherwise it exits. Restarting
-without that check was rejected: a duplicate would then outrank the running original.
+**What remains.** The exit after two restores. The later backup has a claim that outranks the node's own, as that of a second
+process with a copy of the disk would. The store must stop for that, and only a restart opens it again.
 
-**Cost.** Such a duplicate exits 15 s after it has stopped serving.
+**Failed attempt.** If the claim had the node's name and address, the node waited for a lease to expire, and started again if nothing kept its
+liveness key. That was reverted, because [a superseded clone also started again](bug-superseded_clone_starts_again.md).
 
 **Tests.** `test_blank_store_on_a_full_file_system_is_formatted_once_space_is_free`,
 `NodeTest.NodeWaitsForItsOnlyDiskAfterWriteErrorsAtItsStart`, `NodeTest.NodeServesAfterAnErrorOfAnyOneWriteOrSyncOfItsStart` and
-`tests/cluster/test_repeated_restores.py`.
+for the restores `tests/reproductions/store/full_disk_at_first_start.py`, which is expected to fail.

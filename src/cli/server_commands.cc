@@ -20,25 +20,21 @@ namespace {
 
 class NodeService final : public Service {
  public:
-  NodeService(ClusterClient& client, const Config& config, const NodeOptions& options,
-              bool& needs_restart)
+  NodeService(ClusterClient& client, const Config& config, const NodeOptions& options)
       : node_(client.GetLoop(), client.GetAccess().metadata, config.cluster_id, config.etcd,
-              options),
-        needs_restart_(needs_restart) {
+              options) {
     tasks_.Spawn(RestoreLostAccessPolicy(client.GetAccess().metadata, config.etcd, options.name));
   }
 
   Task<Status> Start() override { return node_.Start(); }
   Task<Status> Stop() override {
     tasks_.CancelAll();
-    needs_restart_ = node_.NeedsRestart();
     return node_.Stop();
   }
   void AddMetrics(LoopSampler& sampler) const override { AddNodeMetrics(sampler, node_); }
 
  private:
   Node node_;
-  bool& needs_restart_;
   TaskGroup tasks_;
 };
 
@@ -127,17 +123,11 @@ Status RunNode(const Config& config, const NodeArguments& arguments) {
   if (!config.node) return MakeMissingSectionError(config, "node");
   NodeOptions options = *config.node;
   options.volatile_cache = arguments.volatile_cache;
-  while (true) {
-    bool needs_restart = false;
-    Status status = RunServer(
-        Role::kNode, options.name, config, config.metrics.node_address, [&](ClusterClient& client) {
-          options.replica.layout_key = client.GetAccess().layout_key;
-          return std::make_unique<NodeService>(client, config, options, needs_restart);
-        });
-    if (!needs_restart) return status;
-    spdlog::warn("no process holds that claim, so etcd was restored; {} starts again",
-                 options.name);
-  }
+  return RunServer(Role::kNode, options.name, config, config.metrics.node_address,
+                   [&](ClusterClient& client) {
+                     options.replica.layout_key = client.GetAccess().layout_key;
+                     return std::make_unique<NodeService>(client, config, options);
+                   });
 }
 
 Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {

@@ -640,7 +640,9 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   const ExportName name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
   // Without a ring, the guest's memory could be neither sent again nor marked as incomplete.
   VmConditions conditions;
-  if (entry->has_exited && entry->reconnect_handover_generation != 0 && entry->log_group &&
+  // A QEMU that exits cleanly disconnects its NBD disks first.
+  const bool may_be_exit = entry->has_exited || !disk.export_names.empty();
+  if (may_be_exit && entry->reconnect_handover_generation != 0 && entry->log_group &&
       entry->log_group->HasOnlyResetDevices()) {
     conditions.fenced_handover_generation = entry->reconnect_handover_generation;
     spdlog::warn(

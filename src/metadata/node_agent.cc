@@ -222,11 +222,7 @@ void NodeAgent::Yield(uint64_t store_id, const StoreHolder& holder) {
   holding_status_ = MakeError(ErrorCode::kAlreadyExists, "store {:016x} of {} is now held by {}",
                               store_id, DescribeHolder(record_.name, claim.address),
                               DescribeHolder(holder.node_name, holder.claim.address));
-  Error error = holding_status_.error();
-  if (holder.node_name == record_.name && holder.claim.address == claim.address) {
-    error.code = kMayBeEarlierClaim;
-  }
-  on_superseded_(store_id, error);
+  on_superseded_(store_id, holding_status_.error());
 }
 
 }  // namespace walbd

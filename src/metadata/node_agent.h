@@ -25,8 +25,6 @@ namespace walbd {
 class NodeAgent {
  public:
   static constexpr Duration kPublishInterval = 1s;
-  // The code of a supersession by a claim with this node's name and address.
-  static constexpr ErrorCode kMayBeEarlierClaim = ErrorCode::kConflict;
 
   // Another node now holds a store that has not failed here, or this node's name and address. The
   // node's record is not written again.

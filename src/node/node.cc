@@ -36,7 +36,6 @@ Task<Status> Node::Start() {
 
 Task<> Node::StopLoopWhenSuperseded() {
   co_await coordinator_->WaitUntilSuperseded();
-  needs_restart_ = co_await coordinator_->StopAndDetectRestoredClaim();
   loop_.Stop();
 }
 

@@ -38,8 +38,6 @@ class Node {
   // stops `loop`.
   Task<Status> Start();
   Task<Status> Stop();
-  // Whether it has stopped `loop` for a claim of its own earlier run, which a new Node may succeed.
-  bool NeedsRestart() const { return needs_restart_; }
 
   // Requires a successful Start.
   const std::vector<HostedStore>& GetStores() const { return stores_; }
@@ -55,7 +53,6 @@ class Node {
   const NodeOptions options_;
   std::unique_ptr<NodeCoordinator> coordinator_;
   std::vector<HostedStore> stores_;
-  bool needs_restart_ = false;
   TaskGroup tasks_;
 };
 

@@ -6,10 +6,8 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <tuple>
 #include <utility>
 
-#include "metadata/keys.h"
 #include "metadata/node_name.h"
 
 namespace walbd {
@@ -18,7 +16,6 @@ namespace {
 // How long the stores that are ready wait for one that recovers, and for one that is not admitted.
 constexpr Duration kRecoveryTimeout = 10s;
 constexpr Duration kAdmissionTimeout = 60s;
-constexpr Duration kLeaseExpiryMargin = 5s;  // etcd extends its leases when it elects a leader.
 
 // A store that recovers is listed without a failure, so that its replicas are not replaced at once.
 // The id of a store that is not admitted may be another node's.
@@ -57,16 +54,6 @@ Task<Status> NodeCoordinator::WaitUntilStarted() {
 
 Task<> NodeCoordinator::WaitUntilSuperseded() {
   while (!supersession_) co_await changed_.Wait();
-}
-
-// A duplicate that has written its claim reaches etcd, and keeps the node's liveness key. A lease
-// from a backup expires.
-Task<bool> NodeCoordinator::StopAndDetectRestoredClaim() {
-  if (!supersession_ || supersession_->code != NodeAgent::kMayBeEarlierClaim) co_return false;
-  std::ignore = co_await Stop();
-  co_await Sleep(loop_, kLeaseTimeToLive + kLeaseExpiryMargin);
-  const Result<KeyValue> entry = co_await metadata_.Get(keys::kLiveNodePrefix + record_.name);
-  co_return entry && entry->revision == 0;
 }
 
 Task<Status> NodeCoordinator::Stop() {

@@ -43,9 +43,6 @@ class NodeCoordinator {
   // Resumes when another node has become the holder of a store that served here, which has stopped.
   // Only Stop may follow, and it returns the cause.
   Task<> WaitUntilSuperseded();
-  // Calls Stop if the claim that has superseded the node has the node's name and address. Returns
-  // true if no process runs under that claim, which a restore of etcd has then brought back.
-  Task<bool> StopAndDetectRestoredClaim();
   // Closes the stores and makes one attempt to publish their final progress. It fails if a store
   // could not be closed.
   Task<Status> Stop();
