@@ -1,6 +1,6 @@
 # A guest whose source had no ring writes outdated memory after a takeover, or to an NBD disk
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 
@@ -14,12 +14,10 @@ migration completes, and the destination's read buffer lacks the data of a compl
 earlier. `VmTracker::EndAttachment` set `fenced_handover_generation` only for a disk that reconnected on vhost-user.
 
 **Fix.** When the vhost-user disk reconnects under a handover, the tracker also notes the open handovers of the VM's writable NBD disks. Their
-releases then fence those destinations too. That only adds fencing, so it admits no writer.
+releases then fence those destinations too. That only adds fencing, so it admits no writer. The first version missed a clean exit, as on SIGTERM,
+where QEMU disconnects its NBD disks first. So an unplug of such a disk fences too.
 
 **What remains.** The takeover. It does not involve the source's gateway, so it needs a new field in the ownership record, which has not been tried.
-The NBD case remains if the source exits cleanly, as on SIGTERM. QEMU then disconnects the disk first, which counts as an unplug, and
-`VmTracker::EndAttachment` fences only if `has_exited` is set.
 By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
 
-**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail,
-and so is the NBD case with a reset and SIGTERM.
+**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail.

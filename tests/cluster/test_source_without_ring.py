@@ -49,10 +49,8 @@ def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_
     assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
 
 
-@pytest.mark.parametrize("resets_device,sends_sigterm", [
-    (False, False), (False, True), (True, False),
-    pytest.param(True, True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="journal/bug-release_fence_is_bypassed.md"))])
+@pytest.mark.parametrize("resets_device", [False, True])
+@pytest.mark.parametrize("sends_sigterm", [False, True])
 def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume, monkeypatch,
                                                        resets_device, sends_sigterm):
     nbd_volume = create_volume("volume1", MIB)
