@@ -1,6 +1,7 @@
 """A restore of etcd gives one generation two layouts, and neither has a quorum."""
 
 import json
+import shutil
 import subprocess
 
 import pytest
@@ -10,10 +11,22 @@ from harness.etcd import put_key, read_persistent_keys
 from harness.known_issues import parametrize_trigger
 from harness.processes import TIMEOUT_SECONDS
 from harness.volume import connect
-from test_repeated_restores import back_up_etcd, restore_etcd
 
 # Replaces TIMEOUT_SECONDS where a hang is expected.
 HANG_TIMEOUT_SECONDS = 20
+
+
+def back_up_etcd(cluster, backup_path):
+    cluster.stop("etcd0")
+    shutil.copytree(cluster.directory / "etcd0" / "data", backup_path)
+    cluster.start("etcd0")
+
+
+def restore_etcd(cluster, backup_path):
+    cluster.stop("etcd0")
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    shutil.move(backup_path, cluster.directory / "etcd0" / "data")
+    cluster.start("etcd0")
 
 
 def commit_learner(cluster, volume, replica_id, store):
