@@ -50,6 +50,12 @@ EXPECTED_FAILURES = [
     ("vm/restart_during_pause_breaks_saved_state", 40, STRICT),
     ("vm/restore_without_handover_waits", 40, STRICT),
 ]
+FILE_SYSTEMS = Path("/proc/filesystems").read_text().split()
+HAS_KERNEL_SUPPORT = {
+    "store/delete_on_full_btrfs": "btrfs" in FILE_SYSTEMS,
+    "store/delete_on_full_xfs": "xfs" in FILE_SYSTEMS,
+    "stress/read_storm": os.access("/sys/fs/cgroup/blkio", os.W_OK),
+}
 
 
 class BugShown(Exception):
@@ -85,13 +91,17 @@ def script_results(request):
     items = [item for item in request.session.items if "script_results" in item.fixturenames]
     names = [item.callspec.params["name"] for item in items]
     pool = ThreadPoolExecutor(options.jobs)
-    yield {name: pool.submit(run_script, name, options.walbd) for name in names}
+    yield {name: pool.submit(run_script, name, options.walbd)
+           for name in names if HAS_KERNEL_SUPPORT.get(name, True)}
     pool.shutdown(cancel_futures=True)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("name", [
-    pytest.param(name, marks=pytest.mark.xfail(raises=BugShown, strict=is_strict))
+    pytest.param(name, marks=[
+        pytest.mark.xfail(raises=BugShown, strict=is_strict),
+        pytest.mark.skipif(not HAS_KERNEL_SUPPORT.get(name, True),
+                           reason="the kernel lacks its file system or cgroup controller")])
     for name, _, is_strict in sorted(EXPECTED_FAILURES, key=lambda row: -row[1])
 ])
 def test_known_issue(script_results, name):

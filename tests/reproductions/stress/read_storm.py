@@ -19,9 +19,6 @@ def pause_gateway(cluster):
     cluster.signal(signal.SIGCONT, "gateway0")
 
 
-if not os.path.isdir(CGROUP_ROOT):
-    finish(f"not run, because {CGROUP_ROOT} (cgroup version 1) does not exist")
-
 with Cluster(start=False, journal="64M", node="scrub_bytes_per_second = 0") as cluster:
     cgroup = Path(tempfile.mkdtemp(prefix="walbd-", dir=CGROUP_ROOT))
     cluster.undo.append(lambda: wait_for(lambda: run("rmdir", cgroup).returncode == 0, 30))
