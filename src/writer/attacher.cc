@@ -134,7 +134,8 @@ void Attacher::Evaluate() {
     return;
   }
   // Clients may have requests beyond the members' size, so only a new session can use their layout.
-  if (options_.mode != AttachMode::kMaintenance &&
+  // A release has no client, and its stop would count as its completion.
+  if (options_.mode != AttachMode::kMaintenance && options_.purpose != AttachPurpose::kRelease &&
       !HasQuorum([this](auto& member) { return !HasUndoneResize(member, options_.layout); })) {
     Stop({ErrorCode::kConflict,
           fmt::format("the resize of volume {} to {} bytes was undone, as by a restore of etcd",

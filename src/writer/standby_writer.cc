@@ -151,6 +151,7 @@ class StandbyWriter final : public Writer {
   void GetAllocation(uint64_t offset, uint64_t size,
                      Callback<std::vector<AllocationExtent>> done) override {
     if (IsOwner()) return writer_->GetAllocation(offset, size, std::move(done));
+    loop_.CountEvent("writer.local_allocation_reply");
     allocation_tasks_.Spawn(ReportAllocated(size, std::move(done)));
   }
 

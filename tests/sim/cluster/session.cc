@@ -137,11 +137,15 @@ void Session::SubmitRead(uint64_t request_id, const Request& request) {
                 cells.GetEndBlock());
   pending_requests_[request_id].read = read;
   if (request.kind == RequestKind::kGetAllocation) {
+    const uint64_t local_count = simulation_.GetEventCount("writer.local_allocation_reply");
     attachment_->GetVolume().GetAllocation(
         cells.GetOffset(), cells.GetSize(),
         [this, request_id, read](const std::vector<AllocationExtent>& extents) {
           CompleteRequest(request_id, volume_.history.CompleteAllocationQuery(read, extents));
         });
+    // A standby reports every range as data, and sends no request that a store could refuse.
+    if (simulation_.GetEventCount("writer.local_allocation_reply") > local_count)
+      pending_requests_.at(request_id).grant_time = 0;
     return;
   }
   auto on_read = [this, request_id, read,

@@ -9,7 +9,9 @@
 #include "controller/settings_update.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
+#include "tests/sim/cluster/virtual_machine.h"
 #include "tests/sim/scenarios/scenario.h"
+#include "writer/direct_writer.h"
 #include "writer/quorum_reader.h"
 
 namespace walbd::sim {
@@ -296,6 +298,29 @@ TEST_P(LayoutForkTest, CatalogRebuildDoesNotCountAConflictingReplica) {
     ASSERT_TRUE(simulation.RunTask(RebuildCatalog(scenario.GetAdminAccess(), {})));
   }
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+}
+
+TEST_P(LayoutForkTest, ReleaseUnderAnUndoneResizeIsNotReportedAsDone) {
+  Scenario scenario(GetParam());
+  VirtualMachine vm(scenario, scenario.GetGateway(kFirstGateway), scenario.GetVolume());
+  scenario.WaitUntil("the VM attaches", [&] { return vm.IsAttached(); });
+  scenario.GetControllers().front().Kill();
+  vm.Exit(20s);
+  VolumeLayout lost = MakeSuccessor(scenario);
+  lost.size_bytes *= 2;
+  lost.signature = ComputeSignature(lost, kLayoutKey);
+  scenario.ChangeLayout();
+  const auto attachment = scenario.FetchReplicaStatus(kA).value().ownership.attachment;
+  ASSERT_TRUE(attachment);
+  const auto [gateway_name, identity] = attachment.value_or(walbd::Attachment());
+  WriterOptions options{.layout = lost, .owner_name = gateway_name, .vm = identity};
+  bool is_released = false;
+  std::unique_ptr<Writer> writer = CreateReleaseWriter(
+      scenario.GetAdmin().GetStoreClient(), options, [&is_released] { is_released = true; });
+  scenario.RunFor(10s);
+  EXPECT_FALSE(is_released);
+  writer.reset();
+  scenario.WaitUntil("the gateway releases the VM", [&] { return vm.IsReleased(); });
 }
 
 TEST_P(LayoutForkTest, ReplicaWithAnUndoneResizeIsTargetAndSourceOfAResync) {
