@@ -28,8 +28,9 @@ Address space still exceeds resident memory: a write of 32 MiB maps 48, and smal
 which the manual does not bound. It passed unchanged in its one run with the fix, but a lagging replica could use up the margin. It now asserts the 512 MiB
 on the peak of all resident memory, which the old limit bounded only at about 610 MiB, and sets `RLIMIT_DATA` from the documented size.
 
-**Cost.** Threads share one lock for allocations that miss their caches. It was not measured alone, but is the first suspect for
-[a further fall of `hosts-closed`](cost-of-fixes.md), from 106,000 and 128,000 writes/s to 88,100.
+**Cost.** Threads share one lock for allocations that miss their caches. In three alternating runs by [this method](cost-of-fixes.md#method),
+`hosts-closed` gave 118,900, 112,200 and 132,500 writes/s before the fix (cea6548), and 104,200, 106,100 and 121,700 with it (e34ac3f): 5 to 12% less.
+The fix's first two runs failed `machine_idle`.
 
 **Test.** `test_gateway_threads_reuse_each_others_freed_memory` in `test_memory_limits.py`.
 

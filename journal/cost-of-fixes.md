@@ -55,11 +55,11 @@ without it, `hosts-closed` is 52% slower. Neither the vCPU wait nor a condition 
 
 ## Likely causes
 
-These are inferences. Nothing was profiled, and no fix was measured alone.
+These are inferences. Nothing was profiled, and only one fix was measured alone.
 
 | Difference | Likely cause |
 |---|---|
-| `hosts-closed` since ff6824a | Unknown. The first suspect is the lock of [the one jemalloc arena](bug-gateway_threads_keep_freed_memory.md) that all threads of a process now share. About 70 other commits changed `src/` in between, and the VMs differed. |
+| `hosts-closed` since ff6824a | [One jemalloc arena for all threads](bug-gateway_threads_keep_freed_memory.md) cost 5 to 12% when measured alone. The rest is unexplained. About 70 other commits changed `src/` in between, and the VMs differed. |
 | Device bytes | [One parity block per batch](bug-known4_damaged_last_batch.md). At 1.41 blocks a batch it predicts 0.71 more, and `depth-1` shows 0.73. In `hosts-closed`, larger batches offset it. |
 | Node CPU, and `depth-1` | [A hash of each written block](bug-torn_batch_stale_payload.md), and computing and writing the parity. Polling also counts for more at a lower rate. |
 | Gateway CPU | In `hosts-closed` the gateways use 11 to 12.5 cores with either build, which suggests polling. They also [copy each small payload once more](bug-small_reads_pin_gateway_memory.md). |
