@@ -349,11 +349,17 @@ Task<Status> RecordForcedRecovery(ClusterAccess cluster, VolumeLayout layout) {
     return replica && HasCompleteCopy(*replica) &&
            !HasForcedRecoveryBetween(replica->last_position.epoch, replica->promised_epoch);
   };
-  const std::unique_ptr<Writer> writer =
-      Writer::Create(cluster.stores, {.layout = layout, .mode = AttachMode::kMaintenance});
+  bool needs_writer = true;
+  std::unique_ptr<Writer> writer;
   EventLoop& loop = cluster.stores.GetLoop();
   const TimePoint deadline = loop.GetTime() + kAttachTimeout;
   for (; loop.GetTime() < deadline; co_await Sleep(loop, kReleasePollInterval)) {
+    // A client's session displaces the writer, and may stop before it has started its own epoch.
+    if (std::exchange(needs_writer, false)) {
+      WriterOptions options{.layout = layout, .mode = AttachMode::kMaintenance};
+      options.on_stopped = [&needs_writer](const Error& /*error*/) { needs_writer = true; };
+      writer = Writer::Create(cluster.stores, std::move(options));
+    }
     const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, layout.name);
     if (!inspection) co_return std::unexpected(inspection.error());
     if (std::ranges::any_of(inspection->status.members, has_updated_record)) co_return Status();
