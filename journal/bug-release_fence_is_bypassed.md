@@ -21,3 +21,4 @@ where QEMU disconnects its NBD disks first. So an unplug of such a disk fences t
 By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
 
 **Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail.
+So are the NBD cases with a reset, because [the fence races](bug-driver_reset_hides_lost_pages.md): one of 12 runs stored the outdated buffer.
