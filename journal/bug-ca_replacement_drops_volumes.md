@@ -16,3 +16,6 @@ issued ones, and `GetAccess` reports the widest.
 **Cost.** Those gateways are reissued and restarted first.
 
 **Test.** `test_authority_is_not_replaced_beside_a_certificate_of_release_0_1` in `tests/cluster/test_certificate_names.py`.
+
+**Reproduction.** The script waited for format version 2 and followed the old procedure. The adapted script accepts version 3
+and runs `cluster init --replaces`, which is refused. It then reissues and restarts the gateway, and replaces the CA.

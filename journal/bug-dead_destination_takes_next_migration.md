@@ -11,3 +11,6 @@ unasked was rejected, because it may be the running VM.
 Cost: one more command after a destination's host has died.
 
 Test: `test_handover_does_not_start_beside_the_destination_of_a_dead_host` in `tests/cluster/test_vm_handover.py`.
+
+Reproduction: the script's second `handover start` is now refused. The adapted script runs the `detach --force --from` that
+the refusal names, and repeats the command.

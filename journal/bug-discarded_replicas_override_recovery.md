@@ -23,3 +23,6 @@ of one volume are ordered only if the clocks of the machines that run them diffe
 because release 0.2 derives epochs from 32 bits of the generation.
 
 **Tests.** `ForcedRecoveryTest.DiscardedLayoutOfAHigherGenerationIsNotAdopted` and `RecoverySupersedesARestoredRecordThatSkippedGenerations`.
+
+**Reproduction.** `force-recover` now [refuses](bug-known6b_two_writers_after_recovery.md) the script's recovery without
+`--client-stopped`. No client is connected, so the adapted script passes it.

@@ -46,3 +46,8 @@ replica, and once the controller has replaced it, it is deleted. Both leave thre
 ## Tests
 
 `DivergenceTest`, `LogProofTest`, `LogMatchingTest` and `SeedingTest.LearnerThatWasSeededFromADivergedLogIsReplaced`.
+
+## Reproduction
+
+The script put the old image back as another file, which now forms no quorum without B. The adapted script copies it into the
+original file, where the rollback still goes unnoticed.

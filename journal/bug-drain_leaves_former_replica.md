@@ -16,3 +16,6 @@ least one of the two sees the other, and it places the volume again.
 **Cost.** Three batched reads for each new volume. A drain waits while a volume that left the node is degraded. `node remove` cannot ask a stopped node, so it still accepts one with a replaced copy.
 
 **Tests.** `NodeAdminTest.DrainWaitsForAFormerMemberAndNamesTheCause`, `DrainCountsAVolumeThatIsBeingCreated` and `CreationAvoidsANodeThatBeginsToDrainDuringItsSurvey`.
+
+**Reproduction.** The script's `drain --wait` now waits while the volume is degraded. The adapted script ends it after 20 s
+and starts the killed node, after which a drain must exit 0 with no replica left.

@@ -19,3 +19,6 @@ system only delays writes.
 **Cost.** A checkpoint waits for the journal writes in flight. A flushed payload stays in memory until its round's sync.
 
 **Tests.** `FailedFlushTest`.
+
+**Reproduction.** `failed_flush_retried_on_enospc` expected the store to stop, and it now repeats the writes instead. The
+adapted script leaves such a store running, and still verifies every block after each of 25 faults.

@@ -16,3 +16,6 @@ old version, as it did before the restart, and raises it when there is space. A 
 fails after 5 s, which leaves the store as a crash does.
 
 **Test.** `FullFileSystemTest.StoreOfVersion1OpensAndClosesBeforeItsVersionRises`.
+
+**Reproduction.** The script waited for format version 2, and an upgrade now ends at version 3. The adapted script accepts
+both.

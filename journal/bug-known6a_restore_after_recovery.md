@@ -30,3 +30,6 @@ So no fix exists.
 
 **Tests.** `ForcedRecoveryTest.RestoredRecordIsRewrittenAlthoughItsDiscardedMembersHaveAQuorum` and
 `test_restore_of_etcd_from_before_the_recovery`, whose case without a controller is expected to fail.
+
+**Reproduction.** `force-recover` now [refuses](bug-known6b_two_writers_after_recovery.md) the script's recovery without
+`--client-stopped`. No client is connected, so the adapted script passes it.

@@ -17,3 +17,7 @@ nodes](bug-recovery_unnoticed_by_gateway.md).
 
 **Test.** `ForcedRecoveryTest.QuorumBehindAPartitionIsDiscardedOnlyIfTheClientIsStopped` and
 `test_client_that_reaches_the_other_two_replicas`.
+
+**Reproduction.** The script's `force-recover` is now refused. The adapted script then checks that the second gateway does
+not serve the volume, and that the first client's writes outlast the partition. Its control kills the first gateway, and
+passes the option.

@@ -19,3 +19,6 @@ The exit takes about 5 s for each lost disk. A guest request that is already wai
 error reply would end it. An ordinary migration no longer fences its source, because the destination's write waits for the exit.
 
 **Test.** `tests/cluster/test_vm_exit.py`.
+
+**Reproduction.** The script waited for the destination's first write before the source's `quit`, and that write now waits
+for the exit. The adapted script only submits it, and reads it back after the exit.

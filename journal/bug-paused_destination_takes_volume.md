@@ -22,3 +22,6 @@ could later [replace an acknowledged write](bug-waiting_destination_not_fenced.m
 
 **Test.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` in `tests/cluster/test_vm_switchover.py`. The expected
 failure after it shows what remains.
+
+**Reproduction.** The script required outstanding writes at the switchover, and none is left now. The adapted script omits
+that requirement, and the resumed source must also complete a new write.

@@ -16,3 +16,6 @@ recorded VM, unless the name belongs to a volume that has replicas. Such a VM ca
 record lets an operator end its attachment.
 
 **Tests.** `CatalogRebuildTest.VolumeOfAVmIsNotRenamedForAnOutdatedRecord` and `VolumeWithAClientKeepsItsNameAmongSeveralIds`.
+
+**Reproduction.** `catalog rebuild ID` now skips the attached volume while the outdated record has its name. The adapted
+script repeats the command after it has deleted that record.

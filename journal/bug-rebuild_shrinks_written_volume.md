@@ -16,3 +16,7 @@ one. If a quorum already has the smaller size, no write beyond it was acknowledg
 
 **Tests.** `ResizeTest.LaterLayoutDoesNotShrinkAWrittenVolume`, `ResizeTest.ResizeOnAStoreThatWasAbsentFromARebuildTakesEffect`, and
 `CatalogRebuildTest.AbsentStoreNeedsTheOptionAndAQuorumAndSkipsGenerations`.
+
+**Reproduction.** `volume resize` now [reserves the size first](bug-concurrent_resize_hangs_volume.md), and fails in the
+script's partition, so the adapted script starts the partition once etcd has recorded the size. The write beyond the old size
+then fails, and the script repeats it after the controller's start.

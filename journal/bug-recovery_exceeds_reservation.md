@@ -18,3 +18,7 @@ a resize has taken it, `force-recover` refuses and states the missing space.
 
 **Test.** `RedundancyTest.NewVolumeDoesNotTakeTheReservationOfASuspectReplica` and
 `RedundancyTest.SuspectSurvivorNeedsItsFullReservation`.
+
+**Reproduction.** The script's `volume create` before the recovery is now refused for lack of space. The adapted script
+creates that volume after the recovery, with one more node, and keeps its checks of the reservation and of a write with one
+node stopped.

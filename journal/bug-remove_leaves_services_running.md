@@ -12,3 +12,6 @@ reinstallation `systemctl restart` fails.
 **Fix.** A `prerm` script stops the units when the package is removed.
 
 **Test.** `test_package_removal_stops_the_gateway_and_an_upgrade_does_not`.
+
+**Reproduction.** The script's container inherited a Docker image's `policy-rc.d`, which forbids the stop in `prerm`. The
+adapted script removes the container's copy.

@@ -16,3 +16,6 @@ refuses the gateway's name, and prints the certificate's name with all its users
 rejected, because other gateways may share it.
 
 **Test.** `test_renamed_gateway_is_revoked_by_the_name_of_its_certificate` in `tests/cluster/test_certificate_names.py`.
+
+**Reproduction.** The script waited for format version 2, and its `revoke hv7` is now refused. The adapted script accepts
+version 3 and then revokes `host0`, which must end the gateway's I/O.

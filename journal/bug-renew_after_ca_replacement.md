@@ -17,3 +17,6 @@ other files.
 
 **Test.** `test_renewed_peer_certificate_of_a_new_authority_is_valid_for_the_old_members` in
 `tests/cluster/test_certificate_rotation.py`.
+
+**Reproduction.** The script followed the old procedure, without `--replaces`, which still has this result. The adapted
+script follows the current one.

@@ -22,3 +22,6 @@ migration. Merging into whole-block writes too failed the simulator's check that
 
 **Tests.** `P3DestinationSeesNoPatchRevertedAfterTheSourceDies` in `HandoverTest` and `ShortHistoryHandoverTest`, `AdoptedEntryTest`
 and `PendingPatchTest`.
+
+**Reproduction.** `nbd/resend_reverts_sub_block_write` waited for the resend, which no longer occurs. The adapted script
+kills the source after 20 s without one, and compares the same two reads.

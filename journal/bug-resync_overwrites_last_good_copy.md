@@ -31,3 +31,9 @@ In the two cases above the resync now waits for the absent peer, as it already d
 
 `ResyncDamageTest.S9DamageOfOneBlockDoesNotExcludeThePeerForAnother` and
 `ResyncDamageTest.S9BlockListBeyondTheOldSizeDoesNotExcludeAPeer`.
+
+## Reproduction
+
+In `resize_during_resync_destroys_block`, `volume resize` now [reserves the size
+first](bug-concurrent_resize_hangs_volume.md), and fails on the killed node. The adapted script kills that node once etcd has
+recorded the size.

@@ -16,3 +16,6 @@ Other closed connections keep their writes, because `NBD_CMD_DISC` requires that
 writer, and waits for a quorum, is not withdrawn.
 
 **Test.** `test_rate_limited_writes_of_a_revoked_client_do_not_run` in `test_remote_clients.py`.
+
+**Reproduction.** `cluster issue` now [refuses](bug-issue_replaces_name_in_use.md) the set-up's second certificate for the
+gateway. The adapted script revokes the first one before that.

@@ -18,3 +18,6 @@ and excludes a store of version 1 beside a later one, and a conflicting layout.
 and still counts.
 
 **Test.** `RedundancyTest.StoreThatMissedTheFormatSwitchDoesNotCount`.
+
+**Reproduction.** The script waited for format version 2, and an upgrade now ends at version 3. The adapted script accepts
+both.

@@ -8,3 +8,5 @@ debhelper adds no `daemon-reload` for units that it does not start. systemd kept
 for plain clients. `postinst` now reloads the units.
 
 Test: `test_package_upgrade_replaces_the_loaded_unit` in `tests/cluster/test_packaged_unit.py`.
+
+Reproduction: the script waited for format version 2, and an upgrade now ends at version 3. The adapted script accepts both.

@@ -15,3 +15,6 @@ where a new connection waits for such a connection's requests, but not between t
 **Fix.** That connection is probed too. It costs such a write one round trip at a handover.
 
 **Test.** `test_r11_close_that_follows_disc_reaches_handover_destination_late` in `test_remote_clients.py`.
+
+**Reproduction.** `cluster issue` now [refuses](bug-issue_replaces_name_in_use.md) the set-up's second certificate for each
+gateway. The adapted script revokes the first ones before that.
