@@ -21,6 +21,7 @@ could hold its own peak. Each arena also maps address space in growing steps, he
 | One arena, `retain:false` | 5 | 184 to 185 | 179 to 200 | Each hole splits a mapping, so a large node could reach `vm.max_map_count`. |
 
 The first version aborted under `MALLOC_CONF=retain:false`, where the limit cannot be set. A model that tested it found that.
+`test_process_starts_if_jemalloc_retains_no_mappings` covers it.
 
 Address space still exceeds resident memory: a write of 32 MiB maps 48, and small buffers then fragment that range.
 

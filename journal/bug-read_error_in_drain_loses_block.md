@@ -21,4 +21,5 @@ The change only makes a learner wait, so it cannot lose a write.
 blocks. `status` lists the resync, and the learner's log names the block. The operator gives the block up by overwriting or discarding it, or
 with `force-recover` if a replica is missing. A voter of release 0.2 reports no read error.
 
-**Test.** `ResyncDamageTest.S9DrainKeepsAnUnreadableLastCopyWithoutATimeout` and `S9DrainWaitsUntilTheLastIntactCopyIsReadable`.
+**Test.** `ResyncDamageTest.S9DrainKeepsAnUnreadableLastCopyWithoutATimeout`, `S9DrainWaitsUntilTheLastIntactCopyIsReadable` and
+`S9DrainKeepsALastCopyWithIntermittentReadErrors`.

@@ -1,6 +1,6 @@
 # A forced recovery kept a failing disk instead of a replica that lacked one block
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested [the previous fix](bug-recovery_keeps_deferred_copy.md), which caused it.
 
@@ -10,14 +10,18 @@ Found by a model that tested [the previous fix](bug-recovery_keeps_deferred_copy
 **Cause.** One deferred block outweighed any number of unreadable ones. The opposite order loses a block if A's errors are brief.
 No order is right, because nothing shows whether a read error will last.
 
-**Fix.** `CheckSurvivorIsLeastDamaged` refuses if the counts disagree, and states them. The operator waits for the disk, or stops one node.
+**Failed attempt.** `CheckSurvivorIsLeastDamaged` refused if the counts disagreed. The counts are in memory, and cover only blocks that were read.
+After a restart of A's node, A reported one damaged block, so the command kept A and stated a loss of one block.
 
-**Cost.** One more step for the operator. The stopped node cannot take a new replica until the recovery is done.
+**Fix.** If a second member could be the survivor, the command reads every allocated block of both (`ScanForExclusiveDamage`), and then plans with
+the new counts. It refuses if the survivor still lacks a block that the other has after 5 s, in which it could repair it. The operator waits for
+the disk, or stops one node. A member that is behind counts too if a writer could bring it up to date, because a client's writes make the logs differ.
 
-**Test.** `ResyncDamageTest.S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADeferredOne`. It expected A to survive without a refusal,
-and still checks A's block after B's node has stopped.
-The finder's script is refused too, and its blocks are readable after A's node has stopped.
+**Cost.** Such a recovery reads both replicas twice: for the plan, and after the confirmation. A refusal is one more step for the operator.
+The stopped node cannot take a new replica until the recovery is done, so with four nodes its disk must be replaced instead.
+A suspect replica serves no reads, so it is not compared.
 
-**Still open.** The counts are in memory, and cover only blocks that were read. After a restart of A's node, A reports one damaged block,
-so the command keeps A without a refusal, and states a loss of one block. `tests/reproductions/history/recovery_keeps_failing_disk.py`
-is expected to fail. With four nodes, stopping one as the refusal advises also leaves too few for the new replicas.
+**Tests.** `ResyncDamageTest.S9ForcedRecoveryFindsAnUnreadableBlockThatNoStoreHasReported`, `S9ForcedRecoveryReadsBothReplicasBeforeItChooses`,
+`S9ForcedRecoveryRefusesAFailingDiskBesideAPeerThatCanCatchUp` and `S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADeferredOne`.
+The last expected A to survive without a refusal, and still checks A's block after B's node has stopped.
+The finder's script is refused too, also after the restart.

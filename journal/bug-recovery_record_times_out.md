@@ -11,4 +11,4 @@ Found by CI, in one run of `tests/cluster/test_recovery_on_old_stores.py`. [Anot
 
 **Fix.** It starts a new writer after a stop.
 
-**Test.** That test, which rarely meets the race. There is no deterministic one.
+**Test.** `ForcedRecoveryTest.RecoveryIsRecordedAfterAClientHasStoppedTheMaintenanceWriter`.

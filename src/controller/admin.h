@@ -124,7 +124,8 @@ struct RecoveryOptions {
 // Fails with kUnavailable if `plan` could leave the volume with two writers.
 Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& options);
 
-// Changes nothing. The survivor is the member or former member with the best complete copy.
+// Changes nothing. The survivor is the member or former member with the best complete copy. If
+// several members could be it, their allocated blocks are read first.
 // Fails with kConflict if the volume is not unavailable, and with kUnavailable if none answers.
 Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name);
 // Makes the survivor and two new replicas the volume's voters. The volume serves again once the

@@ -3,12 +3,15 @@
 // would ignore the request that clears its suspect mark.
 
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
+#include <map>
 #include <tuple>
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/attachment_admin.h"
+#include "controller/damage_scan.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/newer_layouts.h"
@@ -85,14 +88,60 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
   return is_former_better ? former : member;
 }
 
-// Among equal logs, the survivor may have fewer deferred blocks than another copy and more damaged
-// ones. Only the operator can know whether its disk will read those again.
-Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatus& survivor) {
-  const MemberStatus* other = FindMember(volume, [&](const MemberStatus& member) {
-    return CanServe(member) && member.replica->last_position == survivor.replica->last_position &&
-           member.replica->damaged_block_count < survivor.replica->damaged_block_count;
-  });
-  if (other == nullptr) return {};
+// Returns the other members that can serve, and that have the log of `survivor` or would get it.
+std::vector<MemberStatus> ListAlternatives(const VolumeStatus& volume, const Topology& topology,
+                                           const MemberStatus& survivor) {
+  std::vector<MemberStatus> alternatives;
+  if (!CanServe(survivor) || !volume.record.layout.FindMember(survivor.member.replica_id)) {
+    return alternatives;
+  }
+  for (MemberStatus member : volume.members) {
+    if (!CanServe(member) || member.member.replica_id == survivor.member.replica_id) continue;
+    if (member.replica->last_position != survivor.replica->last_position &&
+        !HasVerifiedQuorum(volume, CanStartEpoch)) {
+      continue;
+    }
+    member.member = topology.ResolveAddress(member.member);
+    alternatives.push_back(std::move(member));
+  }
+  return alternatives;
+}
+
+// The result of ScanForExclusiveDamage, by replica id.
+using ScanResults = std::map<uint64_t, bool>;
+
+// A store counts only the damaged blocks that it has read since its start. Scans each of
+// `candidates`, with the others as its peers, and adds the results to `scans`.
+Task<Result<ScanResults>> ScanCandidates(StoreClient& client, const VolumeLayout& layout,
+                                         std::vector<MemberStatus> candidates, ScanResults scans) {
+  for (const MemberStatus& member : candidates) {
+    std::vector<MemberStatus> peers = candidates;
+    std::erase_if(peers, [&](const MemberStatus& peer) { return peer.member == member.member; });
+    spdlog::info("reading the replica of volume {} on {} to find its damaged blocks", layout.name,
+                 member.node_name);
+    const Result<bool> scan =
+        co_await ScanForExclusiveDamage(client, member, std::move(peers), layout.GetBlockCount());
+    if (!scan) {
+      co_return MakeError(scan.error().code,
+                          "{}. Run force-recover again, or stop that node to discard its replica",
+                          scan.error().message);
+    }
+    scans[member.member.replica_id] = *scan;
+  }
+  co_return scans;
+}
+
+// The survivor may lack a block that one of `alternatives` has, also if it has fewer deferred or
+// damaged ones. Only the operator can know whether its disk will read that block again.
+Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatus& survivor,
+                                   const std::vector<MemberStatus>& alternatives,
+                                   const ScanResults& scans) {
+  if (alternatives.empty()) return {};
+  const auto get_count = [](const MemberStatus& member) {
+    return member.replica->damaged_block_count;
+  };
+  const auto other = std::ranges::min_element(alternatives, {}, get_count);
+  if (get_count(*other) >= get_count(survivor) && !scans.at(survivor.member.replica_id)) return {};
   return MakeError(
       ErrorCode::kConflict,
       "each of two replicas of volume {} may have blocks that the other lacks: {} has {} damaged "
@@ -181,15 +230,25 @@ std::string DescribeUnfencedQuorum(const VolumeStatus& volume) {
                      absl::StrJoin(names, ", "));
 }
 
-// A store that has kept its id and lacks its replica may have deleted it after a move. The new
-// members' nodes are then unknown to an etcd that has lost its data, until they start.
-bool MayHaveMovedToUnknownNodes(const VolumeStatus& volume) {
-  const auto is_missing = [](const MemberStatus& member) {
-    return member.condition == MemberCondition::kMissing;
-  };
-  return volume.record.state == VolumeState::kActive &&
-         std::ranges::any_of(volume.members, is_missing) &&
-         HasQuorum(volume, [](const MemberStatus& member) { return !member.replica; });
+// The volume may have moved to nodes that an etcd which has lost its data does not list until they
+// start. A store that lacks its replica may have deleted it after that move, and so may a replaced
+// store that this etcd has never recorded. Returns an empty string without either sign.
+Task<Result<std::string>> DescribeSignOfMove(KeyValueStore& metadata, const VolumeStatus& volume) {
+  if (volume.record.state != VolumeState::kActive ||
+      !HasQuorum(volume, [](const MemberStatus& member) { return !member.replica; })) {
+    co_return "";
+  }
+  for (const MemberStatus& member : volume.members) {
+    if (member.condition == MemberCondition::kMissing) {
+      co_return "a member's store no longer has its replica";
+    }
+    if (member.condition != MemberCondition::kStoreLost) continue;
+    const Result<KeyValue> publisher =
+        co_await metadata.Get(keys::GetPublisherKey(member.member.store.store_id));
+    if (!publisher) co_return std::unexpected(publisher.error());
+    if (publisher->revision == 0) co_return "etcd has never recorded a member's store";
+  }
+  co_return "";
 }
 
 // A suspect replica reserves only what it holds, and as the survivor it needs its full size again.
@@ -352,9 +411,7 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
   co_return record;
 }
 
-}  // namespace
-
-Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name) {
+Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, ScanResults scans) {
   Catalog catalog(cluster.metadata);
   Result<VolumeRecord> record = co_await catalog.GetVolume(name);
   if (!record) co_return std::unexpected(record.error());
@@ -397,11 +454,24 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
     co_return MakeError(ErrorCode::kUnavailable, "no complete copy of volume {} answers: {}", name,
                         volume.problem);
   }
-  const Status is_least_damaged = CheckSurvivorIsLeastDamaged(volume, *survivor);
+  plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
+  const std::vector<MemberStatus> alternatives = ListAlternatives(volume, *topology, *survivor);
+  std::vector<MemberStatus> candidates = alternatives;
+  candidates.emplace_back(*survivor).member = plan.survivor;
+  const auto is_scanned = [&scans](const MemberStatus& member) {
+    return scans.contains(member.member.replica_id);
+  };
+  if (!alternatives.empty() && !std::ranges::all_of(candidates, is_scanned)) {
+    const Result<ScanResults> new_scans =
+        co_await ScanCandidates(cluster.stores, record->layout, std::move(candidates), scans);
+    if (!new_scans) co_return std::unexpected(new_scans.error());
+    co_return co_await MakePlan(cluster, name, *new_scans);  // With the stores' new counts.
+  }
+  const Status is_least_damaged =
+      CheckSurvivorIsLeastDamaged(volume, *survivor, alternatives, scans);
   if (!is_least_damaged) co_return std::unexpected(is_least_damaged.error());
   const Status is_conclusive = co_await CheckReportIsConclusive(cluster.metadata, *survivor);
   if (!is_conclusive) co_return std::unexpected(is_conclusive.error());
-  plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
   plan.survivor_position = survivor->replica->last_position;
   plan.description = DescribePlan(volume, former_members, *survivor);
   plan.unfenced_client_reason = DescribeUnfencedQuorum(volume);
@@ -412,10 +482,13 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
         "If etcd was restored from a backup, start the nodes first: {}, which are discarded too.\n",
         silent_quorum);
   }
-  if (plan.unfenced_client_reason.empty() && MayHaveMovedToUnknownNodes(volume)) {
+  const Result<std::string> sign_of_move = co_await DescribeSignOfMove(cluster.metadata, volume);
+  if (!sign_of_move) co_return std::unexpected(sign_of_move.error());
+  if (plan.unfenced_client_reason.empty() && !sign_of_move->empty()) {
     plan.unfenced_client_reason =
-        "a member's store no longer has its replica, so they may have moved to nodes that etcd "
-        "does not list. If etcd was lost or restored, start every node first";
+        *sign_of_move +
+        ", so they may have moved to nodes that etcd does not list. If etcd was lost or restored, "
+        "start every node first";
   }
   const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
   if (!is_reservable) co_return std::unexpected(is_reservable.error());
@@ -429,6 +502,12 @@ Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string
   }
   if (!placed) co_return std::unexpected(placed.error());
   co_return plan;
+}
+
+}  // namespace
+
+Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name) {
+  return MakePlan(cluster, std::move(name), {});
 }
 
 Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& options) {

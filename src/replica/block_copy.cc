@@ -334,7 +334,8 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     ranges = std::move(*changed);
     if (ranges.empty()) co_return Status();
   }
-  CopyComparison comparison;
+  const Member* member = core_.metadata.layout.FindMember(core_.GetReplicaId());
+  CopyComparison comparison{.is_voter = member != nullptr && member->role == MemberRole::kVoter};
   if (!status) comparison.can_defer = co_await CanDeferBlocks();
   for (const Member& peer : damaged_peers) {
     Result<std::vector<BlockRange>> unmatched =
@@ -344,8 +345,7 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     if (ranges.empty()) co_return Status();
   }
   // A finished replacement lets the controller delete a copy that may become readable again.
-  const Member* member = core_.metadata.layout.FindMember(core_.GetReplicaId());
-  if (status && (member == nullptr || member->role != MemberRole::kVoter)) {
+  if (status && !comparison.is_voter) {
     status = co_await ConfirmDamage(core_, damaged_peers, ranges, omits_voter);
     if (status) status = co_await CheckDevicesAreReadable(core_, damaged_peers);
   }
@@ -433,7 +433,7 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
     if (has_data) offset += kBlockSize;
     // After a read error, the own copy may still be intact.
     const bool is_damaged = std::ranges::binary_search(own_data.damaged_indexes, index);
-    if (!has_data && !is_damaged && !comparison.can_defer) {
+    if (!has_data && !is_damaged && !comparison.is_voter && !comparison.can_defer) {
       AppendBlock(unmatched, blocks[index]);
       continue;
     }
@@ -450,12 +450,15 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
     }
     AppendBlock(unmatched, blocks[index]);
     const bool is_deferred = is_damaged && core_.IsBlockDeferred(blocks[index]);
-    if (is_deferred || reply->has_read_error) comparison.may_have_intact_peer_copy = true;
+    // The peer's read fails, or has succeeded since it reported the damage.
+    const bool may_be_intact_on_peer =
+        reply->has_read_error || (!is_equal && reply->hashes.size() == 1 && reply->hashes.front());
+    if (is_deferred || may_be_intact_on_peer) comparison.may_have_intact_peer_copy = true;
     // A hole is outdated too if the peer's block was written with zeros.
     const bool has_peer_checksum = is_equal || reply->is_candidate_different;
     if (is_damaged ? is_deferred : has_peer_checksum) {
       comparison.outdated_blocks.insert(blocks[index]);
-    } else if (is_damaged && has_read_error && (has_peer_checksum || reply->has_read_error)) {
+    } else if (is_damaged && has_read_error && (has_peer_checksum || may_be_intact_on_peer)) {
       comparison.unreadable_blocks.insert(blocks[index]);
     }
   }

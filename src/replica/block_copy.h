@@ -51,8 +51,10 @@ class BlockCopy {
  private:
   // What is known about the own copies of one batch's blocks that no peer supplies.
   struct CopyComparison {
-    bool can_defer = false;  // Holes are compared only if this is set.
-    // A block is already deferred, or a peer has a read error for it.
+    // Holes are compared only if one of these two is set.
+    bool is_voter = false;
+    bool can_defer = false;
+    // A block is already deferred, or a peer has a read error for it or can read it again.
     bool may_have_intact_peer_copy = false;
     std::set<uint64_t> outdated_blocks;
     std::set<uint64_t> unreadable_blocks;  // A peer may prove them current once they are readable.

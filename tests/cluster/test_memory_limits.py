@@ -79,6 +79,11 @@ def test_gateway_threads_reuse_each_others_freed_memory(new_cluster, monkeypatch
     assert get_memory_bytes(cluster, "gateway0", "VmHWM") < documented_bytes
 
 
+def test_process_starts_if_jemalloc_retains_no_mappings(new_cluster, monkeypatch):
+    monkeypatch.setenv("MALLOC_CONF", "retain:false")
+    assert "walbd" in new_cluster.run("--version").stdout
+
+
 @pytest.mark.cluster_options(volatile_cache=False)
 def test_unread_replies_to_small_reads_pin_no_receive_buffers(cluster, volume):
     client = RawNbdClient(connect_to_gateway(cluster), volume.name)

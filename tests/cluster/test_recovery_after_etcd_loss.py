@@ -9,13 +9,13 @@ from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
 
-@pytest.mark.cluster_options(nodes=6)
-@pytest.mark.parametrize("loses_etcd,replaces_disks", [
-    (False, False), (False, True), (True, False),
-    pytest.param(True, True, marks=pytest.mark.xfail(
+@pytest.mark.parametrize("etcd_fault,replaces_disks", [
+    ("none", False), ("none", True), ("loss", False), ("loss", True), ("restore", False),
+    pytest.param("restore", True, marks=pytest.mark.xfail(
         raises=AssertionError, strict=False,
         reason="journal/bug-recovery_discards_unregistered_members.md"))])
-def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_etcd, replaces_disks):
+def test_unregistered_members_are_not_discarded(new_cluster, create_volume, directory, etcd_fault,
+                                                replaces_disks):
     def list_member_nodes():
         return [replica["node"] for replica in volume.get_info()["replicas"]]
 
@@ -30,11 +30,21 @@ def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_et
     def count_replicas():
         return sum(node["stores"][0]["replica_count"] for node in cluster.get_status()["nodes"])
 
+    cluster = new_cluster
+    cluster.configure(nodes=6)
+    added_nodes = ["node3", "node4", "node5"]
+    cluster.start(*(name for name in cluster.list_processes() if name not in added_nodes))
     volume = create_volume(size=MIB)
     volume_id = volume.get_info()["id"]
     write_block(b"a")
     volume.wait_until_healthy()
     former_nodes = list_member_nodes()
+    data_directory = cluster.directory / "etcd0" / "data"
+    if etcd_fault == "restore":
+        cluster.stop("etcd0")
+        shutil.copytree(data_directory, directory / "backup")
+        cluster.start("etcd0")
+    cluster.start(*added_nodes)
     cluster.stop(former_nodes[0])  # It keeps its replica.
     for node in former_nodes:
         cluster.run("node", "drain", node, "--wait")
@@ -47,9 +57,15 @@ def test_unregistered_members_are_not_discarded(cluster, create_volume, loses_et
             cluster.start(node)
     cluster.stop(*present_nodes)
     cluster.start(former_nodes[0])
-    if loses_etcd:
+    if etcd_fault == "restore":
+        cluster.stop(*former_nodes)
+        cluster.kill("etcd0", "controller0")
+        shutil.rmtree(data_directory)
+        shutil.copytree(directory / "backup", data_directory)
+        cluster.start("etcd0", *former_nodes, "controller0")
+    elif etcd_fault == "loss":
         cluster.kill("etcd0")
-        shutil.rmtree(cluster.directory / "etcd0" / "data")
+        shutil.rmtree(data_directory)
         cluster.start("etcd0")
         cluster.wait_until(lambda: count_registered_nodes() == 3, "three nodes have registered")
         cluster.run("catalog", "rebuild", volume_id, check=False)

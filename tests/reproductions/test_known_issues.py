@@ -27,7 +27,6 @@ EXPECTED_FAILURES = [
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
     ("history/uncommitted_epochs_refuse_gateway", 55, RACY),
-    ("history/recovery_keeps_failing_disk", 35, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
     ("store/attaches_exhaust_journal_reserve", 50, RACY),

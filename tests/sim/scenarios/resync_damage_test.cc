@@ -48,6 +48,26 @@ void FailBlockReads(NodeHost& node, uint64_t block) {
   }
 }
 
+// A store halves a failed read down to one block, and retries that once. So this many device reads
+// cover a resync's first requests for a block.
+constexpr uint32_t kMaxReadNumber = 20;
+
+// As FailBlockReads, except for the device read with `read_number`, counted from 1. Resetting
+// `get_extra_delay` ends the counting.
+void FailBlockReadsExceptOne(NodeHost& node, uint64_t block, uint32_t read_number) {
+  Disk& disk = node.GetDisk();
+  disk.GetOptions().get_extra_delay = [&disk, read_number, offsets = FindBlockOffsets(disk, block),
+                                       read_count = 0U](DiskOperation operation, uint64_t offset,
+                                                        uint64_t size) mutable {
+    for (const uint64_t block_offset : offsets) {
+      if (operation == DiskOperation::kRead && block_offset - offset < size) {
+        disk.FailNextReads(block_offset, ++read_count == read_number ? 0 : UINT32_MAX);
+      }
+    }
+    return Duration::zero();
+  };
+}
+
 // C has neither kept a copy of `block`, nor given up on its peers' copies.
 void ExpectBlockIsDeferredOnC(Scenario& scenario, uint64_t block) {
   const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
@@ -331,7 +351,13 @@ TEST_P(ResyncDamageTest, S9StatusCountsADeferredBlockUntilItIsRepaired) {
   EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 0);
 }
 
-enum class ExtraFault : uint8_t { kNone, kSecondUnreadableBlock, kMissingThirdReplica };
+enum class ExtraFault : uint8_t {
+  kNone,
+  kSecondUnreadableBlock,
+  kUnreportedUnreadableBlock,  // As after a restart, its store has not read it.
+  kMissingThirdReplica,
+  kMissingThirdReplicaAndHole,  // The lagging replica has no earlier version of the block.
+};
 
 void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
   Scenario scenario(seed, {.node_count = 5});
@@ -340,13 +366,14 @@ void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
   NodeHost& lagging_node = scenario.GetMemberNode(members[0]);
   NodeHost& source_node = scenario.GetMemberNode(members[1]);
   Client& client = scenario.Attach(kFirstGateway);
-  scenario.WriteBlock(client, 0);
+  const bool has_hole = fault == ExtraFault::kMissingThirdReplicaAndHole;
+  scenario.WriteBlock(client, has_hole ? 1 : 0);
   scenario.RunFor(1s);
   lagging_node.Kill();
   const uint64_t write_id = scenario.WriteBlock(client, 0);
   scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
   scenario.RunFor(5s);
-  if (fault == ExtraFault::kMissingThirdReplica) {
+  if (fault == ExtraFault::kMissingThirdReplica || has_hole) {
     const DeleteReplicaRequest request{
         .replica_id = members[2].replica_id,
         .generation = scenario.GetLayout(scenario.GetVolume()).generation,
@@ -360,8 +387,10 @@ void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
   scenario.WriteBlock(client, 1);
   EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
   client.session.Close();
+  const bool has_second_fault = fault == ExtraFault::kSecondUnreadableBlock ||
+                                fault == ExtraFault::kUnreportedUnreadableBlock;
+  if (has_second_fault) FailBlockReads(source_node, 2);
   if (fault == ExtraFault::kSecondUnreadableBlock) {
-    FailBlockReads(source_node, 2);
     const ReadBlocksRequest request{.replica_id = members[1].replica_id,
                                     .ranges = {{.first = 2, .count = 1}}};
     ASSERT_TRUE(scenario.CallStore(members[1].store, request));
@@ -372,7 +401,7 @@ void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
     return simulation.RunTask(
         PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
   };
-  if (fault == ExtraFault::kSecondUnreadableBlock) {
+  if (has_second_fault) {
     const Result<RecoveryPlan> refusal = plan_recovery();
     ASSERT_FALSE(refusal);
     EXPECT_TRUE(refusal.error().message.contains("may have blocks that the other lacks"));
@@ -396,6 +425,135 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryRefusesToRankTwoUnreadableBlocksAndADef
 
 TEST_P(ResyncDamageTest, S9ForcedRecoveryKeepsAnUnreadableBlockBesideAMissingReplica) {
   ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kMissingThirdReplica);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryFindsAnUnreadableBlockThatNoStoreHasReported) {
+  ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kUnreportedUnreadableBlock);
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryKeepsAnUnreadableBlockThatWasAHoleOnThePeer) {
+  ExpectRecoveryKeepsUnreadableBlock(GetParam(), ExtraFault::kMissingThirdReplicaAndHole);
+}
+
+// The third replica is missing from its store. One read of the source's block succeeds.
+TEST_P(ResyncDamageTest, S9ResyncCopiesOrDefersABlockThatItsSourceCanReadOnce) {
+  for (uint32_t read_number = 1; read_number <= kMaxReadNumber; ++read_number) {
+    SCOPED_TRACE(read_number);
+    Scenario scenario(GetParam(), {.node = {.replica = {.scrub_bytes_per_second = 0}}});
+    scenario.GetControllers().front().Kill();
+    const VolumeLayout layout = scenario.GetLayout(scenario.GetVolume());
+    NodeHost& source_node = scenario.GetMemberNode(layout.members[0]);
+    NodeHost& lagging_node = scenario.GetMemberNode(layout.members[1]);
+    Client& client = scenario.Attach(kFirstGateway);
+    scenario.WriteBlock(client, 0);
+    scenario.RunFor(1s);
+    lagging_node.Kill();
+    scenario.WriteBlock(client, 0);
+    scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+    scenario.RunFor(5s);
+    const DeleteReplicaRequest deletion{
+        .replica_id = layout.members[2].replica_id, .generation = layout.generation, .force = true};
+    ASSERT_TRUE(scenario.CallStore(layout.members[2].store, deletion));
+    FailBlockReadsExceptOne(source_node, 0, read_number);
+    lagging_node.Start();
+    scenario.WriteBlock(client, 1);
+    scenario.RunFor(10s);
+    const ReplicaStatus status =
+        scenario.CallStore(layout.members[1].store, GetStatusRequest()).value().replicas.at(0);
+    EXPECT_EQ(status.deferred_block_count, status.damaged_block_count);
+    source_node.GetDisk().GetOptions().get_extra_delay = nullptr;
+  }
+}
+
+enum class LatentFault : uint8_t { kUnreadableOnOne, kUnreadableOnBoth, kRepairable };
+
+// The third replica is lost, and block 0 is damaged on the other two. No store has read the blocks
+// that `fault` affects. If `has_lagging_peer`, the second replica lacks the last epoch start.
+void ExpectRecoveryKeepsOtherBlocks(uint64_t seed, LatentFault fault, bool has_lagging_peer) {
+  Scenario scenario(seed, {.node_count = 5, .node = {.replica = {.scrub_bytes_per_second = 0}}});
+  scenario.GetControllers().front().Kill();
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  NodeHost& first_node = scenario.GetMemberNode(members[0]);
+  NodeHost& second_node = scenario.GetMemberNode(members[1]);
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  const std::array write_ids{scenario.WriteBlock(client, 1), scenario.WriteBlock(client, 2)};
+  scenario.WriteBlocks(client, 3, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  client.session.Close();
+  if (has_lagging_peer) {
+    scenario.GetNetwork().Partition(scenario.GetGateway(kFirstGateway).GetName(),
+                                    second_node.GetName());
+    scenario.RunFor(10s);
+    scenario.Attach(kFirstGateway).session.Close();
+  }
+  scenario.GetMemberNode(members[2]).Kill();
+  for (const Member& member : {members[0], members[1]}) {
+    DamageBlock(scenario.GetMemberNode(member), 0);
+    const ReadBlocksRequest request{.replica_id = member.replica_id,
+                                    .ranges = {{.first = 0, .count = 1}}};
+    ASSERT_TRUE(scenario.CallStore(member.store, request));
+  }
+  const auto inject_fault = fault == LatentFault::kRepairable ? DamageBlock : FailBlockReads;
+  inject_fault(first_node, 1);
+  if (fault != LatentFault::kUnreadableOnOne) inject_fault(second_node, 2);
+  scenario.RunFor(10s);
+  Simulation& simulation = scenario.GetSimulation();
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  if (fault == LatentFault::kUnreadableOnBoth || has_lagging_peer) {
+    EXPECT_TRUE(!plan && plan.error().message.contains("may have blocks that the other lacks"));
+  } else {
+    const RecoveryOptions options{.is_client_stopped = true, .unix_time = scenario.GetUnixTime()};
+    ASSERT_TRUE(
+        simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), plan.value(), options)));
+    EXPECT_TRUE(fault == LatentFault::kRepairable || plan->survivor == members[1]);
+  }
+  scenario.ClearFaults();
+  Client& next_client = scenario.Attach(kFirstGateway);
+  for (const uint64_t block : {1, 2}) {
+    EXPECT_EQ(scenario.ReadBlock(next_client, block), write_ids.at(block - 1));
+  }
+  scenario.WriteBlock(next_client, 0);  // The convergence check reads every block.
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryReadsBothReplicasBeforeItChooses) {
+  for (const LatentFault fault :
+       {LatentFault::kUnreadableOnOne, LatentFault::kUnreadableOnBoth, LatentFault::kRepairable}) {
+    SCOPED_TRACE(std::to_underlying(fault));
+    ExpectRecoveryKeepsOtherBlocks(GetParam(), fault, /*has_lagging_peer=*/false);
+  }
+}
+
+TEST_P(ResyncDamageTest, S9ForcedRecoveryRefusesAFailingDiskBesideAPeerThatCanCatchUp) {
+  ExpectRecoveryKeepsOtherBlocks(GetParam(), LatentFault::kUnreadableOnOne,
+                                 /*has_lagging_peer=*/true);
+}
+
+TEST_P(ResyncDamageTest, S9DrainKeepsALastCopyWithIntermittentReadErrors) {
+  for (uint32_t read_number = 1; read_number <= kMaxReadNumber; ++read_number) {
+    SCOPED_TRACE(read_number);
+    Scenario scenario(GetParam(),
+                      {.node_count = 4, .node = {.replica = {.scrub_bytes_per_second = 0}}});
+    const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+    NodeHost& drained_node = scenario.GetMemberNode(members[0]);
+    Client& client = scenario.Attach(kFirstGateway);
+    const uint64_t write_id = scenario.WriteBlock(client, 0);
+    scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
+    scenario.RunFor(5s);
+    for (const size_t index : {kB, kC}) {
+      NodeHost& node = scenario.GetMemberNode(members[index]);
+      DamageBlock(node, 0);
+      scenario.GetNetwork().Partition(node.GetName(), drained_node.GetName());  // Prevents repairs.
+    }
+    FailBlockReadsExceptOne(drained_node, 0, read_number);
+    ASSERT_TRUE(scenario.GetSimulation().RunTask(
+        StartDrain(scenario.GetAdminAccess(), NodeNames{drained_node.GetName()}, false)));
+    scenario.RunFor(60s);
+    drained_node.GetDisk().GetOptions().get_extra_delay = nullptr;
+    scenario.ClearFaults();
+    EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+  }
 }
 
 TEST_P(ResyncDamageTest, S9WaitingResyncNamesEachBlockInTurn) {

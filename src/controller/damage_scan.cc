@@ -1,0 +1,127 @@
+#include "controller/damage_scan.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/member_requests.h"
+#include "io/concurrency.h"
+#include "protocol/validation.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxConcurrentChunks = 8;
+constexpr Duration kRequestTimeout = 15s;
+// A replica repairs a block that it has found damaged. Its attempts are up to 2 s apart.
+constexpr Duration kRepairTimeout = 5s;
+constexpr Duration kRetryInterval = 100ms;
+
+using Chunk = std::vector<BlockRange>;
+
+// Each chunk has at most kMaxReadBlocks blocks.
+std::vector<Chunk> SplitIntoChunks(const std::vector<BlockRange>& ranges) {
+  std::vector<Chunk> chunks;
+  uint32_t free_count = 0;
+  for (BlockRange range : ranges) {
+    while (range.count > 0) {
+      if (free_count == 0) {
+        chunks.emplace_back();
+        free_count = kMaxReadBlocks;
+      }
+      const uint32_t count = std::min(range.count, free_count);
+      chunks.back().push_back({range.first, count});
+      range = {range.first + count, range.count - count};
+      free_count -= count;
+    }
+  }
+  return chunks;
+}
+
+class DamageScanner {
+ public:
+  DamageScanner(StoreClient& client, MemberStatus member, std::vector<MemberStatus> peers)
+      : client_(client), member_(std::move(member)), peers_(std::move(peers)) {}
+
+  Task<Result<bool>> Run(uint64_t block_count) {
+    for (uint64_t block = 0; block < block_count && status_;) {
+      const ListBlocksRequest request{.replica_id = member_.member.replica_id,
+                                      .first_block = block};
+      const Result<ListBlocksReply> reply =
+          co_await CallIdempotent(client_, member_.member.store, request, kRequestTimeout);
+      if (!reply || !IsValidBlockList(reply->blocks, block, kMaxVolumeSize / kBlockSize)) {
+        RecordFailure(member_, reply ? "its block list is out of range" : reply.error().message);
+        break;
+      }
+      const std::vector<Chunk> chunks = SplitIntoChunks(reply->blocks.ranges);
+      const IndexedTask scan_chunk = [&](size_t index) { return ScanChunk(chunks[index]); };
+      co_await RunConcurrently(client_.GetLoop(), chunks.size(), kMaxConcurrentChunks, scan_chunk);
+      block = reply->blocks.end_block;
+    }
+    if (!status_) co_return std::unexpected(status_.error());
+    co_return has_exclusive_damage_;
+  }
+
+ private:
+  Task<> ScanChunk(Chunk chunk) {
+    EventLoop& loop = client_.GetLoop();
+    for (const TimePoint deadline = loop.GetTime() + kRepairTimeout; status_;) {
+      const bool is_exclusive = co_await HasExclusiveDamage(chunk);
+      if (!is_exclusive) break;
+      has_exclusive_damage_ |= loop.GetTime() >= deadline;
+      if (has_exclusive_damage_) break;
+      co_await Sleep(loop, kRetryInterval);
+    }
+  }
+
+  Task<bool> HasExclusiveDamage(Chunk chunk) {
+    const std::vector<bool> is_intact = co_await ReadChunk(member_, chunk);
+    if (std::ranges::count(is_intact, false) == 0) co_return false;
+    for (const MemberStatus& peer : peers_) {
+      const std::vector<bool> is_intact_on_peer = co_await ReadChunk(peer, chunk);
+      for (size_t index = 0; index < is_intact_on_peer.size(); ++index) {
+        if (is_intact_on_peer[index] && !is_intact[index]) co_return true;
+      }
+    }
+    co_return false;
+  }
+
+  // Returns whether each block of `chunk` is intact, or an empty vector after a failure.
+  Task<std::vector<bool>> ReadChunk(const MemberStatus& member, Chunk chunk) {
+    HashBlocksRequest request;
+    request.replica_id = member.member.replica_id;
+    request.ranges = chunk;
+    const Result<HashBlocksReply> reply =
+        co_await CallIdempotent(client_, member.member.store, std::move(request), kRequestTimeout);
+    std::vector<bool> is_intact;
+    if (!reply || reply->hashes.size() != CountBlocks(chunk)) {
+      RecordFailure(member, reply ? "wrong number of hashes" : reply.error().message);
+    } else {
+      for (const auto& hash : reply->hashes) is_intact.push_back(hash.has_value());
+    }
+    co_return is_intact;
+  }
+
+  void RecordFailure(const MemberStatus& member, std::string_view reason) {
+    if (!status_) return;
+    status_ = MakeError(ErrorCode::kUnavailable, "cannot read the replica on {}: {}",
+                        member.node_name, reason);
+  }
+
+  StoreClient& client_;
+  const MemberStatus member_;
+  const std::vector<MemberStatus> peers_;
+  Status status_;
+  bool has_exclusive_damage_ = false;
+};
+
+}  // namespace
+
+Task<Result<bool>> ScanForExclusiveDamage(StoreClient& client, MemberStatus member,
+                                          std::vector<MemberStatus> peers, uint64_t block_count) {
+  // The replica may not have the layout of a resize yet.
+  if (member.replica->size_bytes != 0) block_count = member.replica->size_bytes / kBlockSize;
+  DamageScanner scanner(client, std::move(member), std::move(peers));
+  co_return co_await scanner.Run(block_count);
+}
+
+}  // namespace walbd
