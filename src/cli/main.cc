@@ -1,6 +1,8 @@
+#include <fcntl.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "cli/bench/bench_command.h"
 #include "cli/cluster/cluster_commands.h"
@@ -20,9 +22,19 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Otherwise the next file or socket would take the place of a closed standard stream. The access
+// mode makes each use of that stream fail.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  ReserveStandardDescriptors();
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("walbd", walbd::CreateLogSink()));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %^%l%$ %v");
   spdlog::cfg::load_env_levels();

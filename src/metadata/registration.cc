@@ -100,8 +100,11 @@ Task<> Registration::WatchForRestore() {
   while (true) {
     const Result<RangePage> page = co_await store_.ReadPrefix(live_key_);
     if (page) {
-      WatchHandler ignore_event = [](const WatchEvent& /*event*/) {};
-      co_await store_.Watch(live_key_, page->revision, std::move(ignore_event));
+      // A clone of this process moves the key to its own lease, and revokes that when it exits.
+      WatchHandler on_event = [this](const WatchEvent& event) {
+        if (event.key == live_key_ && !event.value) is_check_scheduled_ = true;
+      };
+      co_await store_.Watch(live_key_, page->revision, std::move(on_event));
     }
     co_await Sleep(store_.GetLoop(), kRenewalInterval);
     is_check_scheduled_ = true;

@@ -38,6 +38,8 @@ Task<Result<uint64_t>> ZeroRanges(Device& device, std::vector<OffsetRange> range
     for (uint64_t offset = range.start; offset < range.end; offset += kBlockSize) {
       if (content && IsAllZero(content->span().subspan(offset - range.start, kBlockSize))) continue;
       Status written = co_await WriteDevice(device, offset, zeros, Device::Durability::kAfterSync);
+      // An unreadable block that needs space is a hole, which has no signature.
+      if (!written && !content && written.error().code == ErrorCode::kNoSpace) continue;
       if (!written) co_return std::unexpected(std::move(written.error()));
       ++block_count;
     }

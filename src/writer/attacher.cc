@@ -162,6 +162,8 @@ void Attacher::Evaluate() {
     EvaluateProbes();
   } else if (phase_ == Phase::kPromising) {
     EvaluatePromises();
+  } else if (phase_ == Phase::kActive && ownership_.CanCreateVmRecord()) {
+    Restart();  // A member that switched while it was away has completed the record's quorum.
   } else {
     FollowPromisedMembers();
     const auto is_lost_source = [this](const auto& member) {
@@ -326,6 +328,18 @@ void Attacher::EvaluatePromises() {
   Duration grace = Duration::zero();
   // While the stores' format versions differ, the last member may complete a quorum for the record.
   const bool are_versions_mixed = ownership_.AreFormatVersionsMixed();
+  // The cluster has switched, so a VM that wrote without a record would not exclude another.
+  if (are_versions_mixed && committed_epoch_ == 0 && options_.vm && !options_.is_read_only &&
+      options_.purpose == AttachPurpose::kServe) {
+    if (!is_any_pending && !std::exchange(has_reported_version_wait_, true)) {
+      spdlog::warn(
+          "volume {}: a VM waits until two reachable stores have left format version 1, which "
+          "cannot record its attachment; `walbd status` names full file systems and stopped nodes",
+          options_.layout.name);
+    }
+    phase_timer_.Stop();
+    return;
+  }
   if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
     grace = kPromiseGrace;
   const TimePoint quorum_time = quorum_time_.value_or(now);

@@ -127,6 +127,7 @@ class Attacher {
   EpochHistory epochs_;
   EpochHistory earlier_epochs_;  // See AttachReply.
   bool has_reported_loss_ = false;
+  bool has_reported_version_wait_ = false;
   uint64_t source_replica_id_ = 0;   // Whose log was adopted.
   uint64_t avoided_replica_id_ = 0;  // A source that the other members failed to fetch from.
   std::optional<TimePoint> phase_event_time_;  // When the phase's pending timeout started.

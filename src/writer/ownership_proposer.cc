@@ -61,6 +61,10 @@ bool OwnershipProposer::AreFormatVersionsMixed() const {
          !HasQuorum(CanSaveRecord);
 }
 
+bool OwnershipProposer::CanCreateVmRecord() const {
+  return options_.vm && record_.epoch == 0 && HasQuorum(CanSaveRecord);
+}
+
 Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachReply& adopted,
                                                                 uint64_t epoch) {
   OwnershipRecord record;

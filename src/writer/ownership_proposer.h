@@ -35,6 +35,8 @@ class OwnershipProposer {
 
   // Whether some members that have promised can save a record, but not a quorum of them.
   bool AreFormatVersionsMixed() const;
+  // Whether the last Propose was for a VM and had no record, and a quorum could now save one.
+  bool CanCreateVmRecord() const;
   // Requires a quorum of promises of `epoch`. `adopted` is the promise whose log the writer
   // continues.
   Result<OwnershipDecision> DecideFromPromises(const AttachReply& adopted, uint64_t epoch);

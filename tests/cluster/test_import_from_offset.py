@@ -19,3 +19,13 @@ def test_consumed_header_is_not_imported(cluster, directory, has_header):
                        stdin=input_file, check=True, timeout=TIMEOUT_SECONDS)
     cluster.run("volume", "export", "db", directory / "output")
     assert (directory / "output").read_bytes()[:1] == b"a"
+
+
+def test_closed_stdin_fails_the_import(cluster):
+    result = subprocess.run(["sh", "-c", 'exec "$@" <&-', "sh", cluster.executable, "volume",
+                             "import", "db", "-", "--size", "1M", "--config",
+                             cluster.get_config_path()],
+                            capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
+    assert result.returncode == 1
+    assert "Bad file descriptor" in result.stderr
+    assert "db" not in cluster.run("volume", "list").stdout.split()

@@ -50,5 +50,21 @@ TEST(RestoredLeaseTest, GatewayAndControllerRegisterAgainAlthoughTheirLeasesAreV
   for (const std::string& key : lost_keys) EXPECT_TRUE(server.GetEntries().contains(key)) << key;
 }
 
+TEST(RestoredLeaseTest, NodeRegistersAgainAfterACloneHasTakenItsKeysAndExited) {
+  Scenario scenario(1);
+  MemoryKeyValueServer& server = scenario.GetMetadataServer();
+  scenario.RunFor(2 * kLeaseTimeToLive);
+  const std::string& name = scenario.GetNode(kA).GetName();
+  const std::string record_key = keys::kNodePrefix + name;
+  const std::string live_key = keys::kLiveNodePrefix + name;
+  Transaction transaction;
+  transaction.mutations.push_back({record_key, server.GetEntries().at(record_key).value});
+  transaction.mutations.push_back({live_key, std::nullopt});
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(
+      scenario.GetAdmin().GetMetadata().Commit(std::move(transaction))));
+  scenario.RunFor(kLeaseTimeToLive);
+  EXPECT_TRUE(server.GetEntries().contains(live_key));
+}
+
 }  // namespace
 }  // namespace walbd::sim

@@ -78,6 +78,16 @@ TEST(ForeignSignaturesTest, OpeningErasesSignaturesAndKeepsTheData) {
   EXPECT_EQ(harness.Read(harness.GetReplica(1), {3, 1}), Tags{7});
 }
 
+TEST(ForeignSignaturesTest, UnreadableUnusedSpaceDoesNotFailAStoreOnAFullFileSystem) {
+  StoreHarness harness({.device_size = kDeviceSize});
+  harness.AppendStable(harness.CreateReplica(1, 16), MakeWrite({3, 1}, 7));
+  harness.Kill();
+  harness.disk.SetFileSystemFull(true);
+  harness.disk.MarkUnreadable(384 * kKiB);
+  ASSERT_TRUE(harness.Open());
+  EXPECT_EQ(harness.Read(harness.GetReplica(1), {3, 1}), Tags{7});
+}
+
 TEST(ForeignSignaturesTest, ExtentInTheTrailerIsErasedOnlyIfItIsFree) {
   const Superblock superblock = {.extent_count = 2};
   const uint64_t extents_end = superblock.GetExtentOffset(superblock.extent_count);
