@@ -20,4 +20,6 @@ running VM wait as well would stop its disk if etcd failed between the switches 
 **Cost.** In that state a VM cannot start, or reconnect after a gateway restart, until the node returns or the store has space. A volume none of whose
 reachable stores has switched behaves as before the switch.
 
+The finder's script now stops at the start of its NBD VM, which waits. The first test returns the node at that point.
+
 **Tests.** `test_unrecorded_vm_after_switch.py` and `test_unrecorded_running_vm.py` in `tests/cluster`.
