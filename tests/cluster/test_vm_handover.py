@@ -347,6 +347,8 @@ def test_restore_under_a_handover_fences_a_connected_plain_client(hosts, directo
         handle.pwrite(b"b" * BLOCK_SIZE, 0)
     restored.execute("cont")
     assert restored.read(0) == "a"
+    hosts.run_volume("handover", "end")
+    hosts.wait_for_attachment("gateway1", restored)
 
 
 def test_failed_restore_is_retried_under_the_same_handover(cluster, hosts, directory):

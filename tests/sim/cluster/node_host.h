@@ -43,10 +43,7 @@ class NodeHost final : public Host {
   const StoreReport& GetReport() const { return report_; }
   bool IsServing() const { return IsRunning() && report_.phase == StorePhase::kServing; }
   // The process waits for an operator to restart it.
-  bool HasFailed() const {
-    return IsRunning() &&
-           (report_.phase == StorePhase::kFailed || report_.phase == StorePhase::kIoError);
-  }
+  bool HasFailed() const { return IsRunning() && report_.phase == StorePhase::kFailed; }
   // Why the running process has not started, or an empty string.
   const std::string& GetStartFailure() const { return start_failure_; }
 

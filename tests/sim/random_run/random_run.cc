@@ -295,9 +295,11 @@ class RandomRun {
                                            report->differing_block_count));
   }
 
-  // A node does not erase a damaged store that etcd has no record of.
+  // A node does not erase a damaged store that etcd has no record of. It must leave kIoError by
+  // itself, unless its disk has lasting damage.
   bool NeedsOperator(const NodeHost& node) const {
     const StoreReport& report = node.GetReport();
+    if (report.phase == StorePhase::kIoError) return &node == damager_.GetDamagedNode();
     return node.HasFailed() || (report.phase == StorePhase::kDamaged &&
                                 !cluster_.GetPublishedProgress(report.record.store.store_id));
   }

@@ -14,6 +14,11 @@ class VolumeDeletionTest : public StubClusterTest {
     layout_ = Create("vm").value();
   }
 
+  void SetFormatVersion(uint32_t format_version) {
+    const std::string value = EncodeRecord(ClusterRecord{1, format_version});
+    ASSERT_TRUE(Await(metadata_.Commit({.mutations = {{keys::kCluster, value}}})));
+  }
+
   void AttachClient() {
     for (const Member& member : layout_.members) {
       GetReplica(member).status.has_client_owner = true;
@@ -29,6 +34,21 @@ class VolumeDeletionTest : public StubClusterTest {
         return Status{};
       });
     }
+  }
+
+  // Interrupts a deletion at its first `Request`, and a creation.
+  template <typename Request>
+  void ExpectCleanupAfterTimeout() {
+    InterruptAtRequest<Request>(stores_[0], DeleteVolume(cluster_, "vm"));
+    InterruptAtRequest<CreateReplicaRequest>(stores_[0], CreateVolume(cluster_, {"new", kGiB}));
+    const size_t replica_count = CountReplicas();
+    StartController({.abandoned_operation_timeout = 60s});
+    simulation_.RunFor(55s);
+    EXPECT_EQ(Await(catalog_.ListVolumes())->size(), 2);
+    EXPECT_EQ(CountReplicas(), replica_count);
+    simulation_.RunFor(10s);
+    EXPECT_TRUE(Await(catalog_.ListVolumes())->empty());
+    EXPECT_EQ(CountReplicas(), 0);
   }
 
   VolumeLayout layout_;
@@ -67,11 +87,11 @@ TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWins) {
 }
 
 TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWinsAtFormatVersion2) {
-  const std::string value = EncodeRecord(ClusterRecord{1, kExtensibleFormatVersion});
-  ASSERT_TRUE(Await(metadata_.Commit({.mutations = {{keys::kCluster, value}}})));
+  SetFormatVersion(kExtensibleFormatVersion);
   AttachClientAtRequest<DeleteReplicaRequest>();
   EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kConflict);
   EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm"))->health, Health::kOk);
+  for (const Member& member : layout_.members) EXPECT_EQ(GetReplica(member).status.generation, 2);
 }
 
 TEST_F(VolumeDeletionTest, CanceledDeletionDoesNotFinishAForcedRecovery) {
@@ -116,16 +136,12 @@ TEST_F(VolumeDeletionTest, ControllerDeletesTheReplicaOfAStoreThatWasDown) {
 }
 
 TEST_F(VolumeDeletionTest, ControllerFinishesInterruptedOperationsOnlyAfterTheTimeout) {
-  InterruptAtRequest<PrepareDeletionRequest>(stores_[0], DeleteVolume(cluster_, "vm"));
-  InterruptAtRequest<CreateReplicaRequest>(stores_[0], CreateVolume(cluster_, {"new", kGiB}));
-  const size_t replica_count = CountReplicas();
-  StartController({.abandoned_operation_timeout = 60s});
-  simulation_.RunFor(55s);
-  EXPECT_EQ(Await(catalog_.ListVolumes())->size(), 2);
-  EXPECT_EQ(CountReplicas(), replica_count);
-  simulation_.RunFor(10s);
-  EXPECT_TRUE(Await(catalog_.ListVolumes())->empty());
-  EXPECT_EQ(CountReplicas(), 0);
+  ExpectCleanupAfterTimeout<PrepareDeletionRequest>();
+}
+
+TEST_F(VolumeDeletionTest, ControllerFinishesInterruptedOperationsAtFormatVersion2) {
+  SetFormatVersion(kExtensibleFormatVersion);
+  ExpectCleanupAfterTimeout<DeleteReplicaRequest>();
 }
 
 TEST_F(VolumeDeletionTest, EmptiedEtcdDeletesNothing) {

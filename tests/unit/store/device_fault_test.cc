@@ -14,7 +14,7 @@ using testing::ElementsAre;
 // A store with one replica whose blocks 0 to 3 were written, one batch each, with tags 10 to 13.
 class DeviceFaultTest : public testing::Test {
  protected:
-  DeviceFaultTest() {
+  explicit DeviceFaultTest(const HarnessOptions& options = {}) : harness(options) {
     harness.CreateReplica(1, 4096);
     for (uint64_t block = 0; block < 4; ++block) {
       harness.AppendStable(GetLog(), MakeWrite({block, 1}, 10 + block));
@@ -265,6 +265,32 @@ TEST_F(DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
   for (int boot = 0; boot < 3; ++boot) {
     harness.Restart();
     EXPECT_EQ(GetLog().GetLastPosition().seq, seq);
+    EXPECT_FALSE(GetLog().IsSuspect());
+  }
+}
+
+// A batch of format version 2 has no parity block.
+class Version2DeviceFaultTest : public DeviceFaultTest {
+ protected:
+  Version2DeviceFaultTest() : DeviceFaultTest({.format_version = kExtensibleFormatVersion}) {}
+};
+
+TEST_F(Version2DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
+  const uint64_t torn_offset =
+      harness.superblock.GetJournal().offset + harness.store->GetProgress().durable_position;
+  harness.SetDelay(DiskOperation::kWrite, {torn_offset, kBlockSize}, 10s);
+  // The torn batch is one block, like the boot record that replaces it.
+  harness.Append(GetLog(), MakeZero({0, 1}));
+  harness.simulation.RunFor(1ms);
+  harness.Append(GetLog(), MakeWrite({1, 1}, 21));
+  harness.simulation.RunFor(50ms);
+  harness.Kill();
+  harness.disk.GetOptions().get_extra_delay = nullptr;
+  harness.disk.WriteBytes(torn_offset, std::vector<uint8_t>(kBlockSize));
+  ASSERT_EQ(FindInJournal(21), torn_offset + (2 * kBlockSize));
+  for (int boot = 0; boot < 2; ++boot) {
+    harness.Restart();
+    EXPECT_EQ(GetLog().GetLastPosition().seq, 5U);
     EXPECT_FALSE(GetLog().IsSuspect());
   }
 }
