@@ -11,6 +11,7 @@ source scripts/common.sh
 # The tests that should catch each bug, as a pytest -k expression. The default is the whole suite.
 declare -A tests_of_mutation=(
   [acknowledge-after-one-replica]='r1_one_replica or gateway_in_minority'
+  [copied-disk-votes]='r17_copies_are_refused_while or r17_disks_of_all_crashed'
   [empty-disk-votes]='r9_disk_that_forgot or two_lost_disks'
   [fenced-vm-returns]='vm_stays_fenced'
   [flush-older-version-over-newer]='s2_journal'
