@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.disks import fill_file_system, mount_tmpfs
+from harness.processes import start_child, stop_child
 from harness.raw_nbd import (NBD_CMD_READ, RawNbdClient, connect_to_gateway, encode_request,
                              encode_write)
 
@@ -59,7 +61,7 @@ def test_gateway_without_a_quorum_survives_under_a_memory_limit(cluster, write_s
 
 
 def test_gateway_threads_reuse_each_others_freed_memory(new_cluster, monkeypatch):
-    # By default jemalloc returns freed memory within 10 s, which a slow run would outlast.
+    # By default jemalloc returns freed memory within 1 s, which the run would outlast.
     monkeypatch.setenv("MALLOC_CONF", "dirty_decay_ms:-1")
     cluster = new_cluster
     cluster.configure(volatile_cache=False)
@@ -82,6 +84,38 @@ def test_gateway_threads_reuse_each_others_freed_memory(new_cluster, monkeypatch
 def test_process_starts_if_jemalloc_retains_no_mappings(new_cluster, monkeypatch):
     monkeypatch.setenv("MALLOC_CONF", "retain:false")
     assert "walbd" in new_cluster.run("--version").stdout
+
+
+@pytest.mark.root
+def test_large_writes_after_small_ones_stay_within_the_node_budget(new_cluster, create_volume,
+                                                                   directory, resources):
+    """A full file system stops node0's flusher, so that deep queues fill its journal twice."""
+    cluster, journal_size = new_cluster, 1024 * MIB
+    cluster.configure(volatile_cache=False)
+    mount_point = resources.enter_context(mount_tmpfs(directory / "node0", journal_size + 96 * MIB))
+    with cluster.edit_config("node0") as config:
+        config["node"]["stores"][0].update(path=str(mount_point / "store.img"),
+                                           journal_size=journal_size)
+    cluster.start_all()
+    uris = [create_volume(f"volume{index}", 4 * MIB).get_uri() for index in range(8)]
+    [sparse] = connect_to_new_volumes(cluster, "sparse", 1, 8 * MIB)
+    cluster.stop("node2")  # Each write waits for node0.
+    for index, write_size in enumerate([BLOCK_SIZE, 32 * BLOCK_SIZE]):
+        fill_file_system(mount_point / "filler")
+        sparse.write(index * MIB, b"a" * MIB)  # Its flush needs space.
+        load = start_child([cluster.executable, "bench", *(f"--uri={uri}" for uri in uris),
+                            "--overwrite", "--block-size", write_size, "--duration", 600,
+                            "--threads", 1, "--poll-us", 0, "--quiet"])
+        try:
+            cluster.wait_until(lambda: cluster.get_statistic("node0", "journal_unflushed_bytes")
+                               > 0.85 * journal_size, "the journal of node0 is full", 0.2)
+        finally:
+            (mount_point / "filler").unlink()
+            stop_child(load)
+        cluster.wait_until_flushed("node0")
+    # The budget is 2.25 GiB for the default journal of 2 GiB.
+    assert get_memory_bytes(cluster, "node0", "VmHWM") < journal_size * 2.25 / 2
+    cluster.start("node2")
 
 
 @pytest.mark.cluster_options(volatile_cache=False)
