@@ -1,0 +1,19 @@
+# A handover excludes a vhost-user source that has not attached yet
+
+Status: open
+
+Found by a model that tested clients.
+
+**Symptom.** `handover start` runs after a vhost-user VM's start or hot plug, but before its first attach. The guest may be booting or paused, or the
+attach may be waiting for nodes that have just restarted. Release 0.2 has all three results too.
+
+- With another gateway as the destination, the source's requests wait until the handover ends or the migration completes.
+- If `handover end` then runs while the destination waits for its migration, the source's gateway loses its grant. `volume attach` restores it.
+- With the source's own gateway as the destination, a write before the destination's start completes the handover. The migrated guest never gets its disk.
+
+**Cause.** A device attaches when a queue first starts, so the ownership record names no source. `Decider::AdmitVm` refuses the VM like any other
+one outside the destination, and admits it as the destination on that gateway. `CheckHandoverMayStart` cannot tell the volume from that of a saved VM.
+
+**Fix.** No fix has been tried yet. The gateway lists the VM at its handshake, and so knows that it is older than the handover.
+
+**Test.** `tests/cluster/test_handover_before_first_attach.py` shows the first and the third result. Its triggers are expected to fail.
