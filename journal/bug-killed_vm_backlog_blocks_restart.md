@@ -12,5 +12,6 @@ claims until they have run, or for `kDrainTimeout` (10 s). A new attach is retri
 
 **Fix.** A VM's session that has no client left and still has queued requests ends at once, as it did after `kDrainTimeout`. None of those
 requests has been acknowledged, and the next session's attach orders any that were in flight before its own.
+[A later fix](bug-killed_vm_backlog_in_shared_session.md) drops only the queued requests instead.
 
 **Test.** `test_vm_starts_after_the_owner_was_killed` in `tests/cluster/test_rate_limited_vms.py`.

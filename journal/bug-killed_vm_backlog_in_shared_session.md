@@ -1,6 +1,6 @@
 # A killed VM's rate-limited requests delay the next VM if it was read-only or had a live reader
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -10,6 +10,10 @@ attached and the next VM fails to start. With 15 queued requests at `--iops 1`, 
 **Cause.** [The earlier fix](bug-killed_vm_backlog_blocks_restart.md) ends only a writable VM's session that has no client left. `Export::CountClients`
 counts a live reader, and a session of read-only VMs has no `clients_.vm`.
 
-**Fix.** No fix has been tried yet. The export could drop the queued requests of each closed connection.
+**Fix.** `Export::CancelAbandonedRequests` drops the queued requests of each closed connection of a VM or a read-only client. None of them has
+reached the writer, so none takes effect. Requests that have reached it drain as without a limit. This replaces the earlier fix. A plain writer's
+queued requests still run, for up to 10 s, because it may close its connection right after `NBD_CMD_DISC`.
 
-**Test.** `tests/cluster/test_killed_vm_backlog.py`, whose triggers are expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cluster/test_killed_vm_backlog.py`.

@@ -98,8 +98,8 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   if (!handle) return;
   WALBD_CHECK(views_.has_value());
   const bool is_read_only = handle.mapped().is_read_only;
-  auto volume = std::make_unique<RestrictedVolume::ClientView>(is_read_only ? views_->read_only
-                                                                            : views_->restricted);
+  auto volume = std::make_unique<RestrictedVolume::ClientView>(
+      views_->restricted, is_read_only ? views_->read_only : views_->restricted);
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
   std::unique_ptr<ExportConnection> connection =
       create_connection({loop_, *volume, *this, meter_, memory_}, std::move(stream));
@@ -286,6 +286,14 @@ void Export::CloseObserversIfAlone() {
               TimePoint::max());
 }
 
+void Export::CancelAbandonedRequests() {
+  for (const Connection& entry : connections_) {
+    if (entry.connection->IsClosed() && (clients_.vm || entry.is_read_only)) {
+      entry.volume->CancelQueuedRequests();
+    }
+  }
+}
+
 void Export::Update() {
   ApplyLayout();
   if (views_) {
@@ -293,6 +301,7 @@ void Export::Update() {
         connections_, &ExportConnection::IsInSwitchover, &Connection::connection));
   }
   CloseObserversIfAlone();
+  CancelAbandonedRequests();
   for (auto& [handle_id, handle] : handles_) {
     if (!views_ || !handle.on_attached) continue;
     ExportInfo info = DescribeExport(layout_, handle.is_read_only);
@@ -310,9 +319,6 @@ void Export::Update() {
   StartConnections();
 
   if (CountClients() > 0 || is_ending_record_) return;
-  if (clients_.vm && views_ && views_->restricted.GetQueuedCount() > 0) {
-    return Abort({ErrorCode::kUnavailable, "the VM has disconnected with requests still queued"});
-  }
   if (!connections_.empty()) {
     if (!drain_timer_.IsPending()) drain_timer_.Start(kDrainTimeout);
     return;

@@ -124,7 +124,7 @@ class Export : private ExportConnection::Owner {
 
     Export& owner;
     RestrictedVolume restricted;  // By the volume's settings.
-    RestrictedVolume read_only;   // The same for read-only handles.
+    RestrictedVolume read_only;   // Fails the writes of read-only handles.
     uint64_t announced_size_bytes = 0;
   };
 
@@ -161,6 +161,9 @@ class Export : private ExportConnection::Owner {
   void ApplyLayout();
   // Closes the observers of a session of read-only VMs that has no other client.
   void CloseObserversIfAlone();
+  // Drops the queued requests of closed connections, which would keep the volume attached. Those of
+  // a plain writer still run, because it may close its connection right after NBD_CMD_DISC.
+  void CancelAbandonedRequests();
   void Update();
   bool ShouldWaitForReplicas();
   void EndRecord();

@@ -10,6 +10,14 @@ namespace {
 constexpr Duration kMinTimerDelay = 200us;
 constexpr Duration kWriteConditionPollInterval = 2ms;
 
+bool IsCancelled(const RestrictedVolume::ClientView* client) {
+  return client != nullptr && client->IsCancelled();
+}
+
+auto MakeCancellationError() {
+  return MakeError(ErrorCode::kUnavailable, "the connection closed while the request was queued");
+}
+
 }  // namespace
 
 RestrictedVolume::RestrictedVolume(EventLoop& loop, Volume& volume, const RateLimitBuckets& buckets)
@@ -33,10 +41,19 @@ void RestrictedVolume::SetLimitsSuspended(bool is_suspended) {
 }
 
 void RestrictedVolume::Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
+  ReadForClient(nullptr, offset, size, std::move(done));
+}
+
+void RestrictedVolume::ReadForClient(const ClientView* client, uint64_t offset, uint64_t size,
+                                     Callback<Result<BufferList>> done) {
   if (!MustQueue()) return volume_.Read(offset, size, std::move(done));
-  Enqueue(size, [this, offset, size, done = std::move(done)]() mutable {
-    volume_.Read(offset, size, std::move(done));
-  });
+  Enqueue(
+      size,
+      [this, client, offset, size, done = std::move(done)]() mutable {
+        if (IsCancelled(client)) return done(MakeCancellationError());
+        volume_.Read(offset, size, std::move(done));
+      },
+      client);
 }
 
 void RestrictedVolume::Write(uint64_t offset, Buffer data, Callback<Status> done) {
@@ -73,16 +90,35 @@ void RestrictedVolume::WriteZeroesForClient(const ClientView* client, uint64_t o
 
 void RestrictedVolume::GetAllocation(uint64_t offset, uint64_t size,
                                      Callback<std::vector<AllocationExtent>> done) {
+  GetAllocationForClient(nullptr, offset, size, std::move(done));
+}
+
+void RestrictedVolume::GetAllocationForClient(const ClientView* client, uint64_t offset,
+                                              uint64_t size,
+                                              Callback<std::vector<AllocationExtent>> done) {
   if (!MustQueue()) return volume_.GetAllocation(offset, size, std::move(done));
-  Enqueue(0, [this, offset, size, done = std::move(done)]() mutable {
-    volume_.GetAllocation(offset, size, std::move(done));
-  });
+  Enqueue(
+      0,
+      [this, client, offset, size, done = std::move(done)]() mutable {
+        if (IsCancelled(client)) return done({{.size = size, .is_hole = false}});
+        volume_.GetAllocation(offset, size, std::move(done));
+      },
+      client);
 }
 
 void RestrictedVolume::Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client,
                                bool is_write) {
   if (queue_.empty()) submit_timer_.Defer();
   queue_.push_back({payload_bytes, std::move(submit), client, is_write});
+}
+
+void RestrictedVolume::CancelRequests(const ClientView& client) {
+  std::vector<QueuedRequest> cancelled_requests;
+  for (QueuedRequest& request : std::exchange(queue_, {})) {
+    request.client == &client ? cancelled_requests.push_back(std::move(request))
+                              : queue_.push_back(std::move(request));
+  }
+  for (QueuedRequest& request : cancelled_requests) request.submit();
 }
 
 void RestrictedVolume::SubmitAdmittedRequests() {
@@ -101,7 +137,7 @@ void RestrictedVolume::SubmitAdmittedRequests() {
     }
     QueuedRequest request = std::move(queue_.front());
     queue_.pop_front();
-    if (request.client == nullptr || !request.client->IsRevoked()) {
+    if (!request.is_write || request.client == nullptr || !request.client->IsRevoked()) {
       request_bucket_.Take(1, now);
       byte_bucket_.Take(request.payload_bytes, now);
     }
@@ -110,6 +146,10 @@ void RestrictedVolume::SubmitAdmittedRequests() {
 }
 
 bool RestrictedVolume::RejectIfForbidden(const ClientView* client, Callback<Status>& done) const {
+  if (IsCancelled(client)) {
+    done(MakeCancellationError());
+    return true;
+  }
   if (client != nullptr && client->IsRevoked()) {
     done(MakeError(ErrorCode::kPermissionDenied, "the client's certificate is revoked"));
     return true;

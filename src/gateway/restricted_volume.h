@@ -23,34 +23,44 @@ class RestrictedVolume final : public Volume {
   // The volume as one client sees it. It outlives its outstanding requests.
   class ClientView final : public Volume {
    public:
-    explicit ClientView(RestrictedVolume& volume) : volume_(volume) {}
+    // `write_volume` takes the writes: `volume` itself, or a read-only one that fails them.
+    ClientView(RestrictedVolume& volume, RestrictedVolume& write_volume)
+        : volume_(volume), write_volume_(write_volume) {}
 
     // A queued write fails with kPermissionDenied if `is_revoked` is true when it leaves the queue.
     void SetRevocationCheck(std::function<bool()> is_revoked) {
       is_revoked_ = std::move(is_revoked);
     }
     bool IsRevoked() const { return is_revoked_ && is_revoked_(); }
+    // Completes the client's requests in the queue of `volume` inside this call, without running
+    // them or charging the rate limits. Reads and writes fail. No request may follow.
+    void CancelQueuedRequests() {
+      if (!std::exchange(is_cancelled_, true)) volume_.CancelRequests(*this);
+    }
+    bool IsCancelled() const { return is_cancelled_; }
 
     uint64_t GetSize() const override { return volume_.GetSize(); }
     bool PollSize(TimePoint time) override { return volume_.PollSize(time); }
     void Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) override {
-      volume_.Read(offset, size, std::move(done));
+      volume_.ReadForClient(this, offset, size, std::move(done));
     }
     void Write(uint64_t offset, Buffer data, Callback<Status> done) override {
-      volume_.WriteForClient(this, offset, std::move(data), std::move(done));
+      write_volume_.WriteForClient(this, offset, std::move(data), std::move(done));
     }
     void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override {
-      volume_.WriteZeroesForClient(this, offset, size, std::move(done));
+      write_volume_.WriteZeroesForClient(this, offset, size, std::move(done));
     }
     void GetAllocation(uint64_t offset, uint64_t size,
                        Callback<std::vector<AllocationExtent>> done) override {
-      volume_.GetAllocation(offset, size, std::move(done));
+      volume_.GetAllocationForClient(this, offset, size, std::move(done));
     }
     void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
 
    private:
     RestrictedVolume& volume_;
+    RestrictedVolume& write_volume_;
     std::function<bool()> is_revoked_;
+    bool is_cancelled_ = false;
   };
 
   // `volume` outlives it. `buckets` are those of the volume's previous session.
@@ -78,21 +88,27 @@ class RestrictedVolume final : public Volume {
   struct QueuedRequest {
     uint64_t payload_bytes = 0;
     Callback<> submit;
-    const ClientView* client = nullptr;  // Set only for a write.
+    const ClientView* client = nullptr;
     bool is_write = false;
   };
 
   bool MustQueue() const { return is_restricted_ || !queue_.empty(); }
   bool MayWrite() const { return !may_write_ || may_write_(loop_.GetTime()); }
   // `client` may be null in all of these.
+  void ReadForClient(const ClientView* client, uint64_t offset, uint64_t size,
+                     Callback<Result<BufferList>> done);
+  void GetAllocationForClient(const ClientView* client, uint64_t offset, uint64_t size,
+                              Callback<std::vector<AllocationExtent>> done);
   void WriteForClient(const ClientView* client, uint64_t offset, Buffer data,
                       Callback<Status> done);
   void WriteZeroesForClient(const ClientView* client, uint64_t offset, uint64_t size,
                             Callback<Status> done);
-  void Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client = nullptr,
+  void Enqueue(uint64_t payload_bytes, Callback<> submit, const ClientView* client,
                bool is_write = false);
+  void CancelRequests(const ClientView& client);
   void SubmitAdmittedRequests();
-  // Fails the write and returns true if the volume is read-only or `client` is revoked.
+  // Fails the write and returns true if the volume is read-only or `client` is revoked or
+  // cancelled.
   bool RejectIfForbidden(const ClientView* client, Callback<Status>& done) const;
 
   EventLoop& loop_;
