@@ -1,6 +1,6 @@
 # An undone resize blocks a handover's destination
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,7 +11,11 @@ Restarting the destination's gateway ends the wait. It happens on both front end
 **Cause.** [The fix for an undone resize](bug-conflicting_layout_blocks_volume.md) stops only a client's attach, and a standby never gets that far.
 `StandbyWriter::UpdateLayout` ignores the replicas' smaller layout, so `SampleQuorum` finds no quorum.
 
-**Fix.** No fix has been tried yet. The standby could stop once a quorum has a smaller layout of its generation or a later one.
+**Fix.** After a sample without a quorum, the standby reads the members' layouts (`IsResizeUndone`), and stops by the same rule as an attach.
+Its clients reconnect, and the new session has the real size. The standby also no longer polls without a delay while a member reports a
+later layout that is too small to adopt.
 
-**Test.** `tests/cluster/test_undone_resize_under_handover.py`, whose trigger is expected to fail. It writes the resized record itself, in place of
+**Cost.** The destination reconnects once. Without a quorum, a standby sends one more request to each member for each poll.
+
+**Test.** `tests/cluster/test_undone_resize_under_handover.py`, on both front ends. It writes the resized record itself, in place of
 a `volume resize` that is killed after its commit.

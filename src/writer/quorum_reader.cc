@@ -170,6 +170,17 @@ Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout) {
   co_return sample;
 }
 
+Task<bool> IsResizeUndone(StoreClient& client, VolumeLayout layout) {
+  std::vector<bool> has_smaller_layout;
+  for (const Member& member : layout.members) {
+    const GetLayoutRequest request{.replica_id = member.replica_id};
+    const auto reply = co_await client.Call(member.store, request, kRequestTimeout);
+    has_smaller_layout.push_back(reply && reply->layout.generation >= layout.generation &&
+                                 reply->layout.size_bytes < layout.size_bytes);
+  }
+  co_return !layout.HasQuorum([&](size_t index) { return !has_smaller_layout[index]; });
+}
+
 Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, uint64_t offset,
                                       uint64_t size) {
   WALBD_CHECK(sample.barrier_seq.has_value());

@@ -32,6 +32,10 @@ struct QuorumSample {
 // Asks every member for its status, and returns once the replies decide the result.
 Task<QuorumSample> SampleQuorum(StoreClient& client, VolumeLayout layout);
 
+// Whether no quorum is left beside the members that have a smaller layout of the generation of
+// `layout` or a later one. A restore of etcd causes that if it undoes a resize.
+Task<bool> IsResizeUndone(StoreClient& client, VolumeLayout layout);
+
 // `sample` has a barrier, and was requested after the read arrived. Fails with kCorruption if a
 // block is damaged on every source. After kUnavailable, the caller tries again with a new sample.
 Task<Result<Buffer>> ReadAfterBarrier(StoreClient& client, QuorumSample sample, uint64_t offset,

@@ -188,11 +188,22 @@ class StandbyWriter final : public Writer {
     for (Backoff backoff = kWaitingWritePollBackoff;;) {
       const QuorumSample sample = co_await SampleQuorum(client_, options_.layout);
       ApplySample(sample);
-      if (sample.newer_layout) continue;
+      if (sample.newer_layout && sample.newer_layout->size_bytes >= GetSize()) continue;
+      if (!sample.ownership && resize_check_task_.GetTaskCount() == 0) {
+        resize_check_task_.Spawn(CheckForUndoneResize());
+      }
       const bool is_urgent = options_.has_waiting_write && sample.ownership;
       co_await Sleep(loop_, is_urgent ? backoff.TakeDelay() : kPollInterval);
       if (!sample.ownership && options_.on_layout_doubtful) options_.on_layout_doubtful();
     }
+  }
+
+  Task<> CheckForUndoneResize() {
+    const uint64_t generation = options_.layout.generation;
+    const bool is_undone = co_await IsResizeUndone(client_, options_.layout);
+    if (!is_undone || generation != options_.layout.generation) co_return;
+    is_resize_undone_ = true;
+    update_timer_.Defer();
   }
 
   Task<> SampleSize() {
@@ -268,6 +279,14 @@ class StandbyWriter final : public Writer {
     if (has_seen_recovery_ && options_.vm && !IsOwner()) {
       return Stop({ErrorCode::kConflict, fmt::format("volume {} was recovered to an earlier state",
                                                      options_.layout.name)});
+    }
+    // Clients may have requests beyond the members' size, so only a new session can use their
+    // layout.
+    if (is_resize_undone_ && is_standby_) {
+      return Stop(
+          {ErrorCode::kConflict,
+           fmt::format("the resize of volume {} to {} bytes was undone, as by a restore of etcd",
+                       options_.layout.name, GetSize())});
     }
     if (HasHandoverEnded() && !IsOwner() && !IsBesideReadOnlyVm()) return LeaveStandby();
     if (!is_standby_ || !has_sample_ || is_registering_) return;
@@ -556,8 +575,8 @@ class StandbyWriter final : public Writer {
     queued_writes_.clear();
     rewrite_parts_.clear();
     for (Timer* timer : {&attached_timer_, &takeover_timer_, &probe_timer_}) timer->Stop();
-    for (TaskGroup* tasks :
-         {&standby_tasks_, &read_tasks_, &allocation_tasks_, &size_task_, &expiry_task_}) {
+    for (TaskGroup* tasks : {&standby_tasks_, &read_tasks_, &allocation_tasks_, &size_task_,
+                             &expiry_task_, &resize_check_task_}) {
       tasks->CancelAll();
     }
   }
@@ -588,6 +607,7 @@ class StandbyWriter final : public Writer {
   bool is_writer_attached_ = false;
   bool is_registering_ = false;
   bool has_seen_recovery_ = false;
+  bool is_resize_undone_ = false;
   Callback<> on_released_;
   std::unique_ptr<Writer> release_writer_;
   absl::btree_map<uint64_t, PendingRead> reads_;
@@ -606,6 +626,7 @@ class StandbyWriter final : public Writer {
   TaskGroup size_task_;
   TaskGroup expiry_task_;
   TaskGroup admission_task_;
+  TaskGroup resize_check_task_;
 };
 
 }  // namespace

@@ -6,15 +6,14 @@ import time
 import pytest
 
 from harness.cluster import NODES
-from harness.known_issues import parametrize_trigger
 from test_undone_resize import WATCH_DELAY_SECONDS, commit_resize
 
 WRITE_TIMEOUT_SECONDS = 25
 
 
 @pytest.mark.cluster_options(gateways=2)
-@pytest.mark.parametrize("front_end", ["nbd"])
-@parametrize_trigger("is_resized", "journal/bug-undone_resize_blocks_destination.md")
+@pytest.mark.parametrize("front_end", ["nbd", "vhost-user"])
+@pytest.mark.parametrize("is_resized", [False, True])
 def test_destination_writes_after_an_undone_resize(cluster, hosts, directory, is_resized):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
