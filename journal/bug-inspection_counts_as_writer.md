@@ -10,6 +10,10 @@ Found by a model that tested clients.
 **Cause.** NBD does not say whether a client will write. `Decider::Admit` sets `last_writer_session_id` when a session with a
 writable export name attaches, and `VmTracker::Attach` refuses a reader that knows another value.
 
-**Fix.** No fix has been tried yet. One option: record a plain session as the last writer at its first write.
+**Failed attempt.** A plain session stayed read-only until its first write, or until a handover started. The test below then passed.
+But a plain writer that had connected after a VM, and had not written yet, was disconnected at `handover start`: it counted as a new
+writer, which `AdmitPlainClient` refuses. So a remote QEMU whose guest had only read would lose its disk during its migration.
+
+One field says both which session is the source and which has written. Separating them changes the ownership record's format.
 
 **Test.** `test_read_only_vm_reconnects_after_qemu_img_info` in `tests/cluster/test_vm_spurious_refusals.py`, which is expected to fail.

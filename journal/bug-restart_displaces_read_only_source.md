@@ -12,6 +12,9 @@ since". After a restart during the handover, the source's reads wait too. Both h
 waiting. The restart releases them, and the destination attaches as a writer. During the handover, `Decider::AdmitPlainClient` admits only the
 session that was attached before the destination's registration, as for [a plain source](bug-plain_source_refused_after_restart.md).
 
-**Fix.** No fix has been tried yet.
+**Why it is open.** No fix has been tried. Without its claims, a source whose gateway restarts looks to the destination like one that has
+exited after a migration. If the destination waited in both cases, it would never get the volume after a migration. A timeout only narrows
+the case, because a gateway can be down for any time and an idle NBD guest does not reconnect. Telling them apart needs the read-only VM
+in the ownership record, which changes its format.
 
 **Test.** `tests/cluster/test_read_only_source_restart.py`, whose trigger is expected to fail. It has the restart after the handover's end.
