@@ -1,6 +1,6 @@
 # A client waits for good after a recovery whose survivor runs release 0.1
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that read the code.
 
@@ -13,6 +13,8 @@ does not make, or by a generation that follows the clock, which needs format ver
 **Fix.** On stores of format version 1, the writer also knows a recovery by its layout. That keeps at most one member of the writer's last
 epoch, and its generation is 1 higher (the command of 0.1) or at least 1,000. Ordinary replacements of two members take several generations.
 
-**What remains.** The command of 0.1 goes unrecognized if the writer has also missed another layout change. Its client must then disconnect.
+**What remains.** The command of 0.1 goes unrecognized if the writer has also missed another layout change. A model that tested the operator's
+tools showed it with a gateway that was paused during the recovery and a `volume set`. The session ends 10 s after its last client has
+disconnected, and a client that connects earlier waits too.
 
-**Test.** `tests/cluster/test_recovery_without_epoch_jump.py`.
+**Test.** `tests/cluster/test_recovery_without_epoch_jump.py`, in which that case is expected to fail.

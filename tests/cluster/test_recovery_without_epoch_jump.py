@@ -12,9 +12,18 @@ from harness.volume import connect
 DISCONNECT_TIMEOUT_SECONDS = 40
 
 
+class RequestTimeoutError(Exception):
+    pass
+
+
 @pytest.mark.skipif(not RELEASE_0_1.executable.exists(), reason="needs scripts/build-releases.sh")
-@pytest.mark.parametrize("is_old_command", [False, True])
-def test_recovery_that_loses_a_write_ends_the_session(new_cluster, create_volume, is_old_command):
+@pytest.mark.parametrize("is_old_command, misses_layout_change", [
+    (False, False), (True, False), (False, True),
+    pytest.param(True, True, marks=pytest.mark.xfail(
+        strict=False, raises=RequestTimeoutError,
+        reason="bug-recovery_on_old_store_hangs_client.md"))])
+def test_recovery_that_loses_a_write_ends_the_session(new_cluster, create_volume, is_old_command,
+                                                      misses_layout_change):
     cluster = new_cluster
     upgrade = Upgrade(cluster)
     with upgrade.use_old_release():
@@ -33,13 +42,20 @@ def test_recovery_that_loses_a_write_ends_the_session(new_cluster, create_volume
         cluster.get_store_path(node).unlink()
     upgrade.start_old("node0", "node1", "node2")
     run = upgrade.run_old if is_old_command else cluster.run
+    if misses_layout_change:
+        cluster.stop("controller0")  # Its maintenance writer would end the session.
+        cluster.pause("gateway0")
     run("volume", "force-recover", volume.name, "--yes")
+    if misses_layout_change:
+        run("volume", "set", volume.name, "--iops", 5000)
+        cluster.resume("gateway0")
 
     deadline = time.monotonic() + DISCONNECT_TIMEOUT_SECONDS
     with pytest.raises(nbd.Error):
         cookie = handle.aio_pread(nbd.Buffer(BLOCK_SIZE), 0)
         while not handle.aio_command_completed(cookie):
-            assert time.monotonic() < deadline, "the read still waits"
+            if time.monotonic() >= deadline:
+                raise RequestTimeoutError(f"the read has waited {DISCONNECT_TIMEOUT_SECONDS} s")
             handle.poll(200)
     del handle
     with connect(volume.get_uri()) as handle:
