@@ -30,12 +30,7 @@ Nothing that the gateway can write then reaches the destination. A reset clears 
 in-flight table, and never sends the migrated configuration space to a back end. The destination sees the same as after a correct migration of a
 guest without a driver during an outage.
 
-One option needs a new format: let the ownership record say that the source has served
-requests under the dirty log, until it reports a switchover. That report commits after the reply to `GET_VRING_BASE`, so a source that exits at once
-would cost a correct destination its disk. The reply would have to wait for the commit, which adds an attach to every migration's downtime.
+The record now [marks an unsynced log](bug-reset_before_close_skips_fence.md), but the destination's write after 2 s without a source ignores that mark.
+The report that clears it commits after the reply to `GET_VRING_BASE`, so a gateway that stops in between would cost a correct destination its disk.
 
-The fence at the source's exit also races. In 2 of 100 runs on a loaded machine, the guest wrote outdated memory although the gateway had returned
-before the switchover. The suspected cause is that QEMU 7.2 [reconnects without a handshake](bug-qemu7_first_restart_hangs_disk.md), so that
-`HasOnlyResetDevices` stays false. Fencing whenever no queue has started is untried, and may also fence a paused guest.
-
-**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py`. Its case `disconnected_source` is expected to fail, and so is `source` with a reset, which rarely does.
+**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py`. Its case `disconnected_source` is expected to fail.

@@ -17,8 +17,12 @@ earlier. `VmTracker::EndAttachment` set `fenced_handover_generation` only for a 
 releases then fence those destinations too. That only adds fencing, so it admits no writer. The first version missed a clean exit, as on SIGTERM,
 where QEMU disconnects its NBD disks first. So an unplug of such a disk fences too.
 
-**What remains.** The takeover. It does not involve the source's gateway, so it needs a new field in the ownership record, which has not been tried.
-By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
+**Fix of the takeover.** The ownership record [marks a source with an unsynced log](bug-reset_before_close_skips_fence.md), in an existing field.
+`Decider::Revoke` fences the destination of such a source instead of promoting it. That covers `detach --force` too, and needs no gateway of the source.
+Cost: if the source's gateway stops, or the quorum is lost, between the switchover and the commit of its report, a takeover fences a correct guest.
 
-**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The takeover's trigger case is expected to fail.
-So are the NBD cases with a reset, because [the fence races](bug-driver_reset_hides_lost_pages.md): one of 12 runs stored the outdated buffer.
+**What remains.** A takeover of another volume of that VM: an NBD disk, or a vhost-user disk without a request in pre-copy. Its record has no mark.
+The mark must commit before a request of the first disk completes, so each vhost-user completion would wait for the quorum of every other volume of the VM, and
+an idle NBD disk may have no session. That was not built. By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
+
+**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The trigger case of the takeover of another disk is expected to fail.

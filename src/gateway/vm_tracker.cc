@@ -14,6 +14,9 @@ namespace {
 
 constexpr Backoff kEndBackoff(100ms, 10s);
 constexpr Duration kSaveRetryInterval = 1s;
+// How long a release waits for CheckUnsyncedLog. A destination takes the volume after 2 s.
+constexpr Duration kLogCheckTimeout = 1s;
+constexpr Duration kLogCheckPollInterval = 5ms;
 // QEMU waits at most 16 s between two attempts to reconnect an NBD disk, and a refusal takes 2 s.
 constexpr Duration kMaxNbdRetryInterval = 20s;
 // QEMU accepts any size at a reconnect, and fails to open a new disk within 1 GiB of INT64_MAX.
@@ -58,6 +61,7 @@ struct VmTracker::Entry {
   // Both are set at the VM's first vhost-user reconnect after a restart of the gateway.
   std::shared_ptr<vhost_user::DirtyLogGroup> log_group;
   uint64_t reconnect_handover_generation = 0;
+  bool is_checking_log = false;  // CheckUnsyncedLog waits for a quorum.
 };
 
 // Counts a running open, which may be cancelled.
@@ -382,7 +386,10 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
       entry->interruption == Entry::Interruption::kAnyFrontEnd) {
     entry->log_group = options_.get_log_group(client.process_id);
     entry->reconnect_handover_generation = GetHandoverGeneration(layout);
-    if (entry->reconnect_handover_generation != 0) ShareLogGroupWithNbdDisks(*entry);
+    if (entry->reconnect_handover_generation != 0) {
+      ShareLogGroupWithNbdDisks(*entry);
+      tasks_.Spawn(CheckUnsyncedLog(entry, layout));
+    }
   }
   if (IsNumberedDisk(client, name)) disk.export_names.insert(client.export_name);
   co_await WaitUntilSaved();
@@ -580,6 +587,21 @@ Task<> VmTracker::RecordReconnectHandover(std::shared_ptr<Entry> entry) {
   if (layout) entry->reconnect_handover_generation = GetHandoverGeneration(*layout);
 }
 
+Task<> VmTracker::CheckUnsyncedLog(std::shared_ptr<Entry> entry, VolumeLayout layout) {
+  if (!options_.read_ownership || !entry->log_group || entry->disk.is_read_only) co_return;
+  entry->log_group->AddUnsyncedDisk();
+  entry->is_checking_log = true;
+  for (Backoff backoff = kEndBackoff;; co_await Sleep(loop_, backoff.TakeDelay())) {
+    const std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
+    if (record && !record->HasUnsyncedLog(entry->reconnect_handover_generation)) {
+      entry->log_group->RemoveUnsyncedDisk();
+    }
+    if (record || std::ranges::count(entries_, entry) == 0) break;
+    if (entry->layout) layout = *entry->layout;
+  }
+  entry->is_checking_log = false;
+}
+
 WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk) const {
   std::shared_ptr<vhost_user::DirtyLogGroup> group = options_.get_log_group(disk.vm.process_id);
   if (!group) return nullptr;
@@ -638,6 +660,13 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
   entry->disk.is_unplugged = !entry->has_exited;
   save_timer_.Defer();
   const ExportName name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
+  const auto is_checking_log = [&](const std::shared_ptr<Entry>& other) {
+    return other->is_checking_log && other->log_group == entry->log_group;
+  };
+  const TimePoint deadline = loop_.GetTime() + kLogCheckTimeout;
+  while (std::ranges::any_of(entries_, is_checking_log) && loop_.GetTime() < deadline) {
+    co_await Sleep(loop_, kLogCheckPollInterval);
+  }
   // Without a ring, the guest's memory could be neither sent again nor marked as incomplete.
   VmConditions conditions;
   // A QEMU that exits cleanly disconnects its NBD disks first.

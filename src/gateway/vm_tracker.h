@@ -96,6 +96,8 @@ class VmTracker final : public ExportProvider {
                                  const ExportName& name) const;
   void ShareLogGroupWithNbdDisks(const Entry& vhost_user_entry);
   Task<> RecordReconnectHandover(std::shared_ptr<Entry> entry);
+  // Counts the disk as unsynced in its log group, until the record shows that it is not.
+  Task<> CheckUnsyncedLog(std::shared_ptr<Entry> entry, VolumeLayout layout);
   // Lists a vhost-user device before it can receive a migration, so that no later handover admits
   // its guest.
   Task<Status> ListAtHandshake(VmIdentity vm, VolumeLayout layout);

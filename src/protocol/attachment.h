@@ -96,7 +96,7 @@ struct OwnershipRecord {
   // a handover.
   bool has_ended_attachment = false;
   // Of the last handover under which a plain writer has attached, or whose source had
-  // `may_have_lost_writes`. A guest's state may differ from the volume's.
+  // `may_have_lost_writes` or has an unsynced log. A guest's state may differ from the volume's.
   uint64_t outdated_handover_generation = 0;
 
   void Fence(const VmIdentity& vm) {
@@ -126,6 +126,12 @@ struct OwnershipRecord {
   bool NamesGateway(std::string_view gateway_name) const {
     return (attachment && attachment->gateway_name == gateway_name) ||
            (destination && destination->attachment.gateway_name == gateway_name);
+  }
+  // Whether the recorded VM has had requests in a pre-copy under the handover `generation`, and has
+  // reported no end of it. QEMU discards those pages of its dirty log if the gateway stops.
+  bool HasUnsyncedLog(uint64_t generation) const {
+    return attachment && !may_have_lost_writes && generation == outdated_handover_generation &&
+           generation != 0 && generation != completed_handover_generation;
   }
   // Whether the destination of `handover` has taken the volume.
   bool HasCompleted(const Handover& handover) const {

@@ -99,9 +99,24 @@ class Decider {
     if (record_.may_have_lost_writes && settings_.handover) {
       record_.outdated_handover_generation = settings_.handover->generation;
     }
+    if (IsOwner() && !record_.may_have_lost_writes) UpdateUnsyncedLog();
     if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
     if (record_.destination) UpdateDestination(*record_.destination);
     if (record_.attachment && IsGone(*record_.attachment)) EndAttachment();
+  }
+
+  void UpdateUnsyncedLog() {
+    if (options_.has_unsynced_log == false) {
+      ClearUnsyncedLog();
+    } else if (options_.has_unsynced_log == true && settings_.handover &&
+               !record_.HasCompletedHandover(settings_)) {
+      record_.outdated_handover_generation = settings_.handover->generation;
+    }
+  }
+
+  void ClearUnsyncedLog() {
+    uint64_t& generation = record_.outdated_handover_generation;
+    if (record_.HasUnsyncedLog(generation)) generation = 0;
   }
 
   // The end of a handover does not show which of the two VMs runs. A later write of the source
@@ -149,6 +164,7 @@ class Decider {
 
   // A registered destination succeeds the VM that had the volume.
   void EndAttachment() {
+    ClearUnsyncedLog();
     record_.has_ended_attachment |= record_.attachment.has_value();
     record_.attachment.reset();
     record_.may_have_lost_writes = false;
@@ -210,7 +226,12 @@ class Decider {
       if (is_takeover ? waiting.gateway_name != options_.owner_name : is_revoked(waiting))
         record_.FenceDestination();
     }
-    if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) FenceAttachment();
+    if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) {
+      if (record_.destination && record_.HasUnsyncedLog(record_.destination->handover_generation)) {
+        record_.FenceDestination();
+      }
+      FenceAttachment();
+    }
     if (is_takeover) CompleteOpenHandover();
   }
 
@@ -290,7 +311,8 @@ class Decider {
       return RefuseMigratedGuest(name_, options_.owner_name);
     }
     if (options_.requires_handover && !may_be_recorded && settings_.handover &&
-        settings_.handover->generation == record_.outdated_handover_generation) {
+        settings_.handover->generation == record_.outdated_handover_generation &&
+        !record_.HasUnsyncedLog(settings_.handover->generation)) {
       return RefuseForPlainWriter();
     }
     if (record_.attachment && !MayBeDestination()) return RefuseFor(*record_.attachment);

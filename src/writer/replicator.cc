@@ -101,14 +101,17 @@ void Replicator::AllowWrites() {
 }
 
 void Replicator::ReportMigrationStep(MigrationStep step) {
+  if (step != MigrationStep::kBacklog) options_.has_unsynced_log = step == MigrationStep::kPreCopy;
   if (!options_.vm || !options_.layout.settings.handover) return;
   if (step == MigrationStep::kBacklog && follows_waiting_write_.value_or(false)) {
     step = MigrationStep::kPreCopy;
   }
   // The guest's writes must not commit under a step that hides an uncommitted switchover or resume.
   const MigrationStep pending = options_.migration_step;
+  if (pending == MigrationStep::kResumed && step == MigrationStep::kPreCopy) {
+    return attacher_.Restart();  // For `has_unsynced_log`.
+  }
   if ((pending == MigrationStep::kSwitchover && step == MigrationStep::kResumed) ||
-      (pending == MigrationStep::kResumed && step == MigrationStep::kPreCopy) ||
       ((pending == MigrationStep::kResumed || pending == MigrationStep::kPreCopy) &&
        step == MigrationStep::kBacklog)) {
     return;

@@ -62,6 +62,8 @@ struct WriterOptions {
   // kRelease fences the destination of this handover, which would otherwise succeed `vm`.
   uint64_t fenced_handover_generation = 0;
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
+  // See OwnershipRecord::HasUnsyncedLog. If absent, the attach keeps the record's value.
+  std::optional<bool> has_unsynced_log;
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;
   AttachPurpose purpose = AttachPurpose::kServe;

@@ -12,9 +12,7 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
 
 
 @pytest.mark.parametrize("reset_side,resets_device", [
-    ("source", False), ("destination", False), ("destination", True),
-    pytest.param("source", True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="the fence at the source's exit races")),
+    ("source", False), ("destination", False), ("destination", True), ("source", True),
     pytest.param("disconnected_source", True, marks=pytest.mark.xfail(
         raises=AssertionError, strict=False,
         reason="a device reset discards the mark of an unread dirty log"))])

@@ -10,17 +10,25 @@ from harness.guest import get_attach_arguments
 from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from harness.volume import connect
-from test_vm_pre_copy import complete_migration, stop_gateway_after_read_in_pre_copy
+from test_vm_pre_copy import complete_migration, complete_read_in_pre_copy
+from test_vm_switchover import migrate_without_switchover
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-def migrate_across_restart(cluster, hosts, resets_device):
-    """Returns the source, the destination, and the character in the buffer of its read of "a"."""
-    source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
-    if resets_device:
-        source.reset_device()
+def migrate_across_restart(cluster, hosts, resets_device, resets_before_close=False):
+    """Returns the source, the destination, and the character in the buffer of its read of "a".
+
+    With `resets_before_close`, QEMU 7.2 reconnects without a handshake."""
+    source, destination, read = complete_read_in_pre_copy(cluster, hosts)
+    if resets_before_close:
+        with source.reset_device_after_suspension():
+            cluster.kill("gateway0")
+    else:
+        cluster.kill("gateway0")
+        if resets_device:
+            source.reset_device()
     cluster.start("gateway0")
     hosts.wait_for_attachment("gateway0", source)
     if not resets_device:
@@ -38,22 +46,8 @@ def read_byte_after_exit(cluster, volume, destination):
         return handle.pread(1, 0)
 
 
-@parametrize_trigger("resets_device", "journal/bug-release_fence_is_bypassed.md")
-def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_device):
-    source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
-    hosts.run_volume("takeover", "--to", "gateway1", "--yes")
-    source.kill()
-    if resets_device:
-        destination.start_driver()
-    destination.submit_write(0, character)
-    assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
-
-
-@pytest.mark.parametrize("resets_device", [False, pytest.param(True, marks=pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="the fence at the source's exit races"))])
-@pytest.mark.parametrize("sends_sigterm", [False, True])
-def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume, monkeypatch,
-                                                       resets_device, sends_sigterm):
+def add_nbd_disk(cluster, hosts, create_volume, monkeypatch):
+    """Returns a volume that every later VM of `hosts` has as its second disk."""
     nbd_volume = create_volume("volume1", MIB)
     get_vhost_user_arguments = hosts.get_arguments
 
@@ -67,11 +61,82 @@ def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_vo
                 "-device", f"virtio-blk-pci,id=second,drive={node_name},addr=10"]
 
     monkeypatch.setattr(hosts, "get_arguments", get_arguments)
+    return nbd_volume
+
+
+def submit_nbd_write(vm, character):
+    """The scripted guest drives one device, so the monitor copies its buffer to the second disk."""
+    command = f'qemu-io -d second/virtio-backend "aio_write -q -P {ord(character)} 0 4k"'
+    vm.execute("human-monitor-command", **{"command-line": command})
+
+
+@pytest.mark.parametrize("resets_device", [False, True])
+def test_outdated_buffer_is_not_written_after_a_takeover(cluster, hosts, resets_device):
+    source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
+    hosts.run_volume("takeover", "--to", "gateway1", "--yes")
+    source.kill()
+    if resets_device:
+        destination.start_driver()
+        destination.submit_write(0, character)
+    else:
+        destination.write(0, character)
+    assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
+
+
+@pytest.mark.parametrize("resets_device", [False, True])
+@pytest.mark.parametrize("sends_sigterm", [False, True])
+def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_volume, monkeypatch,
+                                                       resets_device, sends_sigterm):
+    nbd_volume = add_nbd_disk(cluster, hosts, create_volume, monkeypatch)
     source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
     if sends_sigterm:
         source.terminate_process()
     source.kill()
-    # The scripted guest drives one device, so the monitor copies its buffer to the second disk.
-    command = f'qemu-io -d second/virtio-backend "aio_write -q -P {ord(character)} 0 4k"'
-    destination.execute("human-monitor-command", **{"command-line": command})
+    submit_nbd_write(destination, character)
     assert read_byte_after_exit(cluster, nbd_volume, destination) in (b"\0", b"a")
+
+
+@parametrize_trigger("resets_device", "journal/bug-release_fence_is_bypassed.md")
+def test_outdated_buffer_is_not_written_after_a_takeover_of_another_disk(
+        cluster, hosts, create_volume, monkeypatch, resets_device):
+    nbd_volume = add_nbd_disk(cluster, hosts, create_volume, monkeypatch)
+    source, destination, character = migrate_across_restart(cluster, hosts, resets_device)
+    cluster.run("volume", "takeover", nbd_volume.name, "--to", "gateway1", "--yes")
+    source.kill()
+    submit_nbd_write(destination, character)
+    assert read_byte_after_exit(cluster, nbd_volume, destination) in (b"\0", b"a")
+
+
+def test_reconnect_without_a_handshake_fences_every_disk(cluster, hosts, create_volume,
+                                                         monkeypatch):
+    nbd_volume = add_nbd_disk(cluster, hosts, create_volume, monkeypatch)
+    source, destination, character = migrate_across_restart(
+        cluster, hosts, resets_device=True, resets_before_close=True)
+    assert character == "?"
+    source.kill()
+    destination.start_driver()
+    destination.submit_write(0, character)
+    submit_nbd_write(destination, character)
+    assert read_byte_after_exit(cluster, nbd_volume, destination) == b"\0"
+    assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_restart_after_a_migration_fences_no_disk(cluster, hosts, create_volume, monkeypatch,
+                                                  qemu_version, is_paused):
+    nbd_volume = add_nbd_disk(cluster, hosts, create_volume, monkeypatch)
+    if is_paused:
+        source, destination = migrate_without_switchover(hosts)
+    else:
+        source, destination, _ = complete_read_in_pre_copy(cluster, hosts)
+        complete_migration(source, destination)
+        time.sleep(BLOCKED_SECONDS)  # The report of the switchover commits.
+    hosts.restart_gateway()
+    hosts.wait_for_attachment("gateway0", source)
+    if qemu_version == 10:
+        time.sleep(BLOCKED_SECONDS)  # It starts the queue after its handshake.
+    source.kill()
+    for volume in (hosts.volume, nbd_volume):
+        cluster.wait_until(
+            lambda: (volume.get_info()["attachment"] or {}).get("process_id") == destination.pid,
+            f"the destination has {volume.name}")

@@ -8,7 +8,7 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-def stop_gateway_after_read_in_pre_copy(cluster, hosts):
+def complete_read_in_pre_copy(cluster, hosts):
     """Returns the source, the destination, and a read of "a" whose page was sent before it."""
     source = hosts.start_owner()
     source.fill_memory()
@@ -24,6 +24,11 @@ def stop_gateway_after_read_in_pre_copy(cluster, hosts):
         "the request's pages have been sent")
     cluster.resume(*NODES)
     assert source.wait_for(request) == "a"
+    return source, destination, request
+
+
+def stop_gateway_after_read_in_pre_copy(cluster, hosts):
+    source, destination, request = complete_read_in_pre_copy(cluster, hosts)
     cluster.kill("gateway0")
     return source, destination, request
 

@@ -177,6 +177,10 @@ void Connection::UpdateMigrationStep() {
   const bool was_in_pre_copy =
       std::exchange(is_in_pre_copy_, is_started_ && is_logging && is_running);
   if (is_started_ && is_running && !is_logging) ReportMigrationStep(MigrationStep::kResumed);
+  // Requests from before the pre-copy also store to guest memory.
+  if (is_in_pre_copy_ && !was_in_pre_copy && GetOutstandingCount() > 0) {
+    ReportMigrationStep(MigrationStep::kPreCopy);
+  }
   if (!is_logging || is_running) return;
   if (was_in_pre_copy) ReportMigrationStep(MigrationStep::kSwitchover);
   // Without a record, a handover is optional, and the destination needs the volume to be free.

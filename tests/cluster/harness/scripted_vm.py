@@ -118,6 +118,17 @@ class ScriptedVm:
         """Stops the queue, as a guest does when it unbinds its driver."""
         self._call("outb", _STATUS, 0)
 
+    @contextlib.contextmanager
+    def reset_device_after_suspension(self) -> Iterator[None]:
+        """Suspends QEMU for the block. It then resets the device before it sees a closed socket."""
+        with self.suspend_process():
+            stat_path = Path(f"/proc/{self.pid}/stat")
+            wait_until(lambda: stat_path.read_text().rpartition(")")[2].split()[0] == "T",
+                       "QEMU is suspended", 0.001)
+            print("outb", _STATUS, 0, file=self._qtest, flush=True)
+            yield
+        assert self._qtest.readline().split() == ["OK"]
+
     def unplug(self) -> None:
         """Removes the virtio device, and then an NBD disk's block node."""
         device_id = next(child["name"] for child in self.execute(

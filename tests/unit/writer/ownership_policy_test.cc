@@ -290,6 +290,38 @@ TEST_F(OwnershipPolicyTest, WriteFencesTheDestinationOnlyAfterASwitchover) {
   EXPECT_EQ(GetOwnerId(), 1);
 }
 
+TEST_F(OwnershipPolicyTest, RevocationFencesTheDestinationOnlyWhileTheLogIsUnsynced) {
+  const auto report_log = [this](std::optional<bool> is_unsynced) {
+    WriterOptions options = MakeResumingOptions("source", 1);
+    options.has_unsynced_log = is_unsynced;
+    ASSERT_TRUE(Attach(std::move(options)));
+  };
+  OpenHandover();
+  report_log(true);
+  report_log(std::nullopt);
+  WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
+  options.requires_handover = true;
+  ASSERT_TRUE(Attach(std::move(options)));
+  const OwnershipState unsynced_state = state_;
+  Revoke("source");
+  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2), MakeVm(1)));
+  state_ = unsynced_state;
+  report_log(false);
+  Revoke("source");
+  EXPECT_EQ(GetOwnerId(), 2);
+}
+
+TEST_F(OwnershipPolicyTest, ReleaseClearsAnUnsyncedLog) {
+  OpenHandover();
+  WriterOptions options = MakeResumingOptions("source", 1);
+  options.has_unsynced_log = true;
+  ASSERT_TRUE(Attach(std::move(options)));
+  ASSERT_TRUE(Release("source", 1));
+  options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
+  options.requires_handover = true;
+  EXPECT_TRUE(Attach(std::move(options)));
+}
+
 TEST_F(OwnershipPolicyTest, ForcedAttachRechecksTheSwitchover) {
   OpenHandover();
   ASSERT_TRUE(Register(2));
