@@ -22,6 +22,7 @@ where QEMU disconnects its NBD disks first. So an unplug of such a disk fences t
 Cost: if the source's gateway stops, or the quorum is lost, between the switchover and the commit of its report, a takeover fences a correct guest.
 
 **What remains.** A takeover of another volume of that VM: an NBD disk, or a vhost-user disk without a request in pre-copy. Its record has no mark.
+By reading, that volume's destination can also [precede the release](bug-same_host_destination_not_fenced.md) if both VMs use one gateway.
 The mark must commit before a request of the first disk completes, so each vhost-user completion would wait for the quorum of every other volume of the VM, and
 an idle NBD disk may have no session. That was not built. By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
 

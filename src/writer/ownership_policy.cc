@@ -102,7 +102,14 @@ class Decider {
     if (IsOwner() && !record_.may_have_lost_writes) UpdateUnsyncedLog();
     if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
     if (record_.destination) UpdateDestination(*record_.destination);
-    if (record_.attachment && IsGone(*record_.attachment)) EndAttachment();
+    // Only the source's release knows whether a restart of its gateway has lost that log.
+    if (record_.attachment && IsGone(*record_.attachment) && !MayDestinationLackPages()) {
+      EndAttachment();
+    }
+  }
+
+  bool MayDestinationLackPages() const {
+    return record_.destination && record_.HasUnsyncedLog(record_.destination->handover_generation);
   }
 
   void UpdateUnsyncedLog() {
@@ -227,9 +234,7 @@ class Decider {
         record_.FenceDestination();
     }
     if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) {
-      if (record_.destination && record_.HasUnsyncedLog(record_.destination->handover_generation)) {
-        record_.FenceDestination();
-      }
+      if (MayDestinationLackPages()) record_.FenceDestination();
       FenceAttachment();
     }
     if (is_takeover) CompleteOpenHandover();

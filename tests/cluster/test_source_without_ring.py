@@ -121,6 +121,24 @@ def test_reconnect_without_a_handshake_fences_every_disk(cluster, hosts, create_
     assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
 
 
+@pytest.mark.parametrize("qemu_version", [10], indirect=True)  # Its destination reconnects.
+def test_destination_on_the_same_gateway_is_fenced(cluster, hosts, qemu_version):
+    source, destination, read = complete_read_in_pre_copy(cluster, hosts, "gateway0")
+    cluster.kill("gateway0")
+    source.reset_device()
+    cluster.start("gateway0")
+    hosts.wait_for_attachment("gateway0", source)
+    complete_migration(source, destination)
+    character = destination.get_buffer_character(read)
+    destination.start_driver()
+    hosts.wait_until_completed_or_waiting(destination, destination.submit_write(0, character))
+    cluster.pause("etcd0")  # The destination sees the exit while the release looks the volume up.
+    source.kill()
+    time.sleep(BLOCKED_SECONDS)
+    cluster.resume("etcd0")
+    assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
+
+
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_restart_after_a_migration_fences_no_disk(cluster, hosts, create_volume, monkeypatch,
                                                   qemu_version, is_paused):

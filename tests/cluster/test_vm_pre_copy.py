@@ -8,12 +8,12 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-def complete_read_in_pre_copy(cluster, hosts):
+def complete_read_in_pre_copy(cluster, hosts, gateway="gateway1"):
     """Returns the source, the destination, and a read of "a" whose page was sent before it."""
     source = hosts.start_owner()
     source.fill_memory()
-    hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination, uri = hosts.start_destination("gateway1")
+    hosts.run_volume("handover", "start", "--to", gateway)
+    destination, uri = hosts.start_destination(gateway)
     cluster.wait_until(lambda: hosts.volume.get_info()["destination"], "it is recorded")
     source.write(1, "b")
     cluster.pause(*NODES)  # Only the gateway writes the request's pages during pre-copy.

@@ -311,6 +311,19 @@ TEST_F(OwnershipPolicyTest, RevocationFencesTheDestinationOnlyWhileTheLogIsUnsyn
   EXPECT_EQ(GetOwnerId(), 2);
 }
 
+TEST_F(OwnershipPolicyTest, OnlyTheReleaseOfASourceWithAnUnsyncedLogPromotesTheDestination) {
+  OpenHandover();
+  WriterOptions options = MakeResumingOptions("source", 1);
+  options.has_unsynced_log = true;
+  ASSERT_TRUE(Attach(std::move(options)));
+  ASSERT_TRUE(Register(2));
+  exited_ids_.insert(1);
+  EXPECT_TRUE(Attach(MakeOptions("source", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
+  EXPECT_EQ(GetOwnerId(), 1);
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_EQ(GetOwnerId(), 2);
+}
+
 TEST_F(OwnershipPolicyTest, ReleaseClearsAnUnsyncedLog) {
   OpenHandover();
   WriterOptions options = MakeResumingOptions("source", 1);
