@@ -38,3 +38,8 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 ## Tests
 
 `tests/cluster/test_vm_switchover.py`. Its expected failure shows the first remaining case.
+
+## Reproduction
+
+The script's control expected the destination's write beside a running source, and that write now waits. The adapted control
+stops the source, and then reads the write back.
