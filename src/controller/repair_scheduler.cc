@@ -207,7 +207,7 @@ void RepairScheduler::QueueWork(const Survey& survey) {
   if (is_rebuilding) DelayRebalancing();
   QueueMoves(planner);
   std::ranges::stable_sort(queue_, {}, [](const QueuedRepair& repair) {
-    return std::tuple(repair.is_move, repair.current_replica_count, repair.has_failed,
+    return std::tuple(repair.is_move, repair.current_replica_count, repair.retry_time,
                       !repair.has_started_replacement);
   });
 }
@@ -288,10 +288,12 @@ void RepairScheduler::QueueMove(const PlannedMove& planned) {
 
 void RepairScheduler::Enqueue(QueuedRepair repair) {
   const auto failure = past_failures_.find(repair.volume_name);
-  repair.has_failed = failure != past_failures_.end();
-  if (repair.has_failed) failures_.insert(*failure);
+  if (failure != past_failures_.end()) {
+    repair.retry_time = failure->second.retry_time;
+    failures_.insert(*failure);
+  }
   if (running_volume_names_.contains(repair.volume_name) ||
-      (repair.has_failed && loop_.GetTime() < failure->second.retry_time)) {
+      (repair.retry_time && loop_.GetTime() < *repair.retry_time)) {
     return;
   }
   queue_.push_back(std::move(repair));

@@ -38,7 +38,8 @@ class RepairScheduler {
     uint64_t layout_hash = 0;             // Of the layout that the other fields were derived from.
     std::vector<std::string> node_names;  // Of the members that take part.
     size_t current_replica_count = 0;
-    bool has_failed = false;
+    // Of its last failure. The oldest goes first, so that stalled repairs take turns.
+    std::optional<TimePoint> retry_time;
     bool has_started_replacement = false;
     bool is_move = false;
     // Present if the first step adds a learner. Its store is chosen when the repair starts.

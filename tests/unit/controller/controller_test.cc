@@ -204,6 +204,33 @@ TEST_F(ControllerTest, StalledRepairGivesUpItsSlots) {
   EXPECT_EQ(ListReplacements().size(), 2);
 }
 
+TEST_F(ControllerTest, StalledRepairsDoNotStarveOneThatHasFailedBefore) {
+  AddNodes(3);
+  for (const VolumeLayout& layout : CreateMany(3)) {
+    GetReplica(layout.members[0]).status.state = ReplicaState::kSuspect;
+  }
+  StartController({.max_repairs_per_node = 1});
+  simulation_.RunFor(220s);
+  ASSERT_EQ(ListReplacements().size(), 3);
+  // A survey asks for all of a store's replicas, and a running repair for its own.
+  std::set<uint64_t> polled_replica_ids;
+  for (StubStore& store : stores_) {
+    store.SetRequestHook([&](const Message& message) -> Status {
+      const auto* request = std::get_if<GetStatusRequest>(&message);
+      if (request != nullptr && request->replica_ids) {
+        polled_replica_ids.insert(request->replica_ids->begin(), request->replica_ids->end());
+      }
+      return {};
+    });
+  }
+  simulation_.RunFor(220s);
+  controller_.reset();
+  for (const VolumeLayout& layout : ListReplacements()) {
+    EXPECT_TRUE(polled_replica_ids.contains(layout.members.back().replica_id)) << layout.name;
+  }
+  for (StubStore& store : stores_) store.SetRequestHook(nullptr);
+}
+
 TEST_F(ControllerTest, MemberThatCannotGrowIsReplaced) {
   AddNodes(4);
   const Member full_member = Create("vm")->members[0];
