@@ -23,10 +23,19 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
     pytest.param(True, True, True, marks=pytest.mark.xfail(
         raises=AssertionError, strict=False, reason="QEMU 7.2 does not start the queues"))])
 def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(
-        cluster, hosts, create_volume, monkeypatch, is_down_at_switchover, resumes_as_owner,
-        resumes_without_gateway):
+        cluster, hosts, create_volume, directory, monkeypatch, is_down_at_switchover,
+        resumes_as_owner, resumes_without_gateway):
     nbd_volume = create_volume("volume1", MIB)
-    get_vhost_user_arguments = hosts.get_arguments
+    get_direct_arguments = hosts.get_arguments
+    source_socket_link = directory / f"{hosts.volume.name}.sock"
+
+    def get_vhost_user_arguments(gateway, options):
+        arguments = get_direct_arguments(gateway, options)
+        if gateway != "gateway0":
+            return arguments
+        socket_path = re.search(",path=([^,]+)", " ".join(arguments))[1]
+        source_socket_link.symlink_to(socket_path)
+        return [argument.replace(socket_path, str(source_socket_link)) for argument in arguments]
 
     def get_arguments(gateway, options):
         if gateway == "gateway1":
@@ -41,6 +50,9 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(
     monkeypatch.setattr(hosts, "get_arguments", get_arguments)
     source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
     if is_down_at_switchover:
+        if resumes_as_owner:
+            # After a vhost-user reconnect, the source's exit would fence the destination.
+            source_socket_link.unlink()
         # QEMU's flush of the NBD disk delays the switchover until the gateway has returned.
         restart = threading.Timer(BLOCKED_SECONDS, cluster.start, ["gateway0"])
         restart.start()
