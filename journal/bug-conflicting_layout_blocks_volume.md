@@ -1,6 +1,6 @@
 # An etcd restore during a layout change can leave a volume unavailable
 
-Status: open
+Status: partly fixed
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 

@@ -5,10 +5,25 @@ Status: open
 Found by a model that compared walbd with outside specifications.
 
 **Symptom.** Debian 12's etcd 3.4.23 has published authorization bypasses. A holder of any certificate of the
-cluster may be able to exceed its etcd role.
+cluster may be able to exceed its etcd role. None was tried against walbd's roles.
 
-**Cause.** The defects are etcd's. walbd accepts any etcd 3.4, and its package depends on Debian's.
+| Advisory | What a client can do without the permission | Fixed in |
+|---|---|---|
+| [CVE-2026-33343](https://osv.dev/vulnerability/BIT-etcd-2026-33343) | Access any key, from a nested transaction | 3.4.42 |
+| [CVE-2026-33413](https://osv.dev/vulnerability/CVE-2026-33413) | List the members, change alarms and leases, and compact the history | 3.4.42 |
+| [CVE-2026-44283](https://raw.githubusercontent.com/CVEProject/cvelistV5/main/cves/2026/44xxx/CVE-2026-44283.json) | Read a key's previous value, or attach a lease, by a put in a transaction | 3.4.44 |
+| [CVE-2026-73499](https://osv.dev/vulnerability/CVE-2026-73499) | Watch every key that sorts after a single key that it may read | 3.5.33 |
 
-**Fix.** No fix has been tried yet.
+The last advisory names no release of 3.4, whose [final release](https://github.com/etcd-io/etcd/issues/21841) is 3.4.45. Whether 3.4 has
+that defect was not checked. A gateway's user does have permissions for single keys (`Account::AllowKey`), so it would then see changes of
+the keys that are hidden from it, such as the stores' progress.
 
-**Test.** No test shows it: the defects are in etcd, and none was reproduced against walbd's roles.
+**Cause.** The defects are etcd's. `scripts/install-dependencies.sh` installs Debian's `etcd-server`, and the package suggests it.
+The changelog of its version 3.4.23-4 ends in January 2023, so it has none of these fixes.
+
+**Why it is open.** No fix has been tried. Clients talk to etcd directly, so walbd cannot filter their requests. A fix needs an etcd from
+outside Debian 12: 3.4.44 or later for the first three advisories, and 3.5.33 or later for all four. The project would have to install it
+and pass its suites with it. Refusing an older etcd would stop every existing cluster on Debian 12.
+
+**Test.** `test_installed_etcd_is_at_least_the_release_with_the_authorization_fixes` in `tests/cluster/test_etcd_version.py` is expected
+to fail. It only compares the output of `etcd --version` with 3.4.44. It does not show that a bypass works, and would not notice a backported fix.

@@ -1,6 +1,6 @@
 # etcd has no access control until a controller reaches it
 
-Status: open
+Status: partly fixed
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 

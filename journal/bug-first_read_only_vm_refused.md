@@ -7,7 +7,7 @@ Found by a model that tested clients.
 **Symptom.** A gateway that has served no VM is down while a QEMU with a read-only vhost-user disk starts. QEMU waits for the socket and
 connects when the gateway returns. If the volume was ever written, the disk is refused with "has had a writer since", although it has read nothing.
 
-**Cause.** A gateway creates its list of VMs only for [its first VM](bug-unstarted_read_only_disk.md). Without a list,
+**Cause.** A gateway creates its list of VMs only for [its first VM](bug-unstarted_read_only_disk_refused.md). Without a list,
 `VmTracker::IsMissingFromList` assumes that every older QEMU was in a lost one, and `RestoreDisk` sets its `last_writer_session_id` to 0.
 
 **Fix.** From format version 3, a gateway creates the list when it starts. Before that, release 0.1 may follow it and serve VMs that the list lacks.

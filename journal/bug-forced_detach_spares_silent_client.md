@@ -1,6 +1,6 @@
 # `detach --force --from` does not close the plain client of a paused gateway
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested recent fixes of the writer, the replicas and the stores.
 

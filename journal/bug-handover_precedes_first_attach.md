@@ -14,6 +14,7 @@ attach may be waiting for nodes that have just restarted. Release 0.2 has all th
 **Cause.** A device attaches when a queue first starts, so the ownership record names no source. `Decider::AdmitVm` refuses the VM like any other
 one outside the destination, and admits it as the destination on that gateway. `CheckHandoverMayStart` cannot tell the volume from that of a saved VM.
 
-**Fix.** No fix has been tried yet. The gateway lists the VM at its handshake, and so knows that it is older than the handover.
+**Fix.** No fix has been tried yet. The gateway lists the VM at its handshake, and so knows that it is older than the handover. A fix would
+admit such a VM as the source, and must still refuse a second VM that was waiting when the handover started.
 
 **Test.** `tests/cluster/test_handover_before_first_attach.py` shows the first and the third result. Its triggers are expected to fail.

@@ -19,4 +19,5 @@ tests are in `tests/cluster/test_unverified_guests.py`.
 
 **What remains.** A disk that is added later, or by a QEMU that `/proc` hides, attaches a free volume without a handover. The gateway sees the same
 command line and the same NBD messages as for a hot plug after a migration, so without the limit such a QEMU could never hot-plug a disk. `+N` cannot
-mark the hot plug, because the next restore adds that disk under the same name. The expected failure is in the same file.
+mark the hot plug, because the next restore adds that disk under the same name. The expected failure is the case of 60 s of
+`test_restored_vm_that_adds_its_disk_by_the_monitor_is_refused`, in the same file.

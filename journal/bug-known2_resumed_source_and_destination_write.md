@@ -37,7 +37,8 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 
 ## Tests
 
-`tests/cluster/test_vm_switchover.py`. Its expected failure shows the first remaining case.
+`tests/cluster/test_vm_switchover.py`. Its expected failure `test_destination_does_not_succeed_a_source_that_resumed_wrote_and_exited`
+shows the first remaining case.
 
 ## Reproduction
 

@@ -26,5 +26,6 @@ equal, or the own copy is damaged.
 
 **Test.** `ResyncDamageTest.S9DeferredBlockCanBeOverwritten`, and the other tests of that suite with `Deferred` in their names.
 
-**Still open.** The whole volume still waits if nothing proves the resyncing copy outdated.
+**Still open.** The whole volume still waits if nothing proves the resyncing copy outdated. No fix has been tried for that.
+The copy may then be the last intact one. If it is damaged too, deferring the block may be safe, but needs its own proof that the third replica keeps its copy.
 `tests/reproductions/history/known31_resync_waits.py` damages that copy, and is expected to fail.

@@ -47,4 +47,5 @@ power cut that takes etcd's hosts down first.
 ## Tests
 
 `DiskCopyTest.R17CopyOfARestoredCleanStopDoesNotFormAQuorum`, `R17ImageInAnotherFileDoesNotFormAQuorumAfterAnOutageOfEtcd`,
-`R17CopiesThatAreAdoptedByForceDoNotFormAQuorum`, `MovedDiskTest`, and `test_rollback.py`, whose rollback in place is expected to fail.
+`R17CopiesThatAreAdoptedByForceDoNotFormAQuorum`, `MovedDiskTest`, and `test_rollback.py`, whose
+`test_r9_rollback_in_place_does_not_lose_a_write` is expected to fail.

@@ -42,5 +42,5 @@ last batch as a rule, so two replicas would then not serve without the third.
 
 ## Tests
 
-`DurabilityTest.R9DamagedByteInTheLastBatchLosesNothing`, `BatchParityTest`, and `test_rollback.py`, whose case with two damaged blocks
-is expected to fail.
+`DurabilityTest.R9DamagedByteInTheLastBatchLosesNothing`, `BatchParityTest`, and `test_rollback.py`, whose
+`test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write[payload_and_parity]` is expected to fail.

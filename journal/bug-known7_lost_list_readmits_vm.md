@@ -26,5 +26,6 @@ from 0.1, needs a `+N` name to hot-plug an NBD disk of a volume whose record has
 - A VM without a volume id reaches a later volume of the same name that has never been written.
 - Another client writes while the cluster still has format version 1, which records no writer.
 
-**Test.** `tests/cluster/test_vm_lost_list.py`, whose expected failure shows a disk with a `+N` name, and
+**Test.** `tests/cluster/test_vm_lost_list.py`, whose expected failure `test_numbered_read_only_disk_does_not_return_after_a_writer`
+shows a disk with a `+N` name, and
 `test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another` in `tests/cluster/test_upgrade.py`.

@@ -1,6 +1,6 @@
 # After a gateway restart, a `--live` reader waits for an idle VM
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 

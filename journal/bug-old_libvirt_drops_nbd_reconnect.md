@@ -9,6 +9,7 @@ as soon as the gateway stops.
 
 **Cause.** Debian 12's libvirt silently drops the `<reconnect>` element that `attach-args` prints.
 
-**Fix.** No fix has been tried yet.
+**Fix.** No fix has been tried yet. The gateway cannot set a client's reconnect delay. A fix must pass it to QEMU outside the `<disk>`
+element that `attach-args` prints, or keep the connections open across a gateway's restart.
 
 **Test.** `tests/reproductions/libvirt/old_libvirt_drops_nbd_reconnect.py`, which is expected to fail.

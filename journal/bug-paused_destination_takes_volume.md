@@ -21,7 +21,7 @@ receives the same messages as from a running guest, and must run them.
 could later [replace an acknowledged write](bug-waiting_destination_not_fenced.md) of the resumed source. That is worse, and the change was reverted.
 
 **Test.** `test_paused_destination_has_no_queued_write_that_takes_the_volume` in `tests/cluster/test_vm_switchover.py`. The expected
-failure after it shows what remains.
+failure `test_paused_destination_runs_no_write_after_both_gateways_stop` shows what remains.
 
 **Reproduction.** The script required outstanding writes at the switchover, and none is left now. The adapted script omits
 that requirement, and the resumed source must also complete a new write.

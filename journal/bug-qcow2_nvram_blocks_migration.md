@@ -1,6 +1,6 @@
 # A migration deadlocks if the UEFI variable store is a qcow2 image on a volume
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store. Release 0.2 passes the test.
 

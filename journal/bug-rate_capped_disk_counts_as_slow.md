@@ -9,6 +9,7 @@ that replica, and the volume is degraded under load.
 
 **Cause.** A store's utilization [omits its journal writes](slow-replica.md), so the peers look idle.
 
-**Fix.** No fix has been tried yet.
+**Fix.** No fix has been tried yet. A fix needs a measure of a capped disk's headroom. Counting the journal writes may not suffice,
+because such a disk answers quickly until it reaches its cap.
 
 **Test.** `tests/reproductions/store/rate_capped_disk_counts_as_slow.py`, which is expected to fail.

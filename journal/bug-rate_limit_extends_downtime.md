@@ -1,6 +1,6 @@
 # A rate limit extends a migration's downtime
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested clients.
 

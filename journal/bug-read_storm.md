@@ -26,6 +26,7 @@ unless it is [a probe](bug-reads_stay_on_slow_replica.md).
 The probable cause, by reading: the cgroup admits a quota in each 100 ms, so a read is either fast or waits for the next period.
 `RecordServiceTime` lowers its estimate at each fast answer and resets it when a hedge overtakes, so `AdmitHedge` keeps admitting
 hedges. It did not show with three volumes on FUSE disks at a tenth of these rates. No further fix has been tried.
+One would first have to confirm that cause, and then estimate the service time over several periods.
 
 **Tests.** `ReplicaReadTest.HedgedReadsDoNotMultiplyTheLoadOfASaturatedLink`, and `tests/reproductions/stress/read_storm.py`, which
 is expected to fail. It runs only on a host with the blkio controller of cgroup version 1.

@@ -14,6 +14,7 @@ the attach never commits.
 With a journal of 512 MiB or more, that is room for a whole window of one volume.
 
 **What remains.** The attach still waits if those entries exceed that room, or if the full store also lacks committed entries.
+No fix has been tried for that. An attach must commit an epoch after those entries on two replicas, so a fix needs reads that work without a new epoch.
 
 **Tests.** `StoreFaultTest.S7NewClientReadsWithOneNodeDownAndOneFileSystemFull`. For what remains,
 `tests/reproductions/store/reads_hang_on_full_file_system.py`, which is expected to fail.

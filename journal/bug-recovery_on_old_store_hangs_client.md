@@ -15,6 +15,7 @@ epoch, and its generation is 1 higher (the command of 0.1) or at least 1,000. Or
 
 **What remains.** The command of 0.1 goes unrecognized if the writer has also missed another layout change. A model that tested the operator's
 tools showed it with a gateway that was paused during the recovery and a `volume set`. The session ends 10 s after its last client has
-disconnected, and a client that connects earlier waits too.
+disconnected, and a client that connects earlier waits too. No fix has been tried for that. Its layout then looks like the result of ordinary replacements,
+and a writer that took those for a recovery would [hide a rollback](bug-live_writer_misses_old_disk.md).
 
 **Test.** `tests/cluster/test_recovery_without_epoch_jump.py`, in which that case is expected to fail.

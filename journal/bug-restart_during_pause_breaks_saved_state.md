@@ -11,6 +11,7 @@ the volume is intact.
 **Cause.** QEMU starts a paused VM's queues when it reconnects and does not stop them again. It saves an old
 available index beside a newer used index. The back end cannot see the run state.
 
-**Fix.** No fix has been tried yet.
+**Fix.** No fix has been tried yet. A fix needs QEMU to stop those queues before it saves, or a gateway that completes no request
+of a paused guest. The second needs the run state, and [holding a reconnected guest's writes](bug-paused_destination_takes_volume.md) failed for another bug.
 
 **Test.** `tests/reproductions/vm/restart_during_pause_breaks_saved_state.py`, which is expected to fail.

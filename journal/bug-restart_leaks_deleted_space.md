@@ -18,6 +18,7 @@ whether or not the stores finish within its wait.
 
 **What remains.** Before that version, only the replicas' deletion excludes a writer, and it is reported after the discards. So the command can time out.
 On a block device, which cannot list its allocated ranges, extents whose discard a restart interrupted are free but not trimmed.
+No fix has been tried for either. The second needs the pending discards in the checkpoint, which changes its format, or a discard of all free extents at each start.
 
 **Tests.** `DeviceFaultTest.RestartDuringADeletionReturnsTheSpace` and `VolumeDeletionTest.SucceedsWhileTheStoresStillDiscardTheReplicas`. For the block device,
 `tests/reproductions/store/restart_leaks_deleted_space.py`, which is expected to fail. No test shows the timeout, which depends on the disk's speed.

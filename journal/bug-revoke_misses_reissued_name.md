@@ -1,6 +1,6 @@
 # `cluster revoke` reports a revocation, and the name's new certificate stays valid
 
-Status: open
+Status: partly fixed
 
 Found by a model that tested the store.
 

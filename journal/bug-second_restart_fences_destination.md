@@ -11,5 +11,6 @@ good, although the source has not run. It shows on QEMU 7.2 and 10. No acknowled
 **Cause.** `follows_waiting_write_` is true in the second session, so `Replicator::ReportMigrationStep` reports the rest of the backlog as `kPreCopy`.
 
 **Fix.** No fix has been tried yet. Counting those requests as the backlog let two VMs write.
+A fix must tell the migrated requests from those that the source queued after a resume, so it needs their extent in state that outlasts the gateway.
 
 **Test.** `tests/cluster/test_second_source_gateway_restart.py`. The trigger case is expected to fail.

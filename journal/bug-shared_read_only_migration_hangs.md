@@ -16,5 +16,6 @@ Neither `CheckHandoverMayStart` nor `EndHandover` counts the source gateway's re
 that client has left.
 
 **What remains.** Only a handover starts a standby. After a restart of either gateway, its VM waits until the other gateway's has exited.
+No fix has been tried for that. It needs readers on two gateways to share a volume without a handover, while they still exclude writers.
 
 **Test.** `test_migrated_read_only_vm_keeps_its_disk` in `tests/cluster/test_read_only_vm_lifecycle.py`. Its case with a restart is expected to fail.

@@ -13,6 +13,7 @@ host](fleet-load.md), with no known cause.
 
 **Fix.** No fix has been tried yet. By reading, each volume decides alone whether to ignore the member, and only while its peers are
 under 40% busy. The volumes that ignore it may keep the peers above that, so that the others stay paced.
+A fix would first have to confirm that, and then make one decision for all volumes of a store.
 
 **Test.** `tests/reproductions/stress/slow_node_delays_writes.py`, which is expected to fail. The result
 depends on timing, so a pass does not fail the suite.

@@ -11,6 +11,7 @@ VM's requests wait until it is restarted.
 **Cause.** The migrated VM [stays in standby](bug-shared_read_only_migration_hangs.md), without a claim, until about 2 s after the other has left
 (`StandbyWriter::IsBesideReadOnlyVm`). `Decider::AdmitPlainClient` reserves the volume for a reader only under an open handover.
 
-**Fix.** No fix has been tried yet.
+**Fix.** No fix has been tried yet. Attaching sooner would only shorten the interval. Closing it needs the replicas to know of the reader
+in standby, and the ownership record has no field that names a read-only VM.
 
 **Test.** `test_migrated_read_only_vm_excludes_a_writer` in `tests/cluster/test_handover_edge_cases.py`, which is expected to fail.
