@@ -14,7 +14,7 @@ cluster may be able to exceed its etcd role. None was tried against walbd's role
 | [CVE-2026-44283](https://raw.githubusercontent.com/CVEProject/cvelistV5/main/cves/2026/44xxx/CVE-2026-44283.json) | Read a key's previous value, or attach a lease, by a put in a transaction | 3.4.44 |
 | [CVE-2026-73499](https://osv.dev/vulnerability/CVE-2026-73499) | Watch every key that sorts after a single key that it may read | 3.5.33 |
 
-The last advisory names no release of 3.4, whose [final release](https://github.com/etcd-io/etcd/issues/21841) is 3.4.45. Whether 3.4 has
+The last advisory names no release of the 3.4 series, which its maintainers ended with 3.4.45 in June 2026. Whether 3.4 has
 that defect was not checked. A gateway's user does have permissions for single keys (`Account::AllowKey`), so it would then see changes of
 the keys that are hidden from it, such as the stores' progress.
 
