@@ -66,6 +66,7 @@ Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& memb
       ownership_(loop, options, members),
       contention_timeout_(kMinContentionTimeout, kMaxContentionTimeout),
       start_timeout_(kMinStartTimeout, kMaxStartTimeout),
+      record_grace_(kPromiseGrace, kMaxStartTimeout),
       layout_check_delay_(kMinLayoutCheckDelay, kMaxLayoutCheckDelay),
       evaluation_timer_(loop, [this] { Evaluate(); }),
       phase_timer_(loop, [this] { OnPhaseTimer(); }),
@@ -163,7 +164,9 @@ void Attacher::Evaluate() {
   } else if (phase_ == Phase::kPromising) {
     EvaluatePromises();
   } else if (phase_ == Phase::kActive && ownership_.CanCreateVmRecord()) {
-    Restart();  // A member that switched while it was away has completed the record's quorum.
+    // A member that was away or slow has completed the record's quorum.
+    record_grace_.Increase();
+    Restart();
   } else {
     FollowPromisedMembers();
     const auto is_lost_source = [this](const auto& member) {
@@ -338,10 +341,15 @@ void Attacher::EvaluatePromises() {
           options_.layout.name);
     }
     phase_timer_.Stop();
+    // A replacement may complete the record's quorum, and the controller's writer needs the claims.
+    if (!is_any_pending && members_.size() > kReplicaCount) {
+      start_timeout_.Increase();
+      YieldClaims();
+    }
     return;
   }
   if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
-    grace = kPromiseGrace;
+    grace = are_versions_mixed ? record_grace_.GetDelay() : kPromiseGrace;
   const TimePoint quorum_time = quorum_time_.value_or(now);
   quorum_time_ = quorum_time;
   if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {

@@ -134,6 +134,7 @@ class Attacher {
   std::optional<TimePoint> quorum_time_;
   Backoff contention_timeout_;
   Backoff start_timeout_;
+  Backoff record_grace_;  // For the promise that may complete a quorum for the ownership record.
   Duration promise_latency_{};  // The highest among the promises when the log was adopted.
   Backoff layout_check_delay_;
   std::optional<Error> stop_error_;
