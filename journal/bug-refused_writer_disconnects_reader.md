@@ -1,6 +1,6 @@
 # A plain writer that a handover refuses disconnects the plain readers
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -11,6 +11,11 @@ without an error message. No write is acknowledged. A gateway of release 0.2 kee
 **Cause.** The two clients share a session. `Export::AllowWrites` makes it attach again as a writer, `Decider::AdmitPlainClient` refuses that, and the
 whole session ends.
 
-**Fix.** No fix has been tried yet. The session could stay read-only and refuse only the new client.
+**Fix.** Before an attached read-only session admits its first writable client, `Writer::CheckWritesAllowed` applies the same rules to the
+session's own ownership record. A client that they refuse waits for 2 s like any refused attach, and then gets the error. The session
+stays read-only. The attach as a writer still decides, so the check admits nobody. A writer that connects before the reader's attach has
+completed, or that passes the check just as the handover starts, can still end the session.
 
-**Test.** `tests/cluster/test_reader_beside_refused_writer.py`, whose trigger is expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cluster/test_reader_beside_refused_writer.py`.

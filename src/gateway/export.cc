@@ -8,6 +8,7 @@
 namespace walbd {
 namespace {
 
+constexpr Duration kRefusedWriterPollInterval = 50ms;
 constexpr Duration kCatchUpPollInterval = 1ms;
 constexpr Duration kCatchUpProgressTimeout = 50ms;
 constexpr Duration kCatchUpTimeout = Export::kAttachRetryTimeout / 4;
@@ -73,7 +74,7 @@ void Export::AddHandle(uint64_t handle_id, bool is_read_only, bool is_observer,
     return;
   }
   // Update applies the volume's setting, because the attach may bring a newer one than etcd's.
-  if (!is_read_only && !layout_.settings.is_read_only) AllowWrites();
+  if (!views_ && !is_read_only && !layout_.settings.is_read_only) AllowWrites();
   handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
                                      is_read_only, is_observer});
   if (!writer_) CreateWriter();
@@ -260,6 +261,37 @@ void Export::FailHandles(const Error& error, TimePoint deadline) {
   }
 }
 
+void Export::CompleteHandles() {
+  for (auto position = handles_.begin(); position != handles_.end();) {
+    Handle& handle = position->second;
+    if (!handle.on_attached) {
+      ++position;
+      continue;
+    }
+    ExportInfo info = DescribeExport(layout_, handle.is_read_only);
+    const bool is_first_writer = !info.is_read_only && !has_had_writable_handle_ && !clients_.vm;
+    if (Status allowed = is_first_writer ? writer_->CheckWritesAllowed() : Status(); !allowed) {
+      if (loop_.GetTime() < handle.retry_deadline) {
+        update_timer_.StartOrKeepEarlier(kRefusedWriterPollInterval);
+        ++position;
+      } else {
+        Callback<Result<ExportInfo>> on_attached = std::move(handle.on_attached);
+        position = handles_.erase(position);
+        on_attached(std::unexpected(std::move(allowed.error())));
+      }
+      continue;
+    }
+    info.is_attachment_recorded = is_attachment_recorded_;
+    info.last_writer_session_id = writer_->GetLastWriterSessionId();
+    if (clients_.vm) info.writable_connection_count = CountWritableConnections();
+    // A connection that was advertised as read-only stays so if the volume becomes writable.
+    handle.is_read_only = info.is_read_only;
+    if (!handle.is_read_only) AllowWrites();
+    std::exchange(handle.on_attached, nullptr)(info);
+    ++position;
+  }
+}
+
 void Export::ApplyLayout() {
   if (!views_) return;
   views_->restricted.ApplySettings(layout_.settings);
@@ -302,17 +334,7 @@ void Export::Update() {
   }
   CloseObserversIfAlone();
   CancelAbandonedRequests();
-  for (auto& [handle_id, handle] : handles_) {
-    if (!views_ || !handle.on_attached) continue;
-    ExportInfo info = DescribeExport(layout_, handle.is_read_only);
-    info.is_attachment_recorded = is_attachment_recorded_;
-    info.last_writer_session_id = writer_->GetLastWriterSessionId();
-    if (clients_.vm) info.writable_connection_count = CountWritableConnections();
-    // A connection that was advertised as read-only stays so if the volume becomes writable.
-    handle.is_read_only = info.is_read_only;
-    if (!handle.is_read_only) AllowWrites();
-    std::exchange(handle.on_attached, nullptr)(info);
-  }
+  if (views_) CompleteHandles();
   std::erase_if(connections_, [](const Connection& entry) {
     return entry.connection->IsClosed() && entry.connection->GetOutstandingCount() == 0;
   });

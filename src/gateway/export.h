@@ -158,6 +158,9 @@ class Export : private ExportConnection::Owner {
   void OnAttachRefused(const Error& error);
   // Removes the handles whose retry deadline is at most `deadline`.
   void FailHandles(const Error& error, TimePoint deadline);
+  // Runs the `on_attached` of the waiting handles. Requires `views_`. A writable handle that would
+  // end a read-only session waits until its retry deadline, and then fails alone.
+  void CompleteHandles();
   void ApplyLayout();
   // Closes the observers of a session of read-only VMs that has no other client.
   void CloseObserversIfAlone();

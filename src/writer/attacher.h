@@ -56,6 +56,7 @@ class Attacher {
   uint64_t GetCommittedGeneration() const { return committed_generation_; }
   uint64_t GetSourceReplicaId() const { return source_replica_id_; }
   const OwnershipRecord& GetOwnership() const { return ownership_.GetRecord(); }
+  Status CheckWritesAllowed() { return ownership_.CheckWritesAllowed(); }
 
   void Restart();
   // Releases the replicas for good. Neither on_attached nor on_stopped runs afterwards.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/recovery_epoch.h"
+#include "writer/direct_writer.h"
 
 namespace walbd {
 namespace {
@@ -54,6 +55,15 @@ Result<OwnershipDecision> OwnershipProposer::DecideFromProbes() {
   });
   if (record.epoch != 0) state.record = std::move(record);
   return DecideOwnership(options_, session_, state);
+}
+
+Status OwnershipProposer::CheckWritesAllowed() {
+  WriterOptions options = DeriveOptions(options_, options_.mode, options_.purpose);
+  options.is_read_only = false;
+  OwnershipState state{.last_session_id = session_.id};
+  if (record_.epoch != 0) state.record = record_;
+  const Result<OwnershipDecision> decision = DecideOwnership(options, session_, state);
+  return decision ? Status() : std::unexpected(decision.error());
 }
 
 bool OwnershipProposer::AreFormatVersionsMixed() const {

@@ -33,6 +33,9 @@ class OwnershipProposer {
   // The decision is provisional, because a record may change until its replica has promised.
   Result<OwnershipDecision> DecideFromProbes();
 
+  // See Writer::CheckWritesAllowed. Requires a committed epoch.
+  Status CheckWritesAllowed();
+
   // Whether some members that have promised can save a record, but not a quorum of them.
   bool AreFormatVersionsMixed() const;
   // Whether the last Propose was for a VM and had no record, and a quorum could now save one.

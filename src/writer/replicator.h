@@ -32,6 +32,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   const VolumeLayout& GetLayout() const { return options_.layout; }
   uint64_t GetCommitSeq() const { return marks_.commit_seq; }
   void UpdateLayout(const VolumeLayout& layout);
+  Status CheckWritesAllowed() { return attacher_.CheckWritesAllowed(); }
   void AllowWrites();
   void ReportMigrationStep(MigrationStep step);
   std::string DescribeState() const;

@@ -96,6 +96,16 @@ class StandbyWriter final : public Writer {
     return IsOwner() ? writer_->GetLastWriterSessionId() : ownership_.last_writer_session_id;
   }
 
+  Status CheckWritesAllowed() override {
+    if (IsOwner()) return writer_->CheckWritesAllowed();
+    if (!is_standby_ || ownership_.epoch == 0) return {};
+    WriterOptions options =
+        DeriveOptions(options_, AttachMode::kClient, AttachPurpose::kRegisterDestination);
+    options.is_read_only = false;
+    const Result<OwnershipDecision> decision = DecideOwnership(options, {}, {.record = ownership_});
+    return decision ? Status() : std::unexpected(decision.error());
+  }
+
   void AllowWrites() override {
     options_.is_read_only = false;
     if (writer_) writer_->AllowWrites();

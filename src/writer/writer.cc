@@ -96,6 +96,7 @@ class ByteWriter final : public Writer {
     return replicator_.GetOwnership().last_writer_session_id;
   }
   std::optional<uint64_t> GetCommitSeq() const override { return replicator_.GetCommitSeq(); }
+  Status CheckWritesAllowed() override { return replicator_.CheckWritesAllowed(); }
   void AllowWrites() override { replicator_.AllowWrites(); }
   void ReportMigrationStep(MigrationStep step) override { replicator_.ReportMigrationStep(step); }
   std::string DescribeState() const override { return replicator_.DescribeState(); }

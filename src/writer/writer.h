@@ -118,6 +118,9 @@ class Writer : public Volume {
   virtual uint64_t GetLastWriterSessionId() const = 0;
   // Returns a committed seq that every later read reflects, if the session knows one.
   virtual std::optional<uint64_t> GetCommitSeq() const { return std::nullopt; }
+  // Fails if the last known ownership record would stop the session after AllowWrites. Valid after
+  // on_attached.
+  virtual Status CheckWritesAllowed() { return {}; }
   // Clears `is_read_only`. No later write takes effect before the replicas know that.
   virtual void AllowWrites() = 0;
   // Describes what outstanding requests are waiting for, for a slow-request log line.
