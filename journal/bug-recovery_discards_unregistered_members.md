@@ -24,6 +24,7 @@ member's store without one shows that etcd is newer than the layout.
 is replaced or down. etcd and every store that answers then look as they do after a plain loss of two disks. The command needs no flag, and the writes
 since the move are lost. Requiring the flag for every such recovery would break the procedure of release 0.2. Every plan states that it discards the
 replicas of unregistered nodes, which is only a warning.
+A model that tested the fix found the same after a loss of etcd, if the disks are replaced after their stores have left publisher keys in the new etcd.
 
-**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`. Its case with a restore and replaced disks is expected to fail.
+**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`. Its cases with replaced disks and a `restore` or an `earlier_loss` are expected to fail.
 `test_recovery_beside_stopped_former_member.py` has a loss of etcd with one replaced disk, which another model that tested the store found.

@@ -8,12 +8,14 @@ import pytest
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
+KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=False,
+                                reason="journal/bug-recovery_discards_unregistered_members.md")
+
 
 @pytest.mark.parametrize("etcd_fault,replaces_disks", [
     ("none", False), ("none", True), ("loss", False), ("loss", True), ("restore", False),
-    pytest.param("restore", True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False,
-        reason="journal/bug-recovery_discards_unregistered_members.md"))])
+    pytest.param("restore", True, marks=KNOWN_ISSUE),
+    pytest.param("earlier_loss", True, marks=KNOWN_ISSUE)])
 def test_unregistered_members_are_not_discarded(new_cluster, create_volume, directory, etcd_fault,
                                                 replaces_disks):
     def list_member_nodes():
@@ -29,6 +31,12 @@ def test_unregistered_members_are_not_discarded(new_cluster, create_volume, dire
 
     def count_replicas():
         return sum(node["stores"][0]["replica_count"] for node in cluster.get_status()["nodes"])
+
+    def replace_disks():
+        for node in former_nodes[1:]:
+            cluster.stop(node)
+            cluster.get_store_path(node).unlink()
+            cluster.start(node)
 
     cluster = new_cluster
     cluster.configure(nodes=6)
@@ -50,11 +58,8 @@ def test_unregistered_members_are_not_discarded(new_cluster, create_volume, dire
         cluster.run("node", "drain", node, "--wait")
     write_block(b"b")
     present_nodes = list_member_nodes()
-    if replaces_disks:
-        for node in former_nodes[1:]:
-            cluster.stop(node)
-            cluster.get_store_path(node).unlink()
-            cluster.start(node)
+    if replaces_disks and etcd_fault != "earlier_loss":
+        replace_disks()
     cluster.stop(*present_nodes)
     cluster.start(former_nodes[0])
     if etcd_fault == "restore":
@@ -63,12 +68,14 @@ def test_unregistered_members_are_not_discarded(new_cluster, create_volume, dire
         shutil.rmtree(data_directory)
         shutil.copytree(directory / "backup", data_directory)
         cluster.start("etcd0", *former_nodes, "controller0")
-    elif etcd_fault == "loss":
+    elif etcd_fault in ("loss", "earlier_loss"):
         cluster.kill("etcd0")
         shutil.rmtree(data_directory)
         cluster.start("etcd0")
         cluster.wait_until(lambda: count_registered_nodes() == 3, "three nodes have registered")
         cluster.run("catalog", "rebuild", volume_id, check=False)
+        if etcd_fault == "earlier_loss":
+            replace_disks()
 
     result = cluster.run("volume", "force-recover", volume.name, "--yes", check=False)
     cluster.start(*present_nodes)
