@@ -15,4 +15,7 @@ A session that waited for its record kept its claims, so the controller's writer
 **Fix.** Each such restart doubles the wait for the last promise. A waiting session whose layout has a fourth member releases its claims for a growing interval.
 It keeps them otherwise, because each new attach [uses the reserve](bug-attaches_exhaust_journal_reserve.md) of the store on the full file system.
 
+The first version restarted only a committed epoch. In 1 of 12 runs the slow promise arrived just before the commit, and the VM stayed unrecorded.
+With a restart in that phase too, 70 of 70 runs passed.
+
 **Test.** `tests/cluster/test_vm_beside_unswitched_store.py`.

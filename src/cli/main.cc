@@ -22,12 +22,12 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Otherwise the next file or socket would take the place of a closed standard stream. The access
-// mode makes each use of that stream fail.
+// Otherwise the next file or socket would take the place of a closed standard stream. Each use of
+// that stream fails. An output gets a directory, so that opening /dev/stdout fails too.
 void ReserveStandardDescriptors() {
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (fcntl(descriptor, F_GETFD) >= 0) continue;
-    open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  if (fcntl(STDIN_FILENO, F_GETFD) < 0) open("/dev/null", O_WRONLY);
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/", O_PATH);
   }
 }
 

@@ -163,7 +163,7 @@ void Attacher::Evaluate() {
     EvaluateProbes();
   } else if (phase_ == Phase::kPromising) {
     EvaluatePromises();
-  } else if (phase_ == Phase::kActive && ownership_.CanCreateVmRecord()) {
+  } else if (ownership_.CanCreateVmRecord()) {
     // A member that was away or slow has completed the record's quorum.
     record_grace_.Increase();
     Restart();

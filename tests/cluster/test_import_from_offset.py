@@ -29,3 +29,12 @@ def test_closed_stdin_fails_the_import(cluster):
     assert result.returncode == 1
     assert "Bad file descriptor" in result.stderr
     assert "db" not in cluster.run("volume", "list").stdout.split()
+
+
+def test_export_to_a_closed_stdout_fails(cluster):
+    cluster.run("volume", "create", "db", "--size", "1M")
+    result = subprocess.run(["sh", "-c", 'exec "$@" >&-', "sh", cluster.executable, "volume",
+                             "export", "db", "/dev/stdout", "--config", cluster.get_config_path()],
+                            capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)
+    assert result.returncode == 1
+    assert "/dev/stdout" in result.stderr and "Exported" not in result.stderr
