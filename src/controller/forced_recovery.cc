@@ -88,7 +88,7 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
   return is_former_better ? former : member;
 }
 
-// Returns the other members that can serve, and that have the log of `survivor` or would get it.
+// Returns the other members that can serve.
 std::vector<MemberStatus> ListAlternatives(const VolumeStatus& volume, const Topology& topology,
                                            const MemberStatus& survivor) {
   std::vector<MemberStatus> alternatives;
@@ -97,10 +97,6 @@ std::vector<MemberStatus> ListAlternatives(const VolumeStatus& volume, const Top
   }
   for (MemberStatus member : volume.members) {
     if (!CanServe(member) || member.member.replica_id == survivor.member.replica_id) continue;
-    if (member.replica->last_position != survivor.replica->last_position &&
-        !HasVerifiedQuorum(volume, CanStartEpoch)) {
-      continue;
-    }
     member.member = topology.ResolveAddress(member.member);
     alternatives.push_back(std::move(member));
   }
@@ -141,7 +137,11 @@ Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatu
     return member.replica->damaged_block_count;
   };
   const auto other = std::ranges::min_element(alternatives, {}, get_count);
-  if (get_count(*other) >= get_count(survivor) && !scans.at(survivor.member.replica_id)) return {};
+  // The counts are comparable if `other` has the log of `survivor` or would get it.
+  const bool is_less_damaged = get_count(*other) < get_count(survivor) &&
+                               (other->replica->last_position == survivor.replica->last_position ||
+                                HasVerifiedQuorum(volume, CanStartEpoch));
+  if (!is_less_damaged && !scans.at(survivor.member.replica_id)) return {};
   return MakeError(
       ErrorCode::kConflict,
       "each of two replicas of volume {} may have blocks that the other lacks: {} has {} damaged "

@@ -530,6 +530,47 @@ TEST_P(ResyncDamageTest, S9ForcedRecoveryRefusesAFailingDiskBesideAPeerThatCanCa
                                  /*has_lagging_peer=*/true);
 }
 
+// C is lost. Only A has an overwrite of block 0, which is damaged. No store has read A's block 1.
+TEST_P(ResyncDamageTest, S9ForcedRecoveryScansASurvivorWithADamagedUncommittedEntry) {
+  Scenario scenario(GetParam(),
+                    {.node_count = 5, .node = {.replica = {.scrub_bytes_per_second = 0}}});
+  scenario.GetControllers().front().Kill();
+  const std::vector<Member> members = scenario.GetLayout(scenario.GetVolume()).members;
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, 0);
+  const uint64_t write_id = scenario.WriteBlock(client, 1);
+  scenario.WriteBlocks(client, 3, kJournalBlocks, 2);
+  scenario.RunFor(5s);
+  for (const size_t index : {kB, kC}) scenario.GetMemberNode(members[index]).Kill();
+  NodeHost& node = scenario.GetMemberNode(members[kA]);
+  const std::vector<uint64_t> flushed_offsets = FindBlockOffsets(node.GetDisk(), 0);
+  scenario.BeginWrite(client, 0);
+  scenario.RunFor(2s);
+  client.session.Close();
+  node.BeginStop();
+  scenario.WaitUntil("A stops", [&node] { return !node.IsRunning(); });
+  for (const uint64_t offset : FindBlockOffsets(node.GetDisk(), 0)) {
+    if (std::ranges::count(flushed_offsets, offset) > 0) continue;
+    for (const uint64_t index : {100, 101}) node.GetDisk().FlipBit(offset + index);
+  }
+  DamageBlock(node, 1);
+  for (const size_t index : {kA, kB}) scenario.GetMemberNode(members[index]).Start();
+  scenario.RunFor(5s);
+  Client& blocked_client = scenario.BeginAttach(kFirstGateway);
+  scenario.RunFor(60s);
+  blocked_client.session.Close();
+  Simulation& simulation = scenario.GetSimulation();
+  const Result<RecoveryPlan> plan =
+      simulation.RunTask(PlanForcedRecovery(scenario.GetAdminAccess(), scenario.GetVolume().name));
+  ASSERT_TRUE(plan) << plan.error().message;
+  const RecoveryOptions options{.is_client_stopped = true, .unix_time = scenario.GetUnixTime()};
+  ASSERT_TRUE(simulation.RunTask(ForceRecovery(scenario.GetAdminAccess(), *plan, options)));
+  scenario.ClearFaults();
+  Client& next_client = scenario.Attach(kFirstGateway);
+  EXPECT_EQ(scenario.ReadBlock(next_client, 1), write_id);
+  scenario.WriteBlock(next_client, 0);  // The convergence check reads every block.
+}
+
 TEST_P(ResyncDamageTest, S9DrainKeepsALastCopyWithIntermittentReadErrors) {
   for (uint32_t read_number = 1; read_number <= kMaxReadNumber; ++read_number) {
     SCOPED_TRACE(read_number);
