@@ -21,3 +21,8 @@ tests are in `tests/cluster/test_unverified_guests.py`.
 command line and the same NBD messages as for a hot plug after a migration, so without the limit such a QEMU could never hot-plug a disk. `+N` cannot
 mark the hot plug, because the next restore adds that disk under the same name. The expected failure is the case of 60 s of
 `test_restored_vm_that_adds_its_disk_by_the_monitor_is_refused`, in the same file.
+
+**vhost-user with used indexes of 0.** There the gateway recognizes a guest that has run by a used index above 0. A guest that wrote, reset its device
+and was saved before its next request was restored without a handover, and overwrote a later VM's block. Without the reset, it is refused.
+Its rings equal those of a booting guest. No fix has been tried: the `-incoming` rule could apply to a writable vhost-user disk too, and would leave only
+the cases of the previous paragraph. The trigger of `tests/cluster/test_restore_after_device_reset.py` is expected to fail.

@@ -44,6 +44,10 @@ Not built: a node could record on its disk that it has failed to publish for som
 outage, but not one taken before it or at its start, as in the reproduction. It would also stop two intact replicas from serving after a
 power cut that takes etcd's hosts down first.
 
+Such a loss has a second effect if B returns after more than 64 epochs, when nothing shows that its log has diverged. If a block of the lost write is then
+damaged on A and C, B's resync [keeps its own copy](bug-unproven_resync_destroys_last_copy.md), and reads return the lost write. Discarding that copy
+would destroy the last intact one whenever the log has not diverged. This was only derived by reading, and has no test.
+
 ## Tests
 
 `DiskCopyTest.R17CopyOfARestoredCleanStopDoesNotFormAQuorum`, `R17ImageInAnotherFileDoesNotFormAQuorumAfterAnOutageOfEtcd`,

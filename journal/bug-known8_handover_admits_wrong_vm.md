@@ -1,6 +1,6 @@
 # A handover admitted a running VM that hot-plugged the disk
 
-Status: fixed
+Status: partly fixed
 
 Found by reading, and shown by a model that tested virtual machines (`known8_handover_admits_wrong_vm`). An unrelated VM that had once
 migrated to the destination's host hot-plugged the volume, wrote, and fenced the running source.
@@ -28,4 +28,13 @@ handover. Stores of 0.2 drop both fields, which is [an open bug](bug-old_store_d
 Tests: `test_handover_of_a_saved_vm_admits_no_plain_writer` in `tests/cluster/test_unverified_guests.py`, and
 `test_restore_needs_a_new_handover_after_a_new_plain_writer` in `tests/cluster/test_plain_client_handover.py`.
 
-A handover still names a gateway, not a process. That the first incoming QEMU there with the disk has the current state is the operator's statement.
+**What remains.** A handover names a gateway, not a process, and the first candidate there becomes its destination. Two wrong ones were shown on vhost-user:
+a guest that is restored from an outdated state, and a booting VM whose program is not named like QEMU. When the source exited, each wrote the volume,
+and the migrated guest waited. The first is refused if the intended destination connects before it, and the second if it has QEMU's name.
+
+No fix has been tried. An incoming QEMU connects before it has any guest state, so the right and the wrong one send the same messages. Telling them apart
+needs a token from `handover start` in the destination's arguments, which changes the commands and the handover's record. Refusing every process that
+`/proc` does not show as QEMU would stop all migrations to a gateway that cannot see its VMs there.
+
+The triggers of `tests/cluster/test_wrong_handover_destination.py` are expected to fail. That an older incoming QEMU qualifies if its gateway has not reached
+etcd since it connected was only derived by reading.

@@ -1,6 +1,6 @@
 # A gateway that stopped during pre-copy corrupted the guest's memory
 
-Status: fixed
+Status: partly fixed
 
 Found by a model that tested virtual machines (`restart_in_precopy_corrupts_guest_memory`, `restart_in_precopy_linux_guest`).
 Reads that had completed during a vhost-user pre-copy had their buffers' old content on the destination, and the guest wrote
@@ -28,10 +28,21 @@ again, so every such guest would have been refused after a migration or a save.
 - A guest that had completed a request during pre-copy, and whose migration completes without the gateway, is refused for good.
   The source can still be resumed. The gateway cannot know whether QEMU had read the log, so it also refuses if the guest paused during
   the outage and the gateway returned before the switchover.
-- The bit must be cleared before the reply to the last `GET_VRING_BASE`, because QEMU copies the page right after it. A kill between that
-  store and the reply loses the log unnoticed. Only QEMU can close those microseconds, by reading the log before it frees it.
-- A source gateway of release 0.2 sets no bit, and the guest's disks of other back ends do not obey it.
+- The guest's disks of other back ends do not obey the bit.
+
+## What remains
+
+- **Before format version 3**, no gateway sets the bit. With only the controller left at release 0.2, a migration that completed without the source's
+  gateway gave the guest an outdated read buffer, and the destination's gateway accepted its write. After the switch, the same guest is refused.
+  Setting the bit earlier was tried, and [hangs the disk](bug-downgrade_in_pre_copy_hangs_disk.md) if the gateway returns to 0.2. The rings have no
+  other field that 0.2 ignores and QEMU migrates.
+- **A kill at the switchover.** The bit must be cleared before the reply to the last `GET_VRING_BASE`, because QEMU copies the page right after it. A kill
+  between that store and the reply loses the log unnoticed. Only QEMU can close those microseconds, by reading the log before it frees it.
+  This was only derived by reading. It has no test, because no signal can be timed to that window.
+- **The record's mark for an unsynced log** has [two limits](bug-reset_before_close_skips_fence.md): a replica of release 0.2 drops it, and requests that
+  were queued before a reconnect do not set it. A guest that resets its device on QEMU 7.2 can then escape the fence. This too was only derived by
+  reading, and has no test.
 
 ## Tests
 
-`tests/cluster/test_vm_pre_copy.py` and `VhostUserMigrationTest`.
+`tests/cluster/test_vm_pre_copy.py` and `VhostUserMigrationTest`. The trigger of `tests/cluster/test_pre_copy_before_switch.py` is expected to fail.

@@ -14,7 +14,7 @@ block as one that it had missed.
 that seq, and otherwise keeps its own copy.
 
 **Cost.** If that log had diverged after an [unnoticed rollback](bug-known3_old_disk_votes.md), such a block keeps the content
-of a write that the other replicas lost.
+of a write that the other replicas lost. This was only derived by reading, and is open as part of that bug.
 
 **Test.** `ResyncDamageTest.S9ReplicaWithAnUnprovenLogKeepsTheLastIntactCopy`, and
 `S9ReplicaWithAnUnprovenLogDoesNotKeepAnOutdatedCopy` for the opposite mistake.
