@@ -20,6 +20,21 @@ A missing report now means waiting. The write proceeds when the source has repor
 
 Treating an NBD flush as the switchover was rejected again: a resumed source that pauses sends the same flush.
 
+A vhost-user gateway sees a paused source resume. If that happens under an open handover, and the guest writes and its QEMU then dies with the queues
+running and the dirty log off, no destination can have its state. The connection ends with `kInterruptedAfterResume`, and the release fences the destination.
+
+## Failed attempts
+
+Two wider rules were built and run on QEMU 7.2. Both take the disk from a correct guest without any fault, so neither was kept.
+
+- Fencing at every start of the queues under a recorded destination. It fenced a guest that paused and resumed before a live migration, one that did so before
+  a paused migration, and one whose driver restarted.
+- Fencing at the source's exit after a resume and a write, unless a pre-copy followed. That also covered an exit on SIGTERM, and kept the live migrations. It fenced
+  a guest that paused, resumed, wrote, paused again and then migrated, in 12 of 14 runs, two of them on QEMU 10.
+
+A trace of QEMU 7.2 and 10 shows no vhost-user message during a paused migration. So the gateway cannot tell which of two pauses had the migration, and a clean exit
+stops the queues as a pause does.
+
 ## Cost
 
 After the migration of an NBD or paused VM, writes stall until the source's QEMU exits. If the source's gateway is down, an NBD
@@ -29,8 +44,8 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 
 - A source without a report resumes, writes and exits before the destination has tried to write. The gateways then see the same
   requests as in a correct migration whose last write preceded the switchover. Only QEMU's run state differs, which no disk protocol carries.
-  On vhost-user, the gateway does see the resume of a paused source. Fencing the destination at every such resume has not been tried. It would
-  also take the disk from a guest that merely paused or rebooted between its destination's start and the migration.
+  On vhost-user, that is a source that exits cleanly or is paused again. By reading, one that is killed is also missed if its connection is younger than its
+  pause, or if a destination on the same gateway sees the exit before the release.
 - A vhost-user source that has had no session for 2 s need not report, so that a migration can complete without its gateway. It may
   have resumed without a report and written before its gateway stopped. The replicas then have the same log and record as after a
   correct migration during an outage, so only refusing every such migration would exclude it.

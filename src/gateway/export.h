@@ -145,6 +145,7 @@ class Export : private ExportConnection::Owner {
 
   void OnConnectionStateChanged() override { update_timer_.Defer(); }
   bool IsAttachmentRecorded() const override { return is_attachment_recorded_; }
+  bool HasOpenHandover() const override { return layout_.settings.handover.has_value(); }
   void OnSlowRequest(const std::string& description) override;
 
   // Returns the number of handles and open connections.

@@ -18,6 +18,9 @@ namespace walbd {
 // Whether a closed connection means that the VM has removed its disk.
 enum class Disconnection : uint8_t {
   kInterrupted,  // The VM still has the disk, and may reconnect at any time.
+  // Like kInterrupted. The guest was resumed under an open handover, has written, and has not
+  // stopped or begun a pre-copy since. So no destination has its state.
+  kInterruptedAfterResume,
   kUnpluggedUnlessReconnected,
   kUnplugged,
 };
@@ -44,6 +47,7 @@ class ExportConnection {
     virtual void OnConnectionStateChanged() = 0;
     // Whether the replicas' record names the connection's VM by now.
     virtual bool IsAttachmentRecorded() const = 0;
+    virtual bool HasOpenHandover() const = 0;
     virtual void OnSlowRequest(const std::string& description) = 0;
   };
 

@@ -49,6 +49,7 @@ struct VmTracker::Entry {
   bool has_exited = false;
   Unplug unplug = Unplug::kNone;  // kPresumed once `unplug_timer` has expired.
   bool is_ending = false;
+  bool has_outdated_destination = false;  // The last connection had kInterruptedAfterResume.
   // A connection has closed without an unplug. A later connection may be a reconnect or another
   // disk, so its unplug does not prove that the first disk is gone.
   Interruption interruption = Interruption::kNone;
@@ -70,7 +71,7 @@ class VmTracker::Use {
   Use(VmTracker& tracker, Entry& entry) : tracker_(tracker), entry_(entry) {
     ++entry_.use_count;
     entry_.unplug = Entry::Unplug::kNone;
-    entry_.disk.is_unplugged = false;
+    entry_.disk.is_unplugged = entry_.has_outdated_destination = false;
     entry_.unplug_timer.reset();
   }
   Use(const Use&) = delete;
@@ -625,6 +626,7 @@ void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
 void VmTracker::OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection) {
   using enum Entry::Interruption;
   update_timer_.Defer();
+  entry.has_outdated_destination = disconnection == Disconnection::kInterruptedAfterResume;
   if (disconnection != Disconnection::kUnplugged) {
     entry.interruption =
         std::max(entry.interruption, is_vhost_user ? kVhostUserOnly : kAnyFrontEnd);
@@ -678,6 +680,11 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
         "volume {}: fencing any destination of process {}, whose migration may have lost pages in "
         "the gateway's restart; boot that guest in a new QEMU",
         disk.volume_name, disk.vm.process_id);
+  }
+  if (entry->has_outdated_destination) {
+    conditions.fenced_handover_generation = kAnyHandoverGeneration;
+    spdlog::warn("volume {}: fencing any destination of process {}, which has resumed and written",
+                 disk.volume_name, disk.vm.process_id);
   }
   std::string logged_message;
   for (Backoff backoff = kEndBackoff; !disk.is_read_only;) {

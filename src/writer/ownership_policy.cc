@@ -189,8 +189,10 @@ class Decider {
 
   void Release() {
     if (IsOwner()) {
-      if (record_.destination && options_.fenced_handover_generation != 0 &&
-          record_.destination->handover_generation == options_.fenced_handover_generation) {
+      const uint64_t generation = options_.fenced_handover_generation;
+      if (record_.destination && generation != 0 &&
+          (generation == kAnyHandoverGeneration ||
+           generation == record_.destination->handover_generation)) {
         record_.FenceDestination();
       }
       EndAttachment();

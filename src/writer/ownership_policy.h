@@ -21,6 +21,9 @@
 
 namespace walbd {
 
+// A WriterOptions::fenced_handover_generation that matches every destination.
+inline constexpr uint64_t kAnyHandoverGeneration = UINT64_MAX;
+
 // What a session does about replicas that another client session has claimed.
 enum class ContentionRule : uint8_t {
   kRefuse,    // The session stops with kConflict.

@@ -86,17 +86,56 @@ def test_source_continues_after_a_destination_with_a_waiting_write_is_stopped(ho
     assert source.read(0) == "a"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="nothing shows that the source wrote after the migration")
-def test_destination_does_not_succeed_a_source_that_resumed_wrote_and_exited(hosts):
+unseen_resume = pytest.mark.xfail(strict=True, raises=AssertionError,
+                                  reason="nothing shows that the source wrote after the migration")
+
+
+@pytest.mark.parametrize("front_end,sends_sigterm", [
+    pytest.param("nbd", False, marks=unseen_resume),
+    pytest.param("vhost-user", True, marks=unseen_resume)])
+def test_destination_does_not_succeed_a_source_that_resumed_wrote_and_exited(hosts, sends_sigterm):
     source, destination = migrate_without_switchover(hosts)
     source.execute("cont")
     source.write(0, "b")
+    if sends_sigterm:
+        source.terminate_process()
     source.kill()
     destination.execute("cont")
     request = destination.submit_write(0, "x")
     for _ in range(10):  # A slow write must not count as blocked, since the xfail is strict.
         destination.assert_blocked(request)
+
+
+@on_vhost_user
+def test_destination_does_not_succeed_a_source_that_resumed_wrote_and_crashed(hosts, qemu_version):
+    source, destination = migrate_without_switchover(hosts)
+    source.execute("cont")
+    source.write(0, "b")
+    source.kill()
+    hosts.cluster.wait_until(lambda: not hosts.volume.get_info()["destination"],
+                             "the destination is promoted or fenced")
+    destination.execute("cont")
+    destination.assert_blocked(destination.submit_write(0, "x"))
+    hosts.wait_until_free()
+    hosts.run_volume("handover", "end")
+    assert hosts.read_block(0) == "b"
+
+
+@on_vhost_user
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_resume_before_the_migration_fences_nothing(hosts, qemu_version, is_paused):
+    source = hosts.start_owner()
+    destination, uri = start_handover(hosts)
+    source.execute("stop")
+    source.execute("cont")
+    source.write(0, "b")
+    if is_paused:
+        source.execute("stop")
+    source.migrate_to(destination, uri)
+    source.kill()
+    destination.execute("cont")
+    hosts.assert_request_completes(destination, destination.submit_write(1, "c"))
+    assert destination.read(0) == "b"
 
 
 @on_vhost_user

@@ -63,6 +63,9 @@ void Connection::CloseTransport() {
   watches_.clear();
   if (!lease_) return;
   SetDisconnection(is_unplugged_ ? Disconnection::kUnplugged : GetDevice().ClassifyDisconnection());
+  if (run_state_ == RunState::kWritten && HasPeerClosed() && GetDevice().NeedsVolume()) {
+    SetDisconnection(Disconnection::kInterruptedAfterResume);
+  }
   const bool can_wait = GetDevice().HasLostPages() && GetOutstandingCount() == 0 &&
                         std::ranges::none_of(GetDevice().GetQueues(), HasCompletions);
   const bool needs_volume = GetDevice().NeedsVolume();
@@ -170,6 +173,7 @@ Status Connection::WatchDescriptors() {
 void Connection::UpdateMigrationStep() {
   const bool is_logging = GetDevice().GetMemory().IsLoggingEnabled();
   const bool is_running = GetDevice().NeedsVolume();
+  UpdateRunState(is_running, is_logging);
   const bool is_in_switchover = is_logging && GetDevice().HasWaitingMessage();
   if (std::exchange(is_in_switchover_, is_in_switchover) != is_in_switchover) {
     GetOwner().OnConnectionStateChanged();
@@ -187,6 +191,20 @@ void Connection::UpdateMigrationStep() {
   if (!GetOwner().IsAttachmentRecorded()) Close();
 }
 
+// A driver that starts again has new rings without completed requests, so a reboot is no resume.
+// Nor is the first start, because QEMU also starts the queues of a paused guest when it reconnects.
+void Connection::UpdateRunState(bool is_running, bool is_logging) {
+  // One call of Device::HandleMessages may handle both a stop and the next start.
+  const uint64_t stop_count = GetDevice().GetQueueStopCount();
+  if (std::exchange(queue_stop_count_, stop_count) != stop_count) run_state_ = RunState::kStopped;
+  if (!is_running) return;
+  if (is_logging || !GetOwner().HasOpenHandover()) {
+    run_state_ = RunState::kRunning;
+  } else if (run_state_ == RunState::kStopped && GetDevice().HasCompletedRequests()) {
+    run_state_ = RunState::kResumed;
+  }
+}
+
 void Connection::ReportMigrationStep(MigrationStep step) {
   // A switchover is repeated, because the last one may have been a pause under another handover.
   if (std::exchange(reported_step_, step) != step || step == MigrationStep::kSwitchover) {
@@ -201,6 +219,7 @@ void Connection::FetchRequest(size_t queue_index) {
     const bool has_guest_run = reported_step_ != kNone && reported_step_ != kBacklog;
     ReportMigrationStep(!has_guest_run && queue.ring->HasBacklog() ? kBacklog : kPreCopy);
   }
+  if (run_state_ == RunState::kStopped) run_state_ = RunState::kRunning;
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();
   const Status status = queue.ring->Fetch(fetched.chain);
@@ -274,6 +293,7 @@ void Connection::SubmitNextPart(FetchedRequest&& fetched) {
   }
   if (FailIfMemoryFaulted()) return;
   const auto make_write_callback = [&](RequestKind kind) {
+    if (run_state_ == RunState::kResumed) run_state_ = RunState::kWritten;
     return [this, index = TrackPart(kind, part, std::move(fetched))](const Status& status) {
       OnPartDone(index, status.has_value());
     };

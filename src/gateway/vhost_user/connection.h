@@ -43,6 +43,9 @@ class Connection final : public ExportConnection, private PolledSource {
   void OnSizeChanged() override;
 
  private:
+  // kResumed and kWritten end when the queues stop or the dirty log starts.
+  enum class RunState : uint8_t { kRunning, kStopped, kResumed, kWritten };
+
   // A large request goes to the volume one part at a time, which bounds its memory.
   struct FetchedRequest {
     size_t queue_index = 0;
@@ -68,6 +71,7 @@ class Connection final : public ExportConnection, private PolledSource {
   void CloseIfUnplugged();
   void UpdateMigrationStep();
   void ReportMigrationStep(MigrationStep step);
+  void UpdateRunState(bool is_running, bool is_logging);
 
   bool MayFetchRequests() const {
     return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0;
@@ -98,6 +102,8 @@ class Connection final : public ExportConnection, private PolledSource {
   bool is_in_pre_copy_ = false;
   bool is_in_switchover_ = false;
   MigrationStep reported_step_ = MigrationStep::kNone;
+  RunState run_state_ = RunState::kRunning;
+  uint64_t queue_stop_count_ = GetDevice().GetQueueStopCount();  // As of `run_state_`.
   bool is_started_ = false;
   bool has_failed_ = false;
   bool is_unplugged_ = false;

@@ -249,6 +249,7 @@ Status Device::HandleQueueMessage(Message& message) {
       return {};
     case RequestType::kGetQueueBase:
       has_stopped_queue_ |= queue.ring != nullptr;
+      if (queue.ring) ++queue_stop_count_;
       queue.is_stopping = false;
       if (queue.ring) queue.base = std::exchange(queue.ring, nullptr)->Stop();
       return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));

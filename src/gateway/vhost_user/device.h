@@ -64,6 +64,7 @@ class Device {
   bool HasStartedHandshake() const { return has_started_handshake_; }
   // Whether this or another back end has completed a request of a started queue.
   bool HasCompletedRequests() const;
+  uint64_t GetQueueStopCount() const { return queue_stop_count_; }
   // Whether the guest was migrated or saved without pages that a back end had written. No request
   // may be fetched then, because the guest could write their old content to the volume.
   bool HasLostPages() const { return log_group_->HasLostPages(); }
@@ -137,6 +138,7 @@ class Device {
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
   bool has_started_handshake_ = false;
   bool has_stopped_queue_ = false;
+  uint64_t queue_stop_count_ = 0;
   bool has_closed_channel_ = false;  // By the front end.
   bool is_served_ = false;
   bool may_have_lost_log_ = false;  // That of an earlier connection, until the next one is set.
