@@ -590,12 +590,11 @@ Task<> VmTracker::RecordReconnectHandover(std::shared_ptr<Entry> entry) {
 
 Task<> VmTracker::CheckUnsyncedLog(std::shared_ptr<Entry> entry, VolumeLayout layout) {
   if (!options_.read_ownership || !entry->log_group || entry->disk.is_read_only) co_return;
-  entry->log_group->AddUnsyncedDisk();
   entry->is_checking_log = true;
   for (Backoff backoff = kEndBackoff;; co_await Sleep(loop_, backoff.TakeDelay())) {
     const std::optional<OwnershipRecord> record = co_await options_.read_ownership(layout);
-    if (record && !record->HasUnsyncedLog(entry->reconnect_handover_generation)) {
-      entry->log_group->RemoveUnsyncedDisk();
+    if (record && record->HasUnsyncedLog(entry->reconnect_handover_generation)) {
+      entry->log_group->MarkUnsyncedDisk();
     }
     if (record || std::ranges::count(entries_, entry) == 0) break;
     if (entry->layout) layout = *entry->layout;
@@ -680,6 +679,8 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
         "volume {}: fencing any destination of process {}, whose migration may have lost pages in "
         "the gateway's restart; boot that guest in a new QEMU",
         disk.volume_name, disk.vm.process_id);
+  } else if (entry->has_exited && entry->log_group && !entry->log_group->HasStartedQueue()) {
+    conditions.fenced_handover_generation = kUnsyncedHandoverGeneration;
   }
   if (entry->has_outdated_destination) {
     conditions.fenced_handover_generation = kAnyHandoverGeneration;

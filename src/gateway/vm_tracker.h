@@ -96,7 +96,7 @@ class VmTracker final : public ExportProvider {
                                  const ExportName& name) const;
   void ShareLogGroupWithNbdDisks(const Entry& vhost_user_entry);
   Task<> RecordReconnectHandover(std::shared_ptr<Entry> entry);
-  // Counts the disk as unsynced in its log group, until the record shows that it is not.
+  // Marks the disk's log group if the record has an unsynced log, for the VM's other disks.
   Task<> CheckUnsyncedLog(std::shared_ptr<Entry> entry, VolumeLayout layout);
   // Lists a vhost-user device before it can receive a migration, so that no later handover admits
   // its guest.

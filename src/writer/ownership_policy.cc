@@ -192,6 +192,7 @@ class Decider {
       const uint64_t generation = options_.fenced_handover_generation;
       if (record_.destination && generation != 0 &&
           (generation == kAnyHandoverGeneration ||
+           (generation == kUnsyncedHandoverGeneration && MayDestinationLackPages()) ||
            generation == record_.destination->handover_generation)) {
         record_.FenceDestination();
       }

@@ -23,6 +23,8 @@ namespace walbd {
 
 // A WriterOptions::fenced_handover_generation that matches every destination.
 inline constexpr uint64_t kAnyHandoverGeneration = UINT64_MAX;
+// One that matches a destination whose source has an unsynced log.
+inline constexpr uint64_t kUnsyncedHandoverGeneration = UINT64_MAX - 1;
 
 // What a session does about replicas that another client session has claimed.
 enum class ContentionRule : uint8_t {

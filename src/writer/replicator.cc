@@ -102,7 +102,16 @@ void Replicator::AllowWrites() {
 
 void Replicator::ReportMigrationStep(MigrationStep step) {
   if (step != MigrationStep::kBacklog) options_.has_unsynced_log = step == MigrationStep::kPreCopy;
-  if (!options_.vm || !options_.layout.settings.handover) return;
+  if (!options_.vm) return;
+  if (!options_.layout.settings.handover) {
+    // The handover may have ended during the pre-copy.
+    const OwnershipRecord& record = GetOwnership();
+    if (options_.has_unsynced_log == false &&
+        record.HasUnsyncedLog(record.outdated_handover_generation)) {
+      attacher_.Restart();
+    }
+    return;
+  }
   if (step == MigrationStep::kBacklog && follows_waiting_write_.value_or(false)) {
     step = MigrationStep::kPreCopy;
   }

@@ -38,7 +38,7 @@ bool DirtyLogGroup::MayGuestWrite(bool requires_queue_start) {
 
 bool DirtyLogGroup::HasOnlyResetDevices() {
   const std::scoped_lock lock(mutex_);
-  return (is_idle_after_handshake_ || unsynced_disk_count_ > 0) && !has_started_queue_;
+  return (is_idle_after_handshake_ || has_unsynced_disk_) && !has_started_queue_;
 }
 
 }  // namespace walbd::vhost_user

@@ -52,9 +52,9 @@ class DirtyLogGroup {
   bool MayGuestWrite(bool requires_queue_start);
   // `is_idle`: a device has finished its handshake, and no start has followed. Requires the lock.
   void SetIdleAfterHandshake(bool is_idle) { is_idle_after_handshake_ = is_idle; }
-  // Count the disks that may have had an unsynced log when the last gateway process stopped.
-  void AddUnsyncedDisk() { ++unsynced_disk_count_; }
-  void RemoveUnsyncedDisk() { --unsynced_disk_count_; }
+  // A disk had an unsynced log when the last gateway process stopped.
+  void MarkUnsyncedDisk() { has_unsynced_disk_ = true; }
+  bool HasStartedQueue() const { return has_started_queue_; }
   // Whether the guest has had no ring since its devices connected. It takes the lock. QEMU 7.2
   // reconnects a stopped device without a handshake, so only an unsynced disk counts as reset then.
   bool HasOnlyResetDevices();
@@ -64,8 +64,8 @@ class DirtyLogGroup {
   std::mutex mutex_;
   absl::flat_hash_map<const void*, Member> members_;
   std::atomic<bool> has_lost_pages_ = false;
-  std::atomic<size_t> unsynced_disk_count_ = 0;
-  bool has_started_queue_ = false;
+  std::atomic<bool> has_unsynced_disk_ = false;
+  std::atomic<bool> has_started_queue_ = false;
   bool is_idle_after_handshake_ = false;
 };
 
