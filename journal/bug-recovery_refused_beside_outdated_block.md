@@ -1,6 +1,6 @@
 # A forced recovery is refused for a block that the other replica has only outdated
 
-Status: open
+Status: fixed
 
 Found by a model that tested [the scan beside a lower log](bug-recovery_skips_scan_beside_damaged_tail.md), which caused it.
 
@@ -9,8 +9,9 @@ members of a joint layout are down. `force-recover` says that each replica may h
 With three nodes, it then finds too few for the new replicas, until B's disk has been erased. The refusal states both counts of damaged blocks and neither log,
 so it suggests discarding A, which would lose every write that B has missed.
 
-**Cause.** `ScanForExclusiveDamage` counts each block that B can read as intact, also an outdated one. `CheckSurvivorIsLeastDamaged` refuses on that result whatever the logs are.
+**Cause.** `ScanForExclusiveDamage` counts each block that B can read as intact, also an outdated one. `CheckSurvivorIsLeastDamaged` refused on that result whatever the logs were.
 
-**Possible fix.** Keep the scan, and refuse only if the logs are or would become equal. The plan states the survivor's damaged blocks. It has not been tried.
+**Fix.** The scan stays, so the survivor repairs what it can. The command refuses only if the logs are or would become equal. Otherwise the plan states the
+survivor's damaged blocks. Both finders' scripts pass on real processes. A simulator test passed without the fix too, and was dropped.
 
-**Test.** `tests/reproductions/history/recovery_refused_beside_outdated_block.py` is expected to fail.
+**Test.** `tests/cluster/test_recovery_beside_outdated_block.py`.

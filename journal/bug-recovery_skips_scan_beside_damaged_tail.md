@@ -11,7 +11,7 @@ damaged block. Reads of the 256 blocks fail afterwards. If a scrub has read them
 **Cause.** `ListAlternatives` omitted a member with a lower log unless the members could start an epoch. A's damaged write prevents that, so nothing was scanned.
 
 **Fix.** The command scans whenever another member can serve, whatever its log. That makes A repair its blocks, and the finder's script passes on real processes.
-It compares the counts of damaged blocks only if the logs are or would become equal, as before.
+It [refuses](bug-recovery_refused_beside_outdated_block.md) only if the logs are or would become equal, as before.
 
 **Cost.** Those recoveries read both replicas too.
 

@@ -130,18 +130,19 @@ Task<Result<ScanResults>> ScanCandidates(StoreClient& client, const VolumeLayout
 // The survivor may lack a block that one of `alternatives` has, also if it has fewer deferred or
 // damaged ones. Only the operator can know whether its disk will read that block again.
 Status CheckSurvivorIsLeastDamaged(const VolumeStatus& volume, const MemberStatus& survivor,
-                                   const std::vector<MemberStatus>& alternatives,
+                                   std::vector<MemberStatus> alternatives,
                                    const ScanResults& scans) {
+  // A block may be outdated on a member that lacks the log of `survivor` and would not get it.
+  std::erase_if(alternatives, [&](const MemberStatus& member) {
+    return member.replica->last_position != survivor.replica->last_position &&
+           !HasVerifiedQuorum(volume, CanStartEpoch);
+  });
   if (alternatives.empty()) return {};
   const auto get_count = [](const MemberStatus& member) {
     return member.replica->damaged_block_count;
   };
   const auto other = std::ranges::min_element(alternatives, {}, get_count);
-  // The counts are comparable if `other` has the log of `survivor` or would get it.
-  const bool is_less_damaged = get_count(*other) < get_count(survivor) &&
-                               (other->replica->last_position == survivor.replica->last_position ||
-                                HasVerifiedQuorum(volume, CanStartEpoch));
-  if (!is_less_damaged && !scans.at(survivor.member.replica_id)) return {};
+  if (get_count(*other) >= get_count(survivor) && !scans.at(survivor.member.replica_id)) return {};
   return MakeError(
       ErrorCode::kConflict,
       "each of two replicas of volume {} may have blocks that the other lacks: {} has {} damaged "

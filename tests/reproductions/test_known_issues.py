@@ -26,7 +26,6 @@ EXPECTED_FAILURES = [
     ("history/known31_resync_waits", 20, STRICT),
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),
-    ("history/recovery_refused_beside_outdated_block", 15, STRICT),
     ("history/uncommitted_epochs_refuse_gateway", 55, RACY),
     ("libvirt/autostart_blocks_libvirtd", 175, STRICT),
     ("libvirt/old_libvirt_drops_nbd_reconnect", 40, STRICT),
