@@ -22,7 +22,7 @@ command line and the same NBD messages as for a hot plug after a migration, so w
 mark the hot plug, because the next restore adds that disk under the same name. The expected failure is the case of 60 s of
 `test_restored_vm_that_adds_its_disk_by_the_monitor_is_refused`, in the same file.
 
-**vhost-user with used indexes of 0.** There the gateway recognizes a guest that has run by a used index above 0. A guest that wrote, reset its device
-and was saved before its next request was restored without a handover, and overwrote a later VM's block. Without the reset, it is refused.
-Its rings equal those of a booting guest. No fix has been tried: the `-incoming` rule could apply to a writable vhost-user disk too, and would leave only
-the cases of the previous paragraph. The trigger of `tests/cluster/test_restore_after_device_reset.py` is expected to fail.
+**vhost-user with used indexes of 0.** There the gateway recognized a guest that has run only by a used index above 0. A guest that wrote, reset its device
+and was saved before its next request was restored without a handover, and overwrote a later VM's block. Without the reset, it was refused.
+Its rings equal those of a booting guest. The `-incoming` rule now applies to a writable vhost-user disk in the command line too. That leaves a disk that the monitor adds, and a hidden QEMU.
+Cost: a guest that migrates without a handover is refused even if it has never used the disk. Test: `tests/cluster/test_restore_after_device_reset.py`.

@@ -12,7 +12,9 @@
 
 namespace walbd {
 
-VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client);
+// `has_started_with_volume`: the process's command line names the volume.
+VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client,
+                             bool has_started_with_volume);
 // Whether `client` may be the first connection of a guest that has read the volume in another
 // process.
 bool IsIncomingReader(const VmDisk& disk, const ExportClient& client);
