@@ -1,6 +1,6 @@
 # A pre-copy after the end of its handover sets no mark of an unsynced log
 
-Status: open
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -8,9 +8,9 @@ Found by a model that tested the store.
 and its gateway restarts while the guest has [reset its device](bug-driver_reset_hides_lost_pages.md). The source's exit promotes the destination,
 which writes the outdated read buffer. It showed in 12 of 12 runs on QEMU 7.2, and in none without `handover end`.
 
-**Cause, by reading.** Without an open handover, `Replicator::ReportMigrationStep` reports no pre-copy, and `Decider::UpdateUnsyncedLog` sets no
+**Cause.** Without an open handover, `Replicator::ReportMigrationStep` reported no pre-copy, and `Decider::UpdateUnsyncedLog` set no
 [mark](bug-reset_before_close_skips_fence.md). [The release](bug-unsynced_log_promotes_destination.md) needs that mark or an open handover to fence.
 
-**Why it is open.** No fix has been tried. The source could set the mark for the generation of the recorded destination.
+**Fix.** Without an open handover, the source sets the mark for the generation of the recorded destination. That costs one attach in such a pre-copy.
 
-**Test.** `tests/cluster/test_handover_end_before_pre_copy.py`. Its trigger case is expected to fail.
+**Test.** `tests/cluster/test_handover_end_before_pre_copy.py`.

@@ -118,6 +118,8 @@ class Decider {
     } else if (options_.has_unsynced_log == true && settings_.handover &&
                !record_.HasCompletedHandover(settings_)) {
       record_.outdated_handover_generation = settings_.handover->generation;
+    } else if (options_.has_unsynced_log == true && !settings_.handover && record_.destination) {
+      record_.outdated_handover_generation = record_.destination->handover_generation;
     }
   }
 

@@ -104,10 +104,11 @@ void Replicator::ReportMigrationStep(MigrationStep step) {
   if (step != MigrationStep::kBacklog) options_.has_unsynced_log = step == MigrationStep::kPreCopy;
   if (!options_.vm) return;
   if (!options_.layout.settings.handover) {
-    // The handover may have ended during the pre-copy.
+    // The handover may have ended before or during the pre-copy.
     const OwnershipRecord& record = GetOwnership();
-    if (options_.has_unsynced_log == false &&
-        record.HasUnsyncedLog(record.outdated_handover_generation)) {
+    const bool has_mark = record.HasUnsyncedLog(record.outdated_handover_generation);
+    if (has_mark ? options_.has_unsynced_log == false
+                 : step == MigrationStep::kPreCopy && record.destination) {
       attacher_.Restart();
     }
     return;

@@ -2,14 +2,13 @@
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
 from test_source_without_ring import migrate_across_restart, read_byte_after_exit
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@parametrize_trigger("ends_handover", "journal/bug-ended_handover_sets_no_mark.md")
+@pytest.mark.parametrize("ends_handover", [False, True])
 def test_outdated_buffer_is_not_written(cluster, hosts, monkeypatch, ends_handover):
     pause = cluster.pause
 
