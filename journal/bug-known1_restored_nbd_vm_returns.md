@@ -22,7 +22,10 @@ command line and the same NBD messages as for a hot plug after a migration, so w
 mark the hot plug, because the next restore adds that disk under the same name. The expected failure is the case of 60 s of
 `test_restored_vm_that_adds_its_disk_by_the_monitor_is_refused`, in the same file.
 
-**vhost-user with used indexes of 0.** There the gateway recognized a guest that has run only by a used index above 0. A guest that wrote, reset its device
-and was saved before its next request was restored without a handover, and overwrote a later VM's block. Without the reset, it was refused.
-Its rings equal those of a booting guest. The `-incoming` rule now applies to a writable vhost-user disk in the command line too. That leaves a disk that the monitor adds, and a hidden QEMU.
-Cost: a guest that migrates without a handover is refused even if it has never used the disk. Test: `tests/cluster/test_restore_after_device_reset.py`.
+**vhost-user with used indexes of 0.** There the gateway recognizes a guest that has run by a used index above 0. A guest that wrote, reset its device
+and was saved before its next request was restored without a handover, and overwrote a later VM's block. Without the reset, it is refused.
+Its rings equal those of a booting guest. The trigger of `tests/cluster/test_restore_after_device_reset.py` is expected to fail.
+
+**Failed attempt.** Applying the `-incoming` rule to a writable vhost-user disk refused that guest, and passed the VM tests. But it
+[refused a correctly migrated VM that plugged its disk again](bug-migrated_vm_cannot_replug_vhost_user.md), and once a guest that started its driver only after
+its handover and a reboot. It was reverted. The gateway would have to remember that the process has had a handover, for as long as it runs.

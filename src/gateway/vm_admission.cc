@@ -11,8 +11,7 @@ bool IsOutdated(const VmDisk& disk, const ExportClient& client) {
 
 }  // namespace
 
-VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client,
-                             bool has_started_with_volume) {
+VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client) {
   if (disk.is_released) {
     return {.resumes_attachment = true,
             .handover_generation = 0,
@@ -28,10 +27,9 @@ VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client,
   if (disk.has_attached) return {.resumes_attachment = true, .switchover_rule = rule};
   // A device whose queues have not started may yet receive a migration.
   const bool may_be_migrated = client.is_vhost_user && !client.has_started_queues;
-  // A guest that has reset its device has the rings of one that boots, or hot-plugs a disk.
-  const bool is_guest_incoming =
-      disk.is_incoming && !disk.is_replugged && (!client.is_vhost_user || has_started_with_volume);
-  return {.requires_handover = disk.was_migrated || may_be_migrated || is_guest_incoming,
+  const bool is_nbd_guest_incoming =
+      !client.is_vhost_user && disk.is_incoming && !disk.is_replugged;
+  return {.requires_handover = disk.was_migrated || may_be_migrated || is_nbd_guest_incoming,
           // The source of an NBD guest may be a plain client, as on a remote gateway.
           .excludes_plain_source =
               disk.was_migrated || may_be_migrated || disk.handover_generation == 0,

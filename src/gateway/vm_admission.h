@@ -12,9 +12,7 @@
 
 namespace walbd {
 
-// `has_started_with_volume`: the process's command line names the volume.
-VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client,
-                             bool has_started_with_volume);
+VmConditions GetVmConditions(const VmDisk& disk, const ExportClient& client);
 // Whether `client` may be the first connection of a guest that has read the volume in another
 // process.
 bool IsIncomingReader(const VmDisk& disk, const ExportClient& client);

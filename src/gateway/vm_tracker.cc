@@ -409,9 +409,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
       .layout = layout, .session = {.is_read_only = is_reader}, .is_read_only = is_reader};
   if (!is_reader) {
     request.session.vm = disk.vm;
-    request.vm_conditions = GetVmConditions(
-        disk, client,
-        processes_.HasStartedWithVolume(disk.vm.process_id, disk.volume_name).value_or(true));
+    request.vm_conditions = GetVmConditions(disk, client);
     if (!client.is_vhost_user) request.vm_conditions.may_write = MakeWriteCondition(disk);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) {

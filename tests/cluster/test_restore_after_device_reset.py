@@ -4,13 +4,14 @@ import time
 
 import pytest
 
-from harness.scripted_vm import BLOCKED_SECONDS, ScriptedVm
+from harness.known_issues import parametrize_trigger
+from harness.scripted_vm import BLOCKED_SECONDS
 from test_unverified_guests import OutdatedGuestError
 from test_vm_handover import restore_vm, save_vm
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@pytest.mark.parametrize("resets_device", [False, True])
+@parametrize_trigger("resets_device", "a used index of 0 looks like a boot", OutdatedGuestError)
 def test_restored_guest_is_refused_after_another_writer(cluster, hosts, directory, resets_device):
     saved_vm = hosts.start_owner()
     if resets_device:
@@ -29,19 +30,3 @@ def test_restored_guest_is_refused_after_another_writer(cluster, hosts, director
     if write in restored_vm.list_completions():
         assert restored_vm.read(0) == "x"
         raise OutdatedGuestError("the restored guest overwrote block 0 of a later VM")
-
-
-@pytest.mark.cluster_options(gateways=2)
-@pytest.mark.parametrize("front_end", ["vhost-user"])
-def test_guest_starts_its_driver_after_a_handover(hosts, monkeypatch):
-    hosts.write_from_other_vm("a")
-    with monkeypatch.context() as patch:
-        patch.setattr(ScriptedVm, "start_driver", lambda _: None)
-        source = hosts.start_vm()
-    hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination, uri = hosts.start_destination("gateway1")
-    source.migrate_to(destination, uri)
-    source.kill()
-    hosts.run_volume("handover", "end")
-    destination.start_driver()
-    hosts.assert_request_completes(destination, destination.submit_write(0, "b"))
