@@ -44,8 +44,9 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 
 - A source without a report resumes, writes and exits before the destination has tried to write. The gateways then see the same
   requests as in a correct migration whose last write preceded the switchover. Only QEMU's run state differs, which no disk protocol carries.
-  On vhost-user, that is a source that exits cleanly or is paused again. By reading, one that is killed is also missed if its connection is younger than its
-  pause, or if a destination on the same gateway sees the exit before the release.
+  On vhost-user, that is a source that exits cleanly, is paused again or restarts its driver, since every stop of the queues ends `RunState::kWritten`.
+  One that is killed is also missed if a destination on the same gateway sees the exit before the release, as in 2 of 3 runs, and by reading if its
+  connection is younger than its pause.
 - A vhost-user source that has had no session for 2 s need not report, so that a migration can complete without its gateway. It may
   have resumed without a report and written before its gateway stopped. The replicas then have the same log and record as after a
   correct migration during an outage, so only refusing every such migration would exclude it.
@@ -53,7 +54,7 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 ## Tests
 
 `tests/cluster/test_vm_switchover.py`. Its expected failure `test_destination_does_not_succeed_a_source_that_resumed_wrote_and_exited`
-shows the first remaining case.
+shows the first remaining case. `tests/cluster/test_fence_gaps.py` has an expected failure for the restart of the driver.
 
 ## Reproduction
 

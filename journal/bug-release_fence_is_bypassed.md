@@ -26,4 +26,8 @@ By reading, that volume's destination can also [precede the release](bug-same_ho
 The mark must commit before a request of the first disk completes, so each vhost-user completion would wait for the quorum of every other volume of the VM, and
 an idle NBD disk may have no session. That was not built. By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
 
+The source's exit misses an NBD disk too if `handover end` has run for the vhost-user disk before the restart, on QEMU 7.2 and 10. `VmTracker::Attach`
+calls `ShareLogGroupWithNbdDisks` only under an open handover. No fix for that has been tried.
+
 **Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The trigger case of the takeover of another disk is expected to fail.
+So is the case after `handover end` in `tests/cluster/test_fence_gaps.py`.
