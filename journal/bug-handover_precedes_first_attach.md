@@ -11,10 +11,13 @@ attach may be waiting for nodes that have just restarted. Release 0.2 has all th
 - If `handover end` then runs while the destination waits for its migration, the source's gateway loses its grant. `volume attach` restores it.
 - With the source's own gateway as the destination, a write before the destination's start completes the handover. The migrated guest never gets its disk.
 
+If the volume has never had a writer, and the guest first starts the device after the migration and `handover end`, it is refused for good.
+By reading, the destination of such a volume is not recorded. With a volume that was written before, the guest gets its disk.
+
 **Cause.** A device attaches when a queue first starts, so the ownership record names no source. `Decider::AdmitVm` refuses the VM like any other
 one outside the destination, and admits it as the destination on that gateway. `CheckHandoverMayStart` cannot tell the volume from that of a saved VM.
 
 **Fix.** No fix has been tried yet. The gateway lists the VM at its handshake, and so knows that it is older than the handover. A fix would
 admit such a VM as the source, and must still refuse a second VM that was waiting when the handover started.
 
-**Test.** `tests/cluster/test_handover_before_first_attach.py` shows the first and the third result. Its triggers are expected to fail.
+**Test.** `tests/cluster/test_handover_before_first_attach.py` shows the first and the third result, and the refusal after `handover end`. Its triggers are expected to fail.
