@@ -332,8 +332,9 @@ void Attacher::EvaluatePromises() {
   // While the stores' format versions differ, the last member may complete a quorum for the record.
   const bool are_versions_mixed = ownership_.AreFormatVersionsMixed();
   // The cluster has switched, so a VM that wrote without a record would not exclude another.
+  // One that has already run without a record must keep its claims instead.
   if (are_versions_mixed && committed_epoch_ == 0 && options_.vm && !options_.is_read_only &&
-      options_.purpose == AttachPurpose::kServe) {
+      !options_.resumes_attachment && options_.purpose == AttachPurpose::kServe) {
     if (!is_any_pending && !std::exchange(has_reported_version_wait_, true)) {
       spdlog::warn(
           "volume {}: a VM waits until two reachable stores have left format version 1, which "
