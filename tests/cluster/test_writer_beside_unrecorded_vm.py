@@ -16,10 +16,6 @@ WRITE_TIMEOUT_SECONDS = 10
 pytestmark = pytest.mark.root
 
 
-class SecondWriterError(Exception):
-    pass
-
-
 @pytest.fixture
 def hosts(new_cluster, create_volume, directory, resources):
     """Only the controller of release 0.1 holds the switch back."""
@@ -38,8 +34,6 @@ def hosts(new_cluster, create_volume, directory, resources):
         yield hosts
 
 
-@pytest.mark.xfail(raises=SecondWriterError, strict=False,
-                   reason="a VM that waits for its record releases its claims in a replacement")
 def test_plain_writer_is_refused_during_a_replacement(hosts, directory):
     cluster = hosts.cluster
     owner = hosts.start_vm()
@@ -53,12 +47,14 @@ def test_plain_writer_is_refused_during_a_replacement(hosts, directory):
     upgrade.wait_for_switch(["node1"])
     cluster.stop("node2")
     hosts.restart_gateway()
-    cluster.wait_until(lambda: "a VM waits until two" in cluster.read_log("gateway0"),
-                       "the VM waits for its record")
+    request = owner.submit_read(0)
+    cluster.wait_until(lambda: request in owner.list_completions()
+                       or "a VM waits until two" in cluster.read_log("gateway0"),
+                       "the VM has attached or waits for its record")
     cluster.set_store_path("node2", directory / "new-store.img")
     cluster.start("node2")
     result = subprocess.run(
         ["timeout", "--signal=KILL", str(WRITE_TIMEOUT_SECONDS), "qemu-io", "-f", "raw", "-c",
          "write -P 0x78 0 4k", hosts.volume.get_uri("gateway1")], check=False)
-    if result.returncode == 0:
-        raise SecondWriterError("a plain client wrote block 0 of a running VM")
+    assert result.returncode != 0, "a plain client wrote block 0 of a running VM"
+    assert owner.read(0) == "a"
