@@ -13,6 +13,7 @@ attach may be waiting for nodes that have just restarted. Release 0.2 has all th
 
 If the volume has never had a writer, and the guest first starts the device after the migration and `handover end`, it is refused for good.
 By reading, the destination of such a volume is not recorded. With a volume that was written before, the guest gets its disk.
+In one run, such a guest that had migrated under release 0.2 also lost its disk after the upgrade, as "no longer attached". That was not examined.
 
 **Cause.** A device attaches when a queue first starts, so the ownership record names no source. `Decider::AdmitVm` refuses the VM like any other
 one outside the destination, and admits it as the destination on that gateway. `CheckHandoverMayStart` cannot tell the volume from that of a saved VM.
