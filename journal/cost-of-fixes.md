@@ -1,12 +1,12 @@
 # What the correctness fixes after release 0.2 cost
 
-Release 0.2 (6989fe2) against 6b2fbe3, as medians of three runs each. Nothing was tuned.
+Release 0.2 (6989fe2) against 38da3cd, as medians of three runs each on a busy host. Nothing was tuned.
 
-- **`hosts-closed` is 49% slower:** 88,100 writes/s against 172,000. A write takes 80% more CPU time in a node, and 78% more in the gateway.
-  [An earlier commit](#the-earlier-measurement-of-ff6824a) had lost only 23% and 36%.
-- `depth-1` rose from 51 to 66 µs, with neither build encrypting. The ranges do not overlap.
-- Device bytes per replica byte rose from 2.74 to 3.47 at depth 1, and from 2.59 to 3.09 in `hosts-p99`. They fell from 2.12 to 1.99 in `hosts-closed`.
-- The rate of `hosts-p99` is unsettled. Both medians are about 64,000 writes/s, but 0.2's includes a disturbed run, and its best run reached 92,100 against 64,900.
+- **`hosts-closed` is 27% slower:** 121,800 writes/s against 167,700. The ranges do not overlap. A write takes 37% more CPU time in a node, and 25% more in the gateway.
+  On other VMs, [6b2fbe3](#the-earlier-measurement-of-6b2fbe3) had lost 49%, and [ff6824a](#the-earlier-measurement-of-ff6824a) 23% and 36%.
+- `depth-1` rose from 56 to 70 µs, with neither build encrypting. The ranges overlap: 50 to 80, and 65 to 85.
+- Device bytes per replica byte rose from 2.74 to 3.47 at depth 1, from 2.65 to 3.21 in `hosts-p99`, and from 2.10 to 2.14 in `hosts-closed`.
+- The rate of `hosts-p99` is unsettled. The medians are 44,000 writes/s against 0.2's 47,700, and the best runs 55,900 against 86,800.
 
 ## Method
 
@@ -23,35 +23,35 @@ bench/run --duration 5 --warmup 1 hosts-p99 hosts-closed depth-1   # each run
 
 The columns are in the order of the runs. CPU time is per replica write for a node and per write for the gateway, and includes polling.
 
-| Row | Metric | 1: 0.2 | 2: 6b2fbe3 | 3: 0.2 | 4: 6b2fbe3 | 5: 0.2 | 6: 6b2fbe3 |
+| Row | Metric | 1: 0.2 | 2: 38da3cd | 3: 0.2 | 4: 38da3cd | 5: 0.2 | 6: 38da3cd |
 |---|---|--:|--:|--:|--:|--:|--:|
-| All | vCPU wait for the host, s | **257** | 18 | 25 | 8 | 14 | 1 |
-| `hosts-p99` | writes/s at 1 ms | 26,312 | 34,723 | 64,103 | 64,284 | 92,106 | 64,900 |
-| | p99, ms | 0.77 | 0.97 | 0.90 | 0.79 | 0.97 | 0.98 |
-| | p99.9, ms | 1.62 | 2.20 | 1.92 | 1.33 | 1.88 | 1.44 |
-| | p99 of `nbdkit null`, ms | 0.17 | 0.19 | 0.28 | 0.17 | 0.41 | 0.20 |
-| | cores of nodes and gateways | 10.0 | 14.7 | 19.8 | 18.1 | 25.3 | 18.9 |
-| | node CPU, µs | 76.0 | 84.0 | 60.6 | 52.6 | 52.4 | 56.0 |
-| | gateway CPU, µs | 154 | 172 | 126 | 125 | 118 | 123 |
-| | device bytes per byte | 2.74 | 3.31 | 2.59 | 3.09 | 2.50 | 2.99 |
-| | blocks per batch | 1.44 | 1.58 | 1.76 | 1.89 | 2.09 | 2.08 |
-| `hosts-closed` | writes/s | 133,152 | 88,123 | 172,037 | 87,340 | 194,152 | 93,089 |
-| | p99, ms | 5.5 | 5.3 | 2.9 | 4.8 | 2.4 | 4.5 |
-| | cores of nodes and gateways | 24.2 | 24.5 | 26.7 | 24.7 | 27.0 | 24.9 |
-| | node CPU, µs | 32.8 | 50.3 | 27.9 | 51.2 | 24.9 | 48.4 |
-| | gateway CPU, µs | 83.5 | 127.4 | 71.6 | 129.1 | 64.2 | 122.8 |
-| | device bytes per byte | 2.12 | 2.00 | 2.12 | 1.99 | 2.10 | 1.93 |
-| | blocks per batch | 9.0 | 16.8 | 10.7 | 19.0 | 11.0 | 18.8 |
-| | steal time, cores | **2.30** | 0.29 | 0.28 | 0.62 | 0.02 | 0.02 |
-| `depth-1` | mean, µs | 50.8 | 67.7 | 51.0 | 66.2 | 53.1 | 59.4 |
-| | p99, µs | 139 | 182 | 139 | 185 | 142 | 167 |
-| | node CPU, µs | 51.2 | 68.1 | 51.4 | 64.0 | 53.5 | 59.3 |
-| | gateway CPU, µs | 51.1 | 68.1 | 51.3 | 66.6 | 53.4 | 59.5 |
-| | device bytes per byte | 2.74 | 3.47 | 2.74 | 3.46 | 2.74 | 3.47 |
-| | blocks per batch | 1.41 | 1.41 | 1.41 | 1.41 | 1.41 | 1.40 |
+| All | vCPU wait for the host, s | 261 | **443** | 336 | 192 | 203 | 43 |
+| `hosts-p99` | writes/s at 1 ms | 47,674 | 30,895 | 34,637 | 55,929 | 86,826 | 44,012 |
+| | p99, ms | 0.69 | 0.71 | 0.58 | 0.87 | 0.95 | 0.91 |
+| | p99.9, ms | 1.15 | 1.06 | 0.82 | 1.55 | 2.15 | 1.45 |
+| | p99 of `nbdkit null`, ms | 0.19 | 0.15 | 0.32 | 0.17 | 0.27 | 0.16 |
+| | cores of nodes and gateways | 14.7 | 11.0 | 10.1 | 19.7 | 25.3 | 17.5 |
+| | node CPU, µs | 54.0 | 69.1 | 57.9 | 68.7 | 55.4 | 73.0 |
+| | gateway CPU, µs | 146 | 149 | 118 | 146 | 126 | 178 |
+| | device bytes per byte | 2.65 | 3.42 | 2.71 | 3.11 | 2.51 | 3.21 |
+| | blocks per batch | 1.60 | 1.46 | 1.48 | 1.84 | 2.06 | 1.69 |
+| `hosts-closed` | writes/s | 156,390 | 101,384 | 171,596 | 132,285 | 167,747 | 121,831 |
+| | p99, ms | 4.5 | 5.9 | 2.9 | 3.5 | 4.0 | 4.0 |
+| | cores of nodes and gateways | 26.1 | 24.3 | 26.9 | 26.1 | 27.2 | 25.9 |
+| | node CPU, µs | 29.8 | 44.2 | 27.8 | 36.3 | 28.2 | 38.6 |
+| | gateway CPU, µs | 77.3 | 107.4 | 73.2 | 88.7 | 77.4 | 96.5 |
+| | device bytes per byte | 2.10 | 2.18 | 2.10 | 2.12 | 2.11 | 2.14 |
+| | blocks per batch | 11.1 | 12.2 | 11.3 | 13.6 | 11.1 | 13.6 |
+| | steal time, cores | 0.72 | **1.69** | 0.15 | 0.02 | 0.10 | 0.03 |
+| `depth-1` | mean, µs | 80.0 | 65.0 | 55.8 | 69.7 | 49.9 | 85.1 |
+| | p99, µs | 254 | 177 | 147 | 194 | 137 | 270 |
+| | node CPU, µs | 72.4 | 65.5 | 56.0 | 68.9 | 49.9 | 72.5 |
+| | gateway CPU, µs | 80.0 | 65.2 | 56.0 | 70.0 | 50.0 | 85.6 |
+| | device bytes per byte | 2.74 | 3.47 | 2.74 | 3.47 | 2.74 | 3.47 |
+| | blocks per batch | 1.42 | 1.41 | 1.41 | 1.41 | 1.41 | 1.41 |
 
-The host disturbed run 1, whose `hosts-closed` failed `machine_idle`. No other condition failed. The medians include that run, which favors 6b2fbe3:
-without it, `hosts-closed` is 52% slower. Neither the vCPU wait nor a condition explains the low `hosts-p99` of run 2.
+The vCPUs waited for more than 190 s in five runs. The `hosts-closed` of run 2 failed `machine_idle`, and no other condition failed.
+The medians include that run. Without it, `hosts-closed` is 24% slower.
 
 ## Likely causes
 
@@ -59,10 +59,26 @@ These are inferences. Nothing was profiled, and only one fix was measured alone.
 
 | Difference | Likely cause |
 |---|---|
-| `hosts-closed` since ff6824a | [One jemalloc arena for all threads](bug-gateway_threads_keep_freed_memory.md) cost 5 to 12% when measured alone. The rest is unexplained. About 70 other commits changed `src/` in between, and the VMs differed. |
-| Device bytes | [One parity block per batch](bug-known4_damaged_last_batch.md). At 1.41 blocks a batch it predicts 0.71 more, and `depth-1` shows 0.73. In `hosts-closed`, larger batches offset it. |
+| `hosts-closed` | [One jemalloc arena for all threads](bug-gateway_threads_keep_freed_memory.md) cost 5 to 12% when measured alone. |
+| `hosts-closed` since 6b2fbe3 | The smaller loss is unexplained. 22 commits changed `src/` in between, and the VMs differed. One of them set the allocator's `dirty_decay_ms:1000`, which was not measured alone. |
+| Device bytes | [One parity block per batch](bug-known4_damaged_last_batch.md). At 1.41 blocks a batch it predicts 0.71 more, and `depth-1` shows 0.73. In `hosts-closed`, larger batches offset most of it. |
 | Node CPU, and `depth-1` | [A hash of each written block](bug-torn_batch_stale_payload.md), and computing and writing the parity. Polling also counts for more at a lower rate. |
 | Gateway CPU | In `hosts-closed` the gateways use 11 to 12.5 cores with either build, which suggests polling. They also [copy each small payload once more](bug-small_reads_pin_gateway_memory.md). |
+
+## The earlier measurement of 6b2fbe3
+
+Commit 6b2fbe3 had one arena, and did not yet set `dirty_decay_ms:1000`. The method was the same, on another such VM.
+
+| Row | Metric | 1: 0.2 | 2: 6b2fbe3 | 3: 0.2 | 4: 6b2fbe3 | 5: 0.2 | 6: 6b2fbe3 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| All | vCPU wait for the host, s | **257** | 18 | 25 | 8 | 14 | 1 |
+| `hosts-p99` | writes/s at 1 ms | 26,312 | 34,723 | 64,103 | 64,284 | 92,106 | 64,900 |
+| `hosts-closed` | writes/s | 133,152 | 88,123 | 172,037 | 87,340 | 194,152 | 93,089 |
+| | node CPU, µs | 32.8 | 50.3 | 27.9 | 51.2 | 24.9 | 48.4 |
+| | gateway CPU, µs | 83.5 | 127.4 | 71.6 | 129.1 | 64.2 | 122.8 |
+| `depth-1` | mean, µs | 50.8 | 67.7 | 51.0 | 66.2 | 53.1 | 59.4 |
+
+The host disturbed run 1, whose `hosts-closed` failed `machine_idle`. That row was 49% slower, or 52% without run 1. Most of that loss is unexplained.
 
 ## The earlier measurement of ff6824a
 
