@@ -25,6 +25,8 @@ from 0.1, needs a `+N` name to hot-plug an NBD disk of a volume whose record has
   Refusing them while the list is unsaved would let a full state disk stop every incoming migration and read-only VM.
 - A VM without a volume id reaches a later volume of the same name that has never been written.
 - Another client writes while the cluster still has format version 1, which records no writer.
+- A handover's destination opens a volume that has had no epoch since the switch from 0.1, so there is no record to register it in. If its gateway then loses the list,
+  it can attach after another writer. `walbd_sim --seed 3222706` shows that at commit e24e051, and passes if that VM's gateway remembers it. It was not run on real processes.
 
 **Test.** `tests/cluster/test_vm_lost_list.py`, whose expected failure `test_numbered_read_only_disk_does_not_return_after_a_writer`
 shows a disk with a `+N` name, and
