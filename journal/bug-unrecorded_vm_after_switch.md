@@ -17,8 +17,8 @@ already serves a VM starts a new epoch as soon as a quorum can save its record.
 **Rejected.** Proposing the record without such a quorum. It cannot commit, and every later session would adopt it and wait too, even a reader's. Making a
 running VM wait as well would stop its disk if etcd failed between the switches of two stores.
 
-**Cost.** In that state a VM cannot start, or [reconnect with a record](bug-recorded_vm_waits_for_unswitched_store.md), until the node returns or the store has space. A volume none of whose
-reachable stores has switched behaves as before the switch.
+**Cost.** In that state a VM cannot start, or [reconnect with a record](bug-recorded_vm_waits_for_unswitched_store.md), until the node returns or the store has space. [A later fix](bug-unrecorded_vm_reads_other_writer.md) extends
+the wait to plain writers, and to a volume none of whose reachable stores has switched.
 
 The finder's script now stops at the start of its NBD VM, which waits. The first test returns the node at that point.
 

@@ -13,7 +13,8 @@ Found by a model that tested [the previous fix](bug-unrecorded_vm_after_switch.m
 A session that waited for its record kept its claims, so the controller's writer could not copy the new replica.
 
 **Fix.** Each such restart doubles the wait for the last promise. A waiting session whose layout has a fourth member releases its claims for a growing interval.
-It keeps them otherwise, because each new attach [uses the reserve](bug-attaches_exhaust_journal_reserve.md) of the store on the full file system.
+It kept them otherwise, because each new attach [uses the reserve](bug-attaches_exhaust_journal_reserve.md) of the store on the full file system.
+[A later fix](bug-unrecorded_vm_reads_other_writer.md) releases them then too.
 
 The first version restarted only a committed epoch. In 1 of 12 runs the slow promise arrived just before the commit, and the VM stayed unrecorded.
 With a restart in that phase too, 70 of 70 runs passed.

@@ -203,6 +203,7 @@ void Export::CreateWriter() {
   options.known_writer_session_id = vm_conditions_.known_writer_session_id;
   options.switchover_rule = vm_conditions_.switchover_rule;
   options.may_lose_record_extensions = vm_conditions_.may_lose_record_extensions;
+  options.has_cluster_switched = vm_conditions_.has_cluster_switched;
   options.fenced_handover_generation = vm_conditions_.fenced_handover_generation;
   options.on_attachment_recorded = [this] {
     is_attachment_recorded_ = true;

@@ -37,6 +37,7 @@ struct VmConditions {
   std::optional<uint64_t> known_writer_session_id;
   SwitchoverRule switchover_rule = SwitchoverRule::kNone;
   bool may_lose_record_extensions = false;
+  bool has_cluster_switched = false;
   uint64_t fenced_handover_generation = 0;
   WriteCondition may_write;  // Optional. See RestrictedVolume::SetWriteCondition.
 };

@@ -204,7 +204,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
   ExportWorker& worker = *workers_[route.worker_index];
   const uint64_t handle_id = route.last_request_id;
 
-  request.vm_conditions.may_lose_record_extensions = !has_integrity_format_;
+  request.vm_conditions.may_lose_record_extensions = has_integrity_format_ == false;
+  request.vm_conditions.has_cluster_switched = has_integrity_format_ == true;
   Future<OpenResult> attached;
   auto add_handle = [name = key.first, handle_id, is_read_only = request.is_read_only,
                      is_observer = request.is_observer, conditions = request.vm_conditions,

@@ -116,7 +116,7 @@ class ExportRouter final : public ExportProvider {
   // Shared with the exports, which may outlive the router.
   std::shared_ptr<RateLimitCache> rate_limits_ = std::make_shared<RateLimitCache>();
   uint64_t last_request_id_ = 0;
-  bool has_integrity_format_ = true;
+  std::optional<bool> has_integrity_format_;  // Absent until SetHasIntegrityFormat.
   Condition route_removed_;
   std::shared_ptr<const bool> lifetime_token_ = std::make_shared<bool>();
   TaskGroup tasks_;

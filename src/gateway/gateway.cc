@@ -146,6 +146,7 @@ class ThreadedGateway final : public Gateway {
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
+    SetHasIntegrityFormat(has_integrity_format);
     if (!has_integrity_format) format_task_.Spawn(FollowFormatSwitch(loop, store));
     registration_.emplace(loop, store, record_, own_process);
     stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
@@ -221,7 +222,6 @@ class ThreadedGateway final : public Gateway {
 
   // Until the switch, a gateway of release 0.2 may follow this one.
   Task<> FollowFormatSwitch(EventLoop& loop, KeyValueStore& store) {
-    SetHasIntegrityFormat(false);
     for (bool has_format = false; !has_format;) {
       co_await Sleep(loop, kFormatPollInterval);
       has_format = co_await HasIntegrityFormat(store);

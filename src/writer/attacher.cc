@@ -106,6 +106,7 @@ void Attacher::OnStartCommitted() {
   ownership_.OnCommitted();
   if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
+  has_committed_as_writer_ |= !options_.is_read_only && !must_hold_writes_;
   committed_generation_ = GetEpoch().generation;
   committed_members_ = options_.layout.members;
   avoided_replica_id_ = 0;
@@ -331,33 +332,64 @@ void Attacher::EvaluatePromises() {
   Duration grace = Duration::zero();
   // While the stores' format versions differ, the last member may complete a quorum for the record.
   const bool are_versions_mixed = ownership_.AreFormatVersionsMixed();
-  // The cluster has switched, so a VM that wrote without a record would not exclude another.
-  // One that has already run without a record must keep its claims instead.
-  if (are_versions_mixed && committed_epoch_ == 0 && options_.vm && !options_.is_read_only &&
-      !options_.resumes_attachment && options_.purpose == AttachPurpose::kServe) {
-    if (!is_any_pending && !std::exchange(has_reported_version_wait_, true)) {
-      spdlog::warn(
-          "volume {}: a VM waits until two reachable stores have left format version 1, which "
-          "cannot record its attachment; `walbd status` names full file systems and stopped nodes",
-          options_.layout.name);
-    }
-    phase_timer_.Stop();
-    // A replacement may complete the record's quorum, and the controller's writer needs the claims.
-    if (!is_any_pending && members_.size() > kReplicaCount) {
-      start_timeout_.Increase();
-      YieldClaims();
-    }
+  const TimePoint quorum_time = quorum_time_.value_or(now);
+  quorum_time_ = quorum_time;
+  // The next quorum of promises may lack the store that has switched.
+  options_.has_cluster_switched |= are_versions_mixed;
+  must_hold_writes_ = IsNewWriter() && LacksRecordQuorum();
+  // A plain client that only reads may have opened a writable export.
+  if (must_hold_writes_ && (options_.vm || has_held_write_)) {
+    WaitForRecordQuorum(now - quorum_time, is_any_pending);
     return;
   }
   if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
     grace = are_versions_mixed ? record_grace_.GetDelay() : kPromiseGrace;
-  const TimePoint quorum_time = quorum_time_.value_or(now);
-  quorum_time_ = quorum_time;
   if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
     grace = std::max(grace, kUnconfirmedPromiseGrace - GetSilenceBefore(quorum_time));
   }
   const Duration remaining = quorum_time + grace - now;
   remaining > Duration::zero() ? phase_timer_.Start(remaining) : AdoptHighestLog();
+}
+
+// A VM that has already run without a record must attach again, because only its claims exclude
+// other clients.
+bool Attacher::IsNewWriter() const {
+  return !has_committed_as_writer_ && !options_.is_read_only && !options_.resumes_attachment &&
+         options_.purpose == AttachPurpose::kServe && options_.mode != AttachMode::kMaintenance;
+}
+
+bool Attacher::LacksRecordQuorum() const {
+  const auto can_save_record = [](const MemberSession& member) {
+    return member.HasPromised() && member.GetPromise().can_save_ownership;
+  };
+  return options_.has_cluster_switched && !HasQuorum(can_save_record);
+}
+
+// Without a record, a VM from before the switch could reconnect after this session's writes.
+void Attacher::WaitForRecordQuorum(Duration waited_time, bool is_any_pending) {
+  const Duration timeout = is_any_pending ? start_timeout_.GetDelay() : kMinStartTimeout;
+  if (waited_time < timeout) {
+    phase_timer_.Start(timeout - waited_time);
+    return;
+  }
+  if (!std::exchange(has_reported_version_wait_, true)) {
+    spdlog::warn(
+        "volume {}: {} waits until two reachable stores have left format version 1, which cannot "
+        "record a VM's attachment; `walbd status` names full file systems and stopped nodes",
+        options_.layout.name, options_.vm ? "a VM" : "a write");
+  }
+  phase_timer_.Stop();
+  // That VM needs the claims to reconnect, unless a handover displaces it. So does the controller's
+  // writer, whose replacement may complete the record's quorum.
+  if (options_.mode != AttachMode::kForced || members_.size() > kReplicaCount) {
+    start_timeout_.Increase();
+    YieldClaims();
+  }
+}
+
+void Attacher::OnWriteHeld() {
+  has_held_write_ = true;
+  Restart();
 }
 
 Duration Attacher::GetSilenceBefore(TimePoint quorum_time) const {

@@ -57,6 +57,11 @@ class Attacher {
   uint64_t GetSourceReplicaId() const { return source_replica_id_; }
   const OwnershipRecord& GetOwnership() const { return ownership_.GetRecord(); }
   Status CheckWritesAllowed() { return ownership_.CheckWritesAllowed(); }
+  // Whether the current epoch may serve only reads, because it lacks the record that a new writer
+  // needs. The writer then holds its first write, and calls OnWriteHeld.
+  bool MustHoldWrites() const { return must_hold_writes_; }
+  // Attaches again, and waits for a quorum that can save the record.
+  void OnWriteHeld();
 
   void Restart();
   // Releases the replicas for good. Neither on_attached nor on_stopped runs afterwards.
@@ -76,6 +81,11 @@ class Attacher {
   void EvaluateProbes();
   void EvaluateContention(ContentionRule rule);
   void EvaluatePromises();
+  bool IsNewWriter() const;
+  // Whether the cluster has switched, and no quorum of the promises can save an ownership record.
+  bool LacksRecordQuorum() const;
+  // `waited_time` counts from the quorum of promises.
+  void WaitForRecordQuorum(Duration waited_time, bool is_any_pending);
   // For how long before `quorum_time` the missing voters did not answer while the others stayed
   // connected, such as during a reservation for an earlier session.
   Duration GetSilenceBefore(TimePoint quorum_time) const;
@@ -123,6 +133,9 @@ class Attacher {
   uint64_t requested_epoch_ = 0;
   bool may_hold_claims_ = false;  // It has asked for promises since it last released its claims.
   uint64_t committed_epoch_ = 0;  // The writer's last epoch that started. 0 before the first.
+  bool has_committed_as_writer_ = false;  // An epoch that accepts writes has started.
+  bool must_hold_writes_ = false;
+  bool has_held_write_ = false;
   uint64_t committed_generation_ = 0;
   std::vector<Member> committed_members_;
   EpochHistory epochs_;

@@ -270,13 +270,20 @@ void Replicator::OnSendTimer() {
   if (IsReadOnly(options_.layout) && attacher_.HasLog() && window_.CountUnnumbered() > 0) {
     return attacher_.Stop(MakeReadOnlyError());
   }
+  if (attacher_.MustHoldWrites() && attacher_.GetPhase() == Phase::kActive &&
+      window_.CountUnnumbered() > 0) {
+    return attacher_.OnWriteHeld();
+  }
   SendEntries();
 }
 
 void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
-  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(options_.layout)) NumberEntries();
+  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(options_.layout) &&
+      !attacher_.MustHoldWrites()) {
+    NumberEntries();
+  }
   deferral_.Update();
   for (const auto& member : members_) {
     if (deferral_.IsDeferred(*member)) continue;

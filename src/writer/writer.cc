@@ -261,6 +261,7 @@ WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose
                         .is_read_only = outer.is_read_only,
                         .serves_read_only_vms = outer.serves_read_only_vms,
                         .may_lose_record_extensions = outer.may_lose_record_extensions,
+                        .has_cluster_switched = outer.has_cluster_switched,
                         .fenced_handover_generation = outer.fenced_handover_generation,
                         .purpose = purpose};
   options.is_vm_gone = [&outer](const VmIdentity& vm) {

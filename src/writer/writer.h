@@ -59,6 +59,8 @@ struct WriterOptions {
   bool serves_read_only_vms = false;
   // The cluster may have a process of release 0.2, which drops the ownership record's extensions.
   bool may_lose_record_extensions = false;
+  // The cluster is known to have left kFirstFormatVersion, even if no member's store has.
+  bool has_cluster_switched = false;
   // kRelease fences the destination of this handover, which would otherwise succeed `vm`.
   uint64_t fenced_handover_generation = 0;
   MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.

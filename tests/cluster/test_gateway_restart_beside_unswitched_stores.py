@@ -35,11 +35,10 @@ def start_vm_before_switch(vm_hosts, directory, full_nodes):
     upgrade = Upgrade(cluster)
     upgrade.restart_new("controller0")
     upgrade.wait_for_switch([node for node in NODES if node not in full_nodes])
+    upgrade.restart_new("gateway1")  # A running gateway polls the format version every 2 s.
     return owner
 
 
-@pytest.mark.xfail(raises=SecondWriterError, strict=False,
-                   reason="two stores of version 1 cannot record the VM's attachment")
 def test_plain_writer_is_refused_while_the_gateway_is_down(hosts, directory):  # noqa: F811
     owner = start_vm_before_switch(hosts, directory, ["node0", "node2"])
     hosts.cluster.kill("gateway0")
