@@ -32,8 +32,20 @@ Tests: `test_handover_of_a_saved_vm_admits_no_plain_writer` in `tests/cluster/te
 a guest that is restored from an outdated state, and a booting VM whose program is not named like QEMU. When the source exited, each wrote the volume,
 and the migrated guest waited. The first is refused if the intended destination connects before it, and the second if it has QEMU's name.
 
-No fix has been tried. An incoming QEMU connects before it has any guest state, so the right and the wrong one send the same messages. Telling them apart
-needs a token from `handover start` in the destination's arguments, which changes the commands and the handover's record. Refusing every process that
+**Failed attempt.** A destination that started its queues before the source's report of a switchover marked the record, and that report then fenced it.
+This needs no new field. Both triggers passed, as did the vhost-user tests of switchovers, handovers and pre-copy. It was not kept, for two results of further runs:
+
+- The report commits after QEMU has the reply to `GET_VRING_BASE`. With the nodes suspended during a correct migration, the destination's mark often committed
+  first, and the guest lost its disk for good in 4 of 10 runs. Without the change it did in none of 10.
+- A paused source reports nothing, so the outdated guest still took its volume, in 2 of 2 runs. By reading, the same holds on NBD.
+
+**Why the gateways cannot tell, by reading.** An incoming QEMU connects before it has any guest state. Two QEMUs, A and then B, connect under the handover of a
+paused source. Both start their queues, and the source exits. In one history A has received the migration and B an old saved state, and in the other they are
+swapped. The source [sends no message](bug-known2_resumed_source_and_destination_write.md) in either, and A and B send the same ones. Only their used indexes can differ,
+and the record has no field for the source's. An NBD disk has no such index.
+
+So a fix needs a token from `handover start` in the destination's arguments, which changes the commands and the handover's record. Holding every write while two candidates
+are connected would stop a correct guest beside any leftover QEMU, and would miss a wrong one that is alone. Refusing every process that
 `/proc` does not show as QEMU would stop all migrations to a gateway that cannot see its VMs there.
 
 The triggers of `tests/cluster/test_wrong_handover_destination.py` are expected to fail. That an older incoming QEMU qualifies if its gateway has not reached
