@@ -25,12 +25,23 @@ and none of its devices has had a ring since, its release fences that handover's
 destination's writes wait, because its source is connected and has reported no switchover. The change only adds fencing.
 Cost: the gateway cannot know whether a page was lost, so every guest that migrates that way must boot in a new QEMU.
 
-**What remains.** A reset on the source, if the gateway is still down at the switchover or restarts again before the source's release.
-Nothing that the gateway can write then reaches the destination. A reset clears the rings, their indexes and the negotiated features. QEMU frees the
-in-flight table, and never sends the migrated configuration space to a back end. The destination sees the same as after a correct migration of a
-guest without a driver during an outage.
+**Fix of the second order, and of a reset on the source while the gateway stays down.** Nothing that the source's gateway writes then reaches the destination,
+but the record [marks an unsynced log](bug-reset_before_close_skips_fence.md). A ring that arrives with completed requests and without the flag proves that the
+memory is complete, so such a guest is served as before. For any other guest with an incoming vhost-user disk, the first request starts
+`VmTracker::CheckIncomingMemory`, and the writes of all its disks wait for it. It reads the record of each of those disks:
 
-The record now [marks an unsynced log](bug-reset_before_close_skips_fence.md), but the destination's write after 2 s without a source ignores that mark.
-The report that clears it commits after the reply to `GET_VRING_BASE`, so a gateway that stops in between would cost a correct destination its disk.
+| The record | Result |
+|---|---|
+| Has no mark for the guest's handover | The guest writes. |
+| Has the mark, and still names the source | The writes wait for the report of the switchover. After 2 s, a guest that has started a queue is refused. |
+| Has the mark and names the guest, or has fenced it before it had the volume | The guest is refused on all disks. |
 
-**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py`. Its case `disconnected_source` is expected to fail.
+Cost: the first write of a guest without a used ring waits for a quorum of each of its vhost-user volumes, also after a later restart of its gateway.
+Such a guest is refused although its memory is complete if the source's gateway stops, or cannot commit for 2 s, between the end of its rings and the commit of that report.
+
+**What remains.** The source clears the mark before the destination's first request. It does if it is resumed and starts its driver, and by reading
+if its driver has restarted during the outage and it exits cleanly after the gateway's return. The record is then that of a migration that was
+cancelled and repeated, or that completed after the return. Keeping the mark in those cases would let a `takeover` fence a correct guest with a running driver after one
+gateway restart. By reading, a guest also escapes if it completes a read in the 2 s before its refusal, and migrates again or its gateway restarts in that time.
+
+**Test.** `tests/cluster/test_driver_reset_in_pre_copy.py`. The trigger case of `test_resume_of_the_source_hides_no_lost_pages` is expected to fail.

@@ -22,6 +22,8 @@ Treating an NBD flush as the switchover was rejected again: a resumed source tha
 
 A vhost-user gateway sees a paused source resume. If that happens under an open handover, and the guest writes and its QEMU then dies with the queues
 running and the dirty log off, no destination can have its state. The connection ends with `kInterruptedAfterResume`, and the release fences the destination.
+A restart of the driver counts as a resume, and so does a new request after a reconnect. Only the dirty log's start or the handover's end resets that state,
+so a second pause does not. A destination on the same gateway leaves the attachment of a source without a report to that release. Before, it could see the exit first.
 
 ## Failed attempts
 
@@ -40,13 +42,15 @@ stops the queues as a pause does.
 After the migration of an NBD or paused VM, writes stall until the source's QEMU exits. If the source's gateway is down, an NBD
 destination needs `takeover`. A replica of release 0.2 drops the new field, so the wait is reliable only once all nodes are upgraded.
 
+A correct destination is fenced if its source had resumed and written before a paused migration, is resumed after it, and is killed without a further write.
+If one gateway serves both VMs and loses its list of VMs, and the source exits without a reconnect or a report, the destination can need `takeover`.
+
 ## What remains
 
 - A source without a report resumes, writes and exits before the destination has tried to write. The gateways then see the same
   requests as in a correct migration whose last write preceded the switchover. Only QEMU's run state differs, which no disk protocol carries.
-  On vhost-user, that is a source that exits cleanly, is paused again or restarts its driver, since every stop of the queues ends `RunState::kWritten`.
-  One that is killed is also missed if a destination on the same gateway sees the exit before the release, as in 2 of 3 runs, and by reading if its
-  connection is younger than its pause.
+  On vhost-user, that is a source whose queues are stopped at its exit: it exits cleanly, is paused again or has reset its device. By reading, one that is killed
+  is missed if its gateway has restarted since its last write, or if its only writes were queued before the reconnect.
 - A vhost-user source that has had no session for 2 s need not report, so that a migration can complete without its gateway. It may
   have resumed without a report and written before its gateway stopped. The replicas then have the same log and record as after a
   correct migration during an outage, so only refusing every such migration would exclude it.
@@ -54,7 +58,7 @@ destination needs `takeover`. A replica of release 0.2 drops the new field, so t
 ## Tests
 
 `tests/cluster/test_vm_switchover.py`. Its expected failure `test_destination_does_not_succeed_a_source_that_resumed_wrote_and_exited`
-shows the first remaining case. `tests/cluster/test_fence_gaps.py` has an expected failure for the restart of the driver.
+shows the first remaining case. `tests/cluster/test_fence_gaps.py` has the restart of the driver, the second pause, the reconnect and the single gateway.
 
 ## Reproduction
 

@@ -22,8 +22,9 @@ Writes only wait, in their order, so none that was acknowledged is lost.
 NBD writes of a migrated VM with both front ends wait for the vhost-user reconnect.
 
 **What remains.** If QEMU does not start the queues within those 3 s, the gateway never sees a ring. QEMU 7.2 does that if the guest resumes while
-its gateway is down. Waiting without a limit would stop a correct guest that has no driver for the device, and would deadlock `stop`: QEMU's main
+its gateway is down. The gateway then [reads the record's mark](bug-driver_reset_hides_lost_pages.md), which is gone if the source has been resumed,
+or by reading has exited cleanly, after its gateway's return. Waiting without a limit would stop a correct guest that has no driver for the device, and would deadlock `stop`: QEMU's main
 thread waits for the write, and only that thread reconnects. Disks of other back ends stay unprotected.
 
 **Tests.** `MixedDisksTest`, and `tests/cluster/test_mixed_disks_in_pre_copy.py`, where QEMU's monitor does the guest's write. Its case in which the
-outdated destination resumes without its gateway is expected to fail.
+source is resumed, and the outdated destination resumes without its gateway, is expected to fail.

@@ -1,6 +1,6 @@
 # A guest whose source had no ring writes outdated memory after a takeover, or to an NBD disk
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -21,13 +21,10 @@ where QEMU disconnects its NBD disks first. So an unplug of such a disk fences t
 `Decider::Revoke` fences the destination of such a source instead of promoting it. That covers `detach --force` too, and needs no gateway of the source.
 Cost: if the source's gateway stops, or the quorum is lost, between the switchover and the commit of its report, a takeover fences a correct guest.
 
-**What remains.** A takeover of another volume of that VM: an NBD disk, or a vhost-user disk without a request in pre-copy. Its record has no mark.
-By reading, that volume's destination can also [precede the release](bug-same_host_destination_not_fenced.md) if both VMs use one gateway.
-The mark must commit before a request of the first disk completes, so each vhost-user completion would wait for the quorum of every other volume of the VM, and
-an idle NBD disk may have no session. That was not built. By reading, an NBD disk is also missed if the gateway cannot look its volume up at the reconnect.
+**Fix of the other disks.** Three cases were left: a takeover of another volume of that VM, whose record has no mark, that volume's destination
+[preceding the release](bug-same_host_destination_not_fenced.md) on one gateway, and an NBD disk after `handover end` had run for the vhost-user disk before
+the restart. The destination's gateway now [reads the records of the VM's vhost-user disks](bug-driver_reset_hides_lost_pages.md) before any disk of such a guest writes.
+So the other volumes need no mark, and it does not matter how they were promoted.
 
-The source's exit misses an NBD disk too if `handover end` has run for the vhost-user disk before the restart, on QEMU 7.2 and 10. `VmTracker::Attach`
-calls `ShareLogGroupWithNbdDisks` only under an open handover. No fix for that has been tried.
-
-**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write. The trigger case of the takeover of another disk is expected to fail.
-So is the case after `handover end` in `tests/cluster/test_fence_gaps.py`.
+**Test.** `tests/cluster/test_source_without_ring.py`, where QEMU's monitor does the NBD write, and the case after `handover end` in
+`tests/cluster/test_fence_gaps.py`. The case on one gateway has no test of its own.

@@ -11,6 +11,6 @@ that it fences the destination, whose waiting write of an outdated buffer is sto
 Only the release has the fence, and the destination's poll can precede it.
 
 **Fix.** While a destination is recorded and the source has [an unsynced log](bug-reset_before_close_skips_fence.md), other sessions leave the attachment to the release.
-The VM's other volumes [have no such mark](bug-release_fence_is_bypassed.md).
+The destination's gateway [checks that record for the VM's other volumes](bug-release_fence_is_bypassed.md).
 
 **Test.** `test_destination_on_the_same_gateway_is_fenced` in `tests/cluster/test_source_without_ring.py`, and `OwnershipPolicyTest`.

@@ -18,8 +18,8 @@ namespace walbd {
 // Whether a closed connection means that the VM has removed its disk.
 enum class Disconnection : uint8_t {
   kInterrupted,  // The VM still has the disk, and may reconnect at any time.
-  // Like kInterrupted. The guest was resumed under an open handover, has written, and has not
-  // stopped or begun a pre-copy since. So no destination has its state.
+  // Like kInterrupted. The guest was resumed under an open handover, has written, has begun no
+  // pre-copy since, and runs. So no destination has its state.
   kInterruptedAfterResume,
   kUnpluggedUnlessReconnected,
   kUnplugged,

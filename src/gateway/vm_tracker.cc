@@ -17,6 +17,9 @@ constexpr Duration kSaveRetryInterval = 1s;
 // How long a release waits for CheckUnsyncedLog. A destination takes the volume after 2 s.
 constexpr Duration kLogCheckTimeout = 1s;
 constexpr Duration kLogCheckPollInterval = 5ms;
+constexpr Backoff kMemoryCheckBackoff(2ms, 200ms);
+// A source whose gateway runs and has a quorum commits the report of its switchover sooner.
+constexpr Duration kSwitchoverReportTimeout = 2s;
 // QEMU waits at most 16 s between two attempts to reconnect an NBD disk, and a refusal takes 2 s.
 constexpr Duration kMaxNbdRetryInterval = 20s;
 // QEMU accepts any size at a reconnect, and fails to open a new disk within 1 GiB of INT64_MAX.
@@ -63,6 +66,9 @@ struct VmTracker::Entry {
   std::shared_ptr<vhost_user::DirtyLogGroup> log_group;
   uint64_t reconnect_handover_generation = 0;
   bool is_checking_log = false;  // CheckUnsyncedLog waits for a quorum.
+  bool was_recorded_before_restart = false;
+  // Set on a vhost-user disk whose record CheckIncomingMemory reads.
+  std::shared_ptr<vhost_user::DirtyLogGroup> incoming_log_group;
 };
 
 // Counts a running open, which may be cancelled.
@@ -105,6 +111,7 @@ VmTracker::VmTracker(EventLoop& loop, ExportRouter& router, ProcessMonitor& proc
   for (const VmDisk& disk : saved_disks_) {
     const std::shared_ptr<Entry> entry = AddEntry(disk);
     entry->interruption = Entry::Interruption::kAnyFrontEnd;
+    entry->was_recorded_before_restart = disk.is_recorded;
     if (disk.is_unplugged) entry->unplug = Entry::Unplug::kCertain;
   }
   PublishReadOnlyVms();
@@ -410,7 +417,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   if (!is_reader) {
     request.session.vm = disk.vm;
     request.vm_conditions = GetVmConditions(disk, client);
-    if (!client.is_vhost_user) request.vm_conditions.may_write = MakeWriteCondition(disk);
+    RequireMemoryCheck(disk, client.is_vhost_user);
+    request.vm_conditions.may_write = MakeWriteCondition(disk, client.is_vhost_user);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) {
         owner->disk.is_recorded = true;
@@ -560,12 +568,12 @@ Task<> VmTracker::ReadWriterSessionId(std::shared_ptr<Entry> entry) {
   save_timer_.Defer();
 }
 
-void VmTracker::RecordLostPages(const VmIdentity& vm) {
+void VmTracker::RecordLostPages(const VmIdentity& vm, bool ends_vhost_user_sessions) {
   for (const std::shared_ptr<Entry>& entry : entries_) {
     VmDisk& disk = entry->disk;
     if (!MayBeSameProcess(disk.vm, vm) || std::exchange(disk.has_lost_pages, true)) continue;
     save_timer_.Defer();
-    if (disk.export_names.empty() || disk.is_read_only) continue;
+    if ((disk.export_names.empty() && !ends_vhost_user_sessions) || disk.is_read_only) continue;
     router_.AbortSession({.volume_name = disk.volume_name, .volume_id = disk.volume_id}, disk.vm,
                          {ErrorCode::kPermissionDenied, "the VM's guest memory may be incomplete"});
   }
@@ -602,9 +610,10 @@ Task<> VmTracker::CheckUnsyncedLog(std::shared_ptr<Entry> entry, VolumeLayout la
   entry->is_checking_log = false;
 }
 
-WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk) const {
+WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk, bool is_vhost_user) const {
   std::shared_ptr<vhost_user::DirtyLogGroup> group = options_.get_log_group(disk.vm.process_id);
   if (!group) return nullptr;
+  if (is_vhost_user) return [group](TimePoint) { return group->PollMemoryCheck(); };
   const bool awaits_reconnect = std::ranges::any_of(entries_, [&](const auto& entry) {
     const VmDisk& other = entry->disk;
     return &other != &disk && MayBeSameProcess(other.vm, disk.vm) && other.is_incoming &&
@@ -614,8 +623,93 @@ WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk) const {
   // QEMU does not reconnect a device while its main thread waits for the write, as in `stop`.
   const TimePoint deadline = loop_.GetTime() + kReconnectTimeout;
   return [group = std::move(group), awaits_reconnect, deadline](TimePoint now) {
-    return group->MayGuestWrite(/*requires_queue_start=*/awaits_reconnect && now < deadline);
+    return group->MayGuestWrite(/*requires_queue_start=*/awaits_reconnect && now < deadline) &&
+           group->PollMemoryCheck();
   };
+}
+
+void VmTracker::RequireMemoryCheck(const VmDisk& disk, bool is_vhost_user) {
+  const std::shared_ptr<vhost_user::DirtyLogGroup> group =
+      options_.get_log_group(disk.vm.process_id);
+  if (!group || !options_.read_ownership) return;
+  for (const std::shared_ptr<Entry>& entry : entries_) {
+    const VmDisk& other = entry->disk;
+    const bool is_vhost_user_disk = &other == &disk ? is_vhost_user : other.export_names.empty();
+    if (!MayBeSameProcess(other.vm, disk.vm) || !is_vhost_user_disk || !other.is_incoming ||
+        other.handover_generation == 0 || other.is_read_only || other.is_released) {
+      continue;
+    }
+    entry->incoming_log_group = group;
+    group->RequireMemoryCheck([this, &loop = loop_, vm = disk.vm, observer = lifetime_.Observe(),
+                               weak_group = std::weak_ptr(group)] {
+      dynamic_cast<UringLoop&>(loop).Post([this, vm, observer, group = weak_group.lock()] {
+        if (!observer.expired()) tasks_.Spawn(CheckIncomingMemory(vm, group));
+      });
+    });
+  }
+}
+
+Task<> VmTracker::CheckIncomingMemory(VmIdentity vm,
+                                      std::shared_ptr<vhost_user::DirtyLogGroup> group) {
+  for (const std::shared_ptr<Entry>& entry : std::vector(entries_)) {
+    if (entry->incoming_log_group != group) continue;
+    const VmDisk& disk = entry->disk;
+    SourceLogState state = SourceLogState::kUnknown;
+    TimePoint report_deadline = TimePoint::max();
+    for (Backoff backoff = kMemoryCheckBackoff;; co_await Sleep(loop_, backoff.TakeDelay())) {
+      state = co_await ReadSourceLogState(entry);
+      if (group->IsMemoryVerified() || group->HasLostPages()) co_return;
+      if (state == SourceLogState::kUnknown) report_deadline = TimePoint::max();
+      if (state == SourceLogState::kUnsynced && report_deadline == TimePoint::max()) {
+        report_deadline = loop_.GetTime() + kSwitchoverReportTimeout;
+      }
+      // QEMU starts no queue while it waits for a write of its own, as to a qcow2 image.
+      if (loop_.GetTime() >= report_deadline && state == SourceLogState::kUnsynced) {
+        if (group->HasStartedQueue()) state = SourceLogState::kLost;
+        report_deadline = loop_.GetTime() + kSwitchoverReportTimeout;
+        spdlog::warn(
+            "volume {}: the writes of process {} wait, because its source has not reported the end "
+            "of its pre-copy",
+            disk.volume_name, vm.process_id);
+      }
+      if (state == SourceLogState::kSynced || state == SourceLogState::kLost) break;
+      if (processes_.HasExited(vm)) co_return;
+    }
+    if (state == SourceLogState::kSynced) continue;
+    spdlog::warn(
+        "volume {}: refusing every disk of process {}, whose migration may have lost pages; boot "
+        "that guest in a new QEMU",
+        disk.volume_name, vm.process_id);
+    group->MarkLostPages();
+    RecordLostPages(vm, /*ends_vhost_user_sessions=*/true);
+    co_return;
+  }
+  group->MarkMemoryVerified();
+}
+
+Task<VmTracker::SourceLogState> VmTracker::ReadSourceLogState(std::shared_ptr<Entry> entry) {
+  const VmDisk& disk = entry->disk;
+  const ExportName name{.volume_name = disk.volume_name, .volume_id = disk.volume_id};
+  std::optional<OwnershipRecord> record;
+  if (entry->layout) record = co_await options_.read_ownership(*entry->layout);
+  if (!record) {
+    const Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
+    // The record of a deleted volume, or of one without a grant, stays unreadable.
+    if (!layout && IsVolumeLost(layout.error())) co_return SourceLogState::kSynced;
+    if (layout) record = co_await options_.read_ownership(*layout);
+  }
+  if (!record) co_return SourceLogState::kUnknown;
+  const uint64_t generation = disk.handover_generation;
+  // The release that fences a destination also clears the mark.
+  if (!disk.is_recorded && std::ranges::count(record->fenced_vms, disk.vm) > 0) {
+    co_return SourceLogState::kLost;
+  }
+  if (generation == 0 || record->outdated_handover_generation != generation) {
+    co_return SourceLogState::kSynced;
+  }
+  if (record->HasUnsyncedLog(generation)) co_return SourceLogState::kUnsynced;
+  const bool is_owner = record->attachment && record->attachment->vm == disk.vm;
+  co_return is_owner ? SourceLogState::kLost : SourceLogState::kSynced;
 }
 
 void VmTracker::SetRefusal(Entry& entry, const std::string& reason) {
@@ -681,6 +775,9 @@ Task<> VmTracker::EndAttachment(std::shared_ptr<Entry> entry) {
         disk.volume_name, disk.vm.process_id);
   } else if (entry->has_exited && entry->log_group && !entry->log_group->HasStartedQueue()) {
     conditions.fenced_handover_generation = kUnsyncedHandoverGeneration;
+  } else if (entry->was_recorded_before_restart && disk.export_names.empty() &&
+             !(entry->log_group && entry->log_group->HasStoppedQueue())) {
+    conditions.fenced_handover_generation = kUnverifiedHandoverGeneration;
   }
   if (entry->has_outdated_destination) {
     conditions.fenced_handover_generation = kAnyHandoverGeneration;

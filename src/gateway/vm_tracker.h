@@ -12,6 +12,7 @@
 #include "gateway/process_monitor.h"
 #include "gateway/vhost_user/dirty_log_group.h"
 #include "gateway/vm_list.h"
+#include "io/lifetime.h"
 #include "metadata/records.h"
 
 namespace walbd {
@@ -71,6 +72,8 @@ class VmTracker final : public ExportProvider {
  private:
   struct Entry;
   class Use;
+  // What the record of an incoming disk shows about the dirty log of its source.
+  enum class SourceLogState : uint8_t { kSynced, kUnknown, kUnsynced, kLost };
 
   Result<bool> IsVm(const ExportClient& client, const ExportName& name) const;
   // Both return null if the disk is not listed, and ignore the volume id in the export name.
@@ -113,11 +116,18 @@ class VmTracker final : public ExportProvider {
   // session.
   Task<> ReadWriterSessionId(std::shared_ptr<Entry> entry);
   // Marks every disk of `vm`, and ends the sessions of its writable NBD disks.
-  void RecordLostPages(const VmIdentity& vm);
+  void RecordLostPages(const VmIdentity& vm, bool ends_vhost_user_sessions = false);
   bool HasDiskWithLostPages(const VmIdentity& vm) const;
-  // Returns the condition that holds the writes of the NBD disk `disk` while a vhost-user device of
-  // its VM may yet show lost pages. It may be null.
-  WriteCondition MakeWriteCondition(const VmDisk& disk) const;
+  // Returns the condition that holds the writes of `disk` while a vhost-user device of its VM, or
+  // that device's record, may yet show lost pages. It may be null.
+  WriteCondition MakeWriteCondition(const VmDisk& disk, bool is_vhost_user) const;
+  // Holds the writes of `disk`'s VM for CheckIncomingMemory, if that VM has an incoming vhost-user
+  // disk.
+  void RequireMemoryCheck(const VmDisk& disk, bool is_vhost_user);
+  // Runs at the guest's first request, and so after its migration. Ends when the guest's memory is
+  // verified, when it is marked as incomplete, or when the VM has exited.
+  Task<> CheckIncomingMemory(VmIdentity vm, std::shared_ptr<vhost_user::DirtyLogGroup> group);
+  Task<SourceLogState> ReadSourceLogState(std::shared_ptr<Entry> entry);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
   // Starts EndAttachment for each unused entry whose VM has exited or has unplugged the disk.
@@ -145,6 +155,7 @@ class VmTracker final : public ExportProvider {
   Condition saved_{loop_};
   Timer update_timer_{loop_, [this] { Update(); }};
   Timer save_timer_{loop_, [this] { Save(); }};
+  Lifetime lifetime_;
   TaskGroup tasks_;
 };
 

@@ -102,10 +102,16 @@ class Decider {
     if (IsOwner() && !record_.may_have_lost_writes) UpdateUnsyncedLog();
     if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
     if (record_.destination) UpdateDestination(*record_.destination);
-    // Only the source's release knows whether a restart of its gateway has lost that log.
-    if (record_.attachment && IsGone(*record_.attachment) && !MayDestinationLackPages()) {
+    if (record_.attachment && IsGone(*record_.attachment) && !MayReleaseFenceDestination()) {
       EndAttachment();
     }
+  }
+
+  // Only the source's release knows whether a restart of its gateway has lost the dirty log, and
+  // whether a source that has reported no switchover has resumed and written.
+  bool MayReleaseFenceDestination() const {
+    return MayDestinationLackPages() ||
+           (record_.destination && !record_.destination->has_switchover_report);
   }
 
   bool MayDestinationLackPages() const {
@@ -198,7 +204,10 @@ class Decider {
            generation == record_.destination->handover_generation)) {
         record_.FenceDestination();
       }
+      const bool keeps_mark =
+          generation == kUnverifiedHandoverGeneration && MayDestinationLackPages();
       EndAttachment();
+      if (keeps_mark) record_.outdated_handover_generation = record_.completed_handover_generation;
       decision_.contention_rule = ContentionRule::kWait;
     } else if (IsRegistered() ||
                (self_ && IsAtDestination() && !record_.HasCompletedHandover(settings_))) {

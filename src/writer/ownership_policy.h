@@ -25,6 +25,9 @@ namespace walbd {
 inline constexpr uint64_t kAnyHandoverGeneration = UINT64_MAX;
 // One that matches a destination whose source has an unsynced log.
 inline constexpr uint64_t kUnsyncedHandoverGeneration = UINT64_MAX - 1;
+// One that matches none, and keeps the mark of an unsynced log for the promoted destination. Only
+// its gateway sees whether the guest's rings have been reset.
+inline constexpr uint64_t kUnverifiedHandoverGeneration = UINT64_MAX - 2;
 
 // What a session does about replicas that another client session has claimed.
 enum class ContentionRule : uint8_t {

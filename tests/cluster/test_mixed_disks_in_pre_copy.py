@@ -17,14 +17,15 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@pytest.mark.parametrize("is_down_at_switchover,resumes_as_owner,resumes_without_gateway", [
-    (False, False, False), (True, False, False), (False, True, False), (True, True, False),
-    (False, True, True),
-    pytest.param(True, True, True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="QEMU 7.2 does not start the queues"))])
+@pytest.mark.parametrize(
+    "is_down_at_switchover,resumes_as_owner,resumes_without_gateway,resumes_source", [
+        (False, False, False, False), (True, False, False, False), (False, True, False, False),
+        (True, True, False, False), (False, True, True, False), (True, True, True, False),
+        pytest.param(True, True, True, True, marks=pytest.mark.xfail(
+            raises=AssertionError, strict=False, reason="QEMU 7.2 does not start the queues"))])
 def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(
         cluster, hosts, create_volume, directory, monkeypatch, is_down_at_switchover,
-        resumes_as_owner, resumes_without_gateway):
+        resumes_as_owner, resumes_without_gateway, resumes_source):
     nbd_volume = create_volume("volume1", MIB)
     get_direct_arguments = hosts.get_arguments
     source_socket_link = directory / f"{hosts.volume.name}.sock"
@@ -50,7 +51,7 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(
     monkeypatch.setattr(hosts, "get_arguments", get_arguments)
     source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
     if is_down_at_switchover:
-        if resumes_as_owner:
+        if resumes_as_owner and not resumes_source:
             # After a vhost-user reconnect, the source's exit would fence the destination.
             source_socket_link.unlink()
         # QEMU's flush of the NBD disk delays the switchover until the gateway has returned.
@@ -60,6 +61,10 @@ def test_outdated_read_buffer_is_not_written_to_an_nbd_disk(
         restart.join()
         if not resumes_as_owner:
             hosts.wait_until_waiting(destination)
+        if resumes_source:
+            hosts.wait_for_attachment("gateway0", source)
+            source.execute("cont")
+            source.read(1)  # The report of the resume has cleared the record's mark.
     else:
         cluster.start("gateway0")
         assert source.read(1) == "b"

@@ -7,7 +7,6 @@ import pytest
 
 from harness.cluster import MIB
 from harness.guest import get_attach_arguments
-from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import BLOCKED_SECONDS
 from harness.volume import connect
 from test_vm_pre_copy import complete_migration, complete_read_in_pre_copy
@@ -96,7 +95,7 @@ def test_outdated_buffer_is_not_written_to_an_nbd_disk(cluster, hosts, create_vo
     assert read_byte_after_exit(cluster, nbd_volume, destination) in (b"\0", b"a")
 
 
-@parametrize_trigger("resets_device", "journal/bug-release_fence_is_bypassed.md")
+@pytest.mark.parametrize("resets_device", [False, True])
 def test_outdated_buffer_is_not_written_after_a_takeover_of_another_disk(
         cluster, hosts, create_volume, monkeypatch, resets_device):
     nbd_volume = add_nbd_disk(cluster, hosts, create_volume, monkeypatch)
@@ -131,7 +130,11 @@ def test_destination_on_the_same_gateway_is_fenced(cluster, hosts, qemu_version)
     complete_migration(source, destination)
     character = destination.get_buffer_character(read)
     destination.start_driver()
-    hosts.wait_until_completed_or_waiting(destination, destination.submit_write(0, character))
+    write = destination.submit_write(0, character)
+    cluster.wait_until(
+        lambda: write in destination.list_completions() or hosts.volume.is_destination_waiting()
+        or "refusing every disk" in cluster.read_log("gateway0"),
+        "the write completes, waits or is refused")
     cluster.pause("etcd0")  # The destination sees the exit while the release looks the volume up.
     source.kill()
     time.sleep(BLOCKED_SECONDS)

@@ -191,17 +191,20 @@ void Connection::UpdateMigrationStep() {
   if (!GetOwner().IsAttachmentRecorded()) Close();
 }
 
-// A driver that starts again has new rings without completed requests, so a reboot is no resume.
-// Nor is the first start, because QEMU also starts the queues of a paused guest when it reconnects.
+// A paused migration sends no message, so it may have preceded any start of the queues.
 void Connection::UpdateRunState(bool is_running, bool is_logging) {
+  if (!is_running) return;
   // One call of Device::HandleMessages may handle both a stop and the next start.
   const uint64_t stop_count = GetDevice().GetQueueStopCount();
-  if (std::exchange(queue_stop_count_, stop_count) != stop_count) run_state_ = RunState::kStopped;
-  if (!is_running) return;
+  const bool follows_stop = std::exchange(queue_stop_count_, stop_count) != stop_count;
+  // A migrated source keeps its dirty log on until it resumes.
+  const bool is_first_start = !is_logging && !std::exchange(has_run_without_log_, true);
   if (is_logging || !GetOwner().HasOpenHandover()) {
     run_state_ = RunState::kRunning;
-  } else if (run_state_ == RunState::kStopped && GetDevice().HasCompletedRequests()) {
-    run_state_ = RunState::kResumed;
+  } else if (follows_stop) {
+    run_state_ = std::max(run_state_, RunState::kResumed);
+  } else if (is_first_start && GetOwner().IsAttachmentRecorded()) {
+    run_state_ = RunState::kReconnected;
   }
 }
 
@@ -219,7 +222,11 @@ void Connection::FetchRequest(size_t queue_index) {
     const bool has_guest_run = reported_step_ != kNone && reported_step_ != kBacklog;
     ReportMigrationStep(!has_guest_run && queue.ring->HasBacklog() ? kBacklog : kPreCopy);
   }
-  if (run_state_ == RunState::kStopped) run_state_ = RunState::kRunning;
+  GetDevice().StartMemoryCheck();
+  // A destination has the backlog too.
+  if (run_state_ == RunState::kReconnected && !queue.ring->HasBacklog()) {
+    run_state_ = RunState::kResumed;
+  }
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();
   const Status status = queue.ring->Fetch(fetched.chain);

@@ -43,8 +43,13 @@ class Connection final : public ExportConnection, private PolledSource {
   void OnSizeChanged() override;
 
  private:
-  // kResumed and kWritten end when the queues stop or the dirty log starts.
-  enum class RunState : uint8_t { kRunning, kStopped, kResumed, kWritten };
+  // Under an open handover it only advances, until the dirty log starts.
+  enum class RunState : uint8_t {
+    kRunning,
+    kReconnected,  // The guest may be paused, because QEMU starts its queues at a reconnect too.
+    kResumed,      // The guest runs, and a paused migration may have preceded that.
+    kWritten,
+  };
 
   // A large request goes to the volume one part at a time, which bounds its memory.
   struct FetchedRequest {
@@ -103,7 +108,8 @@ class Connection final : public ExportConnection, private PolledSource {
   bool is_in_switchover_ = false;
   MigrationStep reported_step_ = MigrationStep::kNone;
   RunState run_state_ = RunState::kRunning;
-  uint64_t queue_stop_count_ = GetDevice().GetQueueStopCount();  // As of `run_state_`.
+  uint64_t queue_stop_count_ = GetDevice().GetQueueStopCount();  // As of the last start.
+  bool has_run_without_log_ = false;
   bool is_started_ = false;
   bool has_failed_ = false;
   bool is_unplugged_ = false;

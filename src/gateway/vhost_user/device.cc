@@ -250,6 +250,7 @@ Status Device::HandleQueueMessage(Message& message) {
     case RequestType::kGetQueueBase:
       has_stopped_queue_ |= queue.ring != nullptr;
       if (queue.ring) ++queue_stop_count_;
+      if (queue.ring) log_group_->RecordQueueStop();
       queue.is_stopping = false;
       if (queue.ring) queue.base = std::exchange(queue.ring, nullptr)->Stop();
       return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));
@@ -376,6 +377,10 @@ Status Device::StartQueue(size_t index) {
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
   log_group_->RecordQueueStart((*ring)->HasLostPages());
+  // A ring that arrives with completed requests has not been reset since the last of them.
+  if (!has_stopped_queue_ && !HasLostPages() && (*ring)->GetUsedIndex() != 0) {
+    log_group_->MarkMemoryVerified();
+  }
   // A migrated or restored guest has the size that another process has read.
   const bool has_guest_arrived = reported_size_bytes_ && !has_stopped_queue_ &&
                                  !HasCompletedRequests() && (*ring)->GetUsedIndex() != 0;

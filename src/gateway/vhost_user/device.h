@@ -68,6 +68,8 @@ class Device {
   // Whether the guest was migrated or saved without pages that a back end had written. No request
   // may be fetched then, because the guest could write their old content to the volume.
   bool HasLostPages() const { return log_group_->HasLostPages(); }
+  // Requests may be fetched meanwhile, because the check holds only writes.
+  void StartMemoryCheck() { log_group_->PollMemoryCheck(); }
   // Must precede the publication of completions.
   void MarkLogUnsynced() {
     if (memory_.IsLoggingEnabled()) log_group_->MarkLogUnsynced();

@@ -41,4 +41,16 @@ bool DirtyLogGroup::HasOnlyResetDevices() {
   return (is_idle_after_handshake_ || has_unsynced_disk_) && !has_started_queue_;
 }
 
+void DirtyLogGroup::RequireMemoryCheck(std::function<void()> start_check) {
+  const std::scoped_lock lock(mutex_);
+  if (!requires_memory_check_.exchange(true)) start_memory_check_ = std::move(start_check);
+}
+
+bool DirtyLogGroup::PollMemoryCheck() {
+  if (!requires_memory_check_ || is_memory_verified_) return true;
+  const std::scoped_lock lock(mutex_);
+  if (start_memory_check_) std::exchange(start_memory_check_, nullptr)();
+  return false;
+}
+
 }  // namespace walbd::vhost_user

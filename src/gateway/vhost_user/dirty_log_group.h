@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <utility>
@@ -55,9 +56,22 @@ class DirtyLogGroup {
   // A disk had an unsynced log when the last gateway process stopped.
   void MarkUnsyncedDisk() { has_unsynced_disk_ = true; }
   bool HasStartedQueue() const { return has_started_queue_; }
+  void RecordQueueStop() { has_stopped_queue_ = true; }
+  // If so, the front end has read the dirty log since it connected, or has had none.
+  bool HasStoppedQueue() const { return has_stopped_queue_; }
   // Whether the guest has had no ring since its devices connected. It takes the lock. QEMU 7.2
   // reconnects a stopped device without a handshake, so only an unsynced disk counts as reset then.
   bool HasOnlyResetDevices();
+
+  // A reset discards kUsedFlagUnsyncedLog, so only the ownership records show whether an incoming
+  // guest without a used ring has lost pages. The first PollMemoryCheck calls `start_check`, on any
+  // thread. It takes the lock.
+  void RequireMemoryCheck(std::function<void()> start_check);
+  void MarkMemoryVerified() { is_memory_verified_ = true; }
+  // Returns whether the guest may write, which is false from RequireMemoryCheck until
+  // MarkMemoryVerified. Only a request of the guest may cause a call. It may take the lock.
+  bool PollMemoryCheck();
+  bool IsMemoryVerified() const { return is_memory_verified_; }
 
  private:
   const std::shared_ptr<const std::atomic<bool>> may_set_flag_;
@@ -66,6 +80,10 @@ class DirtyLogGroup {
   std::atomic<bool> has_lost_pages_ = false;
   std::atomic<bool> has_unsynced_disk_ = false;
   std::atomic<bool> has_started_queue_ = false;
+  std::atomic<bool> has_stopped_queue_ = false;
+  std::atomic<bool> requires_memory_check_ = false;
+  std::atomic<bool> is_memory_verified_ = false;
+  std::function<void()> start_memory_check_;  // Null once it has been called.
   bool is_idle_after_handshake_ = false;
 };
 

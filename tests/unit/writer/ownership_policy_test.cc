@@ -324,6 +324,31 @@ TEST_F(OwnershipPolicyTest, OnlyTheReleaseOfASourceWithAnUnsyncedLogPromotesTheD
   EXPECT_EQ(GetOwnerId(), 2);
 }
 
+TEST_F(OwnershipPolicyTest, ReleaseAfterARestartKeepsTheMarkForThePromotedDestination) {
+  OpenHandover();
+  WriterOptions options = MakeResumingOptions("source", 1);
+  options.has_unsynced_log = true;
+  ASSERT_TRUE(Attach(std::move(options)));
+  ASSERT_TRUE(Register(2));
+  options = MakeOptions("source", 1, AttachPurpose::kRelease);
+  options.fenced_handover_generation = kUnverifiedHandoverGeneration;
+  ASSERT_TRUE(Attach(std::move(options)));
+  EXPECT_EQ(GetOwnerId(), 2);
+  EXPECT_EQ(GetRecord().outdated_handover_generation, kHandoverGeneration);
+  EXPECT_FALSE(GetRecord().HasUnsyncedLog(kHandoverGeneration));
+  EXPECT_TRUE(Attach(MakeResumingOptions("destination", 2)));
+}
+
+TEST_F(OwnershipPolicyTest, OnlyTheReleaseOfASourceWithoutASwitchoverPromotesTheDestination) {
+  OpenHandover();
+  ASSERT_TRUE(Register(2));
+  exited_ids_.insert(1);
+  EXPECT_TRUE(Attach(MakeOptions("source", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
+  EXPECT_EQ(GetOwnerId(), 1);
+  ASSERT_TRUE(Release("source", 1));
+  EXPECT_EQ(GetOwnerId(), 2);
+}
+
 TEST_F(OwnershipPolicyTest, ReleaseClearsAnUnsyncedLog) {
   OpenHandover();
   WriterOptions options = MakeResumingOptions("source", 1);
