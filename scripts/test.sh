@@ -7,9 +7,14 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source scripts/common.sh
 
+# The summary names the failed tests, because later stages print thousands of lines.
 run_ctest() {
-  build_preset "$1" &&
-    ctest --preset "$1" --parallel "$(get_job_count 1 1024)" --no-tests=error --timeout 1200
+  local log_file=$log_directory/ctest-$1
+  build_preset "$1" || return
+  ctest --preset "$1" --parallel "$(get_job_count 1 1024)" --no-tests=error --timeout 1200 \
+    --output-log "$log_file" && return
+  sed --quiet '/^The following tests FAILED/,$p' "$log_file" >>"$log_directory/summary"
+  return 1
 }
 
 # The extra worker uses the time that the others spend waiting for timeouts.

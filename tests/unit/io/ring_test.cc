@@ -43,7 +43,7 @@ extern "C" int io_uring_submit(io_uring* ring) {
   if (failures.canceled_operation_count > 0) {
     --failures.canceled_operation_count;
     io_uring_cqe* completion = nullptr;
-    WALBD_CHECK(io_uring_wait_cqe(ring, &completion) == 0);
+    while (const int error = io_uring_wait_cqe(ring, &completion)) WALBD_CHECK(error == -EINTR);
     completion->res = -ECANCELED;
   }
   return result;

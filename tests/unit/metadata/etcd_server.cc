@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
-#include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -43,7 +42,8 @@ std::string ReserveLoopbackUrl() {
 }
 
 EtcdServer::EtcdServer() : client_url_(ReserveLoopbackUrl()), peer_url_(ReserveLoopbackUrl()) {
-  std::string path = testing::TempDir() + "walbd-etcd-XXXXXX";
+  // etcd fails a request whose fsync takes over 5 s, whatever the client's timeout is.
+  std::string path = "/dev/shm/walbd-etcd-XXXXXX";
   WALBD_CHECK(::mkdtemp(path.data()) != nullptr);
   directory_ = path;
   const tls::CredentialOptions files = authority_.Issue(Role::kEtcd);

@@ -9,7 +9,7 @@
 
 namespace walbd {
 
-// A real single-member etcd on free loopback ports, with its data in a temporary directory.
+// A real single-member etcd on free loopback ports, with its data on tmpfs.
 class EtcdServer {
  public:
   // Starts the process, which answers a moment later, and makes this one an administrator.
