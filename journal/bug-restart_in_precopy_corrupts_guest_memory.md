@@ -36,6 +36,21 @@ again, so every such guest would have been refused after a migration or a save.
   gateway gave the guest an outdated read buffer, and the destination's gateway accepted its write. After the switch, the same guest is refused.
   Setting the bit earlier was tried, and [hangs the disk](bug-downgrade_in_pre_copy_hangs_disk.md) if the gateway returns to 0.2. The rings have no
   other field that 0.2 ignores and QEMU migrates.
+
+  A second attempt gave every incoming guest [the check of the record's mark](bug-driver_reset_hides_lost_pages.md) until the switch, by requiring `MaySetFlag()` before
+  `MarkMemoryVerified` in `Device::StartQueue`. It needs no new format, and is not in this release. Its results depend on which process runs 0.2:
+
+  | Process at 0.2 | Result |
+  |---|---|
+  | An uninvolved gateway | The guest was refused in 40 of 40 runs. |
+  | The controller | The guest wrote in 2 of 43 runs. The one whose logs were kept had a resync after the gateway's stop, for which that controller attaches and rewrites the record. |
+  | The nodes, or the source's gateway | The guest wrote. Those stores drop the field `outdated_handover_generation`, and that gateway never sets it. |
+
+  By reading, that attempt refuses a correct guest whose source's gateway stops between the switchover and the commit of its report.
+
+  Without the mark, by reading, the destination cannot tell two histories apart. In both, the source's gateway stops during pre-copy and stays down. In one a read has completed
+  after its page was sent, and in the other before. The rings and the record are the same, and only the guest's buffer differs. Refusing both means refusing every
+  destination whose source has reported no switchover, and a paused VM never reports one.
 - **A kill at the switchover.** The bit must be cleared before the reply to the last `GET_VRING_BASE`, because QEMU copies the page right after it. A kill
   between that store and the reply loses the log unnoticed. Only QEMU can close those microseconds, by reading the log before it frees it.
   This was only derived by reading. It has no test, because no signal can be timed to that window.
