@@ -1,6 +1,6 @@
 # A volume's record is not updated while other volumes are rebuilt
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -15,6 +15,9 @@ Likewise, after a restore of etcd the outdated record of a queued volume is not 
 `kUpdateAddresses` and `kAdoptLayout`. A rebuild keeps its slots until it ends or stalls. By reading, `kResolveConflict`, `kUndoDeletion` and
 `kSettleGrants` wait too, and so does the maintenance writer that `node adopt` needs for a detached volume.
 
-**Fix.** None was tried. Such actions could run without a slot, as `StartLayoutAdoptions` does for a layout of a replica that the record does not list.
+**Fix.** A queued repair whose next action only corrects or distributes the layout runs in a separate set of slots, and ends before any other step.
+Those slots have the same limit for each node, which bounds the load when many records are outdated at once.
 
-**Test.** `tests/cluster/test_full_repair_slots.py`, whose `trigger` cases are expected to fail.
+A maintenance writer starts resyncs, so it still needs a repair slot. By reading, a detached volume that needs one to settle its grants still waits. That was not run.
+
+**Test.** `tests/cluster/test_full_repair_slots.py`.

@@ -271,6 +271,14 @@ bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan) {
          (plan.is_replacing && !volume.record.move && !AreVotersServing(volume));
 }
 
+bool IsLayoutUpdate(const RepairPlan& plan) {
+  using enum RepairAction;
+  const RepairAction action = plan.action;
+  return action == kAdoptLayout || action == kResolveConflict || action == kAdoptSize ||
+         action == kSendLayout || action == kSettleGrants || action == kUndoDeletion ||
+         action == kUpdateAddresses;
+}
+
 bool IsMovable(const VolumeStatus& volume, const RepairPlan& plan) {
   return !plan.HasWork() && volume.members.size() == kReplicaCount &&
          volume.current_replica_count == kReplicaCount;

@@ -67,6 +67,8 @@ RepairPlan PlanRepair(const VolumeStatus& volume, const Topology& topology,
 
 // Whether `plan` works on a successor for a voter that cannot serve.
 bool IsRebuild(const VolumeStatus& volume, const RepairPlan& plan);
+// Whether the action of `plan` only corrects or distributes the layout, and replaces no member.
+bool IsLayoutUpdate(const RepairPlan& plan);
 // Whether a move may start.
 bool IsMovable(const VolumeStatus& volume, const RepairPlan& plan);
 

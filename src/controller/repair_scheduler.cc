@@ -37,6 +37,7 @@ RepairScheduler::RepairScheduler(ClusterAccess cluster, const ControllerOptions&
       slow_nodes_(options.node_down_timeout),
       repair_slots_(options.max_repairs_per_node),
       move_slots_(options.max_moves_per_node),
+      layout_update_slots_(options.max_repairs_per_node),
       context_{cluster, options.name, cache_, outages_, slow_nodes_, placer_},
       garbage_collector_(cluster, cache_, options),
       start_timer_(loop_, [this] { StartRepairs(); }) {
@@ -218,7 +219,8 @@ void RepairScheduler::QueueRepair(const VolumeStatus& volume, const RepairPlan& 
                       .layout_hash = layout.ComputeHash(),
                       .current_replica_count = volume.current_replica_count,
                       .has_started_replacement = layout.members.size() > kReplicaCount,
-                      .is_move = volume.record.move && AreVotersServing(volume)};
+                      .is_move = volume.record.move && AreVotersServing(volume),
+                      .needs_layout_update = IsLayoutUpdate(plan)};
   for (const MemberStatus& member : volume.members) {
     if (CanVote(member)) repair.node_names.push_back(member.node_name);
   }
@@ -302,7 +304,8 @@ void RepairScheduler::Enqueue(QueuedRepair repair) {
 void RepairScheduler::StartRepairs() {
   std::vector<QueuedRepair> queue = std::exchange(queue_, {});
   for (QueuedRepair& repair : queue) {
-    if (!TryStartRepair(repair)) queue_.push_back(std::move(repair));
+    if (TryStartRepair(repair) || TryStartLayoutUpdate(repair)) continue;
+    queue_.push_back(std::move(repair));
   }
 }
 
@@ -344,15 +347,30 @@ bool RepairScheduler::TryStartRepair(QueuedRepair& repair) {
   }
   // A repair without a store may have other work, and reports the cause itself.
   if (repair.replacement.move_reason && !repair.replacement.learner) return true;
-  tasks_.Spawn(RunRepair(*record, std::move(repair)));
+  RepairSlots& slots = repair.is_move ? move_slots_ : repair_slots_;
+  tasks_.Spawn(RunRepair(*record, std::move(repair), slots));
   return true;
 }
 
-Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued) {
+// The next survey queues the rest of the repair.
+bool RepairScheduler::TryStartLayoutUpdate(QueuedRepair& repair) {
+  const auto has_free_slot = [this](const std::string& name) {
+    return layout_update_slots_.HasFreeSlot(name);
+  };
+  if (!repair.needs_layout_update || !std::ranges::all_of(repair.node_names, has_free_slot)) {
+    return false;
+  }
+  if (const VolumeRecord* record = cache_.FindVolume(repair.volume_name)) {
+    tasks_.Spawn(RunRepair(*record, std::move(repair), layout_update_slots_));
+  }
+  return true;
+}
+
+Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued, RepairSlots& slots) {
   running_volume_names_.insert(queued.volume_name);
-  VolumeRepair repair(context_, std::move(record), queued.is_move ? move_slots_ : repair_slots_,
-                      queued.node_names, queued.replacement);
-  const Status status = co_await repair.Run();
+  VolumeRepair repair(context_, std::move(record), slots, queued.node_names, queued.replacement);
+  const bool updates_layout_only = &slots == &layout_update_slots_;
+  const Status status = co_await repair.Run(updates_layout_only);
   running_volume_names_.erase(queued.volume_name);
   if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
   if (status) {

@@ -23,7 +23,8 @@ namespace walbd {
 // again before it acts.
 //
 // Moves have slots of their own, so they never delay the start of a repair, and one starts only on
-// nodes that take part in no repair.
+// nodes that take part in no repair. A repair that waits for a slot first updates its layout in a
+// third set of slots, because clients and commands may be waiting for that layout.
 class RepairScheduler {
  public:
   RepairScheduler(ClusterAccess cluster, const ControllerOptions& options);
@@ -42,6 +43,7 @@ class RepairScheduler {
     std::optional<TimePoint> retry_time;
     bool has_started_replacement = false;
     bool is_move = false;
+    bool needs_layout_update = false;
     // Present if the first step adds a learner. Its store is chosen when the repair starts.
     std::optional<PlacementRequest> placement;
     Replacement replacement;
@@ -73,7 +75,8 @@ class RepairScheduler {
   bool HasFreeSlot(const QueuedRepair& repair, const std::string& node_name) const;
   // Returns false if `repair` has to wait for a slot.
   bool TryStartRepair(QueuedRepair& repair);
-  Task<> RunRepair(VolumeRecord record, QueuedRepair queued);
+  bool TryStartLayoutUpdate(QueuedRepair& repair);
+  Task<> RunRepair(VolumeRecord record, QueuedRepair queued, RepairSlots& slots);
   void RecordFailure(const QueuedRepair& repair, const Error& error);
 
   ClusterAccess cluster_;
@@ -93,6 +96,7 @@ class RepairScheduler {
   Placer placer_;
   RepairSlots repair_slots_;
   RepairSlots move_slots_;
+  RepairSlots layout_update_slots_;
   RepairContext context_;
   GarbageCollector garbage_collector_;
   MaintenanceTimer maintenance_timer_{cluster_.metadata};

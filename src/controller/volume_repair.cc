@@ -74,7 +74,7 @@ VolumeRepair::VolumeRepair(const RepairContext& context, VolumeRecord record, Re
   for (const std::string& node_name : node_names) claim_.AddNode(node_name);
 }
 
-Task<Status> VolumeRepair::Run() {
+Task<Status> VolumeRepair::Run(bool updates_layout_only) {
   Duration poll_interval = kMinPollInterval;
   std::vector<uint64_t> indicators;
   TimePoint progress_time = loop_.GetTime();
@@ -112,6 +112,10 @@ Task<Status> VolumeRepair::Run() {
       plan = {.action = RepairAction::kAddLearner, .member = *moved_member};
     } else if (replacement_.move_reason) {
       replacement_ = {};
+    }
+    if (updates_layout_only) {
+      if (!IsLayoutUpdate(plan)) break;
+      plan.needs_writer = plan.is_replacing = false;
     }
     if (!plan.HasWork()) break;
     UpdateWriter(plan.needs_writer);

@@ -46,7 +46,8 @@ class VolumeRepair {
   // Rewrites the record from the newer layout of `source`.
   Task<Status> AdoptLayout(Member source);
   // Succeeds when no step remains or is possible. Fails when a step fails or progress has stopped.
-  Task<Status> Run();
+  // With `updates_layout_only`, it ends at the first other step, and starts no writer.
+  Task<Status> Run(bool updates_layout_only);
 
  private:
   // Adopts the cached record if it is more recent. Returns whether the volume is still active.

@@ -6,12 +6,10 @@ import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB, NODES
-from harness.known_issues import parametrize_trigger
 from harness.ports import reserve_ports
 from harness.volume import connect
 from test_conflicting_layouts import back_up_etcd, restore_etcd
 
-KNOWN_ISSUE = "bug-record_update_waits_for_repairs.md"
 STALL_TIMEOUT_SECONDS = 30
 # At 1 MiB/s, a rebuild lasts three times STALL_TIMEOUT_SECONDS.
 REBUILD_SIZE = 96 * MIB
@@ -59,7 +57,7 @@ def wait_for_success(cluster, has_succeeded):
             raise StallError(cluster.run("status").stdout)
 
 
-@parametrize_trigger("changes_address", KNOWN_ISSUE, raises=StallError)
+@pytest.mark.parametrize("changes_address", [False, True], ids=["control", "trigger"])
 def test_write_completes_after_a_node_restart(new_cluster, volumes, resources, changes_address):
     cluster = new_cluster
     # If only the queued volume had a client, it would rank first and take the slot at the restart.
@@ -86,7 +84,7 @@ def test_write_completes_after_a_node_restart(new_cluster, volumes, resources, c
     assert handle.pread(BLOCK_SIZE, 0) == b"c" * BLOCK_SIZE
 
 
-@parametrize_trigger("replaces_disk", KNOWN_ISSUE, raises=StallError)
+@pytest.mark.parametrize("replaces_disk", [False, True], ids=["control", "trigger"])
 def test_takeover_succeeds_after_a_restore_of_etcd(new_cluster, volumes, directory, replaces_disk):
     cluster = new_cluster
     volume = replace_disk(cluster, volumes) if replaces_disk else volumes[1]
