@@ -5,6 +5,7 @@
 
 #include "metadata/catalog.h"
 #include "tests/sim/runtime/memory_key_value_store.h"
+#include "tests/unit/cli/test_support.h"
 
 namespace walbd {
 namespace {
@@ -17,6 +18,7 @@ class GatewayTest : public testing::Test {
   GatewayTest() { EXPECT_TRUE(loop->RunTask(catalog.InitializeCluster(1))); }
 
   Result<std::unique_ptr<Gateway>> StartGateway(GatewayOptions options) {
+    options.state_directory = state_directory.GetPath();
     return loop->RunTask(Gateway::Start(*loop, key_value_store, std::move(options)));
   }
 
@@ -24,6 +26,8 @@ class GatewayTest : public testing::Test {
     return loop->RunTask(catalog.ListGateways()).value().at(0);
   }
 
+  // Tests that run in parallel share the default, which is the working directory.
+  TemporaryDirectory state_directory;
   std::unique_ptr<UringLoop> loop = UringLoop::Create().value();
   MemoryKeyValueServer key_value_server{*loop};
   MemoryKeyValueStore key_value_store{*loop, key_value_server};
