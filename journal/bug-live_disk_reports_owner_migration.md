@@ -1,6 +1,6 @@
 # The steps of a `--live` vhost-user disk count as its owner's migration
 
-Status: open
+Status: fixed
 
 Found by a model that tested clients.
 
@@ -15,6 +15,9 @@ Release 0.2 has the first case, at least on vhost-user. By reading, a migration 
 **Cause.** An observer's connection joins the owner's session. `vhost_user::Connection::UpdateMigrationStep` reports its queues' starts and stops, and
 `RestrictedVolume::ClientView::ReportMigrationStep` passes them to the owner's writer, which records them as the source's.
 
-**Fix.** No fix has been tried yet. `Export::AddConnection` knows `is_observer`, so the view could drop that connection's reports.
+**Fix.** The view of an observer's connection drops its reports.
 
-**Test.** `tests/cluster/test_live_disk_in_migration.py`. Its triggers are expected to fail.
+**Cost.** None is known. By reading, an observer's switchover still [suspends the volume's rate limits](bug-rate_limit_extends_downtime.md) until its
+requests have completed. That stays: they share one queue with the owner's, so the limit would extend the observer's downtime, and the buckets keep the cost as debt.
+
+**Test.** `tests/cluster/test_live_disk_in_migration.py`.

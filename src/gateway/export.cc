@@ -99,14 +99,14 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   if (!handle) return;
   WALBD_CHECK(views_.has_value());
   const bool is_read_only = handle.mapped().is_read_only;
+  const bool is_observer = handle.mapped().is_observer;
   auto volume = std::make_unique<RestrictedVolume::ClientView>(
-      views_->restricted, is_read_only ? views_->read_only : views_->restricted);
+      views_->restricted, is_read_only ? views_->read_only : views_->restricted, is_observer);
   for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
   std::unique_ptr<ExportConnection> connection =
       create_connection({loop_, *volume, *this, meter_, memory_}, std::move(stream));
   volume->SetRevocationCheck(std::bind_front(&ExportConnection::IsRevoked, connection.get()));
-  connections_.push_back(
-      {std::move(connection), is_read_only, std::move(volume), handle.mapped().is_observer});
+  connections_.push_back({std::move(connection), is_read_only, std::move(volume), is_observer});
   connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();

@@ -24,8 +24,9 @@ class RestrictedVolume final : public Volume {
   class ClientView final : public Volume {
    public:
     // `write_volume` takes the writes: `volume` itself, or a read-only one that fails them.
-    ClientView(RestrictedVolume& volume, RestrictedVolume& write_volume)
-        : volume_(volume), write_volume_(write_volume) {}
+    // With `is_observer`, migration steps are dropped: the writer would record them as its VM's.
+    ClientView(RestrictedVolume& volume, RestrictedVolume& write_volume, bool is_observer)
+        : volume_(volume), write_volume_(write_volume), is_observer_(is_observer) {}
 
     // A queued write fails with kPermissionDenied if `is_revoked` is true when it leaves the queue.
     void SetRevocationCheck(std::function<bool()> is_revoked) {
@@ -54,11 +55,14 @@ class RestrictedVolume final : public Volume {
                        Callback<std::vector<AllocationExtent>> done) override {
       volume_.GetAllocationForClient(this, offset, size, std::move(done));
     }
-    void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
+    void ReportMigrationStep(MigrationStep step) override {
+      if (!is_observer_) volume_.ReportMigrationStep(step);
+    }
 
    private:
     RestrictedVolume& volume_;
     RestrictedVolume& write_volume_;
+    const bool is_observer_;
     std::function<bool()> is_revoked_;
     bool is_cancelled_ = false;
   };

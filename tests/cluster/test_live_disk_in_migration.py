@@ -4,21 +4,19 @@ import contextlib
 
 import pytest
 
-from harness.known_issues import parametrize_trigger
 from harness.scripted_vm import ScriptedVm, get_vm_arguments
 
 pytestmark = [pytest.mark.cluster_options(gateways=2),
-              parametrize_trigger("is_vhost_user", "the observer's steps count as the owner's")]
+              pytest.mark.parametrize("observer_front_end", ["nbd", "vhost-user"])]
 
 
 @pytest.fixture
-def start_observer(cluster, hosts, directory, is_vhost_user):
-    """The control's observer is on NBD, which reports no steps of a migration."""
+def start_observer(cluster, hosts, directory, observer_front_end):
+    """Only a vhost-user observer reports the steps of a migration."""
     with contextlib.ExitStack() as stack:
         def start():
             observer = ScriptedVm(directory, get_vm_arguments(
-                cluster, hosts.volume.name, "vhost-user" if is_vhost_user else "nbd",
-                options=["--live"]))
+                cluster, hosts.volume.name, observer_front_end, options=["--live"]))
             stack.callback(observer.kill)
             assert observer.read(0) == "a"
             return observer
