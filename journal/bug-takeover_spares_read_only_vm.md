@@ -11,6 +11,12 @@ on vhost-user. The manual says that the old process never gets the volume back. 
 **Cause.** `Decider::Revoke` fences the VM that the ownership record names, and the record names no read-only VM. The command only ends the session.
 At the reconnect, `VmTracker::Attach` compares `last_writer_session_id`, which the command has not changed.
 
-**Fix.** No fix has been tried yet. A revocation could change `last_writer_session_id`, as a forced recovery does. With `--from`, it must spare the readers of other gateways.
+**Attempt.** `Decider::Revoke` set `last_writer_session_id` to its own session's id if the record had `has_had_read_only_vm`. The test's triggers then
+passed, in one run. The change is not applied, because the full set of tests and their repetitions did not run. It also fixes the bug only in part:
+
+- One id covers the read-only VMs of all gateways. So the attempt left it unchanged for `detach --force --from`, after which the VM still got the volume back.
+- It also left the id unchanged for a takeover to the destination of an open handover, whose VM must stay. By reading, that includes the repetition of an interrupted takeover.
+- By reading, a store of release 0.2 drops `has_had_read_only_vm`. Without that condition, a `detach --force` of a plain reader would also fence
+  a VM that relies on `known_writer_session_id`.
 
 **Test.** `tests/cluster/test_read_only_vm_takeover.py`. Its trigger is expected to fail.
