@@ -304,7 +304,10 @@ void RepairScheduler::Enqueue(QueuedRepair repair) {
 void RepairScheduler::StartRepairs() {
   std::vector<QueuedRepair> queue = std::exchange(queue_, {});
   for (QueuedRepair& repair : queue) {
-    if (TryStartRepair(repair) || TryStartLayoutUpdate(repair)) continue;
+    if (!running_volume_names_.contains(repair.volume_name)) {
+      if (TryStartRepair(repair)) continue;
+      StartLayoutUpdate(repair);
+    }
     queue_.push_back(std::move(repair));
   }
 }
@@ -352,18 +355,16 @@ bool RepairScheduler::TryStartRepair(QueuedRepair& repair) {
   return true;
 }
 
-// The next survey queues the rest of the repair.
-bool RepairScheduler::TryStartLayoutUpdate(QueuedRepair& repair) {
+// The repair keeps its rank in the queue, because every survey may plan the same update.
+void RepairScheduler::StartLayoutUpdate(QueuedRepair& repair) {
   const auto has_free_slot = [this](const std::string& name) {
     return layout_update_slots_.HasFreeSlot(name);
   };
-  if (!repair.needs_layout_update || !std::ranges::all_of(repair.node_names, has_free_slot)) {
-    return false;
-  }
+  if (!repair.needs_layout_update || !std::ranges::all_of(repair.node_names, has_free_slot)) return;
+  repair.needs_layout_update = false;
   if (const VolumeRecord* record = cache_.FindVolume(repair.volume_name)) {
-    tasks_.Spawn(RunRepair(*record, std::move(repair), layout_update_slots_));
+    tasks_.Spawn(RunRepair(*record, repair, layout_update_slots_));
   }
-  return true;
 }
 
 Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued, RepairSlots& slots) {
@@ -373,6 +374,8 @@ Task<> RepairScheduler::RunRepair(VolumeRecord record, QueuedRepair queued, Repa
   const Status status = co_await repair.Run(updates_layout_only);
   running_volume_names_.erase(queued.volume_name);
   if (!queue_.empty()) start_timer_.StartOrKeepEarlier(kStartDelay);
+  // The next survey retries a failed update, and the full repair reports the cause.
+  if (updates_layout_only) co_return;
   if (status) {
     // The next survey deletes the old replica and plans further moves.
     if (queued.is_move && queue_.empty()) SurveyFrequently();

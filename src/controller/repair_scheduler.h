@@ -75,7 +75,7 @@ class RepairScheduler {
   bool HasFreeSlot(const QueuedRepair& repair, const std::string& node_name) const;
   // Returns false if `repair` has to wait for a slot.
   bool TryStartRepair(QueuedRepair& repair);
-  bool TryStartLayoutUpdate(QueuedRepair& repair);
+  void StartLayoutUpdate(QueuedRepair& repair);
   Task<> RunRepair(VolumeRecord record, QueuedRepair queued, RepairSlots& slots);
   void RecordFailure(const QueuedRepair& repair, const Error& error);
 
@@ -100,7 +100,8 @@ class RepairScheduler {
   RepairContext context_;
   GarbageCollector garbage_collector_;
   MaintenanceTimer maintenance_timer_{cluster_.metadata};
-  std::vector<QueuedRepair> queue_;  // Each volume at most once, and none that is running.
+  // Each volume at most once, and none that is running more than a layout update.
+  std::vector<QueuedRepair> queue_;
   std::set<std::string> running_volume_names_;
   std::set<uint64_t> adopting_volume_ids_;
   std::map<std::string, Failure> failures_;       // Of the volumes that still have work.
