@@ -69,6 +69,8 @@ struct VmTracker::Entry {
   bool was_recorded_before_restart = false;
   // Set on a vhost-user disk whose record CheckIncomingMemory reads.
   std::shared_ptr<vhost_user::DirtyLogGroup> incoming_log_group;
+  // Set by FindDisksWithoutSource, and read on any thread.
+  const std::shared_ptr<std::atomic<bool>> has_no_source = std::make_shared<std::atomic<bool>>();
 };
 
 // Counts a running open, which may be cancelled.
@@ -418,7 +420,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
     request.session.vm = disk.vm;
     request.vm_conditions = GetVmConditions(disk, client);
     RequireMemoryCheck(disk, client.is_vhost_user);
-    request.vm_conditions.may_write = MakeWriteCondition(disk, client.is_vhost_user);
+    request.vm_conditions.may_write = MakeWriteCondition(*entry, client.is_vhost_user);
     request.on_attachment_recorded = [this, observer = std::weak_ptr(entry)] {
       if (const std::shared_ptr<Entry> owner = observer.lock()) {
         owner->disk.is_recorded = true;
@@ -610,7 +612,8 @@ Task<> VmTracker::CheckUnsyncedLog(std::shared_ptr<Entry> entry, VolumeLayout la
   entry->is_checking_log = false;
 }
 
-WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk, bool is_vhost_user) const {
+WriteCondition VmTracker::MakeWriteCondition(const Entry& disk_entry, bool is_vhost_user) const {
+  const VmDisk& disk = disk_entry.disk;
   std::shared_ptr<vhost_user::DirtyLogGroup> group = options_.get_log_group(disk.vm.process_id);
   if (!group) return nullptr;
   if (is_vhost_user) return [group](TimePoint) { return group->PollMemoryCheck(); };
@@ -622,9 +625,11 @@ WriteCondition VmTracker::MakeWriteCondition(const VmDisk& disk, bool is_vhost_u
   });
   // QEMU does not reconnect a device while its main thread waits for the write, as in `stop`.
   const TimePoint deadline = loop_.GetTime() + kReconnectTimeout;
-  return [group = std::move(group), awaits_reconnect, deadline](TimePoint now) {
+  return [group = std::move(group), awaits_reconnect, deadline,
+          has_no_source = disk_entry.has_no_source](TimePoint now) {
+    const bool may_be_block_migration = *has_no_source && !group->HasStartedQueue();
     return group->MayGuestWrite(/*requires_queue_start=*/awaits_reconnect && now < deadline) &&
-           group->PollMemoryCheck();
+           (may_be_block_migration || group->PollMemoryCheck());
   };
 }
 
@@ -658,6 +663,9 @@ Task<> VmTracker::CheckIncomingMemory(VmIdentity vm,
     TimePoint report_deadline = TimePoint::max();
     for (Backoff backoff = kMemoryCheckBackoff;; co_await Sleep(loop_, backoff.TakeDelay())) {
       state = co_await ReadSourceLogState(entry);
+      if (state == SourceLogState::kUnsynced && !group->HasStartedQueue()) {
+        co_await FindDisksWithoutSource(vm);
+      }
       if (group->IsMemoryVerified() || group->HasLostPages()) co_return;
       if (state == SourceLogState::kUnknown) report_deadline = TimePoint::max();
       if (state == SourceLogState::kUnsynced && report_deadline == TimePoint::max()) {
@@ -685,6 +693,19 @@ Task<> VmTracker::CheckIncomingMemory(VmIdentity vm,
     co_return;
   }
   group->MarkMemoryVerified();
+}
+
+Task<> VmTracker::FindDisksWithoutSource(VmIdentity vm) {
+  for (const std::shared_ptr<Entry>& entry : std::vector(entries_)) {
+    const VmDisk& disk = entry->disk;
+    if (!MayBeSameProcess(disk.vm, vm) || disk.export_names.empty() || disk.is_read_only ||
+        !entry->layout || *entry->has_no_source) {
+      continue;
+    }
+    const std::optional<OwnershipRecord> record = co_await options_.read_ownership(*entry->layout);
+    // The end of a source's attachment promotes the destination in the same record.
+    if (record && !record->attachment) *entry->has_no_source = true;
+  }
 }
 
 Task<VmTracker::SourceLogState> VmTracker::ReadSourceLogState(std::shared_ptr<Entry> entry) {

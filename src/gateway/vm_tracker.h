@@ -118,15 +118,18 @@ class VmTracker final : public ExportProvider {
   // Marks every disk of `vm`, and ends the sessions of its writable NBD disks.
   void RecordLostPages(const VmIdentity& vm, bool ends_vhost_user_sessions = false);
   bool HasDiskWithLostPages(const VmIdentity& vm) const;
-  // Returns the condition that holds the writes of `disk` while a vhost-user device of its VM, or
+  // Returns the condition that holds the writes of a disk while a vhost-user device of its VM, or
   // that device's record, may yet show lost pages. It may be null.
-  WriteCondition MakeWriteCondition(const VmDisk& disk, bool is_vhost_user) const;
+  WriteCondition MakeWriteCondition(const Entry& disk_entry, bool is_vhost_user) const;
   // Holds the writes of `disk`'s VM for CheckIncomingMemory, if that VM has an incoming vhost-user
   // disk.
   void RequireMemoryCheck(const VmDisk& disk, bool is_vhost_user);
   // Runs at the guest's first request, and so after its migration. Ends when the guest's memory is
   // verified, when it is marked as incomplete, or when the VM has exited.
   Task<> CheckIncomingMemory(VmIdentity vm, std::shared_ptr<vhost_user::DirtyLogGroup> group);
+  // A migration that copies a local disk writes such an NBD disk during pre-copy, and cannot reach
+  // its switchover while those writes wait.
+  Task<> FindDisksWithoutSource(VmIdentity vm);
   Task<SourceLogState> ReadSourceLogState(std::shared_ptr<Entry> entry);
   void SetRefusal(Entry& entry, const std::string& reason);
   void OnDisconnected(Entry& entry, bool is_vhost_user, Disconnection disconnection);
