@@ -31,7 +31,11 @@ A waiting write also stops the reads of its session. Other reads and `volume del
 **What remains.** If the stores get space while the VM's gateway is down, the next client gets the first record. The VM is then refused for good, and reads nothing.
 No store knows that the last client was a VM that still runs, as for [an idle VM in an upgrade](bug-idle_vm_loses_volume_in_upgrade.md).
 
+The first symptom also remains for a plain client that connects before its gateway has read the switch, if no switched store answers. With two stores full
+and the third node paused, such a client wrote the volume, and the VM then read that write. A model that tested the fix found this. No fix has been tried for it.
+
 By reading, two VMs that both had the volume before the switch can still both reconnect until it has a record, as they could before the switch.
 
 **Tests.** `test_plain_writer_is_refused_while_the_gateway_is_down` in `tests/cluster/test_gateway_restart_beside_unswitched_stores.py`, and
 `tests/cluster/test_new_writer_beside_unswitched_stores.py`. The trigger of `test_vm_keeps_its_volume_when_the_stores_switch` is expected to fail.
+So is that of `tests/cluster/test_writer_before_format_poll.py`.
