@@ -12,7 +12,8 @@ on vhost-user. The manual says that the old process never gets the volume back. 
 At the reconnect, `VmTracker::Attach` compares `last_writer_session_id`, which the command has not changed.
 
 **Attempt.** `Decider::Revoke` set `last_writer_session_id` to its own session's id if the record had `has_had_read_only_vm`. The test's triggers then
-passed, in one run. The change is not applied, because the full set of tests and their repetitions did not run. It also fixes the bug only in part:
+passed in one run, as did the cluster tests of readers and handovers. The change is not applied, because the simulator's seeds and the
+repetitions of its tests did not complete. It also fixes the bug only in part:
 
 - One id covers the read-only VMs of all gateways. So the attempt left it unchanged for `detach --force --from`, after which the VM still got the volume back.
 - It also left the id unchanged for a takeover to the destination of an open handover, whose VM must stay. By reading, that includes the repetition of an interrupted takeover.
