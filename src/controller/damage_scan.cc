@@ -37,9 +37,22 @@ std::vector<Chunk> SplitIntoChunks(const std::vector<BlockRange>& ranges) {
   return chunks;
 }
 
+Chunk TruncateChunk(Chunk chunk, uint64_t end_block) {
+  std::erase_if(chunk, [&](const BlockRange& range) { return range.first >= end_block; });
+  for (BlockRange& range : chunk) {
+    range.count = static_cast<uint32_t>(std::min(range.GetEnd(), end_block) - range.first);
+  }
+  return chunk;
+}
+
+struct Peer {
+  MemberStatus status;
+  uint64_t block_count = 0;
+};
+
 class DamageScanner {
  public:
-  DamageScanner(StoreClient& client, MemberStatus member, std::vector<MemberStatus> peers)
+  DamageScanner(StoreClient& client, MemberStatus member, std::vector<Peer> peers)
       : client_(client), member_(std::move(member)), peers_(std::move(peers)) {}
 
   Task<Result<bool>> Run(uint64_t block_count) {
@@ -76,8 +89,10 @@ class DamageScanner {
   Task<bool> HasExclusiveDamage(Chunk chunk) {
     const std::vector<bool> is_intact = co_await ReadChunk(member_, chunk);
     if (std::ranges::count(is_intact, false) == 0) co_return false;
-    for (const MemberStatus& peer : peers_) {
-      const std::vector<bool> is_intact_on_peer = co_await ReadChunk(peer, chunk);
+    for (const Peer& peer : peers_) {
+      const Chunk prefix = TruncateChunk(chunk, peer.block_count);  // The ranges are ascending.
+      if (prefix.empty()) continue;
+      const std::vector<bool> is_intact_on_peer = co_await ReadChunk(peer.status, prefix);
       for (size_t index = 0; index < is_intact_on_peer.size(); ++index) {
         if (is_intact_on_peer[index] && !is_intact[index]) co_return true;
       }
@@ -109,7 +124,7 @@ class DamageScanner {
 
   StoreClient& client_;
   const MemberStatus member_;
-  const std::vector<MemberStatus> peers_;
+  const std::vector<Peer> peers_;
   Status status_;
   bool has_exclusive_damage_ = false;
 };
@@ -118,9 +133,15 @@ class DamageScanner {
 
 Task<Result<bool>> ScanForExclusiveDamage(StoreClient& client, MemberStatus member,
                                           std::vector<MemberStatus> peers, uint64_t block_count) {
-  // The replica may not have the layout of a resize yet.
-  if (member.replica->size_bytes != 0) block_count = member.replica->size_bytes / kBlockSize;
-  DamageScanner scanner(client, std::move(member), std::move(peers));
+  // Any of the replicas may lack the layout of a resize.
+  std::vector<Peer> sized_peers;
+  for (MemberStatus& peer : peers) {
+    const uint64_t peer_block_count =
+        co_await FetchBlockCount(client, peer.member, *peer.replica, block_count);
+    sized_peers.push_back({std::move(peer), peer_block_count});
+  }
+  block_count = co_await FetchBlockCount(client, member.member, *member.replica, block_count);
+  DamageScanner scanner(client, std::move(member), std::move(sized_peers));
   co_return co_await scanner.Run(block_count);
 }
 

@@ -4,6 +4,7 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/block_comparison.h"
+#include "controller/member_requests.h"
 #include "io/concurrency.h"
 
 namespace walbd {
@@ -266,8 +267,17 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
     member.member = inspection->topology.ResolveAddress(member.member);
     voters.push_back(std::move(member));
   }
-  Verifier verifier(cluster.stores, std::move(voters), volume.record.layout.GetBlockCount(),
-                    std::move(options));
+  // A replica may lack the layout of a resize. If all voters can serve, it has every entry that a
+  // peer had at the start, so none of those entries wrote beyond its end.
+  uint64_t block_count = volume.record.layout.GetBlockCount();
+  if (std::ranges::all_of(voters, CanServe)) {
+    for (const MemberStatus& voter : voters) {
+      const uint64_t voter_block_count =
+          co_await FetchBlockCount(cluster.stores, voter.member, *voter.replica, block_count);
+      block_count = std::min(block_count, voter_block_count);
+    }
+  }
+  Verifier verifier(cluster.stores, std::move(voters), block_count, std::move(options));
   co_return co_await verifier.Run();
 }
 

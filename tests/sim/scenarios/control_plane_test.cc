@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/member_requests.h"
 #include "controller/store_adoption.h"
+#include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -208,6 +210,52 @@ TEST_P(ControlPlaneTest, VerificationPassesWhileBlocksAreRewrittenAndDiscarded) 
     EXPECT_EQ(scenario.FetchClusterStatus()->volumes.at(0).problem, "");
   }
   EXPECT_GT(scenario.GetEventCount("controller.verify_reread"), 0);
+}
+
+TEST_P(ControlPlaneTest, VerificationPassesAfterAnInterruptedResize) {
+  Scenario scenario(GetParam());
+  FillAndDetach(scenario);
+  scenario.GetControllers().front().Kill();
+  const ClusterAccess access = scenario.GetAdminAccess();
+  const uint64_t written_block_count = scenario.GetVolume().block_count;
+  const VolumeLayout layout = scenario.CommitResize(16);
+  // Zero, one and then two replicas have the new size.
+  for (const Member& member : layout.members) {
+    const Result<VerifyReport> report = Await(scenario, VerifyVolume(access, layout.name));
+    ASSERT_TRUE(report) << report.error().message;
+    EXPECT_TRUE(report->IsIdentical());
+    EXPECT_EQ(report->compared_block_count, written_block_count);
+    ASSERT_TRUE(Await(scenario, SendLayout(access.stores, {member}, layout)).front());
+  }
+}
+
+TEST_P(ControlPlaneTest, VerificationFailsIfASmallerReplicaLacksAnAddedBlock) {
+  Scenario scenario(GetParam());
+  FillAndDetach(scenario);
+  scenario.GetControllers().front().Kill();
+  scenario.GetNode(kC).Kill();
+  const ClusterAccess access = scenario.GetAdminAccess();
+  const VolumeLayout layout = scenario.CommitResize(16);
+  Await(scenario, SendLayout(access.stores, layout.members, layout));
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlock(client, layout.GetBlockCount() - 1);
+  client.session.Close();
+  scenario.RunFor(3s);
+  scenario.StartNodes({kC});
+  scenario.RunFor(3s);
+  const Result<VerifyReport> report = Await(scenario, VerifyVolume(access, layout.name));
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("lacks entries that a peer has"));
+
+  // If A and B miss the survey, the log of C is the newest one that it finds.
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Pause();
+  Result<VerifyReport> second_report = VerifyReport{};
+  TaskGroup command;
+  command.Spawn(AssignResult(VerifyVolume(access, layout.name), second_report));
+  scenario.RunFor(5s);
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Resume();
+  scenario.RunFor(60s);
+  EXPECT_FALSE(second_report);
 }
 
 TEST_P(ControlPlaneTest, HealthIsNotOkUntilAResumedNodeHasCaughtUp) {

@@ -1,5 +1,6 @@
 // A resync whose sources have damaged blocks.
 
+#include "controller/damage_scan.h"
 #include "controller/member_requests.h"
 #include "controller/node_admin.h"
 #include "replica/replica_metadata.h"
@@ -895,6 +896,45 @@ TEST_P(ResyncDamageTest, S9ResyncOfAnUnprovenLogDoesNotStartFromAnUnreadableDevi
   scenario.WriteBlock(client, 1);
   EXPECT_GT(scenario.GetEventCount("replica.log_unproven"), 0);
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+// A's damaged block 0 is in one chunk with blocks at and beyond the end of C.
+TEST_P(ResyncDamageTest, DamageScanReadsAPeerThatMissedAResize) {
+  Scenario scenario(GetParam(), MakeOptions());
+  Simulation& simulation = scenario.GetSimulation();
+  const ClusterAccess access = scenario.GetAdminAccess();
+  const CheckedVolume& volume = scenario.GetVolume();
+  scenario.WriteAndDetach();
+  scenario.GetControllers().front().Kill();
+  scenario.GetNode(kC).Kill();
+  const VolumeLayout layout = scenario.CommitResize(16);
+  simulation.RunTask(SendLayout(access.stores, layout.members, layout));
+  Client& client = scenario.Attach(kFirstGateway);
+  scenario.WriteBlocks(client, kBlockCount - 1, kBlockCount + 1);
+  scenario.WriteBlock(client, volume.block_count - 1);
+  client.session.Close();
+  scenario.RunFor(5s);
+  scenario.GetNode(kB).Kill();
+  RestartWithDamagedBlock(scenario, kA, 0);
+  scenario.StartNodes({kC});
+  scenario.RunFor(3s);
+  const std::vector<MemberStatus> members =
+      scenario.FetchClusterStatus().value().volumes.at(0).members;
+  // Release 0.2 reports a size_bytes of 0.
+  for (const bool reports_size : {true, false}) {
+    const auto get_member = [&](size_t node_index) {
+      MemberStatus member = *std::ranges::find(members, scenario.GetNode(node_index).GetName(),
+                                               &MemberStatus::node_name);
+      if (!reports_size) member.replica->size_bytes = 0;
+      return member;
+    };
+    for (const auto& [scanned_index, peer_index] : {std::pair(kA, kC), std::pair(kC, kA)}) {
+      const Result<bool> has_exclusive_damage = simulation.RunTask(ScanForExclusiveDamage(
+          access.stores, get_member(scanned_index), {get_member(peer_index)}, volume.block_count));
+      ASSERT_TRUE(has_exclusive_damage) << has_exclusive_damage.error().message;
+      EXPECT_EQ(*has_exclusive_damage, scanned_index == kA);
+    }
+  }
 }
 
 }  // namespace

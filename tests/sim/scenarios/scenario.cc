@@ -115,6 +115,14 @@ void Scenario::ChangeLayout() {
   ASSERT_TRUE(GetSimulation().RunTask(UpdateSettings(GetAdminAccess(), name, set_limit)));
 }
 
+VolumeLayout Scenario::CommitResize(uint64_t added_block_count) {
+  VolumeRecord record = FetchClusterStatus().value().volumes.at(0).record;
+  record.layout.size_bytes += added_block_count * kBlockSize;
+  record.layout.AdvanceMembership();
+  GetVolume().block_count = record.layout.GetBlockCount();
+  return GetSimulation().RunTask(CommitVolumeRecord(GetAdminAccess(), record)).value().layout;
+}
+
 void Scenario::CutAllPower() {
   for (Host* host : GetHosts()) host->Kill(KillMode::kPowerCut);
   RunFor(1s);

@@ -68,6 +68,9 @@ class Scenario : public Cluster {
   void Partition(size_t gateway_index, std::initializer_list<size_t> node_indexes);
   // Raises the first volume's layout generation, through a rate limit that no scenario reaches.
   void ChangeLayout();
+  // Commits a size increase of the first volume to etcd and sends it to no replica, as a resize
+  // that is interrupted does. Returns the new layout.
+  VolumeLayout CommitResize(uint64_t added_block_count);
   void CutAllPower();
   void StartNodes(std::initializer_list<size_t> node_indexes);
   // Keeps the node down until its peers have freed entries that it lacks, and leaves it down.
