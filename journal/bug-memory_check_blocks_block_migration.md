@@ -12,6 +12,6 @@ Found by a model that tested [the check of an incoming guest's memory](bug-drive
 A first attempt asked whether the destination had the volume when it connected, and failed, because a destination takes a volume only at its first write.
 
 **Cost, by reading.** A guest with outdated memory and no driver for its vhost-user disks can write that new volume, as it could before the check existed.
-If the destination's gateway restarts during the copy, the record names the destination, so the copy waits and the migration must be cancelled.
+If the destination's gateway restarts during the copy, [the copy waits](bug-gateway_restart_blocks_block_migration.md).
 
 **Test.** `test_destination_writes_a_new_volume_during_pre_copy` in `tests/cluster/test_incoming_memory_check.py`.

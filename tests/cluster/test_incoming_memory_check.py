@@ -1,6 +1,7 @@
 """The checks of a migration's destination must not hold the writes of a correct guest."""
 
 import concurrent.futures
+import contextlib
 import os
 import signal
 import time
@@ -42,9 +43,10 @@ def add_arguments(hosts, monkeypatch, get_extra_arguments):
         *get_arguments(gateway, options), *get_extra_arguments(gateway)])
 
 
-def test_destination_writes_a_new_volume_during_pre_copy(
-        cluster, hosts, create_volume, directory, monkeypatch, qemu_version):
-    """libvirt copies a local disk through an NBD server in the destination's QEMU."""
+@contextlib.contextmanager
+def start_disk_copy(cluster, hosts, create_volume, directory, monkeypatch):
+    """Yields the source, the destination, a new volume, and an NBD client of the destination's QEMU
+    for that volume, during pre-copy. libvirt copies a local disk through such a client."""
     target = VmHosts(cluster, create_volume("target", size=MIB), directory, "nbd")
     target.run_volume("handover", "start", "--to", "gateway1")
     arguments, node_name = get_node_arguments(target, "gateway1")
@@ -57,12 +59,35 @@ def test_destination_writes_a_new_volume_during_pre_copy(
     destination.execute("block-export-add", type="nbd", id="mirror", name="mirror", writable=True,
                         **{"node-name": node_name})
     with connect(f"nbd+unix:///mirror?socket={path}") as handle:
-        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"m" * BLOCK_SIZE)), 0)
-        wait_for_completion(
-            cluster, lambda: handle.poll(100) >= 0 and handle.aio_command_completed(cookie))
+        yield source, destination, target.volume, handle
+
+
+def write_first_block(cluster, handle, byte):
+    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(byte * BLOCK_SIZE)), 0)
+    wait_for_completion(
+        cluster, lambda: handle.poll(100) >= 0 and handle.aio_command_completed(cookie))
+
+
+def test_destination_writes_a_new_volume_during_pre_copy(
+        cluster, hosts, create_volume, directory, monkeypatch, qemu_version):
+    with start_disk_copy(cluster, hosts, create_volume, directory, monkeypatch) as (
+            source, destination, volume, handle):
+        write_first_block(cluster, handle, b"m")
     complete_migration(source, destination)
     destination.write(2, "c")
-    assert read_byte_after_exit(cluster, target.volume, destination) == b"m"
+    assert read_byte_after_exit(cluster, volume, destination) == b"m"
+
+
+@parametrize_trigger("restarts_gateway", "bug-gateway_restart_blocks_block_migration.md",
+                     raises=StallError)
+def test_disk_copy_continues_during_pre_copy(
+        cluster, hosts, create_volume, directory, monkeypatch, restarts_gateway):
+    with start_disk_copy(cluster, hosts, create_volume, directory, monkeypatch) as (
+            _, _, _, handle):
+        write_first_block(cluster, handle, b"m")
+        if restarts_gateway:
+            hosts.restart_gateway("gateway1")
+        write_first_block(cluster, handle, b"n")
 
 
 def crash_source_host(cluster, hosts, loses_report):
