@@ -121,7 +121,10 @@ def test_reconnect_without_a_handshake_fences_every_disk(cluster, hosts, create_
 
 
 @pytest.mark.parametrize("qemu_version", [10], indirect=True)  # Its destination reconnects.
-def test_destination_on_the_same_gateway_is_fenced(cluster, hosts, qemu_version):
+@pytest.mark.parametrize("writes_before_exit", [False, True])
+def test_destination_on_the_same_gateway_is_fenced(cluster, hosts, qemu_version,
+                                                   writes_before_exit):
+    """An earlier write is refused before the exit, so only a later one races with the release."""
     source, destination, read = complete_read_in_pre_copy(cluster, hosts, "gateway0")
     cluster.kill("gateway0")
     source.reset_device()
@@ -130,13 +133,17 @@ def test_destination_on_the_same_gateway_is_fenced(cluster, hosts, qemu_version)
     complete_migration(source, destination)
     character = destination.get_buffer_character(read)
     destination.start_driver()
-    write = destination.submit_write(0, character)
-    cluster.wait_until(
-        lambda: write in destination.list_completions() or hosts.volume.is_destination_waiting()
-        or "refusing every disk" in cluster.read_log("gateway0"),
-        "the write completes, waits or is refused")
+    if writes_before_exit:
+        write = destination.submit_write(0, character)
+        cluster.wait_until(
+            lambda: write in destination.list_completions() or hosts.volume.is_destination_waiting()
+            or "refusing every disk" in cluster.read_log("gateway0"),
+            "the write completes, waits or is refused")
     cluster.pause("etcd0")  # The destination sees the exit while the release looks the volume up.
     source.kill()
+    if not writes_before_exit:
+        destination.submit_read(1)  # Its session updates the record, and a held write does not.
+        destination.submit_write(0, character)
     time.sleep(BLOCKED_SECONDS)
     cluster.resume("etcd0")
     assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
