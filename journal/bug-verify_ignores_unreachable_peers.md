@@ -1,6 +1,6 @@
 # `volume verify` passes without the newest write if both peers miss a survey
 
-Status: open
+Status: fixed
 
 Found by a model that tested the operator's tools.
 
@@ -12,6 +12,6 @@ although the replica lacks the write. Without the pause it exits 1. No data is l
 If neither peer answers that survey, the lagging replica is the newest, and the wait ends. The comparison then retries the peers until they answer,
 and covers only the entries that a replica knows to be committed.
 
-**Fix.** No fix has been tried yet. `WaitForCompleteLogs` could also wait while a verified member is unreachable.
+**Fix.** `WaitForCompleteLogs` also waits while a verified member is unreachable, and takes the required position from the first survey that all of them answer.
 
-**Test.** `tests/cluster/test_verify_with_paused_peers.py`. It is expected to fail.
+**Test.** `tests/cluster/test_verify_with_paused_peers.py`.

@@ -231,12 +231,26 @@ Task<Result<VolumeInspection>> WaitForCompleteLogs(ClusterAccess cluster, std::s
       if (CanServe(member))
         newest_position = std::max(newest_position, member.replica->last_position);
     }
-    if (!required_position) required_position = newest_position;
+    // An unreachable member may have the newest entry.
+    const MemberStatus* unreachable = FindMember(volume, [](const MemberStatus& candidate) {
+      return IsVerified(candidate) && IsUnreachable(candidate);
+    });
+    if (!required_position && unreachable == nullptr) required_position = newest_position;
+    const auto is_lost = [](const MemberStatus& candidate) {
+      return IsVerified(candidate) && IsLost(candidate);
+    };
+    if (volume.record.state != VolumeState::kActive || FindMember(volume, is_lost) != nullptr) {
+      co_return inspection;  // The caller refuses it.
+    }
     std::string problem;
-    if (const MemberStatus* member = FindMember(volume, [&](const MemberStatus& candidate) {
-          return IsVerified(candidate) && CanServe(candidate) &&
-                 candidate.replica->last_position < std::min(*required_position, newest_position);
-        })) {
+    if (unreachable != nullptr) {
+      problem =
+          fmt::format("cannot read the replica on {}: it is unreachable", unreachable->node_name);
+    } else if (const MemberStatus* member = FindMember(volume, [&](const MemberStatus& candidate) {
+                 return IsVerified(candidate) && CanServe(candidate) &&
+                        candidate.replica->last_position <
+                            std::min(*required_position, newest_position);
+               })) {
       problem = fmt::format("the replica on {} lacks entries that a peer has", member->node_name);
     } else if (FindMemberWithUnrecordedLayout(volume) != nullptr) {
       problem = "a replica has a layout that its record in etcd lacks";

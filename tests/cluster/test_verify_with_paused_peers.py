@@ -6,7 +6,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
-import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 
@@ -15,12 +14,6 @@ VERIFY_START_SECONDS = 3
 PAUSE_SECONDS = 5
 
 
-class FalseSuccessError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=FalseSuccessError, strict=False,
-                   reason="bug-verify_ignores_unreachable_peers.md")
 def test_verify_fails_if_a_replica_lacks_a_write(cluster, create_volume):
     volume = create_volume(size=MIB)
     handle = nbd.NBD()
@@ -41,5 +34,4 @@ def test_verify_fails_if_a_replica_lacks_a_write(cluster, create_volume):
         time.sleep(PAUSE_SECONDS)
         cluster.resume("node0", "node1")
         result = verification.result()
-    if result.returncode == 0:
-        raise FalseSuccessError(result.stdout)
+    assert result.returncode == 1, result.stdout
