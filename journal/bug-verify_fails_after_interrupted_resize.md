@@ -15,8 +15,7 @@ size for a node of release 0.1 or 0.2, which reports none. The first was shown i
 was found by reading.
 
 **Fix.** `FetchBlockCount` returns a replica's own size, from its status or else from its layout. `verify` compares up to the smallest
-size if all three replicas can serve. It has already waited until each has every entry, so no earlier write lies beyond that size.
-Otherwise it keeps the record's size, and fails on a smaller replica.
+size. It has already waited until each replica can serve and has every entry, so no earlier write lies beyond that size.
 The scan reads each replica only up to its own end. Neither sends a layout.
 
 **Failed attempts.** The first version took the smallest size among those replicas that could serve. If both peers of a smaller replica

@@ -231,11 +231,11 @@ Task<Result<VolumeInspection>> WaitForCompleteLogs(ClusterAccess cluster, std::s
       if (CanServe(member))
         newest_position = std::max(newest_position, member.replica->last_position);
     }
-    // An unreachable member may have the newest entry.
-    const MemberStatus* unreachable = FindMember(volume, [](const MemberStatus& candidate) {
-      return IsVerified(candidate) && IsUnreachable(candidate);
+    // An unreachable member may have the newest entry, and a resyncing one may lack it.
+    const MemberStatus* unavailable = FindMember(volume, [](const MemberStatus& candidate) {
+      return IsVerified(candidate) && !CanServe(candidate);
     });
-    if (!required_position && unreachable == nullptr) required_position = newest_position;
+    if (!required_position && unavailable == nullptr) required_position = newest_position;
     const auto is_lost = [](const MemberStatus& candidate) {
       return IsVerified(candidate) && IsLost(candidate);
     };
@@ -243,9 +243,9 @@ Task<Result<VolumeInspection>> WaitForCompleteLogs(ClusterAccess cluster, std::s
       co_return inspection;  // The caller refuses it.
     }
     std::string problem;
-    if (unreachable != nullptr) {
-      problem =
-          fmt::format("cannot read the replica on {}: it is unreachable", unreachable->node_name);
+    if (unavailable != nullptr) {
+      problem = fmt::format("cannot read the replica on {}: it is {}", unavailable->node_name,
+                            GetMemberConditionName(unavailable->condition));
     } else if (const MemberStatus* member = FindMember(volume, [&](const MemberStatus& candidate) {
                  return IsVerified(candidate) && CanServe(candidate) &&
                         candidate.replica->last_position <
@@ -281,15 +281,13 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
     member.member = inspection->topology.ResolveAddress(member.member);
     voters.push_back(std::move(member));
   }
-  // A replica may lack the layout of a resize. If all voters can serve, it has every entry that a
-  // peer had at the start, so none of those entries wrote beyond its end.
+  // A replica may lack the layout of a resize. It has every entry that a peer had at the start, so
+  // none of those entries wrote beyond its end.
   uint64_t block_count = volume.record.layout.GetBlockCount();
-  if (std::ranges::all_of(voters, CanServe)) {
-    for (const MemberStatus& voter : voters) {
-      const uint64_t voter_block_count =
-          co_await FetchBlockCount(cluster.stores, voter.member, *voter.replica, block_count);
-      block_count = std::min(block_count, voter_block_count);
-    }
+  for (const MemberStatus& voter : voters) {
+    const uint64_t voter_block_count =
+        co_await FetchBlockCount(cluster.stores, voter.member, *voter.replica, block_count);
+    block_count = std::min(block_count, voter_block_count);
   }
   Verifier verifier(cluster.stores, std::move(voters), block_count, std::move(options));
   co_return co_await verifier.Run();
