@@ -11,4 +11,6 @@ Found by a model that tested [the fix for unreachable peers](bug-verify_ignores_
 
 **Fix.** `WaitForCompleteLogs` waits until all three replicas can serve.
 
+**Cost.** That wait reads the record, so the command now fails if etcd becomes unavailable during the resync, as it does at its start.
+
 **Test.** `test_verify_fails_if_a_resyncing_replica_lacks_a_write` in `tests/cluster/test_verify_with_paused_peers.py`.

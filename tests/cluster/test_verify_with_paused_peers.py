@@ -23,8 +23,9 @@ def write_and_kill_gateway(cluster, handle):
 
 
 def assert_result_matches_health(volume, result):
-    """A replica may catch up by itself if the gateway's commit has preceded the signal."""
-    assert result.returncode == 1 or volume.get_info()["health"] == "ok", result.stdout
+    """The signal races with the gateway, so success is correct if every replica is current."""
+    is_correct_success = result.returncode == 0 and volume.get_info()["health"] == "ok"
+    assert result.returncode == 1 or is_correct_success, result
 
 
 def test_verify_fails_if_a_replica_lacks_a_write(cluster, create_volume):
