@@ -59,11 +59,11 @@ These are inferences. Nothing was profiled, and only one fix was measured alone.
 
 | Difference | Likely cause |
 |---|---|
-| `hosts-closed` | [One jemalloc arena for all threads](bug-gateway_threads_keep_freed_memory.md) cost 5 to 12% when measured alone. |
+| `hosts-closed` | [One jemalloc arena for all threads](bugs/gateway_threads_keep_freed_memory.md) cost 5 to 12% when measured alone. |
 | `hosts-closed` since 6b2fbe3 | The smaller loss is unexplained. 22 commits changed `src/` in between, and the VMs differed. One of them set the allocator's `dirty_decay_ms:1000`, which was not measured alone. |
-| Device bytes | [One parity block per batch](bug-known4_damaged_last_batch.md). At 1.41 blocks a batch it predicts 0.71 more, and `depth-1` shows 0.73. In `hosts-closed`, larger batches offset most of it. |
-| Node CPU, and `depth-1` | [A hash of each written block](bug-torn_batch_stale_payload.md), and computing and writing the parity. Polling also counts for more at a lower rate. |
-| Gateway CPU | In `hosts-closed` the gateways use 11 to 12.5 cores with either build, which suggests polling. They also [copy each small payload once more](bug-small_reads_pin_gateway_memory.md). |
+| Device bytes | [One parity block per batch](bugs/known4_damaged_last_batch.md). At 1.41 blocks a batch it predicts 0.71 more, and `depth-1` shows 0.73. In `hosts-closed`, larger batches offset most of it. |
+| Node CPU, and `depth-1` | [A hash of each written block](bugs/torn_batch_stale_payload.md), and computing and writing the parity. Polling also counts for more at a lower rate. |
+| Gateway CPU | In `hosts-closed` the gateways use 11 to 12.5 cores with either build, which suggests polling. They also [copy each small payload once more](bugs/small_reads_pin_gateway_memory.md). |
 
 ## The earlier measurement of 6b2fbe3
 
@@ -95,7 +95,7 @@ Commit ff6824a still had an arena for each thread. The method was the same, on a
 | `depth-1-tls` | mean, µs | 63.1 | 66.2 | 84.2 | 89.2 | 87.7 | 68.6 | 65.8 | 71.7 |
 
 The host disturbed runs 4 to 6, whose `hosts-closed` failed `machine_idle`. In runs 4 and 6, no rate held a p99 of 1 ms.
-In `depth-1`, ff6824a [encrypted](bug-dev_ignores_encrypt_local_false.md) and 0.2 did not. With both encrypted, the ranges nearly coincided.
+In `depth-1`, ff6824a [encrypted](bugs/dev_ignores_encrypt_local_false.md) and 0.2 did not. With both encrypted, the ranges nearly coincided.
 
 ## Before release 0.2
 

@@ -83,5 +83,5 @@ interrupts the resend, the reads may be B and A, and another resend would add B.
 session instead. That takes a handover, overlapping writes in flight, and two losses of the quorum
 within one resend.
 
-Replicas now remember 64 epochs, so a writer [skips what the adopted log holds](bug-resend_reverts_sub_block_write.md), and these
+Replicas now remember 64 epochs, so a writer [skips what the adopted log holds](bugs/resend_reverts_sub_block_write.md), and these
 rules apply only if the history is too short.

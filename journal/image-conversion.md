@@ -29,7 +29,7 @@ file. The header check and qemu-img read the file at different times, so it must
 We expected `qemu-img convert` to fail on a truncated file, or `qemu-img check` to cover every format.
 Half of a qcow file imported with exit code 0: the missing part reads as zeros, and qcow and VHD have no
 check. Now the check runs where it exists, a VHD must end with its footer, and a VDI must hold its
-allocated blocks. That still missed [several truncations](bug-truncated_image_imports.md).
+allocated blocks. That still missed [several truncations](bugs/truncated_image_imports.md).
 
 A fixed VHD is a raw disk and a footer. The footer counts only if it states the size of the rest of the
 file, so a raw disk that happens to end with a smaller VHD is still raw. In a pipe it arrives last, and the

@@ -33,4 +33,4 @@ returns, `volume force-recover` is needed. Likewise, a replacement does not fini
 damaged on both remaining voters and the third is unreachable, until a client overwrites that block.
 Time is the price that P6 allows, and data is not.
 
-From format version 3 on, a voter usually [defers such a block](bug-known31_resync_waits.md), so that only reads of it and a replacement wait.
+From format version 3 on, a voter usually [defers such a block](bugs/known31_resync_waits.md), so that only reads of it and a replacement wait.

@@ -47,7 +47,7 @@ def can_read_block(volume, timeout_seconds):
 
 
 @pytest.mark.cluster_options(nodes=4)
-@parametrize_trigger("has_undone_move", "journal/bug-conflicting_layout_blocks_volume.md")
+@parametrize_trigger("has_undone_move", "journal/bugs/conflicting_layout_blocks_volume.md")
 def test_volume_is_readable_with_two_of_three_voters(cluster, create_volume, directory,
                                                      has_undone_move):
     def has_first_voter_accepted_layout():

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.skipif(not RELEASE_0_1.executable.exists(),
 parametrize_stop_method = pytest.mark.parametrize("stop_method", [
     "stop",
     pytest.param("kill", marks=pytest.mark.xfail(
-        strict=True, raises=DiskRefusedError, reason="bug-own_disk_refused_after_upgrade.md"))])
+        strict=True, raises=DiskRefusedError, reason="journal/bugs/own_disk_refused_after_upgrade.md"))])
 
 
 def start_node(cluster, name):

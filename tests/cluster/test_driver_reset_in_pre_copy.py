@@ -130,7 +130,7 @@ def test_restart_of_the_destination_gateway_hides_no_lost_pages(cluster, hosts, 
     assert read_byte_after_exit(cluster, hosts.volume, destination) == b"a"
 
 
-@parametrize_trigger("resumes_source", "journal/bug-driver_reset_hides_lost_pages.md")
+@parametrize_trigger("resumes_source", "journal/bugs/driver_reset_hides_lost_pages.md")
 def test_resume_of_the_source_hides_no_lost_pages(cluster, hosts, resumes_source):
     source, destination, read = stop_gateway_after_read_in_pre_copy(cluster, hosts)
     source.reset_device()

@@ -27,7 +27,7 @@ def wait_for_release(hosts, source):
     return get_process_id()
 
 
-@expect_failure("journal/bug-yank_fences_correct_guest.md")
+@expect_failure("journal/bugs/yank_fences_correct_guest.md")
 def test_correct_destination_succeeds_a_source_with_a_closed_socket(hosts, monkeypatch):
     # The source must exit before it reconnects, also on a loaded machine.
     arguments = [re.sub(r"reconnect=1\b", "reconnect=600", argument)

@@ -48,7 +48,7 @@ def guest(executable, directory, resources):
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bug-nvme_space_not_deallocated.md")
+                   reason="journal/bugs/nvme_space_not_deallocated.md")
 def test_deletion_deallocates_nvme_blocks(guest, directory):
     guest.run("sleep 5")  # The idle store flushes its journal.
     trace = directory / "nvme_trace"
@@ -60,7 +60,7 @@ def test_deletion_deallocates_nvme_blocks(guest, directory):
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bug-kernel_nbd_client_times_out.md")
+                   reason="journal/bugs/kernel_nbd_client_times_out.md")
 def test_kernel_nbd_write_survives_an_outage(guest):
     guest.run(f"""
         node_pids=$(for path in /tmp/cluster/node*/pid; do cat $path; echo; done)

@@ -78,7 +78,7 @@ def test_destination_writes_a_new_volume_during_pre_copy(
     assert read_byte_after_exit(cluster, volume, destination) == b"m"
 
 
-@parametrize_trigger("restarts_gateway", "bug-gateway_restart_blocks_block_migration.md",
+@parametrize_trigger("restarts_gateway", "journal/bugs/gateway_restart_blocks_block_migration.md",
                      raises=StallError)
 def test_disk_copy_continues_during_pre_copy(
         cluster, hosts, create_volume, directory, monkeypatch, restarts_gateway):
@@ -108,7 +108,7 @@ def crash_source_host(cluster, hosts, loses_report):
     return destination
 
 
-@parametrize_trigger("loses_report", "bug-memory_check_holds_correct_guest.md", raises=StallError)
+@parametrize_trigger("loses_report", "journal/bugs/memory_check_holds_correct_guest.md", raises=StallError)
 def test_guest_with_a_variable_store_resumes(
         cluster, hosts, create_volume, directory, monkeypatch, loses_report):
     nvram = VmHosts(cluster, create_volume("nvram", size=MIB), directory, "nbd")
@@ -136,7 +136,7 @@ def test_guest_with_a_variable_store_resumes(
     wait_for_completion(cluster, lambda: request in destination.list_completions())
 
 
-@parametrize_trigger("loses_report", "bug-memory_check_holds_correct_guest.md", raises=StallError)
+@parametrize_trigger("loses_report", "journal/bugs/memory_check_holds_correct_guest.md", raises=StallError)
 def test_served_guest_restarts_its_driver_and_reconnects(cluster, hosts, loses_report):
     destination = crash_source_host(cluster, hosts, loses_report)
     destination.write(2, "c")
@@ -148,7 +148,7 @@ def test_served_guest_restarts_its_driver_and_reconnects(cluster, hosts, loses_r
     wait_for_completion(cluster, lambda: request in destination.list_completions())
 
 
-@parametrize_trigger("loses_list", "bug-lost_list_stalls_destination.md", raises=StallError)
+@parametrize_trigger("loses_list", "journal/bugs/lost_list_stalls_destination.md", raises=StallError)
 def test_destination_succeeds_an_exited_source_on_its_gateway(cluster, hosts, loses_list):
     source = hosts.start_owner()
     destination, uri = start_handover(hosts, "gateway0")

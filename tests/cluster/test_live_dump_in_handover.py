@@ -8,7 +8,7 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@parametrize_trigger("dumps_memory", "journal/bug-live_dump_fences_destination.md")
+@parametrize_trigger("dumps_memory", "journal/bugs/live_dump_fences_destination.md")
 def test_migration_follows_a_live_dump(cluster, hosts, dumps_memory):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")

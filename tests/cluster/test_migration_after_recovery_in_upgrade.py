@@ -8,7 +8,7 @@ from test_migration_after_recovery import (assert_only_new_vm_reads, kill_source
                                            migrate_after_recovery)
 
 XFAIL = pytest.mark.xfail(raises=AssertionError, strict=False,
-                          reason="journal/bug-migration_after_recovery.md")
+                          reason="journal/bugs/migration_after_recovery.md")
 
 
 @pytest.fixture

@@ -14,7 +14,7 @@ def submit_writes(vm):
 
 
 @pytest.mark.parametrize("front_end", ["vhost-user", pytest.param("nbd", marks=pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="journal/bug-rate_limit_extends_downtime.md"))])
+    raises=AssertionError, strict=False, reason="journal/bugs/rate_limit_extends_downtime.md"))])
 def test_switchover_does_not_wait_for_the_rate_limit(hosts):
     source = hosts.start_owner()
     hosts.run_volume("set", "--iops", "1")

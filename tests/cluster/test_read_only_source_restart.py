@@ -10,7 +10,7 @@ from harness.scripted_vm import BLOCKED_SECONDS
 
 @pytest.mark.cluster_options(gateways=2)
 @pytest.mark.parametrize("front_end", ["vhost-user"])
-@parametrize_trigger("restarts_gateway", "journal/bug-restart_displaces_read_only_source.md")
+@parametrize_trigger("restarts_gateway", "journal/bugs/restart_displaces_read_only_source.md")
 def test_read_only_source_keeps_its_disk(cluster, hosts, restarts_gateway):
     hosts.write_from_other_vm("a")
     hosts.run_volume("set", "--read-only")

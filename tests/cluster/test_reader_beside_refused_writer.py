@@ -73,7 +73,7 @@ def test_reader_at_the_destination_stays_connected(hosts):
 
 
 @pytest.mark.parametrize("is_writer_first", [False, True], ids=["reader_first", "writer_first"])
-@parametrize_trigger("connects_writer", "journal/bug-refused_writer_disconnects_reader.md")
+@parametrize_trigger("connects_writer", "journal/bugs/refused_writer_disconnects_reader.md")
 def test_connecting_reader_is_admitted(cluster, hosts, is_writer_first, connects_writer):
     hosts.write_from_other_vm("a")
     reader_uri = hosts.get_uri("--read-only", "--gateway", "gateway0")

@@ -9,7 +9,7 @@ from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
 KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=False,
-                                reason="journal/bug-recovery_discards_unregistered_members.md")
+                                reason="journal/bugs/recovery_discards_unregistered_members.md")
 
 
 @pytest.mark.parametrize("etcd_fault,replaces_disks", [

@@ -21,7 +21,7 @@ class RequestTimeoutError(Exception):
     (False, False), (True, False), (False, True),
     pytest.param(True, True, marks=pytest.mark.xfail(
         strict=False, raises=RequestTimeoutError,
-        reason="bug-recovery_on_old_store_hangs_client.md"))])
+        reason="journal/bugs/recovery_on_old_store_hangs_client.md"))])
 def test_recovery_that_loses_a_write_ends_the_session(new_cluster, create_volume, is_old_command,
                                                       misses_layout_change):
     cluster = new_cluster

@@ -21,7 +21,7 @@ def swap_store_files(cluster, node):
 
 
 @pytest.mark.cluster_options(stores_per_node=2)
-@parametrize_trigger("swaps_files", "journal/bug-new_address_needs_controller.md",
+@parametrize_trigger("swaps_files", "journal/bugs/new_address_needs_controller.md",
                      subprocess.TimeoutExpired)
 def test_attach_needs_no_controller_after_node_restart(cluster, create_volume, swaps_files):
     volume = create_volume(size=MIB)

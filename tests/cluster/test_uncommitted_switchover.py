@@ -10,7 +10,7 @@ pytestmark = [pytest.mark.cluster_options(gateways=2),
               pytest.mark.parametrize("front_end", ["vhost-user"])]
 
 
-@parametrize_trigger("restarts_gateway", "journal/bug-uncommitted_switchover_fences_destination.md")
+@parametrize_trigger("restarts_gateway", "journal/bugs/uncommitted_switchover_fences_destination.md")
 def test_correct_destination_succeeds_the_source(cluster, hosts, restarts_gateway):
     source, destination, read = complete_read_in_pre_copy(cluster, hosts)
     cluster.pause(*NODES)

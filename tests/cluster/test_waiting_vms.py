@@ -19,7 +19,7 @@ HANG_TIMEOUT_SECONDS = 10
 @pytest.mark.parametrize("front_end", ["vhost-user"])
 @pytest.mark.parametrize("is_first_vm,is_first_start", [
     (False, False), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="journal/bug-first_read_only_vm_refused.md"))])
+        raises=AssertionError, strict=False, reason="journal/bugs/first_read_only_vm_refused.md"))])
 def test_read_only_vm_starts_before_its_gateway(cluster, hosts, monkeypatch, is_first_vm,
                                                 is_first_start):
     with connect(hosts.volume.get_uri()) as handle:
@@ -63,7 +63,7 @@ def test_live_reader_exits_after_the_owner(hosts, has_unfinished_read):
     reader.terminate_process()
 
 
-@parametrize_trigger("has_waiting_write", "journal/bug-waiting_request_blocks_qemu.md")
+@parametrize_trigger("has_waiting_write", "journal/bugs/waiting_request_blocks_qemu.md")
 def test_destination_exits_before_its_paused_source(hosts, monkeypatch, has_waiting_write):
     source = hosts.start_owner()
     hosts.run_volume("handover", "start", "--to", "gateway1")
@@ -106,7 +106,7 @@ def test_live_reader_does_not_readmit_a_detached_vm(hosts):
 
 
 @pytest.mark.parametrize("front_end", ["nbd"])
-@parametrize_trigger("is_vm_idle", "journal/bug-live_reader_waits_for_idle_vm.md")
+@parametrize_trigger("is_vm_idle", "journal/bugs/live_reader_waits_for_idle_vm.md")
 def test_live_disk_continues_beside_a_read_only_vm(hosts, is_vm_idle):
     hosts.write_from_other_vm("a")
     vm = hosts.start_vm(options=["--read-only"])

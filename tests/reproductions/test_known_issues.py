@@ -115,14 +115,18 @@ def test_known_issue(script_results, name):
 
 def read_open_bugs():
     """Returns the text of each journal file whose bug is not fixed, by file name."""
-    texts = {path.name: path.read_text() for path in REPOSITORY_ROOT.glob("journal/bug-*.md")}
+    texts = {path.name: path.read_text() for path in REPOSITORY_ROOT.glob("journal/bugs/*.md")}
     return {name: text for name, text in texts.items() if "\nStatus: fixed" not in text}
 
 
-def test_readme_lists_the_open_bugs():
+def test_manual_lists_the_open_bugs():
+    page = (REPOSITORY_ROOT / "docs/known-issues.md").read_text()
+    assert set(re.findall(r"\(\.\./journal/bugs/([^)]+)\)", page)) == set(read_open_bugs())
+
+
+def test_readme_lists_no_fixed_bug():
     readme = (REPOSITORY_ROOT / "README.md").read_text()
-    section = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
-    assert set(re.findall(r"\(journal/(bug-[^)]+)\)", section)) == set(read_open_bugs())
+    assert set(re.findall(r"\(journal/bugs/([^)]+)\)", readme)) <= set(read_open_bugs())
 
 
 def test_table_lists_the_scripts_of_the_open_bugs():

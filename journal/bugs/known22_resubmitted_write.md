@@ -1,0 +1,25 @@
+# A resubmitted unaligned write reverted a later write
+
+Status: partly fixed
+
+Found by reading, and shown on real processes by a model that checked histories.
+
+**Symptom.** Reads of a block returned A, then B, and after a gateway restart A again.
+
+**Cause.** The whole blocks of write A committed while its partial block waited for a read. The client read A and wrote B.
+QEMU resent the unanswered A after the restart.
+
+**Fix.** A write waits for the reply to an earlier write of one of its bytes, if that spans blocks and has a partial one
+(`WriteSequencer`). B can then be read only after A's reply. A read of A's bytes waits while A reads a partial block.
+Other requests pay nothing. A client that overlaps its own unanswered write still gets either order after a restart.
+
+The first attempt made reads wait for A's reply, which [stopped them on a full file system](read_waits_for_unaligned_write.md).
+
+**Tests.** `SessionTest.ReadWaitsWhileAnOverlappingWriteReadsItsPartialBlock` and
+`SessionTest.WriteIsNotReadBeforeAnEarlierOverlappingWriteWithAPartialBlockCompletes`.
+
+**What remains.** A guest that reads and rewrites bytes while its own write of them is unanswered can still read A, B, A. On NBD no fix
+exists: the resent A has the same bytes as a new write of that data, which must take effect, and the gateway cannot know which of its replies
+arrived. On vhost-user, the next gateway must know whether A committed. The in-flight table cannot be updated atomically with the commit, so
+that needs a request id in each log entry, which is a new format, or reads that wait for overlapping writes, which was the first attempt.
+[The other options](../resubmitted-writes.md#options-for-what-remains) were rejected. The expected failure is in `tests/cluster/test_resubmission.py`.

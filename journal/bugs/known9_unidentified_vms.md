@@ -1,0 +1,19 @@
+# VMs that the gateway cannot tell apart write one volume
+
+Status: open
+
+Found by reading. The manual lists it as a limit of P7.
+
+**Symptom.** Two VMs both write a volume if they reach one gateway through the same proxy, or on TCP. So do two NBD VMs without a volume id
+in their export names, if `/proc` hides them.
+
+**Cause.** A VM is the peer process of a Unix socket. Any other client is a plain one, and those share a session.
+
+**Fix.** None exists in the gateway. NBD has no field that names the client, and two VMs with the same arguments send the same bytes from the
+same address and certificate. One client's second connection, or its reconnect while the old one is half open, must be admitted, and cannot be told
+from the second VM. Allowing one connection at a time would break both, and would still admit the second VM while the first is
+disconnected. A token in the export name [was rejected](../vm-identity.md), because it is copied with the VM's definition.
+Two TCP clients may differ in address or certificate, but neither shows that a client is a VM, and plain clients on several hosts must share a volume.
+Nor does a closed TCP connection show whether its VM has exited, so the attachment could end only by a timeout, which admits the second writer again.
+
+**Test.** `test_second_vm_behind_a_proxy_is_refused` in `tests/cluster/test_vm_lost_list.py`, which is expected to fail.

@@ -1,0 +1,16 @@
+# A far slower replica never catches up
+
+Status: open
+
+Found by the models that built and checked walbd, and recorded in its manual or journal.
+
+**Symptom.** A far slower replica stays behind under load, if no other node can take it or only the gateway's
+path is slow. The volume has two copies for as long as its write rate exceeds the replica's.
+
+**Cause.** Writes do not wait for such a replica, and the controller replaces it only if another node can take
+it and few nodes are slow.
+
+**Fix.** Three other ways to detect it were [rejected](../slow-replica.md).
+
+**Test.** `tests/reproductions/store/slow_replica_stays_behind.py`, which is expected to fail. The result
+depends on timing, so a pass does not fail the suite.
