@@ -61,14 +61,22 @@ walbd_add_component(writer walbd_protocol)
 
 walbd_add_component(controller walbd_metadata walbd_writer)
 
+walbd_add_component(admin walbd_controller)
+
 walbd_add_component(node walbd_metadata walbd_replica)
 
 walbd_add_component(gateway walbd_metadata walbd_writer)
 
 walbd_add_component(metrics walbd_controller walbd_gateway walbd_node prometheus-cpp::pull)
 
-walbd_add_component(cli walbd_metrics CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd
-                    PkgConfig::zstd)
+walbd_add_component(config walbd_controller walbd_gateway walbd_node tomlplusplus::tomlplusplus)
+
+walbd_add_component(launcher walbd_config)
+
+walbd_add_component(load_generator walbd_gateway nlohmann_json::nlohmann_json)
+
+walbd_add_component(cli walbd_admin walbd_launcher walbd_load_generator walbd_metrics CLI11::CLI11
+                    PkgConfig::systemd PkgConfig::zstd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")
 set_source_files_properties(src/metadata/record_codec.cc PROPERTIES

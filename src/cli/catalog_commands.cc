@@ -3,9 +3,9 @@
 
 #include <algorithm>
 
+#include "admin/catalog_rebuild.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
-#include "controller/catalog_rebuild.h"
 #include "metadata/catalog.h"
 #include "metadata/format_status.h"
 

@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
-#include "cli/config.h"
+#include "config/config.h"
 #include "controller/admin.h"
 #include "gateway/export_name.h"
 #include "io/uring_loop.h"

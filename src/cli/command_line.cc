@@ -12,8 +12,8 @@
 #include <utility>
 #include <vector>
 
-#include "cli/files.h"
 #include "cli/suggestion.h"
+#include "config/files.h"
 
 namespace walbd {
 namespace {

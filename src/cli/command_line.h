@@ -7,8 +7,8 @@
 #include <string>
 
 #include "base/result.h"
-#include "cli/config.h"
-#include "cli/size.h"
+#include "config/config.h"
+#include "config/size.h"
 
 namespace walbd {
 

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
+#include "admin/node_admin.h"
+#include "admin/store_adoption.h"
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
-#include "controller/node_admin.h"
-#include "controller/store_adoption.h"
 #include "io/address.h"
 
 namespace walbd {

@@ -7,7 +7,7 @@
 
 #include <csignal>
 
-#include "cli/files.h"
+#include "config/files.h"
 #include "io/file_descriptor.h"
 #include "metrics/metrics_server.h"
 #include "metrics/service_metrics.h"

@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "cli/cluster_client.h"
-#include "cli/config.h"
+#include "config/config.h"
 #include "metrics/loop_sampler.h"
 
 namespace walbd {

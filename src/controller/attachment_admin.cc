@@ -4,10 +4,10 @@
 #include <functional>
 #include <utility>
 
+#include "admin/settings_update.h"
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
 #include "controller/read_only_vms.h"
-#include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
 #include "protocol/recovery_epoch.h"

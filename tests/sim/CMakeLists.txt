@@ -7,7 +7,7 @@ walbd_add_test(sim_unit_test unit walbd_sim_checker)
 
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc random_run/*.cc)
 add_library(walbd_sim_cluster STATIC ${cluster_sources})
-target_link_libraries(walbd_sim_cluster PUBLIC walbd_sim_checker walbd_controller walbd_gateway walbd_node)
+target_link_libraries(walbd_sim_cluster PUBLIC walbd_sim_checker walbd_admin walbd_gateway walbd_node)
 
 add_executable(walbd_sim main.cc)
 target_link_libraries(walbd_sim PRIVATE walbd_sim_cluster CLI11::CLI11)

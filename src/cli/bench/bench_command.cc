@@ -8,10 +8,10 @@
 #include <memory>
 #include <random>
 
-#include "cli/bench/benchmark.h"
-#include "cli/bench/nbd_uri.h"
-#include "cli/bench/report.h"
 #include "cli/bench/target_set.h"
+#include "load_generator/benchmark.h"
+#include "load_generator/nbd_uri.h"
+#include "load_generator/report.h"
 
 namespace walbd {
 namespace bench {

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <chrono>
 
-#include "cli/bench/nbd_client.h"
-#include "cli/bench/vhost_user_client.h"
-#include "cli/bench/workload.h"
 #include "cli/volume/attach_command.h"
 #include "io/clock.h"
+#include "load_generator/nbd_client.h"
+#include "load_generator/vhost_user_client.h"
+#include "load_generator/workload.h"
 
 namespace walbd::bench {
 namespace {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "cli/bench/block_client.h"
 #include "cli/cluster_client.h"
 #include "cli/command_line.h"
+#include "load_generator/block_client.h"
 
 namespace walbd::bench {
 

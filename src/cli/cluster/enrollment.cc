@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "cli/audit.h"
-#include "cli/cluster/certificate_files.h"
-#include "cli/cluster/cluster_directory.h"
+#include "config/certificate_files.h"
+#include "config/cluster_directory.h"
 #include "metadata/access_policy.h"
 #include "metadata/catalog.h"
 #include "metadata/gateway_certificates.h"

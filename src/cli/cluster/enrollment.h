@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "cli/cluster_client.h"
-#include "cli/config.h"
+#include "config/config.h"
 #include "metadata/certificate_list.h"
 #include "metadata/gateway_certificates.h"
 

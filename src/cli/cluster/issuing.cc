@@ -5,11 +5,11 @@
 #include <set>
 #include <utility>
 
-#include "cli/cluster/certificate_files.h"
-#include "cli/cluster/config_text.h"
 #include "cli/cluster/enrollment.h"
-#include "cli/config.h"
-#include "cli/files.h"
+#include "config/certificate_files.h"
+#include "config/config.h"
+#include "config/config_text.h"
+#include "config/files.h"
 #include "metadata/gateway_certificates.h"
 #include "metadata/records.h"
 

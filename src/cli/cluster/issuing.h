@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "cli/cluster/cluster_directory.h"
-#include "cli/config.h"
+#include "config/cluster_directory.h"
+#include "config/config.h"
 #include "io/role.h"
 
 namespace walbd {

@@ -1,8 +1,8 @@
 #include "cli/cluster/reissuing.h"
 
-#include "cli/cluster/certificate_files.h"
 #include "cli/cluster/enrollment.h"
 #include "cli/volume/grant_commands.h"
+#include "config/certificate_files.h"
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cli/audit.h"
-#include "cli/cluster/certificate_files.h"
 #include "cli/cluster/enrollment.h"
+#include "config/certificate_files.h"
 #include "controller/survey.h"
 #include "io/concurrency.h"
 #include "metadata/access_policy.h"

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "cli/dev/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "protocol/layout.h"
 
 namespace walbd {

@@ -6,9 +6,9 @@
 #include <future>
 #include <iterator>
 
-#include "cli/config.h"
 #include "cli/status/attachment_output.h"
 #include "cli/volume/settings_format.h"
+#include "config/config.h"
 
 namespace walbd {
 namespace {

@@ -5,13 +5,13 @@
 #include <tuple>
 #include <vector>
 
-#include "cli/config.h"
-#include "cli/size.h"
 #include "cli/status/attachment_output.h"
 #include "cli/status/diagnosis.h"
 #include "cli/status/status_json.h"
 #include "cli/text_table.h"
 #include "cli/volume/settings_format.h"
+#include "config/config.h"
+#include "config/size.h"
 
 namespace walbd {
 namespace {

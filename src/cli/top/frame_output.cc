@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cli/size.h"
 #include "cli/text_table.h"
 #include "cli/top/frame.h"
+#include "config/size.h"
 
 namespace walbd::top {
 namespace {

@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "cli/cluster_command.h"
-#include "cli/files.h"
 #include "cli/top/frame.h"
+#include "config/files.h"
 #include "controller/topology.h"
 #include "io/concurrency.h"
 

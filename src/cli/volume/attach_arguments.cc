@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
-#include "cli/shell_quoting.h"
+#include "config/shell_quoting.h"
 #include "gateway/disk_serial.h"
 
 namespace walbd {

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "cli/cluster_command.h"
-#include "cli/files.h"
 #include "cli/volume/commands.h"
+#include "config/files.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "io/clock.h"
 

@@ -13,8 +13,8 @@
 
 #include "base/units.h"
 #include "base/zero_check.h"
-#include "cli/files.h"
 #include "cli/volume/interruption.h"
+#include "config/files.h"
 
 namespace walbd {
 namespace {

@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "base/units.h"
-#include "cli/files.h"
 #include "cli/volume/data_file.h"
 #include "cli/volume/image_file.h"
 #include "cli/volume/qcow_tables.h"
 #include "cli/volume/qemu_img.h"
+#include "config/files.h"
 
 namespace walbd {
 namespace {

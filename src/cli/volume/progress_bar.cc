@@ -6,7 +6,7 @@
 #include <cstdio>
 #include <utility>
 
-#include "cli/size.h"
+#include "config/size.h"
 
 namespace walbd {
 namespace {

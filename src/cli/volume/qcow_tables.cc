@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "base/units.h"
-#include "cli/files.h"
 #include "cli/volume/data_file.h"
+#include "config/files.h"
 #include "io/file_descriptor.h"
 
 namespace walbd {

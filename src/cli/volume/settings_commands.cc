@@ -1,3 +1,4 @@
+#include "admin/settings_update.h"
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/confirmation.h"
@@ -7,7 +8,6 @@
 #include "cli/volume/settings_format.h"
 #include "cli/volume/settings_options.h"
 #include "controller/attachment_admin.h"
-#include "controller/settings_update.h"
 #include "metadata/keys.h"
 #include "protocol/attachment_text.h"
 

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "cli/size.h"
+#include "config/size.h"
 
 namespace walbd {
 

@@ -7,8 +7,8 @@
 #include <set>
 #include <utility>
 
-#include "controller/node_admin.h"
-#include "controller/store_adoption.h"
+#include "admin/node_admin.h"
+#include "admin/store_adoption.h"
 #include "metadata/store_holder.h"
 #include "tests/sim/cluster/convergence.h"
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "controller/catalog_rebuild.h"
-#include "controller/node_admin.h"
+#include "admin/catalog_rebuild.h"
+#include "admin/node_admin.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/random_run/random_options.h"
 

@@ -6,8 +6,8 @@
 #include <deque>
 #include <utility>
 
-#include "controller/node_admin.h"
-#include "controller/settings_update.h"
+#include "admin/node_admin.h"
+#include "admin/settings_update.h"
 #include "metadata/keys.h"
 #include "tests/sim/random_run/random_options.h"
 

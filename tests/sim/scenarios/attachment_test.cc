@@ -1,6 +1,6 @@
 // The ownership record of a VM's volume (P7).
 
-#include "controller/node_admin.h"
+#include "admin/node_admin.h"
 #include "tests/sim/scenarios/vm_scenario.h"
 
 namespace walbd::sim {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/store_adoption.h"
 #include "controller/member_requests.h"
-#include "controller/store_adoption.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "tests/sim/scenarios/scenario.h"

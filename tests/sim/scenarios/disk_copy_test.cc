@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/catalog_rebuild.h"
-#include "controller/store_adoption.h"
+#include "admin/catalog_rebuild.h"
+#include "admin/store_adoption.h"
 #include "metadata/keys.h"
 #include "metadata/registration.h"
 #include "node/damaged_store.h"

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/catalog_rebuild.h"
+#include "admin/node_admin.h"
 #include "controller/assessment.h"
-#include "controller/catalog_rebuild.h"
-#include "controller/node_admin.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -22,7 +22,7 @@ ClusterOptions MakeOptions(size_t node_count, size_t volume_count) {
           .controller = {.rebalance_delay = 2s}};
 }
 
-// Runs an operation of controller/node_admin.h on one node.
+// Runs an operation of admin/node_admin.h on one node.
 auto RunOnNode(Scenario& scenario, auto operation, const NodeHost& node, auto... arguments) {
   return scenario.GetSimulation().RunTask(
       operation(scenario.GetAdminAccess(), NodeNames{node.GetName()}, arguments...));

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "controller/catalog_rebuild.h"
+#include "admin/catalog_rebuild.h"
 #include "controller/layout_conflict.h"
 #include "controller/volume_resize.h"
 #include "io/concurrency.h"

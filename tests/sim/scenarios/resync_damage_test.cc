@@ -1,8 +1,8 @@
 // A resync whose sources have damaged blocks.
 
-#include "controller/damage_scan.h"
+#include "admin/damage_scan.h"
+#include "admin/node_admin.h"
 #include "controller/member_requests.h"
-#include "controller/node_admin.h"
 #include "replica/replica_metadata.h"
 #include "tests/sim/checker/block_content.h"
 #include "tests/sim/random_run/disk_damager.h"

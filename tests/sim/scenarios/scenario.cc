@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "controller/settings_update.h"
+#include "admin/settings_update.h"
 
 namespace walbd::sim {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "cli/bench/offset_generator.h"
-#include "cli/bench/statistics.h"
+#include "load_generator/offset_generator.h"
+#include "load_generator/statistics.h"
 
 namespace walbd::bench {
 namespace {

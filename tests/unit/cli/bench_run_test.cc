@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/bench/bench_command.h"
-#include "cli/bench/benchmark.h"
-#include "cli/bench/nbd_client.h"
-#include "cli/bench/nbd_uri.h"
-#include "cli/bench/report.h"
+#include "load_generator/benchmark.h"
+#include "load_generator/nbd_client.h"
+#include "load_generator/nbd_uri.h"
+#include "load_generator/report.h"
 #include "tests/unit/cli/bench_test_server.h"
 
 namespace walbd::bench {

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "cli/bench/volume_checker.h"
+#include "load_generator/volume_checker.h"
 
 namespace walbd::bench {
 namespace {

@@ -1,9 +1,9 @@
-#include "cli/config.h"
+#include "config/config.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "cli/files.h"
+#include "config/files.h"
 #include "tests/unit/cli/test_support.h"
 
 namespace walbd {

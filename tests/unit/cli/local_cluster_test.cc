@@ -1,11 +1,11 @@
 // These tests write a cluster's files and start no process. tests/cluster runs real clusters.
 
-#include "cli/dev/local_cluster.h"
+#include "launcher/local_cluster.h"
 
 #include <gmock/gmock.h>
 
-#include "cli/config.h"
-#include "cli/files.h"
+#include "config/config.h"
+#include "config/files.h"
 #include "tests/unit/cli/test_support.h"
 
 namespace walbd {

@@ -1,11 +1,11 @@
-#include "cli/dev/process.h"
+#include "launcher/process.h"
 
 #include <gmock/gmock.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
-#include "cli/files.h"
+#include "config/files.h"
 #include "tests/unit/cli/test_support.h"
 
 namespace walbd {

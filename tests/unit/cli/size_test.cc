@@ -1,4 +1,4 @@
-#include "cli/size.h"
+#include "config/size.h"
 
 #include <gmock/gmock.h>
 

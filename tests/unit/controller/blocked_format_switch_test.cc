@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "controller/settings_update.h"
+#include "admin/settings_update.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {

@@ -1,8 +1,8 @@
-#include "controller/catalog_rebuild.h"
+#include "admin/catalog_rebuild.h"
 
 #include <gmock/gmock.h>
 
-#include "controller/node_admin.h"
+#include "admin/node_admin.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {

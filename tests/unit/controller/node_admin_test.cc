@@ -1,6 +1,6 @@
 // Drains, maintenance and rebalancing. Stub stores never finish a copy, so each move stays visible.
 
-#include "controller/node_admin.h"
+#include "admin/node_admin.h"
 
 #include <gmock/gmock.h>
 

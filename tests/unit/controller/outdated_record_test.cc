@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/catalog_rebuild.h"
-#include "controller/node_admin.h"
-#include "controller/settings_update.h"
+#include "admin/catalog_rebuild.h"
+#include "admin/node_admin.h"
+#include "admin/settings_update.h"
 #include "metadata/keys.h"
 #include "tests/unit/controller/stub_cluster.h"
 

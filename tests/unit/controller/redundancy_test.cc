@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "controller/node_admin.h"
+#include "admin/node_admin.h"
 #include "controller/outage_tracker.h"
 #include "metadata/keys.h"
 #include "metadata/node_modes.h"

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "admin/block_comparison.h"
+#include "admin/node_admin.h"
 #include "controller/admin.h"
-#include "controller/block_comparison.h"
-#include "controller/node_admin.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {

@@ -1,0 +1,233 @@
+#include "admin/catalog_rebuild.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <set>
+
+#include "controller/assessment.h"
+#include "controller/layout_conflict.h"
+#include "controller/member_requests.h"
+#include "io/concurrency.h"
+#include "metadata/batching_store.h"
+#include "protocol/recovery_epoch.h"
+
+namespace walbd {
+namespace {
+
+constexpr size_t kMaxConcurrency = 96;
+
+void RecordFailure(UnrecordedVolume& volume, std::string message) {
+  volume.outcome = RebuildOutcome::kFailed;
+  volume.error = std::move(message);
+}
+
+bool IsDeletedVoter(const MemberStatus& member) {
+  return member.condition == MemberCondition::kMissing &&
+         member.member.role != MemberRole::kLearner;
+}
+
+class CatalogRebuilder {
+ public:
+  CatalogRebuilder(ClusterAccess cluster, RebuildOptions options)
+      : cluster_(cluster), catalog_(cluster.metadata), options_(std::move(options)) {}
+
+  Task<Result<RebuildReport>> Run() {
+    const Result<std::vector<NewestReplica>> sources = co_await FindUnrecordedVolumes();
+    if (!sources) co_return std::unexpected(sources.error());
+    volumes_.resize(sources->size());
+    const IndexedTask inspect = [&](size_t index) {
+      return Inspect((*sources)[index], volumes_[index]);
+    };
+    co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency, inspect);
+    std::ranges::stable_sort(
+        volumes_, {},
+        [](const UnrecordedVolume& volume) -> const std::string& { return volume.layout.name; });
+    options_.volume_ids.empty() ? MarkNameConflicts() : AssignFreeNames();
+    if (!options_.is_dry_run) {
+      const IndexedTask restore = [&](size_t index) { return Restore(volumes_[index]); };
+      co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency,
+                               restore);
+    }
+    co_return RebuildReport{std::move(volumes_), ListSilentNodes(topology_, survey_)};
+  }
+
+ private:
+  // Stores, then records, then tombstones: a volume that is created or deleted meanwhile is in one
+  // of the latter two.
+  Task<Result<std::vector<NewestReplica>>> FindUnrecordedVolumes() {
+    Result<Topology> topology = co_await ReadTopology(cluster_.metadata);
+    if (!topology) co_return std::unexpected(topology.error());
+    topology_ = std::move(*topology);
+    if (topology_.GetStores().empty()) {
+      co_return MakeError(ErrorCode::kUnavailable, "no node has registered with etcd yet");
+    }
+    SurveyRequests requests = RequestAllReplicas(topology_);
+    survey_ = co_await SurveyStores(cluster_.stores, topology_, std::move(requests));
+    const Result<std::vector<VolumeRecord>> records = co_await catalog_.ListVolumes();
+    if (!records) co_return std::unexpected(records.error());
+    Result<std::map<uint64_t, Tombstone>> tombstones = co_await catalog_.ListTombstones();
+    if (!tombstones) co_return std::unexpected(tombstones.error());
+    tombstones_ = std::move(*tombstones);
+
+    std::map<uint64_t, NewestReplica> replicas = FindNewestReplicas(topology_, survey_);
+    for (const VolumeRecord& record : *records) {
+      if (replicas.erase(record.layout.volume_id) == 0) {
+        names_without_replicas_.insert(record.layout.name);
+      }
+      taken_names_.insert(record.layout.name);
+    }
+    std::erase_if(replicas, [&](const auto& entry) {
+      const auto tombstone = tombstones_.find(entry.first);
+      return tombstone != tombstones_.end() &&
+             entry.second.status->generation <= tombstone->second.max_generation;
+    });
+    for (const uint64_t volume_id : options_.volume_ids) {
+      if (replicas.contains(volume_id)) continue;
+      co_return MakeError(ErrorCode::kNotFound,
+                          "volume id {:016x} has a record, a tombstone, or no replica that answers",
+                          volume_id);
+    }
+    std::vector<NewestReplica> sources;
+    for (const auto& [volume_id, newest] : replicas) {
+      if (options_.volume_ids.empty() || std::ranges::count(options_.volume_ids, volume_id) > 0) {
+        sources.push_back(newest);
+      }
+    }
+    co_return sources;
+  }
+
+  Task<> Inspect(NewestReplica source, UnrecordedVolume& volume) {
+    volume.layout.volume_id = source.status->volume_id;
+    const Member holder{source.status->replica_id, source.store};
+    Result<VolumeLayout> layout =
+        co_await FetchLayout(cluster_.stores, holder, volume.layout.volume_id);
+    if (!layout) co_return RecordFailure(volume, layout.error().message);
+    volume.layout = std::move(*layout);
+    const VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
+    const VolumeStatus status = AssessVolume(record, topology_, survey_);
+    volume.owner_name = status.owner_name.value_or("");
+    // Only an operator can end a VM's record here, and that needs the volume's record. So the VM
+    // counts only if the name's holder has no replica, and deleting that loses nothing.
+    if (status.owner_name || (status.ownership.FindHolder() != nullptr &&
+                              (!taken_names_.contains(volume.layout.name) ||
+                               names_without_replicas_.contains(volume.layout.name)))) {
+      used_volume_ids_.insert(volume.layout.volume_id);
+    }
+    bool has_absent_store = false;
+    for (const MemberStatus& member : status.members) {
+      volume.replica_count += member.replica ? 1 : 0;
+      has_absent_store |= survey_.FindReply(member.member.store.store_id) == nullptr;
+    }
+    // A quorum that knows no newer or conflicting layout proves that none has been committed.
+    const bool has_quorum = HasQuorum(status, CanVoteUnderRecord);
+    if (has_quorum && has_absent_store) {
+      volume.layout.AdvanceMembership(kGenerationGap);
+      std::vector<Member>& recipients = layout_recipients_[volume.layout.volume_id];
+      for (const MemberStatus& member : status.members) {
+        if (CanVote(member)) recipients.push_back(topology_.ResolveAddress(member.member));
+      }
+    }
+    if (!options_.volume_ids.empty()) co_return;
+    const bool may_have_quorum = HasQuorum(status, [](const MemberStatus& member) {
+      return member.condition != MemberCondition::kMissing &&
+             member.condition != MemberCondition::kSuspect &&
+             member.condition != MemberCondition::kDiverged;
+    });
+    if (!may_have_quorum) {
+      volume.outcome = RebuildOutcome::kNoQuorum;
+    } else if (has_absent_store && !(has_quorum && options_.ignores_absent_stores)) {
+      volume.outcome = RebuildOutcome::kStoreAbsent;
+    } else if (FindMember(status, IsDeletedVoter) != nullptr) {
+      volume.outcome = RebuildOutcome::kReplicaDeleted;
+    }
+  }
+
+  // Nothing tells which of two volumes with one name is the later, so neither is chosen.
+  void MarkNameConflicts() {
+    std::multiset<std::string> names(taken_names_.begin(), taken_names_.end());
+    for (const UnrecordedVolume& volume : volumes_) {
+      if (volume.outcome != RebuildOutcome::kNoQuorum) names.insert(volume.layout.name);
+    }
+    for (UnrecordedVolume& volume : volumes_) {
+      if ((volume.outcome == RebuildOutcome::kRestored ||
+           volume.outcome == RebuildOutcome::kReplicaDeleted) &&
+          names.count(volume.layout.name) > 1) {
+        volume.outcome = RebuildOutcome::kNameConflict;
+      }
+    }
+  }
+
+  // A gateway finds a client's volume by name, so a volume that is in use is never renamed.
+  void AssignFreeNames() {
+    for (UnrecordedVolume& volume : volumes_) {
+      if (used_volume_ids_.contains(volume.layout.volume_id) &&
+          !taken_names_.insert(volume.layout.name).second) {
+        volume.outcome = RebuildOutcome::kNameConflict;
+      }
+    }
+    for (UnrecordedVolume& volume : volumes_) {
+      VolumeLayout& layout = volume.layout;
+      if (volume.outcome != RebuildOutcome::kRestored ||
+          used_volume_ids_.contains(layout.volume_id) || taken_names_.insert(layout.name).second) {
+        continue;
+      }
+      const std::string suffix = fmt::format(".{:016x}", layout.volume_id);
+      layout.name = layout.name.substr(0, kMaxNameLength - suffix.size()) + suffix;
+      layout.AdvanceMembership();
+    }
+  }
+
+  Task<> Restore(UnrecordedVolume& volume) {
+    if (volume.outcome != RebuildOutcome::kRestored) co_return;
+    const uint64_t volume_id = volume.layout.volume_id;
+    if (tombstones_.contains(volume_id)) {
+      const Status removed =
+          co_await catalog_.RemoveTombstone(volume_id, tombstones_.at(volume_id));
+      if (!removed) co_return RecordFailure(volume, removed.error().message);
+    }
+    VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
+    const Result<VolumeRecord> created = co_await CommitVolumeRecord(cluster_, std::move(record));
+    if (!created) co_return RecordFailure(volume, created.error().message);
+    cluster_.stores.GetLoop().CountEvent("controller.record_rebuilt");
+    if (!layout_recipients_.contains(volume_id)) co_return;
+    // Until the quorum has it, a layout from the absent store could still take effect.
+    const MemberResults results =
+        co_await SendLayout(cluster_.stores, layout_recipients_.at(volume_id), created->layout);
+    if (const Status sent = GetFirstError(results); !sent) {
+      RecordFailure(volume,
+                    "it has a record now, but a controller must still deliver its layout: " +
+                        sent.error().message);
+    }
+  }
+
+  ClusterAccess cluster_;
+  Catalog catalog_;
+  const RebuildOptions options_;
+  Topology topology_;
+  Survey survey_;
+  std::map<uint64_t, Tombstone> tombstones_;
+  // By volume id: the members that answer, if the record skips generations.
+  std::map<uint64_t, std::vector<Member>> layout_recipients_;
+  std::set<std::string> taken_names_;
+  std::set<std::string> names_without_replicas_;  // Of records, among the stores that answered.
+  std::set<uint64_t> used_volume_ids_;
+  std::vector<UnrecordedVolume> volumes_;
+};
+
+}  // namespace
+
+std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
+  constexpr std::array<std::string_view, 6> kNames{
+      "restored", "store_absent", "no_quorum", "name_conflict", "failed", "replica_deleted"};
+  return kNames.at(std::to_underlying(outcome));
+}
+
+Task<Result<RebuildReport>> RebuildCatalog(ClusterAccess cluster, RebuildOptions options) {
+  BatchingStore batching_store(cluster.metadata);
+  CatalogRebuilder rebuilder({batching_store, cluster.stores, cluster.layout_key},
+                             std::move(options));
+  co_return co_await rebuilder.Run();
+}
+
+}  // namespace walbd

@@ -1,0 +1,419 @@
+#include "admin/node_admin.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+
+#include "controller/assessment.h"
+#include "controller/move_planner.h"
+#include "controller/unrecorded_replicas.h"
+#include "metadata/keys.h"
+#include "metadata/node_modes.h"
+
+namespace walbd {
+namespace {
+
+using Nodes = std::vector<Registered<NodeRecord>>;
+using KeyGetter = std::string (*)(std::string_view node_name);
+
+constexpr std::string_view kUnrecordedReason =
+    "etcd has no record of it, or an outdated one; run `walbd catalog rebuild`, with a controller "
+    "running";
+
+bool Contains(const NodeNames& node_names, const std::string& node_name) {
+  return std::ranges::find(node_names, node_name) != node_names.end();
+}
+
+// Returns all nodes. Fails unless they include `node_names`.
+Task<Result<Nodes>> ListNodesIncluding(ClusterAccess cluster, NodeNames node_names) {
+  for (const std::string& name : node_names) {
+    if (Status valid = ValidateName("node", name); !valid) co_return std::unexpected(valid.error());
+  }
+  Catalog catalog(cluster.metadata);
+  Result<Nodes> nodes = co_await catalog.ListNodes();
+  if (!nodes) co_return nodes;
+  for (const auto& [record, is_live] : *nodes) std::erase(node_names, record.name);
+  if (node_names.empty()) co_return nodes;
+  co_return MakeError(ErrorCode::kNotFound, "node {} is not registered", node_names.front());
+}
+
+// Writes the mode key of each node, or deletes it if `lease_id` is absent.
+Task<Status> SetModeKeys(ClusterAccess cluster, NodeNames node_names, KeyGetter get_key,
+                         std::optional<LeaseId> lease_id, std::string value = {}) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  for (const std::string& name : node_names) {
+    Transaction transaction;
+    Mutation& mutation = transaction.mutations.emplace_back(get_key(name));
+    if (lease_id) mutation.value = value;
+    mutation.lease_id = lease_id.value_or(0);
+    const Result<Revision> revision = co_await cluster.metadata.Commit(std::move(transaction));
+    if (!revision) co_return std::unexpected(revision.error());
+  }
+  co_return Status{};
+}
+
+// A node registers a store that it could not open without an id, although its disk may be intact.
+bool MayBeUnopenedStore(const StoreRecord& record, const Member& member) {
+  return record.store.store_id == 0 && record.store.address == member.store.address;
+}
+
+// Gives each unopened store of `node` the id of a member at its address.
+void IdentifyUnopenedStores(NodeRecord& node, const std::vector<VolumeRecord>& records) {
+  for (StoreRecord& store : node.stores) {
+    for (size_t index = 0; index < records.size() && store.store.store_id == 0; ++index) {
+      for (const Member& member : records[index].layout.members) {
+        if (MayBeUnopenedStore(store, member)) store.store = member.store;
+      }
+    }
+  }
+}
+
+// Sets the node name of each lost member that may be on an unopened store.
+void LocateLostMembers(ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    for (const StoreStatus& store : node.stores) {
+      if (store.record.store.store_id != 0) continue;
+      for (VolumeStatus& volume : status.volumes) {
+        for (MemberStatus& member : volume.members) {
+          if (member.node_name.empty() && MayBeUnopenedStore(store.record, member.member))
+            member.node_name = node.name;
+        }
+      }
+    }
+  }
+}
+
+// Places a successor for each voter of `layout` that is on a draining node.
+Status SimulateDrain(EventLoop& loop, const Topology& topology, Placer& placer,
+                     VolumeLayout layout) {
+  std::erase_if(layout.members, [](const Member& member) {
+    return member.role == MemberRole::kLearner || member.role == MemberRole::kLeaving;
+  });
+  for (Member& member : layout.members) {
+    const StoreLocation* location = topology.FindStore(member.store.store_id);
+    if (location == nullptr || !location->node_mode.is_draining) continue;
+    const size_t rack_count = topology.CountRacks(layout);
+    const Result<std::vector<Member>> successors = placer.PlaceReplicas(
+        loop, MakeReplacementRequest(layout, member.replica_id, PlacementPurpose::kCreation));
+    if (!successors) {
+      return MakeError(successors.error().code,
+                       "no store can take the replica of volume {} on {}: {}", layout.name,
+                       location->node_name, successors.error().message);
+    }
+    member = successors->front();
+    if (topology.CountRacks(layout) < rack_count) {
+      return MakeError(ErrorCode::kConflict,
+                       "the replica of volume {} on {} could move only to a rack that has another",
+                       layout.name, location->node_name);
+    }
+  }
+  return {};
+}
+
+// Checks the drain of `node_names` together with the drains in progress.
+Task<Status> CheckDrain(ClusterAccess cluster, NodeNames node_names) {
+  Catalog catalog(cluster.metadata);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  for (auto& [record, is_live] : *nodes) {
+    record.mode.is_draining |= Contains(node_names, record.name);
+    IdentifyUnopenedStores(record, *records);
+  }
+  const Topology topology(*nodes);
+  SurveyRequests requests = RequestAllReplicas(topology);
+  const Survey survey = co_await SurveyStores(cluster.stores, topology, std::move(requests));
+  Placer placer(topology, survey);
+  for (const VolumeRecord& record : *records) {
+    // The space of a replacement in progress is reserved already.
+    if (record.state != VolumeState::kActive || record.move) continue;
+    const Status fits = SimulateDrain(cluster.stores.GetLoop(), topology, placer, record.layout);
+    if (!fits) co_return fits;
+  }
+  co_return Status{};
+}
+
+// Returns the cluster's status. Fails unless it includes `node_names`.
+Task<Result<ClusterStatus>> GetStatusIncluding(ClusterAccess cluster, NodeNames node_names) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, std::move(node_names));
+  if (!nodes) co_return std::unexpected(nodes.error());
+  Result<ClusterStatus> status = co_await GetClusterStatus(cluster);
+  if (status) LocateLostMembers(*status);
+  co_return status;
+}
+
+Status CheckRemovable(const NodeStatus& node, const std::vector<VolumeStatus>& volumes) {
+  const auto volume_count = std::ranges::count_if(volumes, [&](const VolumeStatus& volume) {
+    return std::ranges::count(volume.members, node.name, &MemberStatus::node_name) > 0;
+  });
+  if (volume_count > 0) {
+    return MakeError(ErrorCode::kConflict,
+                     "node {} holds replicas of {} volumes; run `walbd node drain {} --wait` first",
+                     node.name, volume_count, node.name);
+  }
+  const auto has_answered = [](const StoreStatus& store) { return store.statistics.has_value(); };
+  if (!node.is_live && std::ranges::none_of(node.stores, has_answered)) return {};
+  return MakeError(ErrorCode::kConflict,
+                   "node {} is running, or its lease has not expired yet; stop it first",
+                   node.name);
+}
+
+NodeNames ListNodesInMaintenance(const ClusterStatus& status) {
+  NodeNames names;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.mode.is_in_maintenance) names.push_back(node.name);
+  }
+  return names;
+}
+
+// Returns why `member` cannot be relied on, or an empty string.
+std::string DescribeUnreliableMember(const MemberStatus& member,
+                                     const NodeNames& maintained_names) {
+  if (!IsIntact(member)) {
+    return DescribeMember(member);
+  }
+  if (!Contains(maintained_names, member.node_name)) return "";
+  return fmt::format("{} is in maintenance", member.node_name);
+}
+
+// A learner may become a voter between the check and the stop. Returns why that would leave two
+// voters stopped, or an empty string.
+std::string DescribeEndangeredLearner(const VolumeStatus& volume, const NodeNames& node_names,
+                                      const NodeNames& maintained_names) {
+  const auto may_stop = [&](const MemberStatus& member) {
+    return Contains(node_names, member.node_name) || Contains(maintained_names, member.node_name);
+  };
+  const MemberStatus* learner = FindMember(volume, [&](const MemberStatus& member) {
+    return member.member.role == MemberRole::kLearner && CanVote(member) && may_stop(member);
+  });
+  if (learner == nullptr) return "";
+  const uint64_t moved_id = volume.record.move.value_or(ReplicaMove()).replica_id;
+  const MemberStatus* voter = FindMember(volume, [&](const MemberStatus& member) {
+    return &member != learner && member.member.replica_id != moved_id && !IsLost(member) &&
+           may_stop(member) &&
+           (Contains(node_names, member.node_name) || Contains(node_names, learner->node_name));
+  });
+  if (voter == nullptr) return "";
+  return fmt::format("it has a replica on {}, and is getting one on {}", voter->node_name,
+                     learner->node_name);
+}
+
+// Counts the members on `node_names` of the volumes that are being created.
+Task<Result<size_t>> CountCreatedReplicas(ClusterAccess cluster, NodeNames node_names) {
+  Catalog catalog(cluster.metadata);
+  const Result<std::vector<VolumeRecord>> records = co_await catalog.ListVolumes();
+  if (!records) co_return std::unexpected(records.error());
+  const Result<Topology> topology = co_await ReadTopology(cluster.metadata);
+  if (!topology) co_return std::unexpected(topology.error());
+  size_t replica_count = 0;
+  for (const VolumeRecord& record : *records) {
+    if (record.state != VolumeState::kCreating) continue;
+    for (const Member& member : record.layout.members) {
+      const StoreLocation* location = topology->FindStore(member.store.store_id);
+      if (location != nullptr && Contains(node_names, location->node_name)) ++replica_count;
+    }
+  }
+  co_return replica_count;
+}
+
+// Includes former members, which the controller deletes once their volume is healthy.
+size_t CountStoredReplicas(const ClusterStatus& status, const NodeNames& node_names) {
+  size_t replica_count = 0;
+  for (const NodeStatus& node : status.nodes) {
+    if (!Contains(node_names, node.name)) continue;
+    for (const StoreStatus& store : node.stores) replica_count += store.replica_count;
+  }
+  return replica_count;
+}
+
+}  // namespace
+
+Task<Result<NodeNames>> SelectNodes(ClusterAccess cluster, NodeNames node_names, std::string rack) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  NodeNames selected_names;
+  bool has_rack = rack.empty();
+  for (const auto& [record, is_live] : *nodes) {
+    const bool is_in_rack = !rack.empty() && record.rack == rack;
+    has_rack = has_rack || is_in_rack;
+    if (is_in_rack || Contains(node_names, record.name)) selected_names.push_back(record.name);
+  }
+  if (!has_rack) co_return MakeError(ErrorCode::kNotFound, "no node is in rack {}", rack);
+  co_return selected_names;
+}
+
+Task<Status> StartDrain(ClusterAccess cluster, NodeNames node_names, bool is_forced) {
+  const Result<Nodes> nodes = co_await ListNodesIncluding(cluster, node_names);
+  if (!nodes) co_return std::unexpected(nodes.error());
+  for (const auto& [record, is_live] : *nodes) {
+    if (record.mode.is_draining && !is_forced) std::erase(node_names, record.name);
+  }
+  if (node_names.empty()) co_return Status{};
+  if (!is_forced) {
+    const Status is_possible = co_await CheckDrain(cluster, node_names);
+    if (!is_possible) {
+      co_return MakeError(is_possible.error().code, "cannot drain {} without --force: {}",
+                          absl::StrJoin(node_names, ", "), is_possible.error().message);
+    }
+  }
+  const std::string value(is_forced ? "" : kUnforcedDrainValue);
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetDrainingKey, /*lease_id=*/0,
+                                 value);
+}
+
+Task<Status> CancelDrain(ClusterAccess cluster, NodeNames node_names) {
+  return SetModeKeys(cluster, std::move(node_names), GetDrainingKey, std::nullopt);
+}
+
+Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames node_names) {
+  // First, because the status has a volume only once its creation has ended.
+  const Result<size_t> created_count = co_await CountCreatedReplicas(cluster, node_names);
+  if (!created_count) co_return std::unexpected(created_count.error());
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  for (const NodeStatus& node : status->nodes) {
+    if (node.mode.is_draining || !Contains(node_names, node.name)) continue;
+    co_return MakeError(ErrorCode::kConflict, "node {} is not draining", node.name);
+  }
+  const NodeNames maintained_names = ListNodesInMaintenance(*status);
+  const auto is_drained = [&](const MemberStatus& member) {
+    return Contains(node_names, member.node_name);
+  };
+  DrainProgress progress;
+  for (const VolumeStatus& volume : status->volumes) {
+    const size_t replica_count = std::ranges::count_if(volume.members, is_drained);
+    if (replica_count == 0) continue;
+    progress.remaining_replica_count += replica_count;
+    if (volume.members.size() > kReplicaCount) {
+      ++progress.moving_replica_count;
+      progress.remaining_copy_bytes += volume.resync_remaining_blocks * kBlockSize;
+      continue;
+    }
+    for (const MemberStatus& member : volume.members) {
+      const std::string reason = DescribeUnreliableMember(member, maintained_names);
+      if (reason.empty() || (is_drained(member) && !Contains(maintained_names, member.node_name))) {
+        continue;
+      }
+      progress.blocker = fmt::format("volume {}: {}", volume.record.layout.name, reason);
+    }
+  }
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
+  if (!unrecorded_names.empty()) {
+    progress.remaining_replica_count += unrecorded_names.size();
+    progress.blocker = fmt::format("volume {}: {}", unrecorded_names.front(), kUnrecordedReason);
+  }
+  progress.remaining_replica_count += *created_count;
+  const size_t stored_count = CountStoredReplicas(*status, node_names);
+  const auto unhealthy = std::ranges::find_if(
+      status->volumes, [](const VolumeStatus& volume) { return volume.health != Health::kOk; });
+  if (progress.remaining_replica_count == 0 && stored_count > 0 &&
+      unhealthy != status->volumes.end()) {
+    progress.blocker =
+        fmt::format("a replaced replica is kept until its volume is healthy; volume {}: {}",
+                    unhealthy->record.layout.name, unhealthy->problem);
+  }
+  progress.remaining_replica_count = std::max(progress.remaining_replica_count, stored_count);
+  if (progress.remaining_replica_count == 0) co_return progress;
+  if (!status->controller_name) {
+    progress.blocker = "no controller is running";
+  } else if (progress.blocker.empty() && progress.moving_replica_count == 0) {
+    const Status is_possible = co_await CheckDrain(cluster, node_names);
+    if (!is_possible) progress.blocker = is_possible.error().message;
+  }
+  co_return progress;
+}
+
+Task<Status> RemoveNodes(ClusterAccess cluster, NodeNames node_names) {
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  for (const NodeStatus& node : status->nodes) {
+    if (!Contains(node_names, node.name)) continue;
+    if (Status removable = CheckRemovable(node, status->volumes); !removable) co_return removable;
+  }
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
+  if (!unrecorded_names.empty()) {
+    co_return MakeError(ErrorCode::kConflict, "cannot remove {} with a replica of volume {}: {}",
+                        absl::StrJoin(node_names, ", "), unrecorded_names.front(),
+                        kUnrecordedReason);
+  }
+  for (const std::string& name : node_names) {
+    Transaction transaction;
+    transaction.comparisons.push_back({keys::kLiveNodePrefix + name, 0});
+    transaction.mutations.push_back({keys::kNodePrefix + name, std::nullopt});
+    transaction.mutations.push_back({GetDrainingKey(name), std::nullopt});
+    transaction.mutations.push_back({GetMaintenanceKey(name), std::nullopt});
+    const Result<Revision> revision = co_await cluster.metadata.Commit(std::move(transaction));
+    if (!revision) {
+      co_return MakeError(revision.error().code, "cannot remove node {}: {}", name,
+                          revision.error().message);
+    }
+  }
+  co_return Status{};
+}
+
+Task<Status> StartMaintenance(ClusterAccess cluster, NodeNames node_names, Duration duration) {
+  if (duration < 1s || duration > kMaxMaintenanceDuration) {
+    co_return MakeError(ErrorCode::kInvalidArgument,
+                        "a maintenance lasts from 1 to {} seconds, not {}",
+                        kMaxMaintenanceDuration / 1s, duration / 1s);
+  }
+  const Result<LeaseId> lease_id = co_await cluster.metadata.GrantLease(duration);
+  if (!lease_id) co_return std::unexpected(lease_id.error());
+  co_return co_await SetModeKeys(cluster, std::move(node_names), GetMaintenanceKey, *lease_id,
+                                 std::to_string(duration / 1s));
+}
+
+Task<Status> EndMaintenance(ClusterAccess cluster, NodeNames node_names) {
+  return SetModeKeys(cluster, std::move(node_names), GetMaintenanceKey, std::nullopt);
+}
+
+Task<Result<std::vector<StopBlocker>>> FindStopBlockers(ClusterAccess cluster,
+                                                        NodeNames node_names) {
+  const Result<ClusterStatus> status = co_await GetStatusIncluding(cluster, node_names);
+  if (!status) co_return std::unexpected(status.error());
+  const NodeNames maintained_names = ListNodesInMaintenance(*status);
+  const std::vector<std::string> unrecorded_names =
+      co_await ListUnrecordedVolumesOn(cluster.stores, *status, node_names);
+  std::vector<StopBlocker> blockers;
+  blockers.reserve(unrecorded_names.size());
+  for (const std::string& name : unrecorded_names) {
+    blockers.push_back({name, std::string(kUnrecordedReason)});
+  }
+  for (const VolumeStatus& volume : status->volumes) {
+    NodeNames stopped_names;
+    std::vector<std::string> reasons;
+    std::vector<bool> is_reliable(volume.members.size());
+    for (size_t index = 0; index < volume.members.size(); ++index) {
+      const MemberStatus& member = volume.members[index];
+      if (member.member.role == MemberRole::kLearner) continue;
+      if (Contains(node_names, member.node_name)) {
+        stopped_names.push_back(member.node_name);
+        continue;
+      }
+      std::string reason = DescribeUnreliableMember(member, maintained_names);
+      if (reason.empty() && member.is_out_of_space) {
+        reason = fmt::format("writes to its store on {} wait for space", member.node_name);
+      }
+      is_reliable[index] = reason.empty();
+      if (!reason.empty()) reasons.push_back(std::move(reason));
+    }
+    const auto includes_member = [&](size_t index) -> bool { return is_reliable[index]; };
+    if (stopped_names.empty() || volume.record.layout.HasQuorum(includes_member)) {
+      std::string reason = DescribeEndangeredLearner(volume, node_names, maintained_names);
+      if (!reason.empty()) blockers.push_back({volume.record.layout.name, std::move(reason)});
+      continue;
+    }
+    if (stopped_names.size() > 1) {
+      reasons.push_back("it has replicas on " + absl::StrJoin(stopped_names, " and "));
+    }
+    blockers.push_back({volume.record.layout.name, absl::StrJoin(reasons, "; ")});
+  }
+  co_return blockers;
+}
+
+}  // namespace walbd

@@ -1,0 +1,103 @@
+#include "admin/settings_update.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/current_record.h"
+#include "controller/grant_settlement.h"
+#include "protocol/format_version.h"
+
+namespace walbd {
+namespace {
+
+constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
+constexpr size_t kMaxGrantCount = 32;
+
+// Returns the recorded layout, and its members with their current addresses in `resolved_members`.
+Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::string& name,
+                                          const SettingsEditor& edit, bool writes_if_unchanged,
+                                          std::vector<Member>& resolved_members) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<VolumeInspection> inspection = co_await WaitForCurrentRecord(cluster, name);
+    if (!inspection) co_return std::unexpected(inspection.error());
+    VolumeRecord record = inspection->status.record;
+    SettleGrants(inspection->status, record.layout.settings);
+    const size_t grant_count = record.layout.settings.granted_gateways.size();
+    const Status edited = edit(inspection->status, record.layout.settings);
+    if (!edited) co_return std::unexpected(edited.error());
+    if (record.layout.settings.granted_gateways.size() > std::max(grant_count, kMaxGrantCount)) {
+      co_return MakeError(ErrorCode::kNoSpace,
+                          "volume {0} is granted to {1} gateways, which is the maximum; run `walbd "
+                          "volume detach {0} --from GATEWAY`",
+                          name, grant_count);
+    }
+    resolved_members = inspection->topology.ResolveAddresses(record.layout).members;
+    if (record == inspection->status.record && !writes_if_unchanged) co_return record.layout;
+    Catalog catalog(cluster.metadata);
+    const Result<uint32_t> version = co_await catalog.GetFormatVersion();
+    if (!version) co_return std::unexpected(version.error());
+    const Result<bool> is_blocked = co_await DetectBlockedFormatSwitch(cluster, *inspection);
+    if (!is_blocked) co_return std::unexpected(is_blocked.error());
+    // Those stores would refuse every attach with the new layout.
+    if (*version >= kExtensibleFormatVersion && *is_blocked) {
+      co_return MakeError(
+          ErrorCode::kNoSpace,
+          "the stores of volume {} have no space for the upgrade's format switch; free space on "
+          "the file systems that `walbd status` lists, or delete a volume",
+          name);
+    }
+    *version >= kExtensibleFormatVersion ? record.layout.AdvanceSettings()
+                                         : record.layout.AdvanceMembership();
+    const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);
+    if (updated) co_return updated->layout;
+    if (updated.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {
+      co_return std::unexpected(updated.error());
+    }
+  }
+}
+
+bool HasSettingsOf(const VolumeLayout& current, const VolumeLayout& changed) {
+  return current.settings == changed.settings;
+}
+
+Task<Result<VolumeLayout>> RecordAndSendSettings(ClusterAccess cluster, std::string name,
+                                                 SettingsEditor edit, bool writes_if_unchanged) {
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    std::vector<Member> members;
+    Result<VolumeLayout> layout =
+        co_await RecordSettings(cluster, name, edit, writes_if_unchanged && attempt == 0, members);
+    if (!layout) co_return layout;
+    const Result<bool> is_in_effect =
+        co_await ConfirmLayout(cluster, members, *layout, HasSettingsOf);
+    if (!is_in_effect) co_return std::unexpected(is_in_effect.error());
+    if (*is_in_effect) co_return layout;
+  }
+  co_return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation",
+                      name);
+}
+
+}  // namespace
+
+Task<Result<VolumeLayout>> UpdateSettings(ClusterAccess cluster, std::string name,
+                                          SettingsEditor edit) {
+  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+                               /*writes_if_unchanged=*/true);
+}
+
+Task<Result<VolumeLayout>> UpdateSettingsIfChanged(ClusterAccess cluster, std::string name,
+                                                   SettingsEditor edit) {
+  return RecordAndSendSettings(cluster, std::move(name), std::move(edit),
+                               /*writes_if_unchanged=*/false);
+}
+
+bool AddGrant(VolumeSettings& settings, const std::string& gateway_name) {
+  if (settings.unsettled_detach && settings.unsettled_detach->Covers(gateway_name)) {
+    settings.unsettled_detach.reset();
+  }
+  std::vector<std::string>& names = settings.granted_gateways;
+  if (std::ranges::binary_search(names, gateway_name)) return false;
+  names.insert(std::ranges::upper_bound(names, gateway_name), gateway_name);
+  return true;
+}
+
+}  // namespace walbd
