@@ -13,7 +13,10 @@ inline constexpr uint32_t kFirstFormatVersion = 1;
 inline constexpr uint32_t kExtensibleFormatVersion = 2;
 // Adds the data and requests that release 0.2 would misread or drop (docs/upgrading.md).
 inline constexpr uint32_t kIntegrityFormatVersion = 3;
+// Adds required features, so that a later addition needs no new version, and the data and requests
+// that release 0.3 would misread or drop (docs/upgrading.md).
+inline constexpr uint32_t kFeatureFormatVersion = 4;
 // The highest that this build supports.
-inline constexpr uint32_t kFormatVersion = kIntegrityFormatVersion;
+inline constexpr uint32_t kFormatVersion = kFeatureFormatVersion;
 
 }  // namespace walbd

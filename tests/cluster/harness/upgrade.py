@@ -23,7 +23,7 @@ class Release:
 RELEASE_0_1 = Release("0.1", Path(__file__).parents[3] / "build-0.1" / "walbd", 1)
 RELEASE_0_2 = Release("0.2.0-dev", Path(__file__).parents[3] / "build-0.2" / "walbd", 2)
 OLD_EXECUTABLE = RELEASE_0_1.executable
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 # A controller makes the switch after 10 s in which nothing has held it back.
 SWITCH_SECONDS = 13.0
 
