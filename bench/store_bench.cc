@@ -67,6 +67,7 @@ class FilteredDevice final : public Device {
         completions_(loop) {}
 
   uint64_t GetSize() const override { return device_->GetSize(); }
+  uint64_t GetPhysicalSectorSize() const override { return device_->GetPhysicalSectorSize(); }
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {
     read_bytes_ += destination.size();
     device_->Read(offset, std::move(destination), std::move(done));

@@ -23,6 +23,7 @@ the checkpoints 0.006 bytes per appended byte.
 **Torn or damaged.** Each header records the durable position at its submission. A bad batch below a
 later header's durable position was acknowledged, so it is damage. This costs no I/O. It cannot classify
 the last batches before a crash, which nothing follows; the progress published in etcd narrows that gap.
+Format version 4 closes it with [a stamp in each sector](journal-stamps.md).
 
 **Read errors.** A failed read was returned as zeros, on the assumption that zeros fail every checksum
 and so count as damage. At the end of a log, however, zeros mean "never written". With read errors on

@@ -26,6 +26,8 @@ constexpr uint64_t RoundUp(uint64_t value, uint64_t multiple) {
   return DivideRoundingUp(value, multiple) * multiple;
 }
 
+constexpr uint64_t RoundDown(uint64_t value, uint64_t multiple) { return value - value % multiple; }
+
 constexpr double ToSeconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -5,10 +5,15 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace walbd {
 
-// A disk. Offsets, sizes and buffer addresses are multiples of 4 KiB.
+// The unit that every device writes atomically.
+inline constexpr uint64_t kMinSectorSize = 512;
+
+// A disk. Offsets, sizes and buffer addresses are multiples of 4 KiB, except that those of a write
+// need only be multiples of GetPhysicalSectorSize.
 //
 // Operations complete in any order, on the owning event loop, never inside the call that starts
 // them and never after the Device is destroyed. A short transfer is continued or is an error. After
@@ -24,6 +29,9 @@ class Device {
   virtual ~Device() = default;
 
   virtual uint64_t GetSize() const = 0;
+  // Returns kMinSectorSize or kBlockSize: the least size that the device writes without rewriting
+  // the neighboring bytes.
+  virtual uint64_t GetPhysicalSectorSize() const { return kBlockSize; }
   virtual void Read(uint64_t offset, Buffer destination, Callback<Status> done) = 0;
   virtual void Write(uint64_t offset, BufferList data, Durability durability,
                      Callback<Status> done) = 0;

@@ -20,7 +20,8 @@ constexpr uint64_t kMaxDirectWriteSize = 3 * kBlockSize;
 Result<DeviceFile> DuplicateFile(const DeviceFile& file) {
   FileDescriptor descriptor(::fcntl(file.descriptor.Get(), F_DUPFD_CLOEXEC, 0));
   if (!descriptor.IsValid()) return MakeSystemError(errno, "cannot open " + file.path);
-  return DeviceFile{std::move(descriptor), file.path, file.size, file.is_on_tmpfs};
+  return DeviceFile{std::move(descriptor), file.path, file.size, file.is_on_tmpfs,
+                    file.physical_sector_size};
 }
 
 }  // namespace

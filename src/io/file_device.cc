@@ -83,6 +83,15 @@ Result<uint64_t> GetBlockDeviceSize(const DeviceFile& file) {
   return size;
 }
 
+// A drive that emulates 512-byte sectors, and a RAID or a zvol, rewrite a larger unit for a small
+// write. The kernel reports that unit as the physical sector size or as the minimum I/O size.
+bool HasSmallPhysicalSectors(int descriptor) {
+  unsigned int sector_size = 0;
+  unsigned int min_io_size = 0;
+  return ::ioctl(descriptor, BLKPBSZGET, &sector_size) == 0 && sector_size == kMinSectorSize &&
+         ::ioctl(descriptor, BLKIOMIN, &min_io_size) == 0 && min_io_size <= kMinSectorSize;
+}
+
 // With copy-on-write, as on btrfs, a journal write needs free space, so a full file system could
 // not record a deletion. The flag takes effect only on an empty file. Other file systems refuse it.
 void DisableCopyOnWrite(int descriptor) {
@@ -136,6 +145,9 @@ Result<DeviceFile> OpenDeviceFile(const std::string& path, std::optional<uint64_
   if (!file.is_on_tmpfs && ::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
     return MakeSystemError(errno, "cannot enable direct I/O (O_DIRECT) on " + path);
   }
+  // A disk file system may serve a write of less than its block size through the page cache.
+  if (file.is_on_tmpfs || (S_ISBLK(status.st_mode) && HasSmallPhysicalSectors(descriptor)))
+    file.physical_sector_size = kMinSectorSize;
   return file;
 }
 

@@ -95,12 +95,14 @@ Status FileDeviceBase::ErasePartialBlock() {
 
 void FileDeviceBase::ValidateAndExecute(FileOperation operation) {
   // tmpfs accepts misaligned requests that a disk rejects, so the kernel cannot be left to check.
+  const bool is_write = operation.type == Type::kWrite || operation.type == Type::kDurableWrite;
+  const uint64_t alignment_mask = (is_write ? file_.physical_sector_size : kBlockSize) - 1;
   for (const Buffer& buffer : operation.buffers) {
-    WALBD_CHECK(buffer.IsAlignedForDirectIo());
-    WALBD_CHECK(buffer.size() % kBlockSize == 0);
+    WALBD_CHECK(((reinterpret_cast<uintptr_t>(buffer.data()) | buffer.size()) & alignment_mask) ==
+                0);
     operation.size += buffer.size();
   }
-  WALBD_CHECK(operation.offset % kBlockSize == 0 && operation.size % kBlockSize == 0);
+  WALBD_CHECK(((operation.offset | operation.size) & alignment_mask) == 0);
   if (operation.offset > file_.size || operation.size > file_.size - operation.offset) {
     completions_.Push(
         std::move(operation.done),

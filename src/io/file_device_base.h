@@ -21,6 +21,7 @@ struct DeviceFile {
   std::string path;
   uint64_t size = 0;
   bool is_on_tmpfs = false;
+  uint64_t physical_sector_size = kBlockSize;
 };
 
 struct FileOperation {
@@ -44,6 +45,7 @@ class FileDeviceBase : public Device {
   FileDeviceBase(EventLoop& loop, DeviceFile file) : file_(std::move(file)), completions_(loop) {}
 
   uint64_t GetSize() const final { return file_.size; }
+  uint64_t GetPhysicalSectorSize() const final { return file_.physical_sector_size; }
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) final;
   void Write(uint64_t offset, BufferList data, Durability durability, Callback<Status> done) final;
   void Sync(Callback<Status> done) final;

@@ -15,7 +15,6 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kSectorSize = 512;
 // Beyond this, writes go to the backing device at once, as when a drive's cache is full.
 constexpr size_t kMaxCachedBlockCount = 128 * kMiB / kBlockSize;
 constexpr uint64_t kMaxWriteBackSize = 1 * kMiB;
@@ -144,8 +143,9 @@ class VolatileCacheDevice final : public Device {
     if (Status status = co_await ReadBacking(range, mixed); !status) co_return status;
     // The share of new sectors varies, so that whole blocks stay old or become new too.
     std::bernoulli_distribution is_new(std::uniform_real_distribution<>()(random_));
-    for (uint64_t offset = 0; offset < range.size; offset += kSectorSize) {
-      if (is_new(random_)) std::memcpy(mixed.data() + offset, bytes.data() + offset, kSectorSize);
+    for (uint64_t offset = 0; offset < range.size; offset += kMinSectorSize) {
+      if (is_new(random_))
+        std::memcpy(mixed.data() + offset, bytes.data() + offset, kMinSectorSize);
     }
     co_return co_await WriteBacking(range, mixed, Durability::kAfterSync);
   }

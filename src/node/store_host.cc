@@ -126,6 +126,7 @@ Task<> StoreHost::OpenOrRebuild(Task<Status> first_attempt) {
     store_failure_ = std::move(error);
     failure_timer_.Defer();
   });
+  co_await HandleDamagedLastBatch();
   co_await RecordHolderOnDisk();
   co_await revocations_.emplace(*store_, metadata_, options_.enforce_revocations)
       .WaitUntilCurrent();
@@ -244,6 +245,16 @@ Task<Status> StoreHost::OpenStore() {
   if (!store) co_return std::unexpected(store.error());
   store_ = std::move(*store);
   co_return Status();
+}
+
+Task<> StoreHost::HandleDamagedLastBatch() {
+  if (!store_->HasDamagedLastBatch()) co_return;
+  spdlog::warn(
+      "the last journal batch of store {} is damaged, and may have been acknowledged. Each of its "
+      "replicas counts toward a quorum only after both other replicas have answered",
+      options_.disk.path);
+  co_await MarkReplicasUnverified(*store_);
+  co_await store_->ClearDamagedLastBatch();
 }
 
 Task<> StoreHost::RecordHolderOnDisk() {

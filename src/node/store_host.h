@@ -97,6 +97,7 @@ class StoreHost {
   Task<Result<StoreIdentity>> IdentifyOrFormat(Device& device, bool forces_format);
   Task<Status> ClaimStoreId();
   Task<Status> OpenStore();
+  Task<> HandleDamagedLastBatch();
   Task<> RecordHolderOnDisk();
   Task<> Serve();
   Task<> FollowFormatVersion();

@@ -71,10 +71,18 @@ struct JournalState {
   uint64_t boot_count = 0;
   uint64_t progress_offset = 0;
   bool is_closed = true;
+  // The sector at `position` had a stamp before any batch was written to it.
+  bool is_next_sector_stamped = false;
+  // The journal has to stamp the free sectors below this position before it writes batches to them.
+  uint64_t stamping_end_position = 0;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.position, self.previous_checksum, self.boot_count, self.progress_offset,
           self.is_closed);
+  }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(100, self.is_next_sector_stamped);
+    visit(101, self.stamping_end_position);
   }
 };
 

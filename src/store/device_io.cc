@@ -129,7 +129,8 @@ bool StoreDevice::IsWriteOnly() const {
 }
 
 bool StoreDevice::HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const {
-  for (uint64_t start = position; start < position + size; start += kBlockSize) {
+  for (uint64_t start = RoundDown(position, kBlockSize); start < position + size;
+       start += kBlockSize) {
     if (unreadable_blocks_.contains((region.offset + start % region.size) / kBlockSize))
       return true;
   }
@@ -282,6 +283,14 @@ void StoreDevice::ReadRing(RingRegion region, uint64_t position, const Buffer& d
   start_read(region.offset + start, destination.Slice(0, first_size));
   if (first_size == destination.size()) return;
   start_read(region.offset, destination.Slice(first_size, destination.size() - first_size));
+}
+
+Task<Buffer> StoreDevice::ReadRingOrZero(RingRegion region, uint64_t position, uint64_t size) {
+  const Buffer blocks = Buffer::Allocate(RoundUp(position % kBlockSize + size, kBlockSize));
+  OperationCounter reads;
+  ReadRing(region, RoundDown(position, kBlockSize), blocks, reads);
+  co_await reads.WaitUntilAtMost(0);
+  co_return blocks.Slice(position % kBlockSize, size);
 }
 
 void StoreDevice::WriteRing(RingRegion region, uint64_t position, BufferList data,

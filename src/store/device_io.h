@@ -50,6 +50,7 @@ class StoreDevice {
   // which are not data, and which may well match a block's CRC32C.
   void Read(uint64_t offset, const Buffer& destination, Callback<UnreadableOffsets> done);
   void Write(uint64_t offset, BufferList data, Device::Durability durability, Callback<> done);
+  uint64_t GetPhysicalSectorSize() const { return device_->GetPhysicalSectorSize(); }
   void Preallocate(uint64_t offset, uint64_t size) { device_->Preallocate(offset, size); }
   Task<> Discard(uint64_t offset, uint64_t size);
   Task<> Sync();
@@ -64,6 +65,8 @@ class StoreDevice {
   // The caller verifies the blocks with a hash, or calls HasUnreadableBlock.
   void ReadRing(RingRegion region, uint64_t position, const Buffer& destination,
                 OperationCounter& reads);
+  // Returns the bytes at `position`, which are zeros where they are unreadable.
+  Task<Buffer> ReadRingOrZero(RingRegion region, uint64_t position, uint64_t size);
   // Whether any Read so far has returned zeros for an unreadable block in this range of `region`.
   bool HasUnreadableBlock(RingRegion region, uint64_t position, uint64_t size) const;
   bool HasReadErrors() const { return !unreadable_blocks_.isEmpty(); }

@@ -55,8 +55,9 @@ Task<Result<StoreInspection>> InspectStore(EventLoop& loop, Device& device) {
   co_await Sleep(loop, Duration::zero());  // `core` is not destroyed inside its own callback.
   if (!recovered) co_return std::unexpected(recovered.error());
   const JournalState& state = recovered->state;
-  co_return StoreInspection{.progress = {state.boot_count, state.position + state.progress_offset},
-                            .was_closed_cleanly = state.is_closed && !recovered->has_lost_batch};
+  co_return StoreInspection{
+      .progress = {state.boot_count, state.position + state.progress_offset},
+      .was_closed_cleanly = state.is_closed && recovered->damage == JournalDamage::kNone};
 }
 
 }  // namespace walbd

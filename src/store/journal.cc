@@ -5,6 +5,7 @@
 
 #include "store/batch_parity.h"
 #include "store/sealed_record.h"
+#include "store/stamped_batch.h"
 
 namespace walbd {
 namespace {
@@ -25,6 +26,8 @@ Journal::Journal(EventLoop& loop, StoreDevice& device, const Superblock& superbl
       superblock_(superblock),
       header_(header),
       on_durable_(std::move(on_durable)),
+      stamps_(superblock),
+      stamper_(device, superblock, [this] { submit_timer_.Defer(); }),
       submit_timer_(loop, [this] { Submit(); }),
       commit_timer_(loop, [this] { AddPendingCommits(); }),
       callback_timer_(loop, [this] { RunDurableCallbacks(); }) {}
@@ -34,18 +37,38 @@ void Journal::StartRecovery(const JournalState& state) {
   previous_checksum_ = state.previous_checksum;
 }
 
-Batch& Journal::AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size,
+Batch& Journal::AddRecoveredBatch(const BatchDescriptor& descriptor, uint32_t checksum,
                                   uint32_t entry_count) {
+  const BatchHeader& header = descriptor.header;
   entry_count_ += entry_count;
-  durable_position_ = submitted_position_ = header.position + size;
+  durable_position_ = submitted_position_ = header.position + descriptor.size;
   previous_checksum_ = checksum;
   durable_count_ = submitted_count_ = batches_.size() + 1;
   return batches_.emplace_back(Batch{.position = header.position,
                                      .end_position = durable_position_,
                                      .boot_count = header.boot_count,
                                      .checksum = checksum,
+                                     .is_next_sector_stamped = descriptor.is_next_sector_stamped,
+                                     .stamping_end_position = descriptor.stamping_end_position,
                                      .payload_size = header.payload_size,
                                      .entry_count = entry_count});
+}
+
+Task<> Journal::StartWriting(JournalState state, uint64_t boot_count, bool has_damage) {
+  boot_count_ = boot_count;
+  const RingRegion ring = superblock_.GetJournal();
+  needs_stamping_ = has_damage || !state.is_next_sector_stamped;
+  if (state.position == 0 && !has_damage && header_.GetFormatVersion() >= kFeatureFormatVersion) {
+    // Only a format stamps the last sector before the journal has a batch.
+    const uint64_t position = ring.size - kMinSectorSize;
+    const Buffer sector = co_await device_.ReadRingOrZero(ring, position, kMinSectorSize);
+    needs_stamping_ = !stamps_.IsBlank(sector.data(), position);
+  }
+  // The boot record's batch fills the rest of its block.
+  if (!needs_stamping_ && state.position < state.stamping_end_position)
+    stamper_.Start(RoundUp(state.position, kBlockSize), state.stamping_end_position);
+  if (const uint64_t size = state.position % device_.GetPhysicalSectorSize(); size > 0)
+    sector_prefix_ = co_await device_.ReadRingOrZero(ring, state.position - size, size);
 }
 
 void Journal::Touch(Batch& batch, ReplicaRecord& replica) {
@@ -62,7 +85,8 @@ uint64_t Journal::GetHead() const {
 }
 
 uint64_t Journal::GetIntactPosition() const {
-  return submitted_position_ - std::min(submitted_position_, superblock_.journal_size);
+  const uint64_t position = std::max(submitted_position_, stamper_.GetRequestedPosition());
+  return position - std::min(position, superblock_.journal_size);
 }
 
 uint64_t Journal::GetMaxEntryCount() const {
@@ -73,7 +97,7 @@ Batch& Journal::GetOpenBatch(size_t record_size, size_t payload_size) {
   submit_timer_.Defer();
   if (batches_.size() > submitted_count_) {
     Batch& batch = batches_.back();
-    if (sizeof(Envelope) + batch.body_size + record_size <= batch.header.size() &&
+    if (GetRecordsOffset() + batch.records_size + record_size <= batch.header.size() &&
         batch.payload_size + payload_size <= kMaxBatchPayloadSize) {
       return batch;
     }
@@ -82,16 +106,35 @@ Batch& Journal::GetOpenBatch(size_t record_size, size_t payload_size) {
   Batch& batch = batches_.emplace_back();
   batch.header = Buffer::Allocate(RoundUp(GetRecordsOffset() + record_size, kBlockSize));
   WALBD_CHECK(batch.header.size() <= kMaxBatchHeaderSize);
-  batch.body_size = GetRecordsOffset() - sizeof(Envelope);
   batch.position = position;
-  batch.end_position = position + batch.header.size();
   batch.boot_count = boot_count_;
+  batch.head_size = batch.header.size();
+  if (header_.GetFormatVersion() < kFeatureFormatVersion) return batch;
+  batch.alignment = device_.GetPhysicalSectorSize();
+  batch.head_size = batch.alignment - position % batch.alignment;
+  if (std::exchange(needs_stamping_, false)) {
+    const uint64_t start_position = RoundUp(position, kBlockSize);
+    loop_.CountEvent("store.stamping_started");
+    stamper_.Start(start_position, start_position + superblock_.journal_size);
+  }
   return batch;
 }
 
+void Journal::UpdateEndPosition(Batch& batch) {
+  if (batch.IsStamped()) {
+    const uint64_t size =
+        GetStampedBatchSize(batch.head_size, batch.records_size, batch.payload_size);
+    batch.end_position = RoundUp(batch.position + size, batch.alignment);
+  } else {
+    batch.end_position =
+        batch.position + batch.head_size + batch.payload_size + (batch.has_parity ? kBlockSize : 0);
+  }
+}
+
 void Journal::AppendRecord(Batch& batch, const auto&... values) {
-  uint8_t* body = batch.header.data() + sizeof(Envelope);
-  batch.body_size = EncodeStreamRecord(body + batch.body_size, values...) - body;
+  uint8_t* records = batch.header.data() + GetRecordsOffset();
+  batch.records_size = EncodeStreamRecord(records + batch.records_size, values...) - records;
+  UpdateEndPosition(batch);
 }
 
 StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
@@ -101,31 +144,31 @@ StoredEntry Journal::AddEntry(uint64_t replica_id, const LogEntry& entry) {
   if (header_.GetFormatVersion() >= kExtensibleFormatVersion) extension.hashes = hashes;
   Batch& batch =
       GetOpenBatch(GetStreamRecordSize(RecordKind::kEntry, replica_id, entry, extension), size);
+  const uint32_t payload_offset = batch.head_size + batch.payload_size;
+  batch.payload_size += size;
   AppendRecord(batch, RecordKind::kEntry, replica_id, entry, extension);
   ++batch.entry_count;
   ++entry_count_;
   AddParityToOpenBatch();
   batch.has_unhashed_payload |= extension.hashes.size() < hashes.size();
-  StoredEntry stored{
-      .entry = entry,
-      .hashes = std::move(hashes),
-      .batch_position = batch.position,
-      .payload_offset = static_cast<uint32_t>(batch.header.size() + batch.payload_size)};
+  StoredEntry stored{.entry = entry,
+                     .hashes = std::move(hashes),
+                     .batch_position = batch.position,
+                     .payload_offset = payload_offset,
+                     .is_stamped = batch.IsStamped()};
   if (size == 0) return stored;
   Buffer& payload = stored.entry.payload;
   if (!payload.IsAlignedForDirectIo()) payload = Buffer::CopyFrom(payload.span());
   if (batch.payloads.empty() || !batch.payloads.back().TryExtend(payload))
     batch.payloads.push_back(payload);
-  batch.payload_size += size;
-  batch.end_position += size;
   return stored;
 }
 
 void Journal::AddParityToOpenBatch() {
   Batch& batch = batches_.back();
-  if (header_.GetFormatVersion() >= kIntegrityFormatVersion &&
-      !std::exchange(batch.has_parity, true))
-    batch.end_position += kBlockSize;
+  if (batch.IsStamped() || header_.GetFormatVersion() < kIntegrityFormatVersion) return;
+  batch.has_parity = true;
+  UpdateEndPosition(batch);
 }
 
 void Journal::AddCommitRecord(ReplicaRecord& replica) {
@@ -152,6 +195,9 @@ void Journal::AddControl(ReplicaRecord* replica, ControlRecord record) {
     AddCommitRecord(*replica);
   }
   Batch& batch = GetOpenBatch(GetStreamRecordSize(record), 0);
+  // A clean stop then suits a device with any sector size, and each attempt to write a boot record
+  // covers the same sectors.
+  if (replica == nullptr && batch.IsStamped()) batch.alignment = kBlockSize;
   AppendRecord(batch, record);
   if (replica != nullptr) {
     AddParityToOpenBatch();
@@ -185,28 +231,65 @@ void Journal::Submit() {
   AddPendingCommits();
   while (submitted_count_ < batches_.size() &&
          submitted_count_ - durable_count_ < kMaxBatchesInFlight &&
-         batches_[submitted_count_].end_position - tail_ <= superblock_.journal_size) {
+         CanSubmit(batches_[submitted_count_])) {
     SubmitBatch(batches_[submitted_count_++]);
   }
+  stamper_.StampAhead(GetHead(), GetFreeEndPosition());
+}
+
+// The sector after a stamped batch needs a stamp too, because recovery looks for a batch there.
+// Only a batch that fills the journal does not wait for that.
+bool Journal::CanSubmit(const Batch& batch) const {
+  const uint64_t free_end_position = GetFreeEndPosition();
+  return batch.end_position <= free_end_position &&
+         (!batch.IsStamped() ||
+          stamper_.IsStamped(std::min(batch.end_position + kMinSectorSize, free_end_position)));
 }
 
 void Journal::SubmitBatch(Batch& batch) {
-  EncodeTo(batch.header.data() + sizeof(Envelope),
-           BatchHeader{.salt = superblock_.salt,
-                       .position = batch.position,
-                       .previous_checksum = previous_checksum_,
-                       .boot_count = batch.boot_count,
-                       .durable_position = durable_position_,
-                       .checkpoint_position = checkpoint_position_,
-                       .payload_size = static_cast<uint32_t>(batch.end_position - batch.position -
-                                                             batch.header.size())});
-  SealInPlace(batch.header, kBatchMagic, batch.body_size);
-  Decoder(batch.header.span())(batch.checksum);
+  const BatchHeader header{.salt = superblock_.salt,
+                           .position = batch.position,
+                           .previous_checksum = previous_checksum_,
+                           .boot_count = batch.boot_count,
+                           .durable_position = durable_position_,
+                           .checkpoint_position = checkpoint_position_,
+                           .payload_size = batch.payload_size};
+  batch.IsStamped() ? WriteStampedBatch(batch, header) : WriteUnstampedBatch(batch, header);
   previous_checksum_ = batch.checksum;
   submitted_position_ = batch.end_position;
   batch.submit_time = loop_.GetTime();
   ++batch_count_;
   written_bytes_ += batch.end_position - batch.position;
+}
+
+void Journal::WriteStampedBatch(Batch& batch, const BatchHeader& header) {
+  batch.is_next_sector_stamped = stamper_.IsStamped(batch.end_position + kMinSectorSize);
+  batch.stamping_end_position = stamper_.GetEndPosition();
+  const auto size = static_cast<uint32_t>(batch.end_position - batch.position);
+  const Buffer prefix = std::exchange(sector_prefix_, {});
+  // A smaller allocation would not be aligned for direct I/O.
+  const Buffer bytes = Buffer::Allocate(std::max(prefix.size() + size, kDirectIoAlignment));
+  std::copy_n(prefix.data(), prefix.size(), bytes.data());
+  batch.checksum =
+      EncodeStampedBatch({.header = header,
+                          .size = size,
+                          .head_size = batch.head_size,
+                          .is_next_sector_stamped = batch.is_next_sector_stamped,
+                          .stamping_end_position = batch.stamping_end_position},
+                         batch.header.span().subspan(GetRecordsOffset(), batch.records_size),
+                         batch.payloads, stamps_, bytes.Slice(prefix.size(), size));
+  batch.header = {};
+  batch.payloads.clear();
+  device_.WriteRing(superblock_.GetJournal(), batch.position - prefix.size(),
+                    {bytes.Slice(0, prefix.size() + size)},
+                    [this, &batch] { OnBatchWritten(batch); });
+}
+
+void Journal::WriteUnstampedBatch(Batch& batch, BatchHeader header) {
+  if (batch.has_parity) header.payload_size += kBlockSize;
+  EncodeTo(batch.header.data() + sizeof(Envelope), header);
+  SealInPlace(batch.header, kBatchMagic, GetEncodedSize(header) + batch.records_size);
+  Decoder(batch.header.span())(batch.checksum);
   if (batch.has_parity) {
     Buffer parity = MakeParityMask(superblock_.salt, batch.position);
     XorBlocks(parity, batch.header);

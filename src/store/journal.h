@@ -11,6 +11,7 @@
 #include "store/device_io.h"
 #include "store/journal_format.h"
 #include "store/replica_record.h"
+#include "store/ring_stamper.h"
 #include "store/store_header.h"
 
 namespace walbd {
@@ -35,14 +36,22 @@ struct Batch {
   bool is_written = false;
   bool has_unhashed_payload = false;  // An entry's record has no EntryExtension.
   bool has_parity = false;
+  // A stamped batch ends at a multiple of this size. It is 0 for a batch of an earlier format.
+  uint32_t alignment = 0;
+  uint32_t head_size = 0;  // The offset of the payloads.
+  // The values of JournalState after the batch. They are set when it is submitted.
+  bool is_next_sector_stamped = false;
+  uint64_t stamping_end_position = 0;
   TimePoint submit_time;
   absl::InlinedVector<Touch, 2> touches;
   std::vector<Control> controls;  // Without the commit marks.
-  Buffer header;                  // Until it is submitted.
-  size_t body_size = 0;
+  Buffer header;                  // Has the records, until the batch is submitted.
+  size_t records_size = 0;
   BufferList payloads;
   uint32_t payload_size = 0;
   uint32_t entry_count = 0;
+
+  bool IsStamped() const { return alignment != 0; }
 };
 
 // Group-commits records to the circular journal. Positions only grow:
@@ -59,10 +68,12 @@ class Journal {
 
   // Recovery passes the checkpoint's state, then each batch that it reads.
   void StartRecovery(const JournalState& state);
-  Batch& AddRecoveredBatch(const BatchHeader& header, uint32_t checksum, uint64_t size,
+  Batch& AddRecoveredBatch(const BatchDescriptor& descriptor, uint32_t checksum,
                            uint32_t entry_count);
   static void Touch(Batch& batch, ReplicaRecord& replica);
-  void SetBootCount(uint64_t boot_count) { boot_count_ = boot_count; }
+  // Precedes the first record, which is a boot record. `state` is the end of the recovered journal.
+  // If `has_damage`, the free sectors get new stamps.
+  Task<> StartWriting(JournalState state, uint64_t boot_count, bool has_damage);
 
   // The caller adds the result to the replica and then calls TouchOpenBatch.
   StoredEntry AddEntry(uint64_t replica_id, const LogEntry& entry);
@@ -99,12 +110,20 @@ class Journal {
 
  private:
   Batch& GetOpenBatch(size_t record_size, size_t payload_size);
+  static void UpdateEndPosition(Batch& batch);
   void AppendRecord(Batch& batch, const auto&... values);
   // For a batch that is acknowledged, or that may be in flight before one that is.
   void AddParityToOpenBatch();
   void AddCommitRecord(ReplicaRecord& replica);
   void Submit();
+  // A batch must end at or below this position, so it never shares a block with the tail's batch.
+  uint64_t GetFreeEndPosition() const {
+    return RoundDown(tail_, kBlockSize) + superblock_.journal_size;
+  }
+  bool CanSubmit(const Batch& batch) const;
   void SubmitBatch(Batch& batch);
+  void WriteStampedBatch(Batch& batch, const BatchHeader& header);
+  void WriteUnstampedBatch(Batch& batch, BatchHeader header);
   void WritePayloadThenHeader(Batch& batch);
   void OnBatchWritten(Batch& batch);
   void RunDurableCallbacks();
@@ -114,6 +133,12 @@ class Journal {
   const Superblock& superblock_;
   const StoreHeader& header_;
   std::move_only_function<void()> on_durable_;
+  const SectorStamps stamps_;
+  RingStamper stamper_;
+  bool needs_stamping_ = false;  // The first stamped batch has to start `stamper_`.
+  // What precedes the head in its physical sector, if the store has moved to a device with larger
+  // sectors since a crash. The boot record's batch has to repeat those bytes.
+  Buffer sector_prefix_;
   std::deque<Batch> batches_;  // Durable, then submitted, then waiting. The last may take records.
   size_t durable_count_ = 0;
   size_t submitted_count_ = 0;

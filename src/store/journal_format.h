@@ -1,7 +1,8 @@
 #pragma once
 
-// A batch is a sealed header, which holds a BatchHeader and records, followed by the payloads of
-// its write entries and possibly a parity block (store/batch_parity.h).
+// A batch holds records and the payloads of its write entries. From format version 4 on it is
+// stamped (store/stamped_batch.h). An earlier batch is a sealed header, which holds a BatchHeader
+// and the records, followed by the payloads and possibly a parity block (store/batch_parity.h).
 
 #include <cstdint>
 #include <vector>
@@ -10,7 +11,8 @@
 
 namespace walbd {
 
-inline constexpr uint64_t kBatchMagic = 0x4a42'6462'6c61'77ULL;  // "walbdBJ"
+inline constexpr uint64_t kBatchMagic = 0x4a42'6462'6c61'77ULL;         // "walbdBJ"
+inline constexpr uint64_t kStampedBatchMagic = 0x5342'6462'6c61'77ULL;  // "walbdBS"
 inline constexpr uint64_t kMaxBatchHeaderSize = 32 * kKiB;
 inline constexpr uint64_t kMaxBatchPayloadSize = kMiB;
 
@@ -27,6 +29,32 @@ struct BatchHeader {
     visit(self.salt, self.position, self.previous_checksum, self.boot_count, self.durable_position,
           self.checkpoint_position, self.payload_size);
   }
+};
+
+// Starts a stamped batch. It is sealed by itself and fits in one sector, so a torn write leaves
+// either all or none of it.
+struct BatchDescriptor {
+  BatchHeader header;
+  uint32_t size = 0;       // Of the batch, with its padding.
+  uint32_t head_size = 0;  // The offset of the payloads.
+  uint32_t records_size = 0;
+  uint32_t records_checksum = 0;
+  // The values of JournalState after this batch.
+  bool is_next_sector_stamped = false;
+  uint64_t stamping_end_position = 0;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.header, self.size, self.head_size, self.records_size, self.records_checksum,
+          self.is_next_sector_stamped, self.stamping_end_position);
+  }
+};
+
+// What a recovery has found, until the replicas carry the consequence (StoreProperty).
+enum class JournalDamage : uint8_t {
+  kNone,
+  kLastBatch,     // The journal was cut before a damaged batch that may have been acknowledged.
+  kDurableBatch,  // The journal was cut before a batch that is known durable, or is unreadable.
+  kLast = kDurableBatch,
 };
 
 enum class RecordKind : uint8_t {

@@ -8,6 +8,7 @@
 #include "store/replica_record.h"
 #include "store/ring_reader.h"
 #include "store/sealed_record.h"
+#include "store/sector_stamp.h"
 
 namespace walbd {
 
@@ -17,9 +18,9 @@ struct ScannedBatch {
     StoredEntry stored;  // If control.kind is kEntry.
   };
 
-  BatchHeader header;
+  BatchDescriptor descriptor;  // An unstamped batch has only its header, size and head size.
+  bool is_stamped = false;
   uint32_t checksum = 0;
-  uint64_t size = 0;
   std::vector<Record> records;
   bool has_damaged_payload = false;
   uint64_t damaged_offset = 0;  // Of a damaged payload block, from the start of the batch.
@@ -32,16 +33,31 @@ struct RestoredBatch {
   Buffer block;
 };
 
+// What the stamps show about a position at which recovery has found no intact batch.
+enum class StampEvidence : uint8_t {
+  kNone,       // The sectors may be from before format version 4.
+  kUnwritten,  // No batch was completely written there, so none was acknowledged.
+  kDamaged,    // A batch may have been completely written there.
+};
+
 // Decodes and verifies the journal's batches, forward from a position.
 class JournalScanner {
  public:
   JournalScanner(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
                  uint64_t start_position)
-      : superblock_(superblock), reader_(loop, device, superblock.GetJournal(), start_position) {}
+      : superblock_(superblock),
+        stamps_(superblock),
+        reader_(loop, device, superblock.GetJournal(), RoundDown(start_position, kBlockSize)) {}
 
   // Returns the batch at `position`, if a valid header for that position is there. Positions do not
   // decrease between calls.
   Task<std::optional<ScannedBatch>> ReadBatch(uint64_t position);
+  // Examines the position of `state`, which is that of the last ReadBatch.
+  StampEvidence ExamineStamps(const JournalState& state);
+  // Returns the positions and the correct bytes of the physical sectors of the stamped `batch`,
+  // from the last ReadBatch, that differ from its payloads in memory.
+  std::vector<std::pair<uint64_t, Buffer>> ListCorrectedSectors(const ScannedBatch& batch,
+                                                                uint64_t sector_size) const;
   // Returns whether a header near `position`, of at least `min_boot_count`, was submitted when the
   // journal was durable beyond `position`.
   Task<bool> IsKnownDurable(uint64_t position, uint64_t min_boot_count);
@@ -51,17 +67,18 @@ class JournalScanner {
   // Returns whether a batch was written at `position`, and an unreadable block below `end_position`
   // may be the header of a later one. It follows an IsKnownDurable that returned false.
   bool HasUnreadableSuccessor(uint64_t position, uint64_t end_position);
-  // The size that the header at `position` claims, or one block. `position` is that of the last
-  // ReadBatch.
-  uint64_t GetHeaderSize(uint64_t position) const;
+  // The bytes at `position` that the last ReadBatch, of that position, needed to find a header.
+  uint64_t GetHeaderSize(uint64_t position);
   // The highest checkpoint log position that any header so far knew to be durable.
   uint64_t GetCheckpointPosition() const { return checkpoint_position_; }
 
  private:
   struct SealedHeader {
     Envelope envelope;
-    BatchHeader header;
-    Buffer records;
+    BatchDescriptor descriptor;
+    Buffer records;  // Of an unstamped batch.
+
+    bool IsStamped() const { return envelope.magic == kStampedBatchMagic; }
   };
 
   // Succeeds if a sealed header of this store, of any lap, is at `position`. The reader has the
@@ -73,6 +90,7 @@ class JournalScanner {
   std::optional<uint64_t> GetClaimedSize(ByteSpan block, uint64_t position) const;
 
   const Superblock& superblock_;
+  const SectorStamps stamps_;
   RingReader reader_;
   uint64_t checkpoint_position_ = 0;
 };

@@ -38,14 +38,17 @@ class Recovery {
   Status ClaimExtents();
   Task<Status> LoadSpill(ReplicaRecord& replica);
   bool IsLinked(const ScannedBatch& scanned, const JournalState& state) const {
-    return scanned.header.previous_checksum == state.previous_checksum &&
-           scanned.header.boot_count >= state.boot_count &&
-           state.position + scanned.size <= GetMaxPosition();
+    const BatchHeader& header = scanned.descriptor.header;
+    return header.previous_checksum == state.previous_checksum &&
+           header.boot_count >= state.boot_count &&
+           state.position + scanned.descriptor.size <= GetMaxPosition();
   }
   uint64_t GetMaxPosition() const {
-    return core_.flushed_state.position + core_.superblock.journal_size;
+    return RoundDown(core_.flushed_state.position, kBlockSize) + core_.superblock.journal_size;
   }
-  Task<bool> CorrectBatch(ScannedBatch& scanned);
+  Task<bool> SalvageBatch(JournalScanner& scanner, std::optional<ScannedBatch>& scanned,
+                          RecoveryResult& result);
+  Task<bool> CorrectBatch(const JournalScanner& scanner, ScannedBatch& scanned);
   Task<bool> RestoreBatch(JournalScanner& scanner, const JournalState& state,
                           std::optional<ScannedBatch>& scanned);
   Status ApplyBatch(ScannedBatch& scanned, JournalState& state);
@@ -59,7 +62,10 @@ class Recovery {
 };
 
 Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_replicas) {
-  if (checkpoint.journal.position % kBlockSize != 0 ||
+  if (checkpoint.journal.position % kMinSectorSize != 0 ||
+      (checkpoint.journal.position % kBlockSize != 0 &&
+       !checkpoint.journal.is_next_sector_stamped) ||
+      checkpoint.journal.stamping_end_position % kBlockSize != 0 ||
       checkpoint.journal.position > kMaxLogCounter) {
     return MakeError(ErrorCode::kCorruption, "a checkpoint has an illegal journal position");
   }
@@ -208,20 +214,26 @@ Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
 
 // Returns whether the batch is whole after the correction of single bytes. Such a batch was
 // damaged, not torn, so its entries may have been acknowledged.
-Task<bool> Recovery::CorrectBatch(ScannedBatch& scanned) {
+Task<bool> Recovery::CorrectBatch(const JournalScanner& scanner, ScannedBatch& scanned) {
   for (const ScannedBatch::Record& record : scanned.records) {
     const StoredEntry& stored = record.stored;
     if (stored.has_damage && !CorrectPayload(stored.entry, core_.superblock.salt, stored.hashes)) {
       co_return false;
     }
   }
+  std::vector<std::pair<uint64_t, Buffer>> writes;
+  if (scanned.is_stamped)
+    writes = scanner.ListCorrectedSectors(scanned, core_.device.GetPhysicalSectorSize());
   for (ScannedBatch::Record& record : scanned.records) {
     StoredEntry& stored = record.stored;
-    if (!std::exchange(stored.has_damage, false)) continue;
+    if (!std::exchange(stored.has_damage, false) || scanned.is_stamped) continue;
+    writes.emplace_back(stored.batch_position + stored.payload_offset,
+                        Buffer::CopyFrom(stored.entry.payload.span()));
+  }
+  for (const auto& [position, bytes] : writes) {
     Future<> written;
-    core_.device.WriteRing(core_.superblock.GetJournal(),
-                           stored.batch_position + stored.payload_offset,
-                           {Buffer::CopyFrom(stored.entry.payload.span())}, written.MakeCallback());
+    core_.device.WriteRing(core_.superblock.GetJournal(), position, {bytes},
+                           written.MakeCallback());
     co_await written;
   }
   core_.loop.CountEvent("store.payload_corrected");
@@ -244,12 +256,47 @@ Task<bool> Recovery::RestoreBatch(JournalScanner& scanner, const JournalState& s
   co_return true;
 }
 
+// The position of `result.state` has no intact, linked batch. Returns true if `scanned` is to be
+// applied nevertheless. Otherwise the journal ends there, and `result.damage` is set.
+Task<bool> Recovery::SalvageBatch(JournalScanner& scanner, std::optional<ScannedBatch>& scanned,
+                                  RecoveryResult& result) {
+  const JournalState& state = result.state;
+  const bool is_linked = scanned && IsLinked(*scanned, state);
+  const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
+  // An intact batch that is not linked is from before an earlier crash.
+  const bool may_be_torn = !is_durable && (is_linked || !scanned);
+  const StampEvidence evidence = may_be_torn ? scanner.ExamineStamps(state) : StampEvidence::kNone;
+  const bool may_be_complete = may_be_torn && evidence != StampEvidence::kUnwritten;
+  bool is_corrected = false;
+  if (may_be_complete && is_linked) is_corrected = co_await CorrectBatch(scanner, *scanned);
+  if (may_be_torn && evidence == StampEvidence::kNone && !is_corrected)
+    is_corrected = co_await RestoreBatch(scanner, state, scanned);
+  if (is_corrected) co_return true;
+
+  const uint64_t size =
+      is_linked ? scanned->descriptor.size : scanner.GetHeaderSize(state.position);
+  // In a full journal, the next block belongs to the first batch.
+  const bool has_space = state.position < GetMaxPosition();
+  bool is_unreadable = has_space && core_.device.HasUnreadableBlock(core_.superblock.GetJournal(),
+                                                                    state.position, size);
+  if (may_be_complete)
+    is_unreadable |= scanner.HasUnreadableSuccessor(state.position, GetMaxPosition());
+  result.has_read_error |= is_unreadable;
+  if (is_durable ? !is_linked : is_unreadable) {
+    result.damage = JournalDamage::kDurableBatch;
+  } else if (evidence == StampEvidence::kDamaged) {
+    result.damage = JournalDamage::kLastBatch;
+  } else if (is_linked && !is_unreadable) {
+    core_.loop.CountEvent(is_durable ? "store.damaged_payload" : "store.torn_batch");
+  }
+  co_return is_durable&& is_linked;
+}
+
 Status Recovery::ApplyBatch(ScannedBatch& scanned, JournalState& state) {
   const auto entry_count =
       std::ranges::count(scanned.records, RecordKind::kEntry,
                          [](const ScannedBatch::Record& record) { return record.control.kind; });
-  Batch& batch =
-      core_.journal.AddRecoveredBatch(scanned.header, scanned.checksum, scanned.size, entry_count);
+  Batch& batch = core_.journal.AddRecoveredBatch(scanned.descriptor, scanned.checksum, entry_count);
   for (const ScannedBatch::Record& record : scanned.records) {
     if (record.control.kind != RecordKind::kEntry) continue;
     if (const auto replica = replicas_.find(record.control.replica_id); replica != replicas_.end())
@@ -326,33 +373,11 @@ Task<Result<RecoveryResult>> Recovery::Run() {
   core_.journal.StartRecovery(state);
   core_.journal.SetCheckpointPosition(core_.checkpoints.GetDurablePosition());
   JournalScanner scanner(core_.loop, core_.device, core_.superblock, state.position);
-  const uint64_t max_position = GetMaxPosition();
   while (status) {
     std::optional<ScannedBatch> batch = co_await scanner.ReadBatch(state.position);
-    const bool is_linked = batch && IsLinked(*batch, state);
-    if (!is_linked || batch->has_damaged_payload) {
-      const bool is_durable = co_await scanner.IsKnownDurable(state.position, state.boot_count);
-      // An intact batch that is not linked is from before an earlier crash.
-      const bool may_be_torn = !is_durable && (is_linked || !batch);
-      bool is_corrected = false;
-      if (may_be_torn && is_linked) is_corrected = co_await CorrectBatch(*batch);
-      if (may_be_torn && !is_corrected) is_corrected = co_await RestoreBatch(scanner, state, batch);
-      if (is_corrected) {
-        status = ApplyBatch(*batch, state);
-        continue;
-      }
-      const uint64_t size = is_linked ? batch->size : scanner.GetHeaderSize(state.position);
-      // In a full journal, the next block belongs to the first batch.
-      bool is_unreadable =
-          state.position < max_position &&
-          core_.device.HasUnreadableBlock(core_.superblock.GetJournal(), state.position, size);
-      if (may_be_torn)
-        is_unreadable |= scanner.HasUnreadableSuccessor(state.position, max_position);
-      result.has_read_error |= is_unreadable;
-      result.has_lost_batch = is_durable ? !is_linked : is_unreadable;
-      if (is_linked && !is_unreadable)
-        core_.loop.CountEvent(is_durable ? "store.damaged_payload" : "store.torn_batch");
-      if (!is_durable || !is_linked) break;
+    if (!batch || !IsLinked(*batch, state) || batch->has_damaged_payload) {
+      const bool is_usable = co_await SalvageBatch(scanner, batch, result);
+      if (!is_usable) break;
     }
     status = ApplyBatch(*batch, state);
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "store/stamped_batch.h"
 
 namespace walbd {
 namespace {
@@ -196,6 +197,7 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
   bool is_freed = !replica_.IsReadable(after_seq + 1, core_.journal.GetIntactPosition());
   std::vector<LogEntry> entries;
   std::vector<BlockHashes> hashes;
+  std::vector<std::vector<uint8_t>> displaced_bytes;
   std::vector<std::pair<size_t, uint64_t>> flushed_entries;  // Index and journal position.
   uint64_t cost = 0;
   for (uint64_t seq = after_seq + 1; !is_freed && seq <= replica_.durable_seq; ++seq) {
@@ -207,10 +209,11 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
     }
     entries.push_back(stored.entry);
     hashes.push_back(stored.hashes);
+    displaced_bytes.push_back(stored.displaced_bytes);
   }
   OperationCounter reads;
   for (size_t first = 0, end = 0; first < flushed_entries.size(); first = end) {
-    const uint64_t position = flushed_entries[first].second;
+    const uint64_t position = RoundDown(flushed_entries[first].second, kBlockSize);
     uint64_t end_position = position;
     for (; end < flushed_entries.size() &&
            flushed_entries[end].second - end_position <= kMaxJournalReadGap &&
@@ -219,7 +222,7 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
       end_position = flushed_entries[end].second +
                      entries[flushed_entries[end].first].blocks.count * kBlockSize;
     }
-    const Buffer run = Buffer::Allocate(end_position - position);
+    const Buffer run = Buffer::Allocate(RoundUp(end_position - position, kBlockSize));
     core_.device.ReadRing(core_.superblock.GetJournal(), position, run, reads);
     for (size_t index = first; index < end; ++index) {
       LogEntry& entry = entries[flushed_entries[index].first];
@@ -228,6 +231,8 @@ Task<> ReplicaReader::RunReadEntries(uint64_t after_seq, uint32_t max_blocks,
     }
   }
   co_await reads.WaitUntilAtMost(0);
+  for (const auto& [index, position] : flushed_entries)
+    RestoreDisplacedBytes(displaced_bytes[index], entries[index].payload.span());
   if (!flushed_entries.empty()) {
     core_.loop.CountEvent("store.retained_entries_read");
     is_freed = flushed_entries.front().second < core_.journal.GetIntactPosition();

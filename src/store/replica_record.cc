@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "store/stamped_batch.h"
 
 namespace walbd {
 namespace {
@@ -113,6 +114,11 @@ uint32_t ReplicaRecord::RetireEntry() {
   ReleaseExtents(entry);
   RecordChange(entry);
   if (entry.kind == EntryKind::kEpochStart) base.flushed_epoch = MakeEpochRecord(entry);
+  if (stored.is_stamped && entry.position.seq > released_seq) {
+    stored.displaced_bytes = CopyDisplacedBytes(entry.payload.span());
+  } else if (stored.is_stamped) {
+    stored.is_in_journal = false;  // No peer needs it, and it is about to be freed.
+  }
   entry.payload = Buffer();
   base.flushed_seq = ++flushed_seq;
   return entry.GetCost();

@@ -45,9 +45,12 @@ struct StoredEntry {
   BlockHashes hashes;
   uint64_t batch_position = 0;
   uint32_t payload_offset = 0;  // From the start of the batch.
-  bool is_in_journal = true;    // False if it was recovered from a spill.
+  bool is_stamped = false;      // Whether its batch is.
+  bool is_in_journal = true;    // False if it is from a spill, or cannot be read back.
   bool has_damage = false;
   bool is_superseded = false;  // A later committed write covers at least one of its blocks.
+  // What the stamps replace in the journal's copy of the payload. It is set at the flush.
+  std::vector<uint8_t> displaced_bytes;
 };
 
 struct CopierState {

@@ -49,6 +49,7 @@ std::deque<RingReader::Slab>::const_iterator RingReader::FindSlab(uint64_t posit
 
 void RingReader::PrefetchBlock(uint64_t position) const {
   if (!IsReady(position + kBlockSize)) return;
+  position = RoundDown(position, kBlockSize);
   const auto slab = FindSlab(position);
   const uint8_t* block = slab->bytes.data() + (position - slab->position);
   for (size_t offset = 0; offset < kBlockSize; offset += kCacheLineSize)

@@ -24,9 +24,9 @@ class RingReader {
   Task<> WaitUntilReady(uint64_t end_position);
   // The bytes are ready and not dropped. The result shares the reader's memory where it can.
   Buffer GetBytes(uint64_t position, uint64_t size) const;
-  // Whether the block at `position`, which is ready, stands in for one that could not be read.
-  bool IsUnreadable(uint64_t position) const {
-    return device_.HasUnreadableBlock(region_, position, kBlockSize);
+  // Whether any of `size` ready bytes at `position` stands in for one that could not be read.
+  bool IsUnreadable(uint64_t position, uint64_t size = kBlockSize) const {
+    return device_.HasUnreadableBlock(region_, position, size);
   }
   // Starts to load the block at `position`, which is not dropped, into the processor's cache.
   void PrefetchBlock(uint64_t position) const;

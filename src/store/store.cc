@@ -69,6 +69,8 @@ class DiskStore final : public Store {
     co_await core_.checkpoints.ScrubMirrors();
   }
   bool WasClosedCleanly() const override { return was_closed_cleanly_; }
+  bool HasDamagedLastBatch() const override { return GetJournalDamage() != JournalDamage::kNone; }
+  Task<> ClearDamagedLastBatch() override { return RecordJournalDamage(JournalDamage::kNone); }
   std::vector<ReplicaLog*> GetReplicas() override;
   Result<ReplicaLog*> CreateReplica(uint64_t replica_id, uint64_t block_count,
                                     ByteSpan metadata) override;
@@ -90,6 +92,8 @@ class DiskStore final : public Store {
     core_.checkpoints.ResumeCompaction();
     flusher_.Start();
   }
+  JournalDamage GetJournalDamage() const;
+  Task<> RecordJournalDamage(JournalDamage damage);
   Task<Status> JournalStoreRecord(RecordKind kind, uint64_t value);
   Task<> FailWhenOutOfSpace() {
     do {
@@ -133,6 +137,19 @@ Task<Status> DiskStore::RunUntilFailure(Task<Status> task) {
   co_return status;
 }
 
+JournalDamage DiskStore::GetJournalDamage() const {
+  const ByteSpan value = GetProperty(StoreProperty::kJournalDamage);
+  if (value.empty()) return JournalDamage::kNone;
+  return std::min(JournalDamage{value.front()}, JournalDamage::kLast);
+}
+
+Task<> DiskStore::RecordJournalDamage(JournalDamage damage) {
+  if (damage == GetJournalDamage()) co_return;
+  Future<> durable;
+  SetProperty(StoreProperty::kJournalDamage, Encode(damage), durable.MakeCallback());
+  co_await durable;
+}
+
 Task<Status> DiskStore::JournalStoreRecord(RecordKind kind, uint64_t value) {
   const ControlRecord record{.kind = kind, .value = value};
   for (const auto& replica : core_.replicas) replica->Apply(record);
@@ -168,27 +185,34 @@ Task<Status> DiskStore::Boot(StoreOptions options) {
   const uint64_t position = state.position + state.progress_offset;
   const bool is_old_copy =
       state.boot_count < expected.boot_count || position < expected.durable_position;
-  const bool is_suspect = is_old_copy || recovered->has_lost_batch;
+  const JournalDamage damage = std::max(recovered->damage, GetJournalDamage());
+  const bool has_lost_batch = damage == JournalDamage::kDurableBatch;
+  const bool is_suspect = is_old_copy || has_lost_batch;
+  // New stamps and the boot record overwrite the evidence of the damage.
+  if (GetFormatVersion() >= kFeatureFormatVersion) co_await RecordJournalDamage(damage);
   if (is_suspect) {
-    core_.loop.CountEvent(recovered->has_lost_batch ? "store.lost_header" : "store.old_copy");
-    spdlog::error("store {:016x} {}; every replica on it will be replaced",
-                  core_.superblock.store_id,
-                  recovered->has_lost_batch ? "has a damaged journal batch"
-                                            : "is behind its published progress");
+    core_.loop.CountEvent(has_lost_batch ? "store.lost_header" : "store.old_copy");
+    spdlog::error(
+        "store {:016x} {}; every replica on it will be replaced", core_.superblock.store_id,
+        has_lost_batch ? "has a damaged journal batch" : "is behind its published progress");
   }
+  if (!is_suspect && damage == JournalDamage::kLastBatch)
+    core_.loop.CountEvent("store.damaged_last_batch");
   was_closed_cleanly_ = state.is_closed;
   boot_count_ = std::max(state.boot_count, expected.boot_count) + 1;
   progress_offset_ = std::max(position, expected.durable_position) - state.position;
   for (const auto& record : core_.replicas) {
     if (!record->is_deleted) AddLog(*record);
   }
-  core_.journal.SetBootCount(boot_count_);
-  // The boot record may need the flusher to free space. In place of a lost header it does not, and
-  // an earlier checkpoint could hide the damage from the next recovery.
-  if (!recovered->has_lost_batch) StartFlushing();
+  co_await core_.journal.StartWriting(state, boot_count_, damage != JournalDamage::kNone);
+  // The boot record may need the flusher to free space, unless it replaces a lost header. Before
+  // format version 4, an earlier checkpoint could hide that loss from the next recovery.
+  const bool delays_flusher = recovered->damage == JournalDamage::kDurableBatch;
+  if (!delays_flusher) StartFlushing();
   Status status = co_await JournalStoreRecord(
       is_suspect ? RecordKind::kSuspectBoot : RecordKind::kBoot, progress_offset_);
-  if (recovered->has_lost_batch) StartFlushing();
+  if (delays_flusher) StartFlushing();
+  if (is_suspect) co_await RecordJournalDamage(JournalDamage::kNone);
   co_return status;
 }
 

@@ -89,6 +89,11 @@ class Store {
   virtual const DurationHistogram& GetJournalWriteLatency() const = 0;
   // False if the previous boot ended without Close.
   virtual bool WasClosedCleanly() const = 0;
+  // Whether a recovery has cut a damaged last batch off the journal, so that each replica may have
+  // forgotten acknowledged mutations. It stays true, across restarts, until ClearDamagedLastBatch.
+  virtual bool HasDamagedLastBatch() const = 0;
+  // Resumes when HasDamagedLastBatch is durably false.
+  virtual Task<> ClearDamagedLastBatch() = 0;
 
   // Nothing of a higher format version may be stored.
   virtual uint32_t GetFormatVersion() const = 0;

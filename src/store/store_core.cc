@@ -96,6 +96,8 @@ void AdvanceJournalState(const Batch& batch, JournalState& state) {
   state.position = batch.end_position;
   state.previous_checksum = batch.checksum;
   state.boot_count = batch.boot_count;
+  state.is_next_sector_stamped = batch.is_next_sector_stamped;
+  state.stamping_end_position = batch.stamping_end_position;
   for (const auto& [replica, record] : batch.controls) {
     if (replica != nullptr) continue;
     state.is_closed = record.kind == RecordKind::kClose;

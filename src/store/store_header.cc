@@ -17,7 +17,8 @@ constexpr uint64_t kMaxPropertiesSize = kHeaderRegionSize - kPropertiesOffsets[1
 static_assert(kPropertiesOffsets[0] + kMaxPropertiesSize <= kRootOffsets[1]);
 static_assert(GetMaxPropertySize(StoreProperty::kHolder) +
                   GetMaxPropertySize(StoreProperty::kRevocations) +
-                  GetMaxPropertySize(StoreProperty::kScrubPosition) + kBlockSize <=
+                  GetMaxPropertySize(StoreProperty::kScrubPosition) +
+                  GetMaxPropertySize(StoreProperty::kJournalDamage) + kBlockSize <=
               kMaxPropertiesSize);
 
 // Returns nothing if the copy is torn, damaged, or left from an earlier format.

@@ -12,12 +12,13 @@ enum class StoreProperty : uint8_t {
   kHolder,
   kRevocations,
   kScrubPosition,
-  kLast = kScrubPosition
+  kJournalDamage,
+  kLast = kJournalDamage
 };
 
 // The properties share one record of 252 KiB.
 constexpr size_t GetMaxPropertySize(StoreProperty key) {
-  if (key == StoreProperty::kScrubPosition) return 64;
+  if (key == StoreProperty::kScrubPosition || key == StoreProperty::kJournalDamage) return 64;
   return key == StoreProperty::kRevocations ? 240 * kKiB : 4 * kKiB;
 }
 

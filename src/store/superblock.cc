@@ -10,6 +10,7 @@
 #include "store/foreign_signatures.h"
 #include "store/journal_format.h"
 #include "store/sealed_record.h"
+#include "store/sector_stamp.h"
 
 namespace walbd {
 namespace {
@@ -70,10 +71,12 @@ Task<Status> WriteSuperblock(Device& device, Superblock superblock) {
 }
 
 // Writing every block once means that no later journal write has to allocate space.
-Task<Status> ZeroJournal(Device& device, RingRegion journal) {
-  const Buffer zeros = Buffer::AllocateZeroed(kMinJournalSize);
-  for (uint64_t position = 0; position < journal.size; position += zeros.size()) {
-    Buffer data = zeros.Slice(0, std::min(zeros.size(), journal.size - position));
+Task<Status> WriteBlankJournal(Device& device, Superblock superblock) {
+  const RingRegion journal = superblock.GetJournal();
+  const SectorStamps stamps(superblock);
+  for (uint64_t position = 0; position < journal.size; position += kMinJournalSize) {
+    Buffer data =
+        stamps.MakeBlankSectors(position, std::min(kMinJournalSize, journal.size - position));
     Status status = co_await WriteDevice(device, journal.offset + position, std::move(data),
                                          Device::Durability::kAfterSync);
     if (!status) co_return status;
@@ -96,8 +99,10 @@ Task<Error> ClassifyDeviceWithoutSuperblock(Device& device) {
   if (device.GetSize() >= kHeaderRegionSize + kMinJournalSize) {
     const Result<Buffer> journal = co_await ReadDevice(device, kHeaderRegionSize, kMinJournalSize);
     if (!journal) co_return journal.error();
-    for (uint64_t offset = 0; offset < journal->size(); offset += kBlockSize) {
-      if (PeekEnvelope(journal->span().subspan(offset), kBatchMagic, kMinJournalSize)) {
+    for (uint64_t offset = 0; offset < journal->size(); offset += kMinSectorSize) {
+      const ByteSpan bytes = journal->span().subspan(offset);
+      if (PeekEnvelope(bytes, kBatchMagic, kMinJournalSize) ||
+          PeekEnvelope(bytes, kStampedBatchMagic, kMinJournalSize)) {
         co_return Error{ErrorCode::kCorruption,
                         "the device has the journal of a store, but no superblock"};
       }
@@ -187,7 +192,7 @@ Task<Result<StoreIdentity>> FormatStore(EventLoop& loop, Device& device, FormatO
   }
   if (status) status = co_await EraseSignaturesBeforeFormat(device);
   if (status) status = co_await WriteSuperblock(device, *superblock);
-  if (status) status = co_await ZeroJournal(device, superblock->GetJournal());
+  if (status) status = co_await WriteBlankJournal(device, *superblock);
   if (status) status = co_await FormatCheckpointLog(device, *superblock);
   superblock->is_formatted = true;
   if (status) status = co_await WriteSuperblock(device, *superblock);

@@ -9,6 +9,8 @@ from harness.cluster import BLOCK_SIZE
 from harness.disks import copy_store, read_nonzero_blocks
 from harness.volume import connect
 
+SECTOR_SIZE = 512
+BATCH_MAGIC = b"walbdBS\0"
 OLD_CONTENT = b"old." * (BLOCK_SIZE // 4)
 NEW_CONTENT = b"new." * (BLOCK_SIZE // 4)
 # Longer than a new session waits for the third replica after a crash, which can be twice 10 s.
@@ -74,23 +76,31 @@ def test_r9_rollback_in_place_does_not_lose_a_write(cluster, volume):
     check_read_while_node1_is_away(cluster, volume)
 
 
-@pytest.mark.parametrize("block_indexes", [
+@pytest.mark.parametrize("sector_indexes", [
     pytest.param([0], id="header"), pytest.param([1], id="payload"),
-    pytest.param([1, 2], id="payload_and_parity", marks=pytest.mark.xfail(
-        raises=StaleReadError, reason="two damaged blocks look like a torn write"))])
-def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volume, block_indexes):
+    pytest.param(range(9), id="whole_batch")])
+def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volume, sector_indexes):
     path = cluster.get_store_path("node0")
     image_path = path.with_suffix(".old")
     write_to_two_replicas_and_crash(cluster, volume, image_path)
-    # The journal precedes the block region. Undoing the later blocks makes this the last batch.
-    blocks = dict(read_nonzero_blocks(path))
-    payload_offset = min(offset for offset, block in blocks.items() if block == NEW_CONTENT)
+    # The journal precedes the block region. Undoing the later sectors makes this the last batch.
+    sectors = {offset + start: block[start:start + SECTOR_SIZE]
+               for offset, block in read_nonzero_blocks(path)
+               for start in range(0, BLOCK_SIZE, SECTOR_SIZE)}
+
+    def find_payload(content):
+        return min(offset for offset, sector in sectors.items() if sector.startswith(content[:256]))
+
+    payload_offset = find_payload(NEW_CONTENT)
+    header_offset = max(offset for offset, sector in sectors.items()
+                        if offset < payload_offset and sector[8:16] == BATCH_MAGIC)
+    damaged_offsets = [payload_offset + (index - 1) * SECTOR_SIZE if index else header_offset
+                       for index in sector_indexes]
     copy_store(image_path, path)
     # A batch with a commit mark may lie between the two writes.
-    first_offset = min(offset for offset, block in blocks.items() if block == OLD_CONTENT)
+    first_offset = find_payload(OLD_CONTENT)
     with path.open("r+b") as store:
         store.seek(first_offset)
-        for offset in range(first_offset, payload_offset + 2 * BLOCK_SIZE, BLOCK_SIZE):
-            is_damaged = (offset - payload_offset) // BLOCK_SIZE + 1 in block_indexes
-            store.write(bytes(512) + blocks[offset][512:] if is_damaged else blocks[offset])
+        for offset in range(first_offset, payload_offset + BLOCK_SIZE, SECTOR_SIZE):
+            store.write(bytes(SECTOR_SIZE) if offset in damaged_offsets else sectors[offset])
     check_read_while_node1_is_away(cluster, volume)

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "store/sector_stamp.h"
 #include "tests/fuzz/fuzz_cluster.h"
 
 // Replaces the function of ISA-L, so that every change has a valid CRC32C and reaches the parsers.
@@ -32,14 +33,25 @@ struct Image {
   std::vector<ByteRange> metadata_ranges;  // On the disk of node 0.
 };
 
-// The workload fills each block with one value, so any other block is metadata.
+// The workload fills each block with one value, and a blank block of the journal has only zeros.
+// Both have stamps in the journal.
+bool IsMetadata(ByteSpan block) {
+  for (size_t offset = 0; offset < kBlockSize; offset += kMinSectorSize) {
+    if (std::ranges::count(block.subspan(offset, kSectorDataSize), block.front()) !=
+        kSectorDataSize)
+      return true;
+  }
+  return false;
+}
+
 Image TakeImage(FuzzCluster& cluster) {
   Image image{.snapshot = cluster.TakeSnapshot()};
   const sim::DiskImage& disk = image.snapshot.images[0];
   for (const uint64_t index : disk.ListAllocatedBlocks(0, UINT64_MAX)) {
     ByteSpan block(disk.GetBlock(index), kBlockSize);
-    if (std::ranges::count(block, block.front()) == kBlockSize) continue;
-    while (block.back() == 0) block = block.first(block.size() - 1);
+    if (!IsMetadata(block)) continue;
+    while (block.back() == 0 || (block.size() - 1) % kMinSectorSize >= kSectorDataSize)
+      block = block.first(block.size() - 1);
     image.metadata_ranges.push_back({index * kBlockSize, block.size() + kTrailingZeroCount});
   }
   return image;

@@ -37,10 +37,15 @@ def read_nonzero_blocks(path: Path) -> Iterator[tuple[int, bytes]]:
                     yield offset, block
 
 
+def is_blank(block: bytes) -> bool:
+    """Returns whether `block` has only zeros and the stamps that end the journal's sectors."""
+    return all(block.startswith(bytes(504), start) for start in range(0, BLOCK_SIZE, 512))
+
+
 def find_blocks(path: Path, *, with_client_data: bool) -> list[int]:
     """Returns the offsets of the blocks that hold the load client's data, or anything else."""
     return [offset for offset, block in read_nonzero_blocks(path)
-            if (CLIENT_DATA_SIGNATURE in block) == with_client_data]
+            if (CLIENT_DATA_SIGNATURE in block) == with_client_data and not is_blank(block)]
 
 
 def flip_bits(path: Path, block_offsets: list[int]) -> None:

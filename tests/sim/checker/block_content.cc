@@ -9,13 +9,14 @@ namespace walbd::sim {
 namespace {
 
 constexpr unsigned kBlockIndexBits = 24;
+constexpr uint64_t kWordMultiplier = 0x9e3779b97f4a7c15;
 
 bool has_crc_collisions = false;
 
 void FillCell(uint64_t write_id, uint64_t cell, uint8_t* output) {
   const uint64_t size = CellRange{cell, cell + 1}.GetSize();
   uint64_t word = write_id == kZeroContent ? 0 : MakeContentTag(write_id, cell / kCellsPerBlock);
-  const uint64_t increment = word * 0x9e3779b97f4a7c15 * (2 * (cell % kCellsPerBlock) + 1);
+  const uint64_t increment = word * kWordMultiplier * (2 * (cell % kCellsPerBlock) + 1);
   uint64_t position = 0;
   for (; position + sizeof(word) <= size; position += sizeof(word), word += increment) {
     std::memcpy(output + position, &word, sizeof(word));
@@ -45,6 +46,11 @@ uint64_t ReadContentTag(const uint8_t* cell_bytes) {
   uint64_t tag = 0;
   std::memcpy(&tag, cell_bytes, sizeof(tag));
   return tag;
+}
+
+bool IsBlockStart(const uint8_t* bytes) {
+  const uint64_t tag = ReadContentTag(bytes);
+  return tag != 0 && ReadContentTag(bytes + sizeof(tag)) == tag + (tag * kWordMultiplier);
 }
 
 void SetCrcCollisions(bool has_collisions) { has_crc_collisions = has_collisions; }

@@ -45,6 +45,9 @@ uint64_t MakeContentTag(uint64_t write_id, uint64_t block);
 uint64_t GetTaggedWriteId(uint64_t tag);
 uint64_t GetTaggedBlock(uint64_t tag);
 uint64_t ReadContentTag(const uint8_t* cell_bytes);
+// Whether the 16 bytes at `bytes` are the first ones of a written block. In the journal, a block
+// may start at any sector.
+bool IsBlockStart(const uint8_t* bytes);
 
 // While it is set, most blocks have the CRC32C of a block of zeros, and the others 0 or 1,
 // whichever writes their cells come from. It applies to the whole process, and is set between

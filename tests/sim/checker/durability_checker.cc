@@ -1,11 +1,16 @@
 #include "tests/sim/checker/durability_checker.h"
 
+#include "io/device.h"
+
 namespace walbd::sim {
 
 void DurabilityChecker::RecordDurableBlock(size_t node_index, const uint8_t* bytes) {
-  DurableCopies& copies =
-      copies_by_tag_.try_emplace(ReadContentTag(bytes), DurableCopies{node_index}).first->second;
-  if (copies.first_node_index != node_index) copies.has_second_node = true;
+  for (const uint8_t* sector = bytes; sector < bytes + kBlockSize; sector += kMinSectorSize) {
+    if (!IsBlockStart(sector)) continue;
+    DurableCopies& copies =
+        copies_by_tag_.try_emplace(ReadContentTag(sector), DurableCopies{node_index}).first->second;
+    if (copies.first_node_index != node_index) copies.has_second_node = true;
+  }
 }
 
 Status DurabilityChecker::CheckAcknowledgedWrite(uint64_t write_id, CellRange cells) const {

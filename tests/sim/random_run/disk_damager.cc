@@ -4,9 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "metadata/catalog.h"
 #include "metadata/registration.h"
+#include "store/journal_format.h"
+#include "store/sealed_record.h"
+#include "store/sector_stamp.h"
 
 namespace walbd::sim {
 namespace {
@@ -17,6 +21,7 @@ constexpr Duration kPublicationDelay = 10s;
 struct RecoveredStore {
   uint64_t store_id = 0;
   StoreProgress progress;
+  bool has_damaged_last_batch = false;
 };
 
 // Opens a copy of `image` in a simulation of its own. Returns nullopt if it holds no usable store.
@@ -28,19 +33,23 @@ std::optional<RecoveredStore> RecoverStore(const DiskImage& image, uint64_t disk
   const auto store =
       simulation.RunTask(Store::Open(process, disk.Open(process), {.accepts_read_errors = true}));
   if (!store) return std::nullopt;
-  RecoveredStore recovered{(*store)->GetIdentity().store_id, (*store)->GetProgress()};
+  RecoveredStore recovered{(*store)->GetIdentity().store_id, (*store)->GetProgress(),
+                           (*store)->HasDamagedLastBatch()};
   --recovered.progress.boot_count;
   return recovered;
 }
 
-// Returns the size of `block` without its trailing zeros.
+// Returns the size of `block` without its trailing zeros and journal stamps.
 uint64_t GetUsedSize(const uint8_t* block) {
   uint64_t size = kBlockSize;
-  while (size > 0 && block[size - 1] == 0) --size;
+  while (size > 0 && (block[size - 1] == 0 || (size - 1) % kSectorSize >= kSectorDataSize)) --size;
   return size;
 }
 
 bool IsGuestData(const uint8_t* block) {
+  for (uint64_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
+    if (IsBlockStart(block + offset)) return true;
+  }
   for (uint64_t cell = 0; cell < kCellsPerBlock; ++cell) {
     const uint8_t* bytes = block + kCellOffsets[cell];
     const uint64_t tag = ReadContentTag(bytes);
@@ -62,6 +71,25 @@ std::vector<uint64_t> ListBlockOffsets(const Disk& disk, BlockClass block_class)
       offsets.push_back(index * kBlockSize);
     }
   }
+  return offsets;
+}
+
+std::vector<uint64_t> ListSectorsOfLastBatch(const Disk& disk, uint64_t journal_size) {
+  BatchDescriptor last;
+  for (uint64_t offset = 0; offset < journal_size; offset += kSectorSize) {
+    const uint8_t* block = disk.GetImage().GetBlock((kHeaderRegionSize + offset) / kBlockSize);
+    const std::optional<ByteSpan> body =
+        UnsealRecord({block + (offset % kBlockSize), kSectorSize}, kStampedBatchMagic);
+    BatchDescriptor descriptor;
+    if (body && Decode(*body, descriptor) &&
+        std::tie(descriptor.header.boot_count, descriptor.header.position) >
+            std::tie(last.header.boot_count, last.header.position)) {
+      last = descriptor;
+    }
+  }
+  std::vector<uint64_t> offsets;
+  for (uint64_t offset = 0; offset < last.size; offset += kSectorSize)
+    offsets.push_back(kHeaderRegionSize + ((last.header.position + offset) % journal_size));
   return offsets;
 }
 
@@ -116,7 +144,8 @@ void DiskDamager::DamageBlocks(NodeHost& node) {
   RecordDamage(node);
   has_damaged_blocks_ = has_ever_damaged_blocks_ = true;
   cluster_.GetSimulation().CountEvent("fault.blocks_damaged");
-  // Damage to the newest journal batch looks like a torn write until that batch is published.
+  // Before format version 4, damage to the newest batch looks like a torn write until it is
+  // published.
   if (is_serving) {
     cluster_.GetMetadataServer().SetDown(false);
     node.SetMetadataFaults({});
@@ -129,13 +158,34 @@ void DiskDamager::DamageBlocks(NodeHost& node) {
   }
   const auto expected = RecoverStore(original, disk.GetSize());
   const auto recovered = RecoverStore(disk.GetImage(), disk.GetSize());
-  if (recovered && expected && recovered->progress != expected->progress) {
+  if (recovered && expected && recovered->progress != expected->progress &&
+      !recovered->has_damaged_last_batch) {
     const DiskImage damaged = disk.TakeSnapshot();
     if (!IsBehindPublishedProgress(damaged, disk.GetSize())) {
       spdlog::info("undoing the damage to {}", node.GetName());
       disk.RestoreSnapshot(original);
     }
   }
+}
+
+void DiskDamager::DamageLastBatch(NodeHost& node) {
+  Random& random = cluster_.GetSimulation().GetRandom();
+  Disk& disk = node.GetDisk();
+  node.Kill();
+  disk.CutPower();
+  const std::vector<uint64_t> offsets =
+      ListSectorsOfLastBatch(disk, node.GetOptions().journal_size);
+  if (offsets.empty()) return;
+  constexpr std::array kProbabilities = {0.1, 0.5, 1.0};
+  const double probability = random.ChooseElement(kProbabilities);
+  const std::vector<uint8_t> sector(kSectorSize, random.GenerateBool() ? 0 : random.Generate());
+  for (const uint64_t offset : offsets) {
+    if (random.GenerateBool(probability)) disk.WriteBytes(offset, sector);
+  }
+  spdlog::info("erasing sectors of the batch at offset {} of {}", offsets.front(), node.GetName());
+  cluster_.GetSimulation().CountEvent("fault.last_batch_damaged");
+  RecordDamage(node);
+  has_damaged_blocks_ = has_ever_damaged_blocks_ = true;
 }
 
 void DiskDamager::TakeSnapshot(NodeHost& node) {
@@ -173,8 +223,8 @@ void DiskDamager::RecordDamage(NodeHost& node) {
 void DiskDamager::CheckEvent(const std::string& host, std::string_view event_name) {
   constexpr auto kDamageEvents = std::to_array<std::string_view>(
       {"node.store_damaged", "replica.diverged", "replica.rollback_detected",
-       "store.checksum_sector_damaged", "store.damaged_payload", "store.lost_header",
-       "store.old_copy"});
+       "store.checksum_sector_damaged", "store.damaged_last_batch", "store.damaged_payload",
+       "store.lost_header", "store.old_copy"});
   // A resync passes a block's checksum error on to the target. One that is interrupted leaves
   // blocks that do not match their checksums, until it copies them again.
   if (event_name.starts_with("replica.resync_")) resyncing_hosts_.insert(host);

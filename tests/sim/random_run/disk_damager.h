@@ -37,7 +37,11 @@ class DiskDamager {
   // is, it runs the simulation until the damaged blocks are older than the published progress.
   void DamageBlocks(NodeHost& node);
 
-  // True during that time, in which the node must keep running.
+  // Cuts the power and erases sectors of the newest journal batch, whether or not it is published.
+  // Does nothing more to a journal from before format version 4.
+  void DamageLastBatch(NodeHost& node);
+
+  // True during the wait of DamageBlocks, in which the node must keep running.
   bool IsWaitingForPublication() const { return is_waiting_for_publication_; }
 
   // The node may report failed checksums and a failed recovery from now on, but no lost data.
@@ -74,7 +78,10 @@ class DiskDamager {
 
 enum class BlockClass : uint8_t { kGuestData, kMetadata };
 
-// Returns the offsets of the nonzero blocks of one class, judged by their content alone.
+// Returns the offsets of the nonblank blocks of one class, judged by their content alone.
 std::vector<uint64_t> ListBlockOffsets(const Disk& disk, BlockClass block_class);
+
+// Returns the offsets of the sectors of the newest stamped batch in a journal of `journal_size`.
+std::vector<uint64_t> ListSectorsOfLastBatch(const Disk& disk, uint64_t journal_size);
 
 }  // namespace walbd::sim

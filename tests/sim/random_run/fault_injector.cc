@@ -320,7 +320,7 @@ Task<> FaultInjector::RollBackDisk() {
 Task<> FaultInjector::DamageBlocks() {
   NodeHost& node = damager_.ChooseNode(ChooseNode());
   if (random_.GenerateBool()) node.Kill(ChooseKillMode());
-  damager_.DamageBlocks(node);
+  random_.GenerateBool(0.25) ? damager_.DamageLastBatch(node) : damager_.DamageBlocks(node);
   co_await RestartAfterOutage(node);
 }
 

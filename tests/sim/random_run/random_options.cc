@@ -18,6 +18,7 @@ NodeHostOptions GenerateNodeOptions(Random& random) {
   node.disk.long_delay_probability = ChooseValue(random, {0.0, 0.002, 0.02});
   node.disk.max_long_delay = ChooseValue<Duration>(random, {5ms, 50ms});
   node.disk.bytes_per_second = ChooseValue(random, {100 * kMiB, 2 * kGiB});
+  node.disk.physical_sector_size = ChooseValue(random, {kSectorSize, kBlockSize});
   node.replica.resync_bytes_per_second = ChooseValue(random, {4 * kMiB, 400 * kMiB});
   node.replica.scrub_interval = ChooseValue<Duration>(random, {30s, 24h, 24h});
   return node;

@@ -13,10 +13,17 @@ using BlockBytes = std::array<uint8_t, kBlockSize>;
 struct Operation {
   // For a read or a write: the caller's memory for block `index`.
   uint8_t* GetBlock(uint64_t index) const { return blocks[index - begin_index]; }
+  // Returns a mask of the sectors of block `index` that the operation covers.
+  uint8_t GetSectorMask(uint64_t index) const {
+    return (index == begin_index ? first_sector_mask : 0xff) &
+           (index + 1 == end_index ? last_sector_mask : 0xff);
+  }
 
   DiskOperation type = DiskOperation::kRead;
   uint64_t begin_index = 0;
   uint64_t end_index = 0;
+  uint8_t first_sector_mask = 0xff;
+  uint8_t last_sector_mask = 0xff;
   BufferList buffers;
   Callback<Status> done;
   bool is_durable = false;
@@ -43,6 +50,19 @@ uint8_t GenerateSectorMask(Random& random) {
   return random.GenerateBool() ? 0xff : 0;
 }
 
+// Replaces the buffers of `write`, of `size` bytes at `offset`, with one of whole blocks.
+void PadToBlocks(uint64_t offset, uint64_t size, Operation& write) {
+  const uint64_t start = offset % kBlockSize;
+  const Buffer blocks = Buffer::Allocate(RoundUp(start + size, kBlockSize));
+  uint8_t* output = blocks.data() + start;
+  for (const Buffer& buffer : write.buffers)
+    output = std::copy_n(buffer.data(), buffer.size(), output);
+  write.buffers = {blocks};
+  write.first_sector_mask = static_cast<uint8_t>(0xff << (start / kSectorSize));
+  write.last_sector_mask =
+      static_cast<uint8_t>(0xff >> ((blocks.size() - start - size) / kSectorSize));
+}
+
 }  // namespace
 
 // An operation takes effect on the image when it completes.
@@ -64,6 +84,7 @@ class Disk::SimulatedDevice final : public Device {
   }
 
   uint64_t GetSize() const override { return disk_.size_; }
+  uint64_t GetPhysicalSectorSize() const override { return disk_.options_.physical_sector_size; }
 
   void Read(uint64_t offset, Buffer destination, Callback<Status> done) override {
     const uint64_t size = destination.size();
@@ -122,13 +143,18 @@ class Disk::SimulatedDevice final : public Device {
   using OperationList = std::list<Operation>;
 
   void Start(uint64_t offset, uint64_t size, Operation operation) {
-    WALBD_CHECK(offset % kBlockSize == 0 && size % kBlockSize == 0);
+    const uint64_t alignment =
+        operation.type == DiskOperation::kWrite ? GetPhysicalSectorSize() : kBlockSize;
+    WALBD_CHECK(offset % alignment == 0 && size % alignment == 0);
     WALBD_CHECK(offset <= disk_.size_ && size <= disk_.size_ - offset);
     operation.begin_index = offset / kBlockSize;
-    operation.end_index = (offset + size) / kBlockSize;
+    operation.end_index = DivideRoundingUp(offset + size, kBlockSize);
     for (const Buffer& buffer : operation.buffers) {
-      WALBD_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize == 0);
-      WALBD_CHECK(buffer.size() % kBlockSize == 0);
+      WALBD_CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % alignment == 0);
+      WALBD_CHECK(buffer.size() % alignment == 0);
+    }
+    if (alignment < kBlockSize) PadToBlocks(offset, size, operation);
+    for (const Buffer& buffer : operation.buffers) {
       for (size_t position = 0; position < buffer.size(); position += kBlockSize) {
         operation.blocks.push_back(buffer.data() + position);
       }
@@ -215,7 +241,8 @@ class Disk::SimulatedDevice final : public Device {
       CopySectors(disk_.image_.GetBlock(index), read.GetBlock(index), mask);
     }
     ForEachOverlap(read, DiskOperation::kWrite, [&](const Operation& write, uint64_t index) {
-      CopySectors(write.GetBlock(index), read.GetBlock(index), GenerateSectorMask(random_));
+      CopySectors(write.GetBlock(index), read.GetBlock(index),
+                  GenerateSectorMask(random_) & write.GetSectorMask(index));
     });
     return {};
   }
@@ -256,9 +283,19 @@ class Disk::SimulatedDevice final : public Device {
                        index * kBlockSize);
     }
     for (uint64_t index = write.begin_index; index < write.end_index; ++index) {
-      disk_.image_.WriteBlock(index, write.GetBlock(index), write.is_durable);
+      WriteSectors(write, index, 0xff, write.is_durable, disk_.image_);
     }
     return {};
+  }
+
+  static void WriteSectors(const Operation& write, uint64_t index, uint8_t sector_mask,
+                           bool is_durable, DiskImage& image) {
+    sector_mask &= write.GetSectorMask(index);
+    if (sector_mask == 0xff) return image.WriteBlock(index, write.GetBlock(index), is_durable);
+    BlockBytes bytes;
+    CopySectors(image.GetBlock(index), bytes.data(), 0xff);
+    CopySectors(write.GetBlock(index), bytes.data(), sector_mask);
+    image.WriteBlock(index, bytes.data(), is_durable);
   }
 
   void ApplyWritePartially(const Operation& write, DiskImage& image) {
@@ -266,11 +303,8 @@ class Disk::SimulatedDevice final : public Device {
     if (outcome == 0) return;
     for (uint64_t index = write.begin_index; index < write.end_index; ++index) {
       if (!HasSpaceFor(index)) continue;
-      BlockBytes bytes;
-      CopySectors(image.GetBlock(index), bytes.data(), 0xff);
-      CopySectors(write.GetBlock(index), bytes.data(),
-                  outcome == 1 ? 0xff : GenerateSectorMask(random_));
-      image.WriteBlock(index, bytes.data(), /*is_durable=*/false);
+      WriteSectors(write, index, outcome == 1 ? 0xff : GenerateSectorMask(random_),
+                   /*is_durable=*/false, image);
     }
   }
 

@@ -22,6 +22,7 @@ struct DiskOptions {
   double long_delay_probability = 0.002;
   Duration max_long_delay = 20ms;
   uint64_t bytes_per_second = 2 * kGiB;
+  uint64_t physical_sector_size = kBlockSize;  // Or kSectorSize. It may change only while closed.
   // With this probability a read fails with kIo, and leaves the content intact.
   double read_error_probability = 0;
   // If set, it is called as each operation starts, and returns a delay to add to it. A test uses it

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "controller/member_requests.h"
+#include "store/sector_stamp.h"
 #include "tests/sim/random_run/disk_damager.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -174,12 +175,26 @@ TEST_P(DurabilityTest, R9DamagedByteInTheLastBatchLosesNothing) {
   const std::vector<uint64_t> offsets = ListBlockOffsets(disk, BlockClass::kGuestData);
   ASSERT_EQ(offsets.size(), 1);
   for (const int bit : {0, 7})
-    disk.FlipBit(offsets.front() + (GetParam() * (kBlockSize - 1) / 3), bit);
+    disk.FlipBit(offsets.front() + (GetParam() * (kBlockSize - kStampSize - 1) / 3), bit);
   scenario.StartNodes({kA});
   scenario.GetNode(kA).Kill();  // The correction is durable.
   scenario.StartNodes({kA, kC});
   EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kFirstGateway), 0), write_id);
   EXPECT_EQ(scenario.GetEventCount("store.payload_corrected"), 1);
+}
+
+TEST_P(DurabilityTest, R9ReplicaWithAnErasedLastBatchWaitsForItsPeers) {
+  Scenario scenario(GetParam());
+  const uint64_t write_id = WriteToTwoReplicasAndCutPower(scenario, scenario.Attach(kFirstGateway));
+  NodeHost& node = scenario.GetNode(kA);
+  for (const uint64_t offset :
+       ListSectorsOfLastBatch(node.GetDisk(), node.GetOptions().journal_size))
+    node.GetDisk().WriteBytes(offset, std::vector<uint8_t>(kSectorSize));
+  scenario.StartNodes({kA});
+  node.Kill();  // The finding is durable.
+  scenario.StartNodes({kA, kC});
+  ExpectServiceOnlyAfterStarting(scenario, {kB}, write_id);
+  EXPECT_EQ(scenario.GetEventCount("store.damaged_last_batch"), 1);
 }
 
 ReplicaState FetchState(Scenario& scenario, size_t node_index, size_t volume_index) {

@@ -90,6 +90,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "store.checkpoint_mirror_repaired",
       "store.compaction",
       "store.copy_dropped",
+      "store.damaged_last_batch",
       "store.damaged_payload",
       "store.extent_freed",
       "store.journal_full",

@@ -1,5 +1,7 @@
 // What an operator sees while nothing is wrong.
 
+#include <algorithm>
+
 #include "io/concurrency.h"
 #include "tests/sim/scenarios/scenario.h"
 
@@ -24,7 +26,8 @@ TEST_P(StatusTest, VolumeStaysHealthyWhileItAttaches) {
     }
     scenario.WaitUntil("the requests end", [&tasks] { return tasks.GetTaskCount() == 0; });
     for (const Result<VolumeStatus>& sample : samples) EXPECT_EQ(sample.value().problem, "");
-    EXPECT_FALSE(samples.front()->owner_name);
+    // The first request may reach the stores after later ones.
+    EXPECT_TRUE(std::ranges::any_of(samples, [](auto& sample) { return !sample->owner_name; }));
     EXPECT_TRUE(samples.back()->owner_name);
     client->session.Close();
     scenario.RunFor(1s);

@@ -1,4 +1,4 @@
-// Damage to the last batch of the journal, which no later header proves durable.
+// Damage to the last batch of a journal of format version 3, which no later header proves durable.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -32,7 +32,7 @@ class BatchParityTest : public testing::Test {
     return position;
   }
 
-  StoreHarness harness;
+  StoreHarness harness{{.format_version = kIntegrityFormatVersion}};
 };
 
 // The journal wraps several times, so some batches cross the end of the ring.

@@ -23,11 +23,13 @@ uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
   return value;
 }
 
-// Odd seeds use a device that the replicas overcommit.
+// Odd seeds use a device that the replicas overcommit. Every third store switches to stamped
+// batches during the run.
 HarnessOptions MakeOptions(uint64_t seed) {
   return {.seed = seed,
           .device_size = seed % 2 == 0 ? 256 * kMiB : 104 * kMiB,
-          .store = {.flusher_count = 1U << (seed % 7), .overcommit_ratio = 2}};
+          .store = {.flusher_count = 1U << (seed % 7), .overcommit_ratio = 2},
+          .format_version = seed % 3 == 0 ? kIntegrityFormatVersion : kFormatVersion};
 }
 
 class CrashRun {
@@ -76,6 +78,7 @@ class CrashRun {
     const Duration max_delay = GenerateBelow(2) == 0 ? 200us : 10ms;
     for (uint64_t count = GenerateBelow(600); count > 0; --count) {
       if (GenerateBelow(models_.size() < 2 ? 5 : 150) == 0) ChangeReplicas();
+      if (GenerateBelow(500) == 0) harness_.store->RaiseFormatVersion(kFormatVersion);
       if (GenerateBelow(200) == 0) harness_.disk.SetFileSystemFull(true);
       if (GenerateBelow(20) == 0) harness_.disk.SetFileSystemFull(false);
       if (!models_.empty()) {
@@ -93,6 +96,8 @@ class CrashRun {
     for (ReplicaModel& model : models_) model.Detach();
     harness_.Kill(GenerateBelow(3) == 0 ? sim::KillMode::kCrash : sim::KillMode::kPowerCut);
     harness_.disk.CancelFailures();
+    harness_.disk.GetOptions().physical_sector_size =
+        GenerateBelow(3) == 0 ? kBlockSize : kMinSectorSize;
   }
 
   void Stop() {
@@ -123,6 +128,7 @@ class CrashRun {
     const Status opened = harness_.Open();
     if (!opened) models_.clear();
     ASSERT_TRUE(opened) << opened.error().message;
+    EXPECT_FALSE(harness_.store->HasDamagedLastBatch());
     models_.remove_if([this](const ReplicaModel& model) {
       const bool is_missing = harness_.FindReplica(model.GetReplicaId()) == nullptr;
       EXPECT_FALSE(is_missing && model.IsCreationDurable());
@@ -160,7 +166,8 @@ TEST(CrashTest, S4S8S12RecoveryYieldsADurablePrefixOfTheMutations) {
   for (const char* name :
        {"store.spill", "store.spill_recovered", "store.torn_batch", "store.compaction",
         "store.copy_dropped", "store.extent_freed", "store.failed", "store.no_space_retry",
-        "store.no_free_extent", "store.retained_entries_read", "store.throttled"}) {
+        "store.no_free_extent", "store.retained_entries_read", "store.throttled",
+        "store.stamping_started"}) {
     EXPECT_GT(event_counts[name], 0U) << name;
   }
 }

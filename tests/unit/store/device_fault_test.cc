@@ -246,7 +246,12 @@ TEST_F(DeviceFaultTest, S10GuestCopyOfABatchIsNotReplayed) {
   }
 }
 
-TEST_F(DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
+class Version3DeviceFaultTest : public DeviceFaultTest {
+ protected:
+  Version3DeviceFaultTest() : DeviceFaultTest({.format_version = kIntegrityFormatVersion}) {}
+};
+
+TEST_F(Version3DeviceFaultTest, S10BatchBeyondATornOneIsNotReplayedAfterASecondCrash) {
   const uint64_t seq = harness.Append(GetLog(), MakeZero({0, 1}));
   harness.WaitUntilDurable(GetLog());
   const uint64_t torn_offset =

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/checksum.h"
+#include "store/stamped_batch.h"
 #include "tests/support/crc_collision.h"
 
 namespace walbd {
@@ -76,7 +77,7 @@ void AssignPosition(LogEntry& entry, LogPosition last) {
 
 StoreHarness::StoreHarness(const HarnessOptions& options)
     : simulation(options.seed),
-      disk(simulation, options.device_size),
+      disk(simulation, options.device_size, {.physical_sector_size = options.physical_sector_size}),
       store_options(options.store),
       process(&simulation.CreateProcess("node")) {
   std::unique_ptr<Device> device = disk.Open(*process);
@@ -192,9 +193,14 @@ void StoreHarness::WaitUntilDrained() {
 }
 
 uint64_t StoreHarness::FindBlock(RingRegion region, Tag tag) const {
-  for (uint64_t offset = region.offset;; offset += kBlockSize) {
+  const Buffer expected = MakeBlockData(tag, 1).payload;
+  const std::vector<uint8_t> displaced_bytes = CopyDisplacedBytes(expected.span());
+  const bool is_journal = region.offset == superblock.GetJournal().offset;
+  for (uint64_t offset = region.offset;; offset += is_journal ? kMinSectorSize : kBlockSize) {
     WALBD_CHECK(offset < region.offset + region.size);
-    if (HasContent(disk.ReadBytes(offset, kBlockSize).data(), tag)) return offset;
+    std::vector<uint8_t> block = disk.ReadBytes(offset, kBlockSize);
+    if (is_journal) RestoreDisplacedBytes(displaced_bytes, block);
+    if (std::ranges::equal(block, expected.span())) return offset;
   }
 }
 

@@ -41,6 +41,7 @@ struct HarnessOptions {
   uint64_t journal_size = kMinJournalSize;
   StoreOptions store;
   uint32_t format_version = kFormatVersion;
+  uint64_t physical_sector_size = kBlockSize;
 };
 
 // A formatted, open store on a simulated disk. Its methods run the simulation until their operation
@@ -76,7 +77,8 @@ class StoreHarness {
   void WaitUntil(const std::function<bool()>& predicate);
   void WaitUntilDrained();
 
-  // Returns the offset of the first block in `region` that has the content of `tag`.
+  // Returns the offset of the first block in `region` that has the content of `tag`, apart from
+  // the stamps of the journal.
   uint64_t FindBlock(RingRegion region, Tag tag) const;
   RingRegion GetBlockRegion() const;
   // Delays every operation of one kind that starts in `region`.
