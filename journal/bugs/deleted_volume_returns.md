@@ -1,30 +1,28 @@
 # A deleted volume came back after etcd had lost its tombstone
 
-Status: partly fixed
+Status: fixed, except for a deletion that no store which answers knows
 
 **Found by** a model that read the code, and in a soak test with restores of etcd.
 
 **Symptom.** `catalog rebuild` restored a volume that `delete --ignore-unreachable` had deleted while two of its nodes were down. After a restore of
 etcd, a volume that was deleted since the backup is listed again.
 
-**Cause.** The tombstone in etcd is the only record of a deletion.
+**Cause.** The tombstone in etcd was the only record of a deletion.
 
-**Fix.** The store that took part is a witness: it answers, and lacks a voter of the newest layout. `catalog rebuild` now skips such a volume as
-`replica_deleted`, until the operator passes its id.
+**First fix.** `catalog rebuild` skipped a volume if a voter's store answered without it. That did nothing for a restored record, and also skipped a
+volume with one old disk image. A list of tombstones on the stores was rejected then, because acting on it could delete later writes.
+
+**Fix.** Stores of three nodes save the tombstone, with the end of the volume's log. A store that misses its latest tombstone in etcd makes the
+[catalog unconfirmed](../catalog-epoch.md), and the confirmation deletes the volume again. A volume with a later write is kept and reported.
+A deletion that fewer than two nodes have saved is reported as pending.
 
 **What remains.**
 
-- A deletion that reached no store left no trace outside etcd. After the loss, the disks are those of a volume that was never deleted, which must be restored.
-- A restored record lists the volume again: as unavailable if its replicas are gone, and usable if two were down at the deletion. Missing replicas do not prove a deletion, because
-  an old disk image lacks them too, so nothing is removed on that evidence.
+- etcd is lost while a deletion is pending and has reached no store. *Proof:* the deletion has changed only etcd, so after the loss every disk is that of a
+  cluster in which the volume was never deleted, and that volume must be restored. Refusing such a deletion would leave a volume whose nodes are gone
+  undeletable. It needs `--ignore-unreachable`, and the command says that it is pending.
+- A deleted volume is listed while all stores with its tombstone are down. The running processes then have the state from before the deletion.
+- A store keeps 2,000 tombstones. An older deletion that a restore undoes returns as a record without replicas.
 
-A list of deleted volume ids on each store was considered, and not built. It cannot keep the volume from being used: while the one store that took part is down, etcd and the
-other two are exactly as before the deletion, and that volume must serve. When the store returns, acting on its list would delete writes that were acknowledged since.
-The list could only remove the record of a volume that has no replica left, which returns no data, and which `volume delete` removes.
-
-Refusing a deletion that reaches no quorum would close those cases, but a volume whose nodes are gone for good could then never be deleted.
-That refusal is the default, and `--ignore-unreachable` is the operator's statement that overrides it.
-
-**Cost.** A volume with a replica on an old disk image from before its creation is also restored only by its id.
-
-**Tests.** `CatalogRebuildTest.VolumeThatWasDeletedOnOneStoreIsRestoredOnlyByItsId`. `test_volume_deleted_without_any_store_stays_deleted_after_a_loss_of_etcd` is expected to fail.
+**Tests.** `test_deleted_volume_stays_deleted`, and the deletion cases of `CatalogEpochTest`. The simulator's random runs fail if a volume returns
+whose tombstone a store has. `test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd` is expected to fail.

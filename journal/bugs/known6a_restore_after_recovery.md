@@ -1,35 +1,28 @@
 # Discarded replicas served again after a restore of etcd
 
-Status: partly fixed
+Status: fixed, except for a restore that no running process can see
 
 **Found by** a model that checked client histories.
 
-**Symptom.** etcd was restored from before a `force-recover`, and the two discarded replicas returned. Reads gave the old content for good,
-although the controller reached two recovered replicas.
+**Symptom.** etcd was restored from before a `force-recover`, and the two discarded replicas returned. Clients read the old content, and their
+writes were lost when a controller reached a recovered replica.
 
-**Cause.** The controller looked for newer layouts outside the record's members only if the volume was unavailable. The discarded
-replicas made it merely degraded.
+**Cause.** Nothing showed that etcd had gone back. A first fix made every survey look for newer layouts (`controller/newer_layouts.h`), which
+left the time until a controller's survey. This file then claimed that no fix exists. That was wrong: it overlooked that the recovery can
+leave its mark on every running node and gateway, and not only on the recovered replicas.
 
-**Fix.** Every survey looks for them (`controller/newer_layouts.h`). A layout that a writer has used is adopted whatever the volume's
-health, and without waiting for a running repair.
+**Fix.** A recovery opens a [catalog epoch](../catalog-epoch.md). Any store or gateway that has seen it makes the restored catalog unconfirmed,
+which holds new attaches until the record is rewritten and every store has answered. The discarded replicas are then kept, and not collected.
 
-**What remains.** Until a controller has reached one recovered replica, a client can attach to the discarded ones, and its writes are lost at the
-adoption. The restored record and both replicas are then exactly what they were before the recovery, which never reached them. No process can tell this state from that of a
-volume with one node down, which must serve:
+**What remains.** etcd is restored without `catalog restore` while every store that has seen the recovery is down, and the client's gateway has
+not seen it either. Or an operator gives those stores up. The discarded replicas then serve their old content.
 
-- The recovery cannot leave a mark on a reachable party. Its marks are in etcd, which forgets them, and on stores that may all be down.
-- etcd does not show a restore. A copy of its data directory has the same cluster id, term and revisions as the original had.
-- To refuse, an attach would need the third replica or every other store, so no volume would serve with one node down.
-- An attach that asks only the stores that answer learns what a controller's next survey does, and fails in the same state: with the
-  recovered replicas down.
-- `force-recover` cannot wait until it has fenced the discarded replicas, because it exists for replicas that never answer.
+*Proof that this cannot be detected.* Let S be the running processes after the restore. None has run with a path to etcd since the recovery, so its disk is
+what it was before, and etcd's content is too. Take the history in which the recovery never happened, and all processes outside S failed at the time of the backup.
+S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
-So no fix exists.
+No write is destroyed. When a witness returns, the record gets the recovered layout, and the replicas that served meanwhile are kept. `force-recover
+--from` chooses between the two sides.
 
-**Cost.** One pass over the replicas in each survey.
-
-**Tests.** `ForcedRecoveryTest.RestoredRecordIsRewrittenAlthoughItsDiscardedMembersHaveAQuorum` and
-`test_restore_of_etcd_from_before_the_recovery`, whose case without a controller is expected to fail.
-
-**Reproduction.** `force-recover` now [refuses](known6b_two_writers_after_recovery.md) the script's recovery without
-`--client-stopped`. No client is connected, so the adapted script passes it.
+**Tests.** `CatalogEpochTest.RestoreFromBeforeARecoveryHoldsAttachesUntilEveryStoreHasAnswered`, `test_restore_of_etcd_from_before_the_recovery` and
+`test_gateway_alone_notices_a_restore`. `test_restore_that_no_running_process_can_see` checks that both sides survive, and is expected to fail at its first read.

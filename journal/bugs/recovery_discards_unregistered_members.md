@@ -1,6 +1,6 @@
 # After a loss of etcd, a forced recovery discards three intact replicas that it does not mention
 
-Status: partly fixed
+Status: fixed
 
 Found by a model that tested the store.
 
@@ -12,19 +12,14 @@ replicas. The volume keeps the former member's content.
 **Cause.** [The check for silent members](recovery_discards_silent_members.md), `DescribeSilentQuorum`, counts registered nodes and the
 record's members. A stopped node is not registered in an empty etcd, and the rebuilt record has the former layout, whose stores all answer.
 
-**Fix.** A store that has kept its id and lacks its replica indicates a move, and not a lost disk. If one does, and a quorum of the members shows
-no replica, the command advises starting every node and needs `--client-stopped`, as for silent members.
+**First fix.** The command guessed at a move from a store that lacked its replica, or that etcd had never recorded. After a restore and two
+replaced disks, neither sign was left.
 
-The same applies if a former member's disk was replaced before etcd lost its data. Every store that has run leaves a publisher key, so a
-member's store without one shows that etcd is newer than the layout.
+**Fix.** A change of the set of nodes opens a [catalog epoch](../catalog-epoch.md), which holds a digest of their names. The stores that have seen it
+keep the catalog unconfirmed until those nodes have registered again, and `force-recover` refuses meanwhile.
 
-**Cost.** The flag is also needed after an old disk image has removed a replica, and after two disks and etcd were lost together.
+If the operator gives the nodes up, or no witness runs, the recovery proceeds from the content that its plan states. The plan's replicas are
+recorded, and the controller never collects another complete one. `status` reports it, and `force-recover --from` can choose it.
 
-**What remains.** etcd is restored from a backup that is older than the present members' nodes, one former member's disk was replaced, and another's
-is replaced or down. etcd and every store that answers then look as they do after a plain loss of two disks. The command needs no flag, and the writes
-since the move are lost. Requiring the flag for every such recovery would break the procedure of release 0.2. Every plan states that it discards the
-replicas of unregistered nodes, which is only a warning.
-A model that tested the fix found the same after a loss of etcd, if the disks are replaced after their stores have left publisher keys in the new etcd.
-
-**Test.** `tests/cluster/test_recovery_after_etcd_loss.py`. Its cases with replaced disks and a `restore` or an `earlier_loss` are expected to fail.
-`test_recovery_beside_stopped_former_member.py` has a loss of etcd with one replaced disk, which another model that tested the store found.
+**Tests.** `tests/cluster/test_recovery_after_etcd_loss.py`, `test_recovery_beside_stopped_former_member.py`,
+`test_replicas_that_a_mistaken_recovery_did_not_list_are_kept` and `CatalogEpochTest.LossOfEtcdWaitsForNodesThatItNoLongerLists`.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "admin/audit_batch.h"
 #include "controller/assessment.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
@@ -22,9 +23,25 @@ void RecordFailure(UnrecordedVolume& volume, std::string message) {
   volume.error = std::move(message);
 }
 
-bool IsDeletedVoter(const MemberStatus& member) {
-  return member.condition == MemberCondition::kMissing &&
-         member.member.role != MemberRole::kLearner;
+// A controller may be confirming the catalog too.
+Task<Result<ConfirmationReport>> ConfirmDespiteConflicts(ClusterAccess cluster,
+                                                         bool ignores_absent_stores) {
+  constexpr int kMaxConfirmationAttempts = 5;
+  const Status is_confirmed = co_await RequireConfirmedCatalog(cluster.metadata, "");
+  std::vector<std::string> actions;
+  if (ignores_absent_stores && !is_confirmed) {
+    actions.emplace_back("confirm the catalog without its absent stores");
+  }
+  AuditBatch audit(cluster.metadata, actions);
+  if (!actions.empty()) co_await audit.RecordStart();
+  Result<ConfirmationReport> report;
+  for (int attempt = 0; attempt < kMaxConfirmationAttempts; ++attempt) {
+    report = co_await ConfirmCatalog(cluster, ignores_absent_stores);
+    if (report || report.error().code != ErrorCode::kConflict) break;
+  }
+  const Status status = report ? Status() : std::unexpected(report.error());
+  if (!actions.empty()) co_await audit.RecordResult(status);
+  co_return report;
 }
 
 class CatalogRebuilder {
@@ -33,6 +50,18 @@ class CatalogRebuilder {
       : cluster_(cluster), catalog_(cluster.metadata), options_(std::move(options)) {}
 
   Task<Result<RebuildReport>> Run() {
+    Result<Topology> topology = co_await ReadTopology(cluster_.metadata);
+    if (!topology) co_return std::unexpected(topology.error());
+    topology_ = std::move(*topology);
+    if (topology_.GetStores().empty()) {
+      co_return MakeError(ErrorCode::kUnavailable, "no node has registered with etcd yet");
+    }
+    Result<ConfirmationReport> confirmation;
+    if (!options_.is_dry_run) {
+      confirmation = co_await ConfirmDespiteConflicts(
+          cluster_, options_.ignores_absent_stores && options_.volume_ids.empty());
+    }
+    if (!confirmation) co_return std::unexpected(confirmation.error());
     const Result<std::vector<NewestReplica>> sources = co_await FindUnrecordedVolumes();
     if (!sources) co_return std::unexpected(sources.error());
     volumes_.resize(sources->size());
@@ -49,19 +78,14 @@ class CatalogRebuilder {
       co_await RunConcurrently(cluster_.stores.GetLoop(), volumes_.size(), kMaxConcurrency,
                                restore);
     }
-    co_return RebuildReport{std::move(volumes_), ListSilentNodes(topology_, survey_)};
+    co_return RebuildReport{std::move(volumes_), ListSilentNodes(topology_, survey_),
+                            std::move(*confirmation)};
   }
 
  private:
   // Stores, then records, then tombstones: a volume that is created or deleted meanwhile is in one
   // of the latter two.
   Task<Result<std::vector<NewestReplica>>> FindUnrecordedVolumes() {
-    Result<Topology> topology = co_await ReadTopology(cluster_.metadata);
-    if (!topology) co_return std::unexpected(topology.error());
-    topology_ = std::move(*topology);
-    if (topology_.GetStores().empty()) {
-      co_return MakeError(ErrorCode::kUnavailable, "no node has registered with etcd yet");
-    }
     SurveyRequests requests = RequestAllReplicas(topology_);
     survey_ = co_await SurveyStores(cluster_.stores, topology_, std::move(requests));
     const Result<std::vector<VolumeRecord>> records = co_await catalog_.ListVolumes();
@@ -82,8 +106,14 @@ class CatalogRebuilder {
       return tombstone != tombstones_.end() &&
              entry.second.status->generation <= tombstone->second.max_generation;
     });
+    const Result<std::map<uint64_t, bool>> voided = co_await catalog_.ListVoidedTombstones();
+    if (!voided) co_return std::unexpected(voided.error());
     for (const uint64_t volume_id : options_.volume_ids) {
-      if (replicas.contains(volume_id)) continue;
+      if (voided->contains(volume_id) && !options_.is_dry_run) {
+        const Status accepted = co_await catalog_.AcceptVoidedTombstone(volume_id);
+        if (!accepted) co_return std::unexpected(accepted.error());
+      }
+      if (replicas.contains(volume_id) || voided->contains(volume_id)) continue;
       co_return MakeError(ErrorCode::kNotFound,
                           "volume id {:016x} has a record, a tombstone, or no replica that answers",
                           volume_id);
@@ -138,8 +168,6 @@ class CatalogRebuilder {
       volume.outcome = RebuildOutcome::kNoQuorum;
     } else if (has_absent_store && !(has_quorum && options_.ignores_absent_stores)) {
       volume.outcome = RebuildOutcome::kStoreAbsent;
-    } else if (FindMember(status, IsDeletedVoter) != nullptr) {
-      volume.outcome = RebuildOutcome::kReplicaDeleted;
     }
   }
 
@@ -150,9 +178,7 @@ class CatalogRebuilder {
       if (volume.outcome != RebuildOutcome::kNoQuorum) names.insert(volume.layout.name);
     }
     for (UnrecordedVolume& volume : volumes_) {
-      if ((volume.outcome == RebuildOutcome::kRestored ||
-           volume.outcome == RebuildOutcome::kReplicaDeleted) &&
-          names.count(volume.layout.name) > 1) {
+      if (volume.outcome == RebuildOutcome::kRestored && names.count(volume.layout.name) > 1) {
         volume.outcome = RebuildOutcome::kNameConflict;
       }
     }
@@ -183,7 +209,7 @@ class CatalogRebuilder {
     const uint64_t volume_id = volume.layout.volume_id;
     if (tombstones_.contains(volume_id)) {
       const Status removed =
-          co_await catalog_.RemoveTombstone(volume_id, tombstones_.at(volume_id));
+          co_await catalog_.VoidTombstone(volume_id, tombstones_.at(volume_id).revision);
       if (!removed) co_return RecordFailure(volume, removed.error().message);
     }
     VolumeRecord record{.layout = volume.layout, .state = VolumeState::kActive};
@@ -218,8 +244,8 @@ class CatalogRebuilder {
 }  // namespace
 
 std::string_view GetRebuildOutcomeName(RebuildOutcome outcome) {
-  constexpr std::array<std::string_view, 6> kNames{
-      "restored", "store_absent", "no_quorum", "name_conflict", "failed", "replica_deleted"};
+  constexpr std::array<std::string_view, 5> kNames{"restored", "store_absent", "no_quorum",
+                                                   "name_conflict", "failed"};
   return kNames.at(std::to_underlying(outcome));
 }
 
@@ -227,7 +253,10 @@ Task<Result<RebuildReport>> RebuildCatalog(ClusterAccess cluster, RebuildOptions
   BatchingStore batching_store(cluster.metadata);
   CatalogRebuilder rebuilder({batching_store, cluster.stores, cluster.layout_key},
                              std::move(options));
-  co_return co_await rebuilder.Run();
+  Result<RebuildReport> report = co_await rebuilder.Run();
+  // `batching_store` must not be destroyed inside its own callback.
+  co_await Sleep(cluster.stores.GetLoop(), Duration::zero());
+  co_return report;
 }
 
 }  // namespace walbd

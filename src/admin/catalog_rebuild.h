@@ -1,8 +1,8 @@
 #pragma once
 
 // Restores volume records from the layouts that the replicas have journaled, after etcd has lost
-// its data or was restored from a backup. It only ever creates records: it changes none that
-// exists, and deletes no replica. The comments at the top of admin.h apply.
+// its data or was restored from a backup. Unless it is a dry run, ConfirmCatalog runs first. The
+// comments at the top of controller/admin.h apply.
 
 #include <cstdint>
 #include <string>
@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "controller/admin.h"
+#include "controller/catalog_confirmation.h"
 
 namespace walbd {
 
@@ -22,8 +23,6 @@ enum class RebuildOutcome : uint8_t {
   // Another volume has the name, in etcd or on the stores. One of them was probably deleted.
   kNameConflict,
   kFailed,
-  // A voter's store answers and lacks it, as after a deletion while the other two were down.
-  kReplicaDeleted,
 };
 
 std::string_view GetRebuildOutcomeName(RebuildOutcome outcome);
@@ -40,10 +39,12 @@ struct UnrecordedVolume {
 struct RebuildOptions {
   bool is_dry_run = false;
   // Restores a volume that has a quorum although another member's store is absent. The controller
-  // replaces that member, at once if its store is not registered.
+  // replaces that member, at once if its store is not registered. Without `volume_ids`, it also
+  // confirms the catalog although stores are absent.
   bool ignores_absent_stores = false;
   // If not empty, restores these volumes only, whatever is left of them. One whose name is taken
-  // gets its id as a suffix, unless it is in use.
+  // gets its id as a suffix, unless it is in use. One that has a record and a voided tombstone is
+  // no longer reported.
   std::vector<uint64_t> volume_ids;
 };
 
@@ -51,6 +52,7 @@ struct RebuildReport {
   std::vector<UnrecordedVolume> volumes;  // In ascending order of name.
   // Nodes with a registered store that did not answer. It may hold volumes that were not seen.
   std::vector<std::string> silent_node_names;
+  ConfirmationReport confirmation;
 };
 
 Task<Result<RebuildReport>> RebuildCatalog(ClusterAccess cluster, RebuildOptions options);

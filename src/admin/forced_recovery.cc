@@ -12,11 +12,13 @@
 #include "controller/admin.h"
 #include "controller/assessment.h"
 #include "controller/attachment_admin.h"
+#include "controller/kept_replicas.h"
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/newer_layouts.h"
 #include "controller/placement.h"
 #include "controller/record_check.h"
+#include "metadata/catalog_epoch.h"
 #include "metadata/keys.h"
 #include "protocol/recovery_epoch.h"
 
@@ -86,6 +88,40 @@ const MemberStatus* FindSurvivor(const VolumeStatus& volume,
       former->replica->last_position > member->replica->last_position &&
       former->replica->generation >= member->replica->committed_generation;
   return is_former_better ? former : member;
+}
+
+// Returns the replica with the id `source`, or the one on the node of that name.
+Result<const MemberStatus*> FindChosenSurvivor(const VolumeStatus& volume,
+                                               const std::vector<MemberStatus>& former_members,
+                                               const std::string& source) {
+  std::vector<const MemberStatus*> matches;
+  std::vector<std::string> choices;
+  for (const std::vector<MemberStatus>* replicas : {&volume.members, &former_members}) {
+    for (const MemberStatus& member : *replicas) {
+      if (!member.replica || !HasCompleteCopy(*member.replica)) continue;
+      const std::string id = fmt::format("{:016x}", member.member.replica_id);
+      if (source == id || source == member.node_name) matches.push_back(&member);
+      choices.push_back(fmt::format("{} on {}", id, member.node_name));
+    }
+  }
+  if (matches.size() == 1) return matches.front();
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "'{}' names {} complete replicas of volume {} that answer; the choices are: {}",
+                   source, matches.size(), volume.record.layout.name,
+                   choices.empty() ? "none" : absl::StrJoin(choices, ", "));
+}
+
+// A volume with a quorum is recovered only to choose the other side of a fork.
+Status CheckQuorumMayBeDiscarded(const VolumeStatus& volume, const MemberStatus* chosen) {
+  const std::string& name = volume.record.layout.name;
+  if (chosen == nullptr ||
+      !(chosen->replica->is_diverged || IsKeptReplica(*chosen->replica, volume.record))) {
+    return MakeError(ErrorCode::kConflict, "volume {} has a quorum and needs no forced recovery",
+                     name);
+  }
+  if (!volume.owner_name) return {};
+  return MakeError(ErrorCode::kConflict, "volume {} is attached by {}; stop that client first",
+                   name, *volume.owner_name);
 }
 
 // Returns the other members that can serve.
@@ -231,27 +267,6 @@ std::string DescribeUnfencedQuorum(const VolumeStatus& volume) {
                      absl::StrJoin(names, ", "));
 }
 
-// The volume may have moved to nodes that an etcd which has lost its data does not list until they
-// start. A store that lacks its replica may have deleted it after that move, and so may a replaced
-// store that this etcd has never recorded. Returns an empty string without either sign.
-Task<Result<std::string>> DescribeSignOfMove(KeyValueStore& metadata, const VolumeStatus& volume) {
-  if (volume.record.state != VolumeState::kActive ||
-      !HasQuorum(volume, [](const MemberStatus& member) { return !member.replica; })) {
-    co_return "";
-  }
-  for (const MemberStatus& member : volume.members) {
-    if (member.condition == MemberCondition::kMissing) {
-      co_return "a member's store no longer has its replica";
-    }
-    if (member.condition != MemberCondition::kStoreLost) continue;
-    const Result<KeyValue> publisher =
-        co_await metadata.Get(keys::GetPublisherKey(member.member.store.store_id));
-    if (!publisher) co_return std::unexpected(publisher.error());
-    if (publisher->revision == 0) co_return "etcd has never recorded a member's store";
-  }
-  co_return "";
-}
-
 // A suspect replica reserves only what it holds, and as the survivor it needs its full size again.
 Status CheckSurvivorReservation(const MemberStatus& survivor, const Topology& topology,
                                 const Survey& survey) {
@@ -285,9 +300,7 @@ std::string DescribePlan(const VolumeStatus& volume,
       "Every later write is lost, even if it was acknowledged.\n",
       layout.name, survivor.node_name, position.epoch, position.seq);
   if (layout.FindMember(survivor.member.replica_id) == nullptr) {
-    text +=
-        "That replica is no longer a member, so it may be far behind. No member that answers "
-        "has a complete copy with as high a log.\n";
+    text += "That replica is no longer a member, so it may be far behind.\n";
   }
   if (survivor.condition == MemberCondition::kSuspect) {
     text +=
@@ -315,7 +328,7 @@ std::string DescribePlan(const VolumeStatus& volume,
     if (&member == &survivor) continue;
     text += fmt::format("  the former member on {}{}\n", member.node_name, DescribeLog(member));
   }
-  text += "  any replica on a node that has not registered since a loss of etcd\n";
+  text += "Any other complete replica that returns is kept, and `walbd status` reports it.\n";
   if (HasMemberOnFailedStore(volume)) {
     text.insert(0, "Restart the node of the failed store first: that may restore every write.\n");
   }
@@ -395,6 +408,12 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
   plan.record.layout.members = new_members;
   plan.record.layout.members.insert(plan.record.layout.members.begin(), plan.survivor);
   plan.record.layout.AdvanceMembership(*generation_step);
+  const Result<bool> keeps_replicas = co_await catalog.HasFormatVersion(kFeatureFormatVersion);
+  if (!keeps_replicas) co_return std::unexpected(keeps_replicas.error());
+  if (*keeps_replicas) {
+    plan.record.layout.recovery_generation = plan.record.layout.generation;
+    for (const uint64_t id : plan.listed_replica_ids) MarkReplicaDiscarded(id, plan.record);
+  }
   plan.record.state = VolumeState::kRecovering;
   Result<VolumeRecord> record = co_await CommitVolumeRecord(cluster, plan.record);
   if (!record) co_return record;
@@ -412,7 +431,11 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
   co_return record;
 }
 
-Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, ScanResults scans) {
+Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, std::string source,
+                                    ScanResults scans) {
+  const Status is_confirmed =
+      co_await RequireConfirmedCatalog(cluster.metadata, "recover volume " + name);
+  if (!is_confirmed) co_return std::unexpected(is_confirmed.error());
   Catalog catalog(cluster.metadata);
   Result<VolumeRecord> record = co_await catalog.GetVolume(name);
   if (!record) co_return std::unexpected(record.error());
@@ -433,18 +456,22 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, Sca
 
   const bool recovers_by_itself =
       co_await RecoversByItself(cluster.stores, volume, *topology, survey);
-  if (recovers_by_itself && record->state == VolumeState::kActive) {
-    co_return MakeError(ErrorCode::kConflict, "volume {} has a quorum and needs no forced recovery",
-                        name);
-  }
-  RecoveryPlan plan{.record = *record};
   const std::vector<MemberStatus> former_members =
       ListFormerMembers(record->layout, *topology, survey);
-  const MemberStatus* survivor = FindSurvivor(volume, former_members);
+  Result<const MemberStatus*> chosen = nullptr;
+  if (!source.empty()) chosen = FindChosenSurvivor(volume, former_members, source);
+  if (!chosen) co_return std::unexpected(chosen.error());
+  if (recovers_by_itself && record->state == VolumeState::kActive) {
+    const Status is_discardable = CheckQuorumMayBeDiscarded(volume, *chosen);
+    if (!is_discardable) co_return std::unexpected(is_discardable.error());
+  }
+  RecoveryPlan plan{.record = *record, .source = source};
+  const MemberStatus* survivor =
+      *chosen != nullptr ? *chosen : FindSurvivor(volume, former_members);
   plan.needs_record_update = survivor != nullptr && HasRecordOnOldStore(*survivor, survey);
   // Clients may have written since the interruption, so another choice of a survivor could lose
   // more.
-  if (recovers_by_itself &&
+  if (recovers_by_itself && record->state == VolumeState::kRecovering &&
       (MayHaveNewWrites(volume) || survivor == FindBestCopy(volume.members))) {
     plan.description = fmt::format(
         "The interrupted recovery of volume {} has a quorum. Finishing it loses nothing more.\n",
@@ -456,7 +483,8 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, Sca
                         volume.problem);
   }
   plan.survivor = {survivor->member.replica_id, topology->ResolveAddress(survivor->member).store};
-  const std::vector<MemberStatus> alternatives = ListAlternatives(volume, *topology, *survivor);
+  std::vector<MemberStatus> alternatives;
+  if (source.empty()) alternatives = ListAlternatives(volume, *topology, *survivor);
   std::vector<MemberStatus> candidates = alternatives;
   candidates.emplace_back(*survivor).member = plan.survivor;
   const auto is_scanned = [&scans](const MemberStatus& member) {
@@ -466,7 +494,7 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, Sca
     const Result<ScanResults> new_scans =
         co_await ScanCandidates(cluster.stores, record->layout, std::move(candidates), scans);
     if (!new_scans) co_return std::unexpected(new_scans.error());
-    co_return co_await MakePlan(cluster, name, *new_scans);  // With the stores' new counts.
+    co_return co_await MakePlan(cluster, name, source, *new_scans);  // With the stores' new counts.
   }
   const Status is_least_damaged =
       CheckSurvivorIsLeastDamaged(volume, *survivor, alternatives, scans);
@@ -483,13 +511,13 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, Sca
         "If etcd was restored from a backup, start the nodes first: {}, which are discarded too.\n",
         silent_quorum);
   }
-  const Result<std::string> sign_of_move = co_await DescribeSignOfMove(cluster.metadata, volume);
-  if (!sign_of_move) co_return std::unexpected(sign_of_move.error());
-  if (plan.unfenced_client_reason.empty() && !sign_of_move->empty()) {
-    plan.unfenced_client_reason =
-        *sign_of_move +
-        ", so they may have moved to nodes that etcd does not list. If etcd was lost or restored, "
-        "start every node first";
+  if (recovers_by_itself && plan.unfenced_client_reason.empty() && !source.empty()) {
+    plan.unfenced_client_reason = "they have a quorum";
+  }
+  for (const auto& replicas : {volume.members, former_members}) {
+    for (const MemberStatus& member : replicas) {
+      plan.listed_replica_ids.push_back(member.member.replica_id);
+    }
   }
   const Status is_reservable = CheckSurvivorReservation(*survivor, *topology, survey);
   if (!is_reservable) co_return std::unexpected(is_reservable.error());
@@ -508,7 +536,12 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, Sca
 }  // namespace
 
 Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name) {
-  return MakePlan(cluster, std::move(name), {});
+  return PlanForcedRecoveryFrom(cluster, std::move(name), "");
+}
+
+Task<Result<RecoveryPlan>> PlanForcedRecoveryFrom(ClusterAccess cluster, std::string name,
+                                                  std::string source) {
+  return MakePlan(cluster, std::move(name), std::move(source), {});
 }
 
 Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& options) {
@@ -523,7 +556,8 @@ Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& opt
 Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan plan,
                                          RecoveryOptions options) {
   // The operator may have taken minutes to confirm, and the quorum may have returned meanwhile.
-  Result<RecoveryPlan> fresh_plan = co_await PlanForcedRecovery(cluster, plan.record.layout.name);
+  Result<RecoveryPlan> fresh_plan =
+      co_await PlanForcedRecoveryFrom(cluster, plan.record.layout.name, plan.source);
   if (!fresh_plan) co_return std::unexpected(fresh_plan.error());
   if (fresh_plan->record != plan.record || fresh_plan->survivor != plan.survivor ||
       fresh_plan->survivor_position < plan.survivor_position ||
@@ -537,6 +571,7 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   Result<VolumeRecord> record = plan.record;
   const bool needs_record_update = fresh_plan->needs_record_update;
   if (!plan.new_stores.empty()) {
+    fresh_plan->listed_replica_ids = plan.listed_replica_ids;  // Those that the operator has seen.
     record = co_await ReplaceMembers(cluster, std::move(*fresh_plan), options.unix_time);
   }
   if (!record) co_return std::unexpected(record.error());
@@ -545,6 +580,9 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
     const Status updated = co_await RecordForcedRecovery(cluster, record->layout);
     if (!updated) co_return std::unexpected(updated.error());
   }
+  // A backup that lacks this epoch has the earlier record, or one that permits no attach.
+  const Status advanced = co_await AdvanceCatalogEpoch(cluster.metadata);
+  if (!advanced) co_return std::unexpected(advanced.error());
   record->state = VolumeState::kActive;
   record = co_await CommitVolumeRecord(cluster, *record);
   if (!record) co_return std::unexpected(record.error());

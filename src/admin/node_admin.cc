@@ -306,6 +306,13 @@ Task<Result<DrainProgress>> GetDrainProgress(ClusterAccess cluster, NodeNames no
     progress.remaining_replica_count += unrecorded_names.size();
     progress.blocker = fmt::format("volume {}: {}", unrecorded_names.front(), kUnrecordedReason);
   }
+  for (const KeptReplica& replica : status->kept_replicas) {
+    if (!Contains(node_names, replica.node_name)) continue;
+    ++progress.remaining_replica_count;
+    progress.blocker =
+        fmt::format("volume {}: a forced recovery has kept a replica on {}; see `walbd status`",
+                    replica.volume_name, replica.node_name);
+  }
   progress.remaining_replica_count += *created_count;
   const size_t stored_count = CountStoredReplicas(*status, node_names);
   const auto unhealthy = std::ranges::find_if(

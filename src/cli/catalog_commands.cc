@@ -2,18 +2,25 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
 
+#include "admin/catalog_backup.h"
 #include "admin/catalog_rebuild.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
+#include "config/files.h"
+#include "io/durable_file.h"
 #include "metadata/catalog.h"
 #include "metadata/format_status.h"
 
 namespace walbd {
 namespace {
 
-struct RebuildArguments {
+struct CatalogArguments {
   RebuildOptions options;
+  std::string path;  // Of a backup.
   bool prints_json = false;
 };
 
@@ -25,9 +32,6 @@ std::string DescribeOutcome(const UnrecordedVolume& volume) {
     case RebuildOutcome::kNoQuorum:
       return "too few replicas are left, as after a deletion; pass its id to restore it for "
              "`volume force-recover` or `volume delete`";
-    case RebuildOutcome::kReplicaDeleted:
-      return "a store no longer has its replica, as after a deletion with --ignore-unreachable; "
-             "pass its id to restore it";
     case RebuildOutcome::kNameConflict:
       return "another volume has its name; delete that one if it is outdated, or pass this id, "
              "which renames this volume unless it is in use";
@@ -66,6 +70,15 @@ void PrintVolumes(const std::vector<UnrecordedVolume>& volumes, const RebuildOpt
              options.is_dry_run ? "Would restore" : "Restored", restored_count, volumes.size());
 }
 
+void PrintConfirmation(const ConfirmationReport& report) {
+  for (const uint64_t volume_id : report.deleted_volume_ids) {
+    fmt::print("Volume id {} is deleted again\n", FormatId(volume_id));
+  }
+  if (report.was_unconfirmed && report.absent_stores.empty()) {
+    fmt::print("The catalog is confirmed\n");
+  }
+}
+
 // An etcd that has lost its data has no cluster id either, until a controller restarts.
 Status RestoreClusterId(const Config& config) {
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Create(config);
@@ -89,7 +102,7 @@ Task<Status> RestoreFormatVersion(ClusterAccess cluster) {
   co_return !raised && raised.error().code == ErrorCode::kConflict ? Status() : raised;
 }
 
-Status RunRebuild(const Config& config, const RebuildArguments& arguments) {
+Status RunRebuild(const Config& config, const CatalogArguments& arguments) {
   if (Status restored = RestoreClusterId(config); !restored) return restored;
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
   if (!client) return std::unexpected(client.error());
@@ -101,6 +114,7 @@ Status RunRebuild(const Config& config, const RebuildArguments& arguments) {
     PrintJson(FormatVolumesAsJson(report->volumes));
   } else {
     PrintVolumes(report->volumes, options);
+    PrintConfirmation(report->confirmation);
   }
   std::vector<std::string> failures;
   const auto skipped_count = std::ranges::count_if(
@@ -114,16 +128,69 @@ Status RunRebuild(const Config& config, const RebuildArguments& arguments) {
         "--ignore-absent-stores if they are gone",
         fmt::join(report->silent_node_names, ", ")));
   }
+  if (!report->confirmation.absent_stores.empty() && options.volume_ids.empty()) {
+    failures.push_back(
+        report->silent_node_names.empty()
+            ? fmt::format("the catalog stays unconfirmed, because {}; start every node, or pass "
+                          "--ignore-absent-stores if some are gone",
+                          report->confirmation.absent_stores)
+            : "the catalog stays unconfirmed until then");
+  }
   if (failures.empty()) return {};
   return MakeError(ErrorCode::kUnavailable, "{}", fmt::join(failures, "; "));
+}
+
+Status RunBackup(ClusterClient& client, const CatalogArguments& arguments) {
+  std::error_code error;
+  if (std::filesystem::exists(std::filesystem::symlink_status(arguments.path, error))) {
+    return MakeError(ErrorCode::kAlreadyExists, "'{}' exists; name a new file", arguments.path);
+  }
+  const Result<CatalogBackup> backup = client.Run(CreateCatalogBackup);
+  if (!backup) return std::unexpected(backup.error());
+  Status written = WriteDurableFile(arguments.path, EncodeCatalogBackup(*backup));
+  if (written) {
+    fmt::print("Wrote the catalog, with {} volumes, to {}\n", backup->CountVolumes(),
+               arguments.path);
+  }
+  return written;
+}
+
+Result<CatalogBackup> ReadBackupFile(const std::string& path, uint64_t cluster_id) {
+  constexpr uint64_t kMaxBackupSize = 8 * kGiB;  // The most that etcd is recommended to hold.
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return MakeFileError("open", path);
+  std::error_code error;
+  std::ostringstream text;
+  if (std::filesystem::file_size(path, error) <= kMaxBackupSize) text << file.rdbuf();
+  Result<CatalogBackup> backup = DecodeCatalogBackup(text.view());
+  if (!backup) {
+    return MakeError(backup.error().code, "cannot restore '{}': {}", path, backup.error().message);
+  }
+  if (backup->cluster.cluster_id == cluster_id) return backup;
+  return MakeError(ErrorCode::kInvalidArgument,
+                   "cannot restore '{}': it is of cluster {}, and the configuration is of {}", path,
+                   FormatId(backup->cluster.cluster_id), FormatId(cluster_id));
+}
+
+Status RunRestore(const Config& config, const CatalogArguments& arguments) {
+  const Result<CatalogBackup> backup = ReadBackupFile(arguments.path, config.cluster_id);
+  if (!backup) return std::unexpected(backup.error());
+  if (Status restored = RestoreClusterId(config); !restored) return restored;
+  const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(config);
+  if (!client) return std::unexpected(client.error());
+  const Result<size_t> volume_count = (*client)->Run(RestoreCatalogBackup, *backup);
+  if (!volume_count) return (*client)->AddRoleHint(std::unexpected(volume_count.error()));
+  fmt::print("Restored {} of the backup's {} volumes\n", *volume_count, backup->CountVolumes());
+  std::fflush(stdout);
+  return RunRebuild(config, arguments);
 }
 
 }  // namespace
 
 void AddCatalogCommands(CommandLine& command_line) {
-  auto arguments = std::make_shared<RebuildArguments>();
-  CLI::App& catalog =
-      *command_line.GetRoot().add_subcommand("catalog", "Repair the records in etcd");
+  auto arguments = std::make_shared<CatalogArguments>();
+  CLI::App& catalog = *command_line.GetRoot().add_subcommand(
+      "catalog", "Back up, restore and repair the records in etcd");
   command_line.AddConfigOption(catalog);
   CLI::App& rebuild = *catalog.add_subcommand(
       "rebuild", "Restore missing volume records from the stores, after etcd has lost data");
@@ -136,11 +203,24 @@ void AddCatalogCommands(CommandLine& command_line) {
   rebuild.add_option_function<std::vector<std::string>>(
       "ID", parse_ids, "Restore only these volumes, even if they would be skipped");
   rebuild.add_flag("--dry-run", arguments->options.is_dry_run, "Restore no volume record");
-  rebuild.add_flag("--ignore-absent-stores", arguments->options.ignores_absent_stores,
-                   "Restore volumes that have a quorum although a member's store is absent");
   AddJsonFlag(rebuild, arguments->prints_json);
   command_line.SetConfiguredAction(
       rebuild, [arguments](const Config& config) { return RunRebuild(config, *arguments); });
+
+  CLI::App& backup = *catalog.add_subcommand("backup", "Write the records in etcd to a new file");
+  SetClusterAction(command_line, backup, arguments, RunBackup);
+  CLI::App& restore = *catalog.add_subcommand(
+      "restore", "Add the records of a backup that etcd lacks, and then rebuild the catalog");
+  command_line.SetConfiguredAction(
+      restore, [arguments](const Config& config) { return RunRestore(config, *arguments); });
+  for (CLI::App* command : {&backup, &restore}) {
+    command->add_option("FILE", arguments->path, "Backup file")->required();
+  }
+  for (CLI::App* command : {&rebuild, &restore}) {
+    command->add_flag("--ignore-absent-stores", arguments->options.ignores_absent_stores,
+                      "Give up the absent stores: confirm the catalog without them, and restore "
+                      "the volumes that have a quorum");
+  }
 }
 
 }  // namespace walbd

@@ -102,13 +102,15 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
 
 struct RecoveryPlan {
   VolumeRecord record;  // The record that the plan was made for.
+  std::string source;   // As PlanForcedRecovery was given it.
   Member survivor;      // The replica whose content the volume will have.
   LogPosition survivor_position;
   // For the two replicas that will be copied from it. Empty, like the two fields above, if an
   // interrupted recovery only has to be recorded as finished.
   std::vector<StoreAddress> new_stores;
-  std::vector<Member> incomplete_replicas;  // They are deleted to make room.
-  std::string description;                  // For the operator: what is kept and what may be lost.
+  std::vector<Member> incomplete_replicas;   // They are deleted to make room.
+  std::vector<uint64_t> listed_replica_ids;  // Of `description`. Any other replica is kept.
+  std::string description;                   // For the operator: what is kept and what may be lost.
   // Why a client may still be using the replicas that are discarded. Empty if none can be.
   std::string unfenced_client_reason;
   bool needs_record_update = false;  // See RecordForcedRecovery.
@@ -126,8 +128,13 @@ Status CheckClientIsStopped(const RecoveryPlan& plan, const RecoveryOptions& opt
 
 // Changes nothing. The survivor is the member or former member with the best complete copy. If
 // several members could be it, their allocated blocks are read first.
-// Fails with kConflict if the volume is not unavailable, and with kUnavailable if none answers.
+// Fails with kConflict if the volume is not unavailable, and with kUnavailable if none answers or
+// the catalog is unconfirmed.
 Task<Result<RecoveryPlan>> PlanForcedRecovery(ClusterAccess cluster, std::string name);
+// The survivor is the replica with the hexadecimal id `source`, or the one on the node of that
+// name. If that is a kept or a diverged one, the volume may have a quorum, but no client.
+Task<Result<RecoveryPlan>> PlanForcedRecoveryFrom(ClusterAccess cluster, std::string name,
+                                                  std::string source);
 // Makes the survivor and two new replicas the volume's voters. The volume serves again once the
 // controller or a client has attached it and one new replica has been copied. Fails with kConflict
 // if the record has changed since the plan. After any other failure, plan and run it again.

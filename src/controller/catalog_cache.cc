@@ -62,6 +62,13 @@ const Topology& CatalogCache::GetTopology() {
   return *topology_;
 }
 
+std::vector<std::string> CatalogCache::ListNodeNames() const {
+  std::vector<std::string> names;
+  names.reserve(nodes_.size());
+  for (const auto& [name, node] : nodes_) names.push_back(name);
+  return names;
+}
+
 const VolumeRecord* CatalogCache::FindVolume(const std::string& name) const {
   const auto volume = volumes_.find(name);
   return volume == volumes_.end() ? nullptr : &volume->second;
@@ -91,6 +98,8 @@ Task<Error> CatalogCache::LoadAndWatch() {
     live_node_names_.clear();
     node_modes_ = {};
     volumes_.clear();
+    loss_reports_.clear();
+    pending_deletions_.clear();
     topology_.reset();
     for (KeyValue& entry : page->entries) {
       ApplyEvent({std::move(entry.key), std::move(entry.value), entry.revision});
@@ -109,7 +118,17 @@ void CatalogCache::ApplyEvent(const WatchEvent& event) {
     ApplyRecord(event, event.key.substr(event.key.rfind('/') + 1), volumes_);
     return;
   }
-  if (const auto name = RemovePrefix(event.key, keys::kNodePrefix)) {
+  if (event.key.starts_with(keys::kPendingDeletionPrefix)) {
+    pending_deletions_.erase(event.key);
+    if (const auto deletion = DecodePendingDeletion(event.value.value_or(""))) {
+      pending_deletions_[event.key] = *deletion;
+    }
+    return;
+  }
+  if (event.key.starts_with(keys::kUnconfirmed)) {
+    loss_reports_.erase(event.key);
+    if (event.value) loss_reports_[event.key] = event.revision;
+  } else if (const auto name = RemovePrefix(event.key, keys::kNodePrefix)) {
     ApplyRecord(event, *name, nodes_);
   } else if (const auto live_name = RemovePrefix(event.key, keys::kLiveNodePrefix)) {
     live_node_names_.erase(*live_name);

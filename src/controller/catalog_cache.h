@@ -21,7 +21,8 @@ namespace walbd {
 // load while a node record has a newer version.
 class CatalogCache {
  public:
-  // `on_nodes_changed` runs when a node registers, changes its record or mode, or loses its lease.
+  // `on_nodes_changed` runs when a node registers, changes its record or mode, or loses its lease,
+  // and when the catalog becomes unconfirmed or confirmed.
   CatalogCache(EventLoop& loop, KeyValueStore& store,
                std::move_only_function<void()> on_nodes_changed);
 
@@ -31,6 +32,13 @@ class CatalogCache {
   uint64_t GetLoadCount() const { return load_count_; }
   // References and pointers are valid until the caller next suspends.
   const Topology& GetTopology();
+  std::vector<std::string> ListNodeNames() const;
+  // The revisions of the keys under keys::kUnconfirmed. Empty while the catalog is confirmed.
+  const std::map<std::string, Revision>& GetLossReports() const { return loss_reports_; }
+  // By key.
+  const std::map<std::string, PendingDeletion>& GetPendingDeletions() const {
+    return pending_deletions_;
+  }
   size_t GetNodeCount() const { return nodes_.size(); }
   const absl::btree_map<std::string, VolumeRecord>& GetVolumes() const { return volumes_; }
   const VolumeRecord* FindVolume(const std::string& name) const;
@@ -50,6 +58,8 @@ class CatalogCache {
   NodeModeTable node_modes_;
   std::optional<Topology> topology_;  // Derived from the three above, on demand.
   absl::btree_map<std::string, VolumeRecord> volumes_;
+  std::map<std::string, Revision> loss_reports_;
+  std::map<std::string, PendingDeletion> pending_deletions_;
   TaskGroup tasks_;
 };
 

@@ -6,6 +6,8 @@
 
 #include "controller/admin.h"
 #include "controller/assessment.h"
+#include "controller/catalog_confirmation.h"
+#include "controller/kept_replicas.h"
 #include "controller/unrecorded_replicas.h"
 #include "io/concurrency.h"
 #include "metadata/gateway_name.h"
@@ -181,10 +183,37 @@ Task<> OpenStoreConnections(ClusterAccess cluster) {
   }
 }
 
+Task<Result<CatalogStatus>> ReadCatalogStatus(KeyValueStore& metadata, const ClusterStatus& cluster,
+                                              const Topology& topology, const Survey& survey) {
+  const Result<CatalogState> state = co_await ReadCatalogState(metadata);
+  if (!state) co_return std::unexpected(state.error());
+  Catalog catalog(metadata);
+  Result<std::vector<PendingDeletion>> deletions = co_await catalog.ListPendingDeletions();
+  if (!deletions) co_return std::unexpected(deletions.error());
+  const Result<std::map<uint64_t, bool>> voided = co_await catalog.ListVoidedTombstones();
+  if (!voided) co_return std::unexpected(voided.error());
+  CatalogStatus status{.is_confirmed = state->IsConfirmed(),
+                       .epoch_number = state->epoch.number,
+                       .pending_deletions = std::move(*deletions)};
+  if (!status.is_confirmed) {
+    std::vector<std::string> node_names;
+    for (const NodeStatus& node : cluster.nodes) node_names.push_back(node.name);
+    status.absent_stores = DescribeAbsentStores(*state, node_names, topology, survey);
+  }
+  for (const VolumeStatus& volume : cluster.volumes) {
+    const auto entry = voided->find(volume.record.layout.volume_id);
+    if (entry != voided->end() && !entry->second) {
+      status.undeleted_volumes.push_back(volume.record.layout);
+    }
+  }
+  co_return status;
+}
+
 }  // namespace
 
 Health GetServiceHealth(const ClusterStatus& cluster) {
-  Health health = cluster.etcd_alarms.empty() ? Health::kOk : Health::kDegraded;
+  Health health =
+      cluster.etcd_alarms.empty() && cluster.catalog.is_confirmed ? Health::kOk : Health::kDegraded;
   for (const VolumeStatus& volume : cluster.volumes) {
     health = std::max(
         {health, volume.health, volume.stall_causes.empty() ? Health::kOk : Health::kDegraded});
@@ -251,6 +280,13 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   co_await DropDeletedVolumes(catalog, status.volumes);
   WarnOfSharedRacks(topology, status);
   AddGatewayReports(status.gateways, status.volumes);
+  Result<CatalogStatus> catalog_status =
+      co_await ReadCatalogStatus(cluster.metadata, status, topology, survey);
+  if (!catalog_status) co_return std::unexpected(catalog_status.error());
+  status.catalog = std::move(*catalog_status);
+  status.kept_replicas = FindKeptReplicas(*records, topology, survey);
+  if (!status.kept_replicas.empty()) status.health = std::max(status.health, Health::kDegraded);
+  if (status.nodes.empty()) status.health = Health::kUnavailable;
   status.health = std::max(status.health, GetServiceHealth(status));
   co_return status;
 }

@@ -102,8 +102,27 @@ struct UnrecordedReplica {
   Member member;  // Its role is unknown.
 };
 
+// See controller/kept_replicas.h.
+struct KeptReplica {
+  std::string volume_name;
+  std::string node_name;
+  uint64_t replica_id = 0;
+  LogPosition last_position;
+};
+
+// What an operator must know about losses of etcd, and about deletions that one would undo.
+struct CatalogStatus {
+  bool is_confirmed = true;   // See metadata/catalog_epoch.h.
+  std::string absent_stores;  // What its confirmation waits for, if not only for a controller.
+  uint64_t epoch_number = 0;
+  std::vector<PendingDeletion> pending_deletions;
+  // They were deleted, and are kept because they may have been written afterwards.
+  std::vector<VolumeLayout> undeleted_volumes;
+};
+
 struct ClusterStatus {
-  // The worst of the volumes. An unrecorded replica, a stall or an alarm of etcd degrades it.
+  // The worst of the volumes. An unrecorded or kept replica, a stall, an alarm of etcd or an
+  // unconfirmed catalog degrades it. Without a node it is kUnavailable.
   Health health = Health::kOk;
   // Stores that do not answer or have failed, and a missing controller. They change `health` only
   // through their effect on volumes.
@@ -114,10 +133,12 @@ struct ClusterStatus {
   std::vector<VolumeStatus> volumes;  // By name. It omits those being created or deleted.
   ReplacementDelays replacement_delays;
   std::vector<UnrecordedReplica> unrecorded_replicas;  // By volume id.
+  std::vector<KeptReplica> kept_replicas;
+  CatalogStatus catalog;
   std::vector<std::string> etcd_alarms;
 };
 
-// The part of a cluster's health that `volumes` and `etcd_alarms` determine.
+// The part of a cluster's health that `volumes`, `catalog` and `etcd_alarms` determine.
 Health GetServiceHealth(const ClusterStatus& cluster);
 
 }  // namespace walbd

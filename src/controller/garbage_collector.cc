@@ -6,12 +6,15 @@
 #include <deque>
 
 #include "controller/assessment.h"
+#include "controller/kept_replicas.h"
 #include "controller/member_requests.h"
 #include "controller/newer_layouts.h"
 #include "controller/record_check.h"
+#include "controller/tombstone_copies.h"
 #include "controller/volume_creation.h"
 #include "controller/volume_deletion.h"
 #include "io/concurrency.h"
+#include "metadata/keys.h"
 
 namespace walbd {
 namespace {
@@ -26,7 +29,7 @@ bool IsTransitional(const VolumeRecord& record) {
 // A resyncing replica holds no usable copy, and its space may be needed for the next learner.
 bool CanDeleteRemovedMember(const ReplicaStatus& replica, const VolumeStatus& volume,
                             bool blocks_repair) {
-  return volume.record.state == VolumeState::kActive &&
+  return volume.record.state == VolumeState::kActive && !IsKeptReplica(replica, volume.record) &&
          replica.generation <= volume.record.layout.generation && IsLayoutCommitted(volume) &&
          (volume.health == Health::kOk || !HasCompleteCopy(replica) ||
           (blocks_repair && HasQuorum(volume, IsIntact) &&
@@ -53,7 +56,7 @@ bool IsDiscardedAboveRecord(const ReplicaStatus& replica, const VolumeStatus& vo
 
 void GarbageCollector::Collect(const Survey& survey,
                                const std::set<std::string>& names_without_space) {
-  tombstone_trimmer_.Trim(cache_.GetTopology(), survey);
+  if (cache_.GetPendingDeletions().empty()) tombstone_trimmer_.Trim(cache_.GetTopology(), survey);
   if (pass_.GetTaskCount() > 0) return;
   Garbage garbage;
   FindOrphans(survey, names_without_space, garbage);
@@ -133,8 +136,21 @@ Task<> GarbageCollector::RunPass(Garbage garbage) {
   for (auto& [volume_id, volume] : garbage.unknown_volumes) {
     tasks.push_back(DeleteIfTombstoned(volume_id, std::move(volume)));
   }
+  for (const auto& [key, deletion] : cache_.GetPendingDeletions()) {
+    tasks.push_back(CopyPendingTombstone(deletion.tombstone));
+  }
   const IndexedTask take_task = [&](size_t index) { return std::move(tasks[index]); };
   co_await RunConcurrently(loop, tasks.size(), kMaxConcurrency, take_task);
+}
+
+Task<> GarbageCollector::CopyPendingTombstone(StoredTombstone tombstone) {
+  if (!cache_.GetPendingDeletions().contains(keys::GetPendingDeletionKey(tombstone.volume_id))) {
+    co_return;
+  }
+  const std::vector<StoreAddress> stores =
+      ListTombstoneStores(cache_.GetTopology(), tombstone.volume_id);
+  const Status copied = co_await CopyTombstone(cluster_, tombstone, stores);
+  if (copied) cluster_.stores.GetLoop().CountEvent("controller.pending_deletion_ended");
 }
 
 Task<> GarbageCollector::DeleteOrphan(Orphan orphan) {
@@ -169,7 +185,7 @@ Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume vo
   EventLoop& loop = cluster_.stores.GetLoop();
   if (tombstone) {
     // It would tell the volume's clients that the volume is gone.
-    const Status removed = co_await catalog.RemoveTombstone(volume_id, *tombstone);
+    const Status removed = co_await catalog.VoidTombstone(volume_id, tombstone->revision);
     if (!removed) co_return;
     loop.CountEvent("controller.outdated_tombstone_removed");
     spdlog::warn(

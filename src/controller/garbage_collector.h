@@ -18,7 +18,8 @@ namespace walbd {
 // deletions. A replica is deleted on positive evidence only:
 //   - its volume id has a tombstone, and no replica has a later generation than that, or
 //   - its volume's record does not list it, and that layout is committed and has three current
-//     replicas, or two intact ones and a repair that lacks space.
+//     replicas, or two intact ones and a repair that lacks space. See also
+//     controller/kept_replicas.h.
 // The store refuses if the replica knows a newer layout than that tombstone or record.
 class GarbageCollector {
  public:
@@ -55,6 +56,7 @@ class GarbageCollector {
                    Garbage& garbage);
   void FindAbandonedRecords(Garbage& garbage);
   Task<> RunPass(Garbage garbage);
+  Task<> CopyPendingTombstone(StoredTombstone tombstone);
   Task<> DeleteOrphan(Orphan orphan);
   Task<> IncrementGeneration(VolumeRecord record);
   Task<> DeleteIfTombstoned(uint64_t volume_id, UnknownVolume volume);

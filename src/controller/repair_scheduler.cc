@@ -55,6 +55,7 @@ std::optional<LeaderSummary> RepairScheduler::GetSummary() const {
 }
 
 void RepairScheduler::OnNodesChanged() {
+  epoch_keeper_.OnNodesChanged();
   DelayRebalancing();
   SurveyFrequently();
 }
@@ -76,12 +77,15 @@ Task<> RepairScheduler::RunSurveys() {
     {
       const Survey survey =
           co_await SurveyStores(cluster_.stores, cache_.GetTopology(), std::move(requests));
+      const bool is_confirmed = cache_.GetLossReports().empty();
+      // It comes first, so that a volume which it deletes again is not repaired.
+      co_await epoch_keeper_.TryConfirmCatalog(survey);
       const Placer previous_placer = std::exchange(placer_, Placer(cache_.GetTopology(), survey));
       placer_.InheritRefusals(previous_placer, loop_.GetTime());
       TrackOutages(survey);
       TrackSlowNodes(survey);
       QueueWork(survey);
-      CollectGarbage(survey);
+      if (is_confirmed && cache_.GetLossReports().empty()) CollectGarbage(survey);
     }
     StartRepairs();
     while (loop_.GetTime() < GetNextSurveyTime(start_time)) {

@@ -8,6 +8,7 @@
 
 #include "controller/catalog_cache.h"
 #include "controller/controller.h"
+#include "controller/epoch_keeper.h"
 #include "controller/garbage_collector.h"
 #include "controller/maintenance_timer.h"
 #include "controller/move_planner.h"
@@ -99,6 +100,7 @@ class RepairScheduler {
   RepairSlots layout_update_slots_;
   RepairContext context_;
   GarbageCollector garbage_collector_;
+  EpochKeeper epoch_keeper_{cluster_, cache_};
   MaintenanceTimer maintenance_timer_{cluster_.metadata};
   // Each volume at most once, and none that is running more than a layout update.
   std::vector<QueuedRepair> queue_;

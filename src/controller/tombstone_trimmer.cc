@@ -20,6 +20,9 @@ void TombstoneTrimmer::Trim(const Topology& topology, const Survey& survey) {
   absl::flat_hash_set<uint64_t> stored_volume_ids;
   for (const auto& [store_id, reply] : survey.replies) {
     if (!reply) continue;
+    // The store would report the absence of such a tombstone as a loss.
+    stored_volume_ids.insert(reply->witnessed_volume_ids.begin(),
+                             reply->witnessed_volume_ids.end());
     for (const ReplicaStatus& replica : reply->replicas)
       stored_volume_ids.insert(replica.volume_id);
   }

@@ -15,6 +15,7 @@
 #include "controller/record_check.h"
 #include "io/concurrency.h"
 #include "metadata/batching_store.h"
+#include "metadata/catalog_epoch.h"
 #include "metadata/node_modes.h"
 
 namespace walbd {
@@ -186,6 +187,9 @@ Task<Status> AbortCreation(ClusterAccess cluster, VolumeRecord record) {
 }
 
 Task<Status> ResolveAbandonedCreation(ClusterAccess cluster, VolumeRecord record) {
+  const Status is_confirmed = co_await RequireConfirmedCatalog(
+      cluster.metadata, "remove the incomplete volume " + record.layout.name);
+  if (!is_confirmed) co_return is_confirmed;
   const Result<std::optional<CheckedRecord>> result = co_await CheckRecord(cluster, record);
   if (!result) co_return std::unexpected(result.error());
   const std::optional<CheckedRecord>& checked = *result;

@@ -2,7 +2,8 @@
 // record earlier may still be attaching, so the replicas then promise to refuse writers, which each
 // declines while a client owns it or its ownership record names a VM. Up to here a new generation
 // undoes everything. Once no quorum is left for a writer, the tombstone commits the deletion, and
-// only then is a replica deleted.
+// only then is a replica deleted. The deletion is pending until stores have copies of the
+// tombstone.
 
 #include "controller/volume_deletion.h"
 
@@ -13,7 +14,9 @@
 #include "controller/attachment_admin.h"
 #include "controller/member_requests.h"
 #include "controller/record_check.h"
+#include "controller/tombstone_copies.h"
 #include "controller/volume_creation.h"
+#include "metadata/catalog_epoch.h"
 
 namespace walbd {
 namespace {
@@ -158,6 +161,31 @@ Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster,
   co_return co_await PrepareDeletions(cluster.stores, std::move(members), preparation);
 }
 
+// Replaces the record with a tombstone, and copies that to stores, first to those of `members`. The
+// controller repeats a copy that fails.
+Task<Status> CommitDeletion(ClusterAccess cluster, const VolumeInspection& inspection,
+                            std::vector<Member> members, uint64_t later_generation_count) {
+  const VolumeRecord& record = inspection.status.record;
+  Catalog catalog(cluster.metadata);
+  const Result<bool> has_copies = co_await catalog.HasFormatVersion(kFeatureFormatVersion);
+  if (!has_copies) co_return std::unexpected(has_copies.error());
+  if (!*has_copies) co_return co_await catalog.RemoveVolume(record, later_generation_count);
+  StoredTombstone tombstone{record.layout.volume_id,
+                            record.layout.generation + later_generation_count};
+  for (const MemberStatus& member : inspection.status.members) {
+    if (!member.replica) continue;
+    tombstone.last_seq = std::max(tombstone.last_seq, member.replica->last_position.seq);
+  }
+  const Status removed =
+      co_await catalog.RemoveVolume(record, later_generation_count, tombstone.last_seq);
+  if (!removed) co_return removed;
+  const std::vector<StoreAddress> stores =
+      ListTombstoneStores(inspection.topology, tombstone.volume_id, members);
+  const Status copied = co_await CopyTombstone(cluster, tombstone, stores);
+  if (!copied) cluster.stores.GetLoop().CountEvent("controller.deletion_pending");
+  co_return Status();
+}
+
 // Runs both phases. The record is in state kDeleting or kRecovering. Returns false if it must be
 // read again.
 Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
@@ -208,8 +236,8 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
   }
   // A silent member may have a successor of a confirmed layout, which never took effect.
   const uint64_t later_generation_count = checked.is_confirmed ? 1 : 0;
-  Catalog catalog(cluster.metadata);
-  const Status removed = co_await catalog.RemoveVolume(volume.record, later_generation_count);
+  const Status removed = co_await CommitDeletion(cluster, checked.inspection, responsive_members,
+                                                 later_generation_count);
   if (!removed) co_return std::unexpected(removed.error());
   request.force = true;
   co_await DeleteReplicas(cluster.stores, std::move(responsive_members), request);
@@ -256,6 +284,9 @@ Task<Status> ResolveAbandonedDeletion(ClusterAccess cluster, VolumeRecord record
 }
 
 Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions options) {
+  const Status is_confirmed =
+      co_await RequireConfirmedCatalog(cluster.metadata, "delete volume " + name);
+  if (!is_confirmed) co_return is_confirmed;
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
     const Result<bool> is_deleted = co_await AttemptDeletion(cluster, name, options);
     if (!is_deleted) co_return std::unexpected(is_deleted.error());

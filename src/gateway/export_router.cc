@@ -197,6 +197,16 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name, bool may_
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenRequest request) {
+  const VolumeLayout* cached_layout = FindCachedLayout(request.layout.name);
+  if (gate_ != nullptr && !request.is_resumed &&
+      (cached_layout == nullptr || cached_layout->volume_id != request.layout.volume_id)) {
+    Result<VolumeLayout> layout = co_await gate_->LookUpForNewAttach(request.layout.name);
+    if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
+    if (Status same = CheckVolumeId(*layout, request.layout.volume_id); !same) {
+      co_return std::unexpected(std::move(same.error()));
+    }
+    request.layout = std::move(*layout);
+  }
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
   std::optional<AttachLimiter::Permit> permit;
   if (!routes_.contains(key)) co_await permit.emplace(attach_limiter_).WaitUntilAdmitted();

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "gateway/attach_limiter.h"
+#include "gateway/catalog_gate.h"
 #include "gateway/export_provider.h"
 #include "gateway/export_worker.h"
 #include "metadata/batching_store.h"
@@ -37,6 +38,7 @@ class ExportRouter final : public ExportProvider {
     SessionClients session;
     bool is_read_only = false;  // Of this handle.
     bool is_observer = false;   // The open fails unless `session` is serving a VM.
+    bool is_resumed = false;    // The VM has had the volume on this gateway, in any process.
     VmConditions vm_conditions;
     std::function<void()> on_attachment_recorded;  // Runs on the router's thread.
   };
@@ -64,6 +66,8 @@ class ExportRouter final : public ExportProvider {
                              VmConditions conditions = {});
   // Ends the session of `vm`, if there is one, and drops its requests. The attachment stays.
   void AbortSession(const ExportName& name, const VmIdentity& vm, Error error);
+  // Makes each new attach pass `gate`, which outlives the router.
+  void SetCatalogGate(CatalogGate& gate) { gate_ = &gate; }
   // Sets whether the cluster has kIntegrityFormatVersion, for the sessions that start from now on.
   void SetHasIntegrityFormat(bool has_format) { has_integrity_format_ = has_format; }
 
@@ -107,6 +111,7 @@ class ExportRouter final : public ExportProvider {
   EventLoop& loop_;
   BatchingStore store_;  // All volumes of a host attach at once after its restart.
   Catalog catalog_;
+  CatalogGate* gate_ = nullptr;
   AttachLimiter attach_limiter_{loop_};
   std::vector<ExportWorker*> workers_;
   const std::string confined_name_;

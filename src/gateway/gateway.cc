@@ -140,6 +140,12 @@ class ThreadedGateway final : public Gateway {
       co_return started;
     }
 
+    const std::filesystem::path epoch_path =
+        std::filesystem::path(options.state_directory) /
+        fmt::format("catalog-epoch-{:016x}-{}", *cluster_id, options.name);
+    router_->SetCatalogGate(catalog_gate_.emplace(store, options.name, LoadCatalogEpoch(epoch_path),
+                                                  std::bind_front(SaveCatalogEpoch, epoch_path)));
+
     nbd_server_.emplace(loop, *tracker_);
     for (const std::string& address : options.nbd_addresses) {
       if (Status listening = nbd_server_->Listen(address); !listening) co_return listening;
@@ -259,6 +265,7 @@ class ThreadedGateway final : public Gateway {
   MemoryBudget memory_budget_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopPool> pool_;
+  std::optional<CatalogGate> catalog_gate_;
   std::optional<ExportRouter> router_;
   std::optional<StoreClient> store_client_;
   std::optional<VmTracker> tracker_;

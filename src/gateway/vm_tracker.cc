@@ -416,6 +416,7 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmTracker::Attach(std::shared_ptr<En
   }
   ExportRouter::OpenRequest request{
       .layout = layout, .session = {.is_read_only = is_reader}, .is_read_only = is_reader};
+  request.is_resumed = disk.has_attached;
   if (!is_reader) {
     request.session.vm = disk.vm;
     request.vm_conditions = GetVmConditions(disk, client);

@@ -31,6 +31,8 @@ inline constexpr std::array kWriteGrants = {
     WriteGrant{Role::kNode, keys::kProgressPrefix},
     WriteGrant{Role::kNode, keys::kPublisherPrefix},
     WriteGrant{Role::kNode, keys::kCertificatePrefix},
+    WriteGrant{Role::kNode, keys::kUnconfirmed},
+    WriteGrant{Role::kGateway, keys::kGatewayLossReportPrefix},
     WriteGrant{Role::kGateway, keys::kGatewayPrefix},
     WriteGrant{Role::kGateway, keys::kLiveGatewayPrefix},
     WriteGrant{Role::kGateway, keys::kGatewayConflictPrefix},

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
@@ -14,6 +15,7 @@ namespace walbd {
 namespace {
 
 constexpr int kMaxCommitAttempts = 3;
+constexpr const char* kAcceptedValue = "accepted";
 
 template <typename Record>
 Task<Result<std::vector<Record>>> ListRecords(KeyValueStore& store, std::string prefix) {
@@ -84,7 +86,53 @@ Tombstone DecodeTombstone(const KeyValue& entry) {
   return tombstone;
 }
 
+// Deletes `record` unless it is null.
+Transaction MakeRemoval(const StoredTombstone& tombstone, const VolumeRecord* record) {
+  Transaction transaction;
+  transaction.mutations.push_back(
+      {keys::GetTombstoneKey(tombstone.volume_id),
+       fmt::format("{} {}", record != nullptr ? record->layout.name : "-",
+                   tombstone.max_generation)});
+  if (record == nullptr) return transaction;
+  const std::string key = keys::GetVolumeKey(record->layout.name);
+  transaction.comparisons.push_back({key, record->revision});
+  transaction.mutations.push_back({key, std::nullopt});
+  return transaction;
+}
+
+Task<Status> CommitForStatus(KeyValueStore& store, Transaction transaction) {
+  const Result<Revision> revision = co_await store.Commit(std::move(transaction));
+  if (!revision) co_return std::unexpected(revision.error());
+  co_return Status();
+}
+
+// Maps the id at the end of each key under `prefix` to `decode(entry)`.
+template <typename Value>
+Task<Result<std::map<uint64_t, Value>>> ListById(KeyValueStore& store, std::string prefix,
+                                                 Value (*decode)(const KeyValue&)) {
+  const Result<RangePage> page = co_await store.ReadPrefix(prefix);
+  if (!page) co_return std::unexpected(page.error());
+  std::map<uint64_t, Value> values;
+  for (const KeyValue& entry : page->entries) {
+    uint64_t id = 0;
+    if (absl::SimpleHexAtoi(entry.key.substr(prefix.size()), &id)) values[id] = decode(entry);
+  }
+  co_return values;
+}
+
 }  // namespace
+
+// The value is "NAME VOLUME_ID MAX_GENERATION LAST_SEQ".
+std::optional<PendingDeletion> DecodePendingDeletion(const std::string& value) {
+  const std::vector<std::string> words = absl::StrSplit(value, ' ');
+  StoredTombstone tombstone;
+  if (words.size() < 4 || !absl::SimpleHexAtoi(words[1], &tombstone.volume_id) ||
+      !absl::SimpleAtoi(words[2], &tombstone.max_generation) ||
+      !absl::SimpleAtoi(words[3], &tombstone.last_seq)) {
+    return std::nullopt;
+  }
+  return PendingDeletion{words[0], tombstone};
+}
 
 Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id, uint32_t format_version) {
   Transaction transaction;
@@ -210,17 +258,41 @@ Task<Result<VolumeRecord>> Catalog::UpdateVolume(VolumeRecord record) {
   co_return record;
 }
 
-Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generation_count) {
-  const std::string key = keys::GetVolumeKey(record.layout.name);
-  Transaction transaction;
-  transaction.comparisons.push_back({key, record.revision});
-  transaction.mutations.push_back({keys::GetTombstoneKey(record.layout.volume_id),
-                                   fmt::format("{} {}", record.layout.name,
-                                               record.layout.generation + later_generation_count)});
-  transaction.mutations.push_back({key, std::nullopt});
+Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generation_count,
+                                   std::optional<uint64_t> last_seq) {
+  const VolumeLayout& layout = record.layout;
+  const StoredTombstone tombstone{layout.volume_id, layout.generation + later_generation_count};
+  Transaction transaction = MakeRemoval(tombstone, &record);
+  if (last_seq) {
+    transaction.mutations.push_back({keys::GetPendingDeletionKey(layout.volume_id),
+                                     fmt::format("{} {:016x} {} {}", layout.name, layout.volume_id,
+                                                 tombstone.max_generation, *last_seq)});
+    transaction.mutations.push_back({keys::GetVoidedTombstoneKey(layout.volume_id), std::nullopt});
+  }
   const Result<Revision> revision = co_await CommitDespiteLostReply(store_, std::move(transaction));
-  if (!revision) co_return DescribeFailedUpdate(record.layout.name, revision.error());
+  if (!revision) co_return DescribeFailedUpdate(layout.name, revision.error());
   co_return Status{};
+}
+
+Task<Status> Catalog::RestoreTombstone(StoredTombstone tombstone, const VolumeRecord* record) {
+  Transaction transaction = MakeRemoval(tombstone, record);
+  transaction.comparisons.push_back({keys::GetVoidedTombstoneKey(tombstone.volume_id), 0});
+  return CommitForStatus(store_, std::move(transaction));
+}
+
+Task<Result<std::vector<PendingDeletion>>> Catalog::ListPendingDeletions() {
+  const Result<RangePage> page = co_await store_.ReadPrefix(keys::kPendingDeletionPrefix);
+  if (!page) co_return std::unexpected(page.error());
+  std::vector<PendingDeletion> deletions;
+  for (const KeyValue& entry : page->entries) {
+    if (auto deletion = DecodePendingDeletion(entry.value)) deletions.push_back(*deletion);
+  }
+  co_return deletions;
+}
+
+Task<Status> Catalog::EndPendingDeletion(uint64_t volume_id) {
+  return CommitForStatus(store_,
+                         {.mutations = {{keys::GetPendingDeletionKey(volume_id), std::nullopt}}});
 }
 
 Task<Result<bool>> Catalog::HasTombstone(uint64_t volume_id) {
@@ -237,26 +309,31 @@ Task<Result<std::optional<Tombstone>>> Catalog::FindTombstone(uint64_t volume_id
 }
 
 Task<Result<std::map<uint64_t, Tombstone>>> Catalog::ListTombstones() {
-  const Result<RangePage> page = co_await store_.ReadPrefix(keys::kTombstonePrefix);
-  if (!page) co_return std::unexpected(page.error());
-  std::map<uint64_t, Tombstone> tombstones;
-  for (const KeyValue& entry : page->entries) {
-    uint64_t volume_id = 0;
-    if (absl::SimpleHexAtoi(entry.key.substr(entry.key.rfind('/') + 1), &volume_id)) {
-      tombstones[volume_id] = DecodeTombstone(entry);
-    }
-  }
-  co_return tombstones;
+  return ListById(store_, keys::kTombstonePrefix, DecodeTombstone);
 }
 
-Task<Status> Catalog::RemoveTombstone(uint64_t volume_id, Tombstone tombstone) {
+Task<Status> Catalog::VoidTombstone(uint64_t volume_id, Revision revision) {
+  const Result<bool> has_copies = co_await HasFormatVersion(kFeatureFormatVersion);
+  if (!has_copies) co_return std::unexpected(has_copies.error());
   const std::string key = keys::GetTombstoneKey(volume_id);
   Transaction transaction;
-  transaction.comparisons.push_back({key, tombstone.revision});
+  transaction.comparisons.push_back({key, revision});
   transaction.mutations.push_back({key, std::nullopt});
-  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
-  if (!revision) co_return std::unexpected(revision.error());
-  co_return Status{};
+  if (*has_copies || revision == 0) {
+    transaction.mutations.push_back({keys::GetVoidedTombstoneKey(volume_id), ""});
+    transaction.mutations.push_back({keys::GetPendingDeletionKey(volume_id), std::nullopt});
+  }
+  co_return co_await CommitForStatus(store_, std::move(transaction));
+}
+
+Task<Result<std::map<uint64_t, bool>>> Catalog::ListVoidedTombstones() {
+  return ListById<bool>(store_, keys::kVoidedTombstonePrefix,
+                        [](const KeyValue& entry) { return entry.value == kAcceptedValue; });
+}
+
+Task<Status> Catalog::AcceptVoidedTombstone(uint64_t volume_id) {
+  return CommitForStatus(store_,
+                         {.mutations = {{keys::GetVoidedTombstoneKey(volume_id), kAcceptedValue}}});
 }
 
 Task<Result<std::optional<StoreProgress>>> Catalog::GetPublishedProgress(uint64_t store_id) {

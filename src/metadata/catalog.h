@@ -10,6 +10,7 @@
 #include "base/task.h"
 #include "metadata/key_value_store.h"
 #include "metadata/records.h"
+#include "protocol/catalog_messages.h"
 
 namespace walbd {
 
@@ -27,6 +28,15 @@ struct Tombstone {
   uint64_t max_generation = UINT64_MAX;
   Revision revision = 0;  // Of its key.
 };
+
+// A deletion whose tombstone too few stores have. A loss of etcd would undo it.
+struct PendingDeletion {
+  std::string volume_name;
+  StoredTombstone tombstone;
+};
+
+// Returns nothing if `value`, of a key under keys::kPendingDeletionPrefix, is malformed.
+std::optional<PendingDeletion> DecodePendingDeletion(const std::string& value);
 
 // Typed access to the records. It has no state of its own, and does not wait for etcd:
 // kUnavailable and kTimeout mean that etcd is unreachable. It outlives the tasks that it returns.
@@ -66,8 +76,14 @@ class Catalog {
   // Returns `record` with its new revision. Revision 0 creates it.
   Task<Result<VolumeRecord>> UpdateVolume(VolumeRecord record);
   // Deletes the record and gives its volume id a tombstone. Its `max_generation` is the record's
-  // generation plus `later_generation_count`.
-  Task<Status> RemoveVolume(VolumeRecord record, uint64_t later_generation_count = 0);
+  // generation plus `later_generation_count`. With `last_seq`, the deletion is pending.
+  Task<Status> RemoveVolume(VolumeRecord record, uint64_t later_generation_count = 0,
+                            std::optional<uint64_t> last_seq = std::nullopt);
+  // Writes a tombstone that etcd has lost, and deletes `record` unless it is null.
+  Task<Status> RestoreTombstone(StoredTombstone tombstone, const VolumeRecord* record);
+
+  Task<Result<std::vector<PendingDeletion>>> ListPendingDeletions();
+  Task<Status> EndPendingDeletion(uint64_t volume_id);
 
   // A tombstone is the only proof that a volume's replicas may be deleted. An absent record proves
   // nothing, because etcd may have lost its data.
@@ -75,8 +91,12 @@ class Catalog {
   Task<Result<std::optional<Tombstone>>> FindTombstone(uint64_t volume_id);
   // By volume id.
   Task<Result<std::map<uint64_t, Tombstone>>> ListTombstones();
-  // Fails with kConflict unless the key is still at `tombstone.revision`.
-  Task<Status> RemoveTombstone(uint64_t volume_id, Tombstone tombstone);
+  // Removes the tombstone, and makes the stores' copies of it void. Fails with kConflict unless its
+  // key is still at `revision`, which is 0 for a tombstone that only stores have.
+  Task<Status> VoidTombstone(uint64_t volume_id, Revision revision);
+  // Maps the volume id of each voided tombstone to whether an operator has accepted the volume.
+  Task<Result<std::map<uint64_t, bool>>> ListVoidedTombstones();
+  Task<Status> AcceptVoidedTombstone(uint64_t volume_id);
 
   // Returns the progress last published for a store by any node, or nothing for a new store.
   Task<Result<std::optional<StoreProgress>>> GetPublishedProgress(uint64_t store_id);

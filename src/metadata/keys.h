@@ -29,6 +29,17 @@ inline constexpr const char* kNodePrefix = "/walbd/catalog/nodes/";
 inline constexpr const char* kLiveNodePrefix = "/walbd/catalog/live-nodes/";
 inline constexpr const char* kNodeModePrefix = "/walbd/catalog/node-modes/";
 inline constexpr const char* kVolumePrefix = "/walbd/catalog/volumes/";
+// Followed by a volume id while too few stores have its tombstone. See Catalog::RemoveVolume.
+inline constexpr const char* kPendingDeletionPrefix = "/walbd/catalog/pending-deletions/";
+// The catalog is unconfirmed while a key with this prefix exists (metadata/catalog_epoch.h). The
+// key itself is written by stores and by a restore, and stops the new attaches of every gateway.
+inline constexpr const char* kUnconfirmed = "/walbd/catalog/unconfirmed";
+// Followed by the name of a gateway. The value is the epoch that it has seen and etcd lacks.
+inline constexpr const char* kGatewayLossReportPrefix = "/walbd/catalog/unconfirmed/gateways/";
+
+inline constexpr const char* kCurrentEpoch = "/walbd/current-epoch";
+// Followed by the id of each epoch in the catalog's history. The values are empty.
+inline constexpr const char* kEpochPrefix = "/walbd/epochs/";
 
 inline constexpr const char* kControllerPrefix = "/walbd/controllers/";
 inline constexpr const char* kLiveControllerPrefix = "/walbd/live-controllers/";
@@ -42,6 +53,8 @@ inline constexpr const char* kGatewayReportPrefix = "/walbd/gateway-reports/";
 inline constexpr const char* kCertificatePrefix = "/walbd/certificates/";
 inline constexpr const char* kAuditPrefix = "/walbd/audit/";
 inline constexpr const char* kTombstonePrefix = "/walbd/tombstones/";
+// Followed by the id of a volume that was used after its deletion. See Catalog::VoidTombstone.
+inline constexpr const char* kVoidedTombstonePrefix = "/walbd/voided-tombstones/";
 inline constexpr const char* kPublisherPrefix = "/walbd/publishers/";
 // A ProgressRecord for each node.
 inline constexpr const char* kProgressPrefix = "/walbd/progress/";
@@ -67,6 +80,23 @@ inline std::string GetPublisherKey(uint64_t store_id) {
 // The value is the name that the deleted volume had.
 inline std::string GetTombstoneKey(uint64_t volume_id) {
   return fmt::format("{}{:016x}", kTombstonePrefix, volume_id);
+}
+
+inline std::string GetVoidedTombstoneKey(uint64_t volume_id) {
+  return fmt::format("{}{:016x}", kVoidedTombstonePrefix, volume_id);
+}
+
+inline std::string GetPendingDeletionKey(uint64_t volume_id) {
+  return fmt::format("{}{:016x}", kPendingDeletionPrefix, volume_id);
+}
+
+inline std::string GetEpochKey(uint64_t epoch_id) {
+  return fmt::format("{}{:016x}", kEpochPrefix, epoch_id);
+}
+
+// The value is the epoch, which a store has seen and etcd lacks.
+inline std::string GetLostEpochKey(uint64_t epoch_id) {
+  return fmt::format("{}/epochs/{:016x}", kUnconfirmed, epoch_id);
 }
 
 }  // namespace walbd::keys

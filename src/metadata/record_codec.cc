@@ -30,6 +30,7 @@ uint32_t GetRecordVersion(const NodeRecord& record) {
 }
 
 uint32_t GetRecordVersion(const VolumeRecord& record) {
+  if (record.layout.recovery_generation != 0) return kFeatureFormatVersion;
   return HasExtensions(record.layout) ? kExtensibleFormatVersion : kFirstFormatVersion;
 }
 

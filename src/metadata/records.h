@@ -142,6 +142,8 @@ struct VolumeRecord {
   VolumeState state = VolumeState::kCreating;
   Revision revision = 0;  // Of its key, for compare-and-swap. It is not encoded.
   std::optional<ReplicaMove> move;
+  // The replicas that forced recoveries have listed. See controller/kept_replicas.h.
+  std::vector<uint64_t> discarded_replica_ids;
 
   bool operator==(const VolumeRecord&) const = default;
 };

@@ -102,6 +102,10 @@ Json FormatFields(const VolumeRecord& record) {
         {FormatId(layout.signature.first_half), FormatId(layout.signature.second_half)});
   }
   if (layout.inherited_generation != 0) json["inherited_generation"] = layout.inherited_generation;
+  if (layout.recovery_generation != 0) json["recovery_generation"] = layout.recovery_generation;
+  for (const uint64_t replica_id : record.discarded_replica_ids) {
+    json["discarded_replicas"].push_back(FormatId(replica_id));
+  }
   if (record.move) {
     json["move"] =
         Json::array({FormatId(record.move->replica_id), GetMoveReasonName(record.move->reason)});
@@ -125,6 +129,14 @@ void ParseFields(JsonView json, VolumeRecord& record) {
   }
   if (const auto inherited = FindField(json, "inherited_generation")) {
     layout.inherited_generation = ParseUnsigned(*inherited);
+  }
+  if (const auto recovery = FindField(json, "recovery_generation")) {
+    layout.recovery_generation = ParseUnsigned(*recovery);
+  }
+  if (const auto discarded = FindField(json, "discarded_replicas")) {
+    for (const JsonView id : ParseArray(*discarded)) {
+      record.discarded_replica_ids.push_back(ParseId(id));
+    }
   }
   if (const auto move = FindField(json, "move")) {
     record.move = {ParseId(move->at(0)), ParseEnum<MoveReason>(move->at(1), kMoveReasonNames)};

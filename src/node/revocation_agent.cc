@@ -14,8 +14,10 @@ std::string_view GetStoredText(const Store& store) {
 
 }  // namespace
 
-RevocationAgent::RevocationAgent(Store& store, KeyValueStore& metadata, Enforcer enforce)
+RevocationAgent::RevocationAgent(Store& store, KeyValueStore& metadata, StoreWitness& witness,
+                                 Enforcer enforce)
     : store_(store),
+      witness_(witness),
       enforce_(std::move(enforce)),
       mirror_(metadata, {.initial_list = CertificateList::Parse(GetStoredText(store)),
                          .on_updated = [this] { OnListUpdated(); }}) {}
@@ -35,6 +37,7 @@ Task<> RevocationAgent::SaveList() {
     co_return;
   }
   const ByteSpan bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  witness_.ReserveForRevocations(bytes.size());
   store_.SetProperty(StoreProperty::kRevocations, bytes, [] {});
 }
 

@@ -6,18 +6,19 @@
 
 #include "base/task.h"
 #include "metadata/certificate_mirror.h"
+#include "node/store_witness.h"
 #include "store/store.h"
 
 namespace walbd {
 
 // Keeps the certificate list in a store, merged both ways with etcd's, and has its revocations
-// enforced. An outage of etcd only delays new entries. `store` and `metadata` outlive it.
+// enforced. An outage of etcd only delays new entries. The references outlive it.
 class RevocationAgent {
  public:
   using Enforcer = std::function<void(const std::set<std::string>& revoked_ids)>;
 
   // `enforce` may be null. It runs before the store's property changes.
-  RevocationAgent(Store& store, KeyValueStore& metadata, Enforcer enforce);
+  RevocationAgent(Store& store, KeyValueStore& metadata, StoreWitness& witness, Enforcer enforce);
 
   // Resumes when the revocations that etcd has are enforced.
   Task<> WaitUntilCurrent() { return mirror_.WaitUntilRead(); }
@@ -30,6 +31,7 @@ class RevocationAgent {
   Task<> SaveList();
 
   Store& store_;
+  StoreWitness& witness_;
   Enforcer enforce_;
   CertificateMirror mirror_;
   TaskGroup save_task_;

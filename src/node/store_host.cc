@@ -128,8 +128,10 @@ Task<> StoreHost::OpenOrRebuild(Task<Status> first_attempt) {
   });
   co_await HandleDamagedLastBatch();
   co_await RecordHolderOnDisk();
-  co_await revocations_.emplace(*store_, metadata_, options_.enforce_revocations)
+  options_.replica.witness = &witness_.emplace(*store_, metadata_);
+  co_await revocations_.emplace(*store_, metadata_, *witness_, options_.enforce_revocations)
       .WaitUntilCurrent();
+  co_await witness_->WaitUntilChecked();
   report_.record.failure.clear();
   SampleProgress();
   SetPhase(StorePhase::kOpened);
@@ -345,6 +347,7 @@ Task<> StoreHost::Close() {
   device_.reset();
   server_.reset();
   revocations_.reset();
+  witness_.reset();
   if (store_) {
     const Status closed = co_await store_->Close();
     SampleProgress();
@@ -359,6 +362,7 @@ void StoreHost::DropStore() {
   progress_timer_.Stop();
   server_.reset();
   revocations_.reset();
+  witness_.reset();
   store_.reset();
 }
 

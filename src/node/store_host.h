@@ -20,6 +20,7 @@
 #include "metadata/records.h"
 #include "node/node_options.h"
 #include "node/revocation_agent.h"
+#include "node/store_witness.h"
 #include "protocol/store_client.h"
 #include "replica/store_server.h"
 #include "store/store.h"
@@ -121,6 +122,7 @@ class StoreHost {
   std::optional<Error> store_failure_;
   std::unique_ptr<Device> device_;  // From its identification until the store takes it.
   std::unique_ptr<Store> store_;
+  std::optional<StoreWitness> witness_;
   std::optional<RevocationAgent> revocations_;
   std::unique_ptr<StoreServer> server_;
   Timer report_timer_;

@@ -112,7 +112,8 @@ struct GetStatusReply {
   uint32_t certificate_digest = 0;  // Of the CertificateList whose revocations the store enforces.
   std::string device_fault;         // Empty unless the store's device is hung or unreadable.
   std::string space_shortage;       // Empty unless writes wait until an operator frees space.
-  bool is_device_write_only = false;  // It has a `device_fault`, and completes its writes.
+  bool is_device_write_only = false;           // It has a `device_fault`, and completes its writes.
+  std::vector<uint64_t> witnessed_volume_ids;  // WitnessedHistory::volume_ids.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.statistics, self.replicas, self.recent_blocks_per_second);
@@ -122,6 +123,7 @@ struct GetStatusReply {
     visit(30, self.device_fault);
     visit(31, self.space_shortage);
     visit(39, self.is_device_write_only);
+    visit(140, self.witnessed_volume_ids);
   }
 };
 

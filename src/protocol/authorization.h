@@ -40,14 +40,14 @@ consteval RoleSet GetSenderRoles() {
   } else if constexpr (AnyOf<T, ListBlocksRequest, HashBlocksRequest, FetchEntriesRequest>) {
     return {Role::kAdmin, Role::kController, Role::kNode};
   } else if constexpr (AnyOf<T, CreateReplicaRequest, DeleteReplicaRequest, SetLayoutRequest,
-                             GetActivityRequest, PrepareDeletionRequest,
-                             MergeCertificatesRequest>) {
+                             GetActivityRequest, PrepareDeletionRequest, MergeCertificatesRequest,
+                             GetWitnessRequest, SaveTombstoneRequest>) {
     return {Role::kAdmin, Role::kController};
   } else {
     static_assert(
         AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
               AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply, ReadBlocksReply,
-              HashBlocksReply, FetchEntriesReply, StoreActivity, ProgressReceipt>,
+              HashBlocksReply, FetchEntriesReply, StoreActivity, ProgressReceipt, GetWitnessReply>,
         "list the message with the roles that may send it, or here if only stores do");
     return {};
   }

@@ -37,6 +37,8 @@ struct VolumeLayout {
   LayoutSignature signature;  // Of all other fields.
   // The generation of the last membership change, or 0 if that is `generation`.
   uint64_t inherited_generation = 0;
+  // The generation of the last forced recovery, or 0 if none has run since format version 4.
+  uint64_t recovery_generation = 0;
 
   // The generation in which the membership last changed.
   uint64_t GetMembershipGeneration() const {
@@ -121,7 +123,10 @@ struct VolumeLayout {
     visit(self.volume_id, self.generation, self.name, self.size_bytes, self.members, self.settings,
           self.signature);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.inherited_generation); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.inherited_generation);
+    visit(140, self.recovery_generation);
+  }
 };
 
 }  // namespace walbd

@@ -5,6 +5,7 @@
 
 #include "protocol/activity_messages.h"
 #include "protocol/admin_messages.h"
+#include "protocol/catalog_messages.h"
 #include "protocol/format_version.h"
 #include "protocol/writer_messages.h"
 
@@ -40,6 +41,7 @@ using Message =
                  GetStatusRequest, GetStatusReply, ListBlocksRequest, ListBlocksReply,
                  ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
                  FetchEntriesRequest, FetchEntriesReply, VolumeActivity, GetActivityRequest,
-                 StoreActivity, ProgressReceipt, PrepareDeletionRequest, MergeCertificatesRequest>;
+                 StoreActivity, ProgressReceipt, PrepareDeletionRequest, MergeCertificatesRequest,
+                 GetWitnessRequest, GetWitnessReply, SaveTombstoneRequest>;
 
 }  // namespace walbd

@@ -9,6 +9,8 @@
 
 namespace walbd {
 
+class WitnessService;
+
 struct ReplicaOptions {
   LayoutKey layout_key{};
   // Rate limits of one store's background work.
@@ -18,6 +20,7 @@ struct ReplicaOptions {
   Duration scrub_interval = std::chrono::hours(24);
   // Handles a MergeCertificatesRequest. Optional.
   std::function<void(std::string_view list_text)> merge_certificates;
+  WitnessService* witness = nullptr;  // Optional. It outlives the server.
 };
 
 }  // namespace walbd

@@ -16,8 +16,12 @@ namespace {
 // the learner diverge too.
 bool CanSeed(Replica& replica, const VolumeLayout& layout) {
   const ReplicaCore& core = replica.GetCore();
-  return (core.log.IsSuspect() || layout.FindMember(core.GetReplicaId()) == nullptr) &&
-         !replica.IsDiverged() && core.metadata.layout.volume_id == layout.volume_id &&
+  const bool is_member = layout.FindMember(core.GetReplicaId()) != nullptr;
+  // A complete replica from before a forced recovery may be one that its plan did not list.
+  const bool may_be_kept =
+      core.metadata.layout.generation < layout.recovery_generation && !core.IsResyncing();
+  return (is_member ? core.log.IsSuspect() : !may_be_kept) && !replica.IsDiverged() &&
+         core.metadata.layout.volume_id == layout.volume_id &&
          core.metadata.layout.generation < layout.generation;
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/authorization.h"
 #include "protocol/validation.h"
 #include "replica/access_control.h"
+#include "replica/witness_service.h"
 
 namespace walbd {
 namespace {
@@ -33,7 +34,8 @@ ReplicaSet::ReplicaSet(EventLoop& loop, Store& store, const ReplicaOptions& opti
     : context_(loop, store, options),
       scrubber_(loop, store, replicas_, options),
       monitor_(context_, replicas_),
-      merge_certificates_(options.merge_certificates) {
+      merge_certificates_(options.merge_certificates),
+      witness_(options.witness) {
   CheckForPause();
 }
 
@@ -252,6 +254,19 @@ void ReplicaSet::Handle(MergeCertificatesRequest& request, const ReplyAddress& c
   client.Send(DoneReply());
 }
 
+void ReplicaSet::Handle(GetWitnessRequest& /*request*/, const ReplyAddress& client) const {
+  client.Send(witness_ != nullptr ? witness_->GetRecord() : GetWitnessReply());
+}
+
+void ReplicaSet::Handle(SaveTombstoneRequest& request, const ReplyAddress& client) const {
+  if (witness_ == nullptr) {
+    return client.SendError({ErrorCode::kUnsupported, "the store keeps no tombstones"});
+  }
+  witness_->SaveTombstone(request.tombstone, [client](const Status& saved) {
+    saved ? client.Send(DoneReply()) : client.SendError(saved.error());
+  });
+}
+
 void ReplicaSet::Handle(GetLayoutRequest& request, const ReplyAddress& client) {
   if (Replica* replica = RequireReplica(request.replica_id, client)) {
     client.Send(GetLayoutReply{replica->GetCore().metadata.layout});
@@ -268,6 +283,9 @@ void ReplicaSet::Handle(GetStatusRequest& request, const ReplyAddress& client) {
   reply.space_shortage = context_.GetStore().DescribeSpaceShortage();
   reply.certificate_digest =
       ComputeCrc32c(context_.GetStore().GetProperty(StoreProperty::kRevocations));
+  if (witness_ != nullptr && !client.link->peer.is_confined) {
+    reply.witnessed_volume_ids = witness_->GetRecord().history.volume_ids;
+  }
   if (request.replica_ids) std::ranges::sort(*request.replica_ids);
   for (const auto& [id, replica] : replicas_) {
     if (request.volume_id && request.volume_id != replica->GetCore().metadata.layout.volume_id)

@@ -37,6 +37,8 @@ class ReplicaSet {
   void Handle(DeleteReplicaRequest& request, const ReplyAddress& client);
   void Handle(SetLayoutRequest& request, const ReplyAddress& client);
   void Handle(MergeCertificatesRequest& request, const ReplyAddress& client) const;
+  void Handle(GetWitnessRequest& request, const ReplyAddress& client) const;
+  void Handle(SaveTombstoneRequest& request, const ReplyAddress& client) const;
   void Handle(GetLayoutRequest& request, const ReplyAddress& client);
   void Handle(GetStatusRequest& request, const ReplyAddress& client);
   void Handle(GetActivityRequest& request, const ReplyAddress& client) const {
@@ -57,6 +59,7 @@ class ReplicaSet {
   ReplicaSeeder seeder_{context_, replicas_, scrubber_};
   ActivityMonitor monitor_;
   const std::function<void(std::string_view list_text)> merge_certificates_;
+  WitnessService* const witness_;
   ConfinedLinks confined_links_{context_.GetLoop()};
   ProgressReceipts receipts_{context_};
   LoadMeter load_meter_{context_.GetLoop().GetTime()};

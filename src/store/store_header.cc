@@ -15,8 +15,7 @@ constexpr std::array<uint64_t, 2> kPropertiesOffsets = {kSuperblockOffsets[1] + 
                                                         kRootOffsets[1] + kBlockSize};
 constexpr uint64_t kMaxPropertiesSize = kHeaderRegionSize - kPropertiesOffsets[1];
 static_assert(kPropertiesOffsets[0] + kMaxPropertiesSize <= kRootOffsets[1]);
-static_assert(GetMaxPropertySize(StoreProperty::kHolder) +
-                  GetMaxPropertySize(StoreProperty::kRevocations) +
+static_assert(GetMaxPropertySize(StoreProperty::kHolder) + kMaxRevocationsAndWitnessSize +
                   GetMaxPropertySize(StoreProperty::kScrubPosition) +
                   GetMaxPropertySize(StoreProperty::kJournalDamage) + kBlockSize <=
               kMaxPropertiesSize);

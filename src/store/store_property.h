@@ -13,12 +13,16 @@ enum class StoreProperty : uint8_t {
   kRevocations,
   kScrubPosition,
   kJournalDamage,
-  kLast = kJournalDamage
+  kCatalogWitness,
+  kLast = kCatalogWitness
 };
 
-// The properties share one record of 252 KiB.
+// The properties share one record of 252 KiB. kCatalogWitness shrinks when kRevocations grows.
+inline constexpr size_t kMaxRevocationsAndWitnessSize = 243 * kKiB;
+
 constexpr size_t GetMaxPropertySize(StoreProperty key) {
   if (key == StoreProperty::kScrubPosition || key == StoreProperty::kJournalDamage) return 64;
+  if (key == StoreProperty::kCatalogWitness) return 48 * kKiB;
   return key == StoreProperty::kRevocations ? 240 * kKiB : 4 * kKiB;
 }
 

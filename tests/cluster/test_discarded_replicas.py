@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 
+import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
@@ -25,9 +26,7 @@ def write_block(volume, content):
 
 
 @pytest.mark.cluster_options(nodes=5)
-@pytest.mark.parametrize("has_controller", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="neither the restored record nor the discarded replicas show the recovery"))])
+@pytest.mark.parametrize("has_controller", [True, False])
 def test_restore_of_etcd_from_before_the_recovery(cluster, create_volume, directory,
                                                   has_controller):
     volume = create_volume(size=4 * MIB)
@@ -50,6 +49,10 @@ def test_restore_of_etcd_from_before_the_recovery(cluster, create_volume, direct
         cluster.start("controller0")
         cluster.wait_until(lambda: volume.get_info()["generation"] >= generation,
                            "the record is rewritten")
+    # The survivor is down, and may know of a later recovery.
+    with pytest.raises(nbd.Error), connect(volume.get_uri()) as handle:
+        handle.pread(BLOCK_SIZE, 0)
+    cluster.run("catalog", "rebuild", "--ignore-absent-stores")
     with connect(volume.get_uri()) as handle:
         assert handle.pread(BLOCK_SIZE, 0) == NEW_CONTENT
 

@@ -183,8 +183,8 @@ def test_rebuild_fails_while_stores_do_not_answer(cluster):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="Only etcd knew of a deletion that reached no store.")
-def test_volume_deleted_without_any_store_stays_deleted_after_a_loss_of_etcd(cluster):
+                   reason="journal/bugs/deleted_volume_returns.md")
+def test_volume_whose_deletion_is_pending_stays_deleted_after_a_loss_of_etcd(cluster):
     nodes = ("node0", "node1", "node2")
     cluster.run("volume", "create", "volume0", "--size", "64M")
     cluster.stop("controller0", *nodes)

@@ -8,14 +8,10 @@ import pytest
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.volume import connect
 
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, strict=False,
-                                reason="journal/bugs/recovery_discards_unregistered_members.md")
-
 
 @pytest.mark.parametrize("etcd_fault,replaces_disks", [
     ("none", False), ("none", True), ("loss", False), ("loss", True), ("restore", False),
-    pytest.param("restore", True, marks=KNOWN_ISSUE),
-    pytest.param("earlier_loss", True, marks=KNOWN_ISSUE)])
+    ("restore", True), ("earlier_loss", True)])
 def test_unregistered_members_are_not_discarded(new_cluster, create_volume, directory, etcd_fault,
                                                 replaces_disks):
     def list_member_nodes():

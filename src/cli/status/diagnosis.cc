@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "cli/status/attachment_output.h"
+#include "cli/status/catalog_problems.h"
 #include "cli/text_table.h"
 #include "controller/assessment.h"
 
@@ -113,6 +114,7 @@ class Diagnoser {
   }
 
   Diagnosis Finish() && {
+    diagnosis_.problems = ListCatalogProblems(cluster_);
     if (!cluster_.etcd_alarms.empty()) {
       diagnosis_.problems.push_back(
           {fmt::format("etcd refuses writes: {}", fmt::join(cluster_.etcd_alarms, ", ")),

@@ -89,6 +89,26 @@ Json DescribeRepair(const Diagnosis& diagnosis) {
       {"remaining_seconds", repair.remaining_time ? Json(*repair.remaining_time / 1s) : Json()}};
 }
 
+Json DescribeCatalog(const ClusterStatus& cluster) {
+  Json json = {{"confirmed", cluster.catalog.is_confirmed},
+               {"epoch", cluster.catalog.epoch_number},
+               {"pending_deletions", Json::array()},
+               {"undeleted_volumes", Json::array()},
+               {"kept_replicas", Json::array()}};
+  for (const PendingDeletion& deletion : cluster.catalog.pending_deletions) {
+    json["pending_deletions"].push_back(deletion.volume_name);
+  }
+  for (const VolumeLayout& layout : cluster.catalog.undeleted_volumes) {
+    json["undeleted_volumes"].push_back(layout.name);
+  }
+  for (const KeptReplica& replica : cluster.kept_replicas) {
+    json["kept_replicas"].push_back({{"id", FormatId(replica.replica_id)},
+                                     {"volume", replica.volume_name},
+                                     {"node", replica.node_name}});
+  }
+  return json;
+}
+
 }  // namespace
 
 Json ToJson(const StoreStatistics& statistics) {
@@ -182,6 +202,7 @@ void PrintClusterJson(const ClusterStatus& cluster, const Json& format, const Js
       {"problems", ToJson(diagnosis.problems)},
       {"repair", DescribeRepair(diagnosis)},
       {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
+      {"catalog", DescribeCatalog(cluster)},
       {"format", format},
       {"nodes", ToJson(cluster.nodes)},
       {"gateways", gateways}};

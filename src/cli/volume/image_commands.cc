@@ -11,6 +11,7 @@
 #include "controller/assessment.h"
 #include "io/clock.h"
 #include "metadata/catalog.h"
+#include "metadata/catalog_epoch.h"
 
 namespace walbd {
 namespace {
@@ -110,6 +111,9 @@ Status RunImport(ClusterClient& client, const ImageArguments& arguments) {
 
 Status RunExport(ClusterClient& client, const ImageArguments& arguments) {
   const TimePoint start_time = ReadClock();
+  Status is_confirmed = client.GetLoop().RunTask(
+      RequireConfirmedCatalog(client.GetAccess().metadata, "export volume " + arguments.name));
+  if (!is_confirmed) return is_confirmed;
   Catalog catalog(client.GetAccess().metadata);
   Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
   if (!layout) return std::unexpected(layout.error());

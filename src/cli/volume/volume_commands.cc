@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "admin/replica_discard.h"
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/commands.h"
 #include "cli/confirmation.h"
+#include "cli/status/catalog_problems.h"
 #include "cli/status/status_text.h"
 #include "cli/status/visible_status.h"
 #include "cli/volume/attach_command.h"
@@ -29,6 +31,7 @@ struct VolumeArguments {
   uint64_t size_bytes = 0;
   uint32_t count = 0;
   std::string gateway_name;
+  std::string recovery_source;
   SettingsOptions settings;
   ExportAccess access = ExportAccess::kReadWrite;
   bool requires_tcp = false;
@@ -138,6 +141,26 @@ std::vector<std::string> ListDeletionActions(const std::vector<VolumeLayout>& la
   return actions;
 }
 
+// If etcd does not answer, every deletion counts as pending.
+void PrintDeletedVolumes(ClusterClient& client, const std::vector<VolumeLayout>& layouts,
+                         bool prints_json) {
+  Catalog catalog(client.GetAccess().metadata);
+  Result<std::vector<PendingDeletion>> pending;
+  if (!layouts.empty()) pending = client.GetLoop().RunTask(catalog.ListPendingDeletions());
+  Json array = Json::array();
+  for (const VolumeLayout& layout : layouts) {
+    const bool is_pending =
+        !pending || std::ranges::any_of(*pending, [&](const PendingDeletion& deletion) {
+          return deletion.tombstone.volume_id == layout.volume_id;
+        });
+    array.emplace_back(ToJson(layout))["pending"] = is_pending;
+    if (prints_json) continue;
+    fmt::print("Deleted volume {}{}\n", layout.name,
+               is_pending ? " (pending: a loss of etcd can undo it until two nodes answer)" : "");
+  }
+  if (prints_json) PrintJson(array);
+}
+
 Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<std::vector<VolumeLayout>> layouts = FindLayouts(client, arguments.names);
   if (!layouts) return std::unexpected(layouts.error());
@@ -163,12 +186,7 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
     if (results[index]) deleted_layouts.push_back((*layouts)[index]);
     if (status) status = results[index];
   }
-  PrintValue(deleted_layouts, arguments.prints_json, [](const auto& deleted) {
-    std::string text;
-    for (const VolumeLayout& layout : deleted)
-      text += fmt::format("Deleted volume {}\n", layout.name);
-    return text;
-  });
+  PrintDeletedVolumes(client, deleted_layouts, arguments.prints_json);
   if (status || results.size() == 1) return status;
   return MakeError(status.error().code, "{} of {} volumes were not deleted; first error: {}",
                    results.size() - deleted_layouts.size(), results.size(), status.error().message);
@@ -226,7 +244,8 @@ Status RunVerify(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<RecoveryPlan> plan = client.Run(PlanForcedRecovery, arguments.name);
+  const Result<RecoveryPlan> plan =
+      client.Run(PlanForcedRecoveryFrom, arguments.name, arguments.recovery_source);
   if (!plan) return std::unexpected(plan.error());
   fmt::print(arguments.prints_json ? stderr : stdout, "{}\n", plan->description);
   std::fflush(stdout);
@@ -241,6 +260,19 @@ Status RunForceRecover(ClusterClient& client, const VolumeArguments& arguments) 
       std::chrono::system_clock::now().time_since_epoch());
   return PrintChangedLayout(RunAudited(client, action, ForceRecovery, *plan, options), arguments,
                             "Started recovery of");
+}
+
+Status RunDiscardKept(ClusterClient& client, const VolumeArguments& arguments) {
+  const Result<std::vector<KeptReplica>> replicas = client.Run(ListKeptReplicas, arguments.name);
+  if (!replicas) return std::unexpected(replicas.error());
+  for (const KeptReplica& replica : *replicas) {
+    fmt::print("Kept replica {}\n", DescribeKeptReplica(replica));
+  }
+  std::fflush(stdout);
+  Status status = Confirm(arguments.is_confirmed, "discard these replicas and their data");
+  if (status) status = client.Run(DiscardKeptReplicas, *replicas);
+  if (status) fmt::print("Discarded. The controller deletes them when the volume is healthy\n");
+  return status;
 }
 
 }  // namespace
@@ -271,6 +303,8 @@ void AddVolumeCommands(CommandLine& command_line) {
   CLI::App& recover =
       add_command("force-recover", "Recover a volume from its last replica, losing what it lacks",
                   RunForceRecover);
+  CLI::App& discard = add_command(
+      "discard-kept", "Discard the replicas that a forced recovery has kept", RunDiscardKept);
 
   AddSettingsCommands(command_line, volume);
   AddImageCommands(command_line, volume);
@@ -287,7 +321,7 @@ void AddVolumeCommands(CommandLine& command_line) {
   for (CLI::App* command : {&create, &list, &info, &remove, &resize, &verify, &recover}) {
     AddJsonFlag(*command, arguments->prints_json);
   }
-  for (CLI::App* command : {&remove, &recover}) {
+  for (CLI::App* command : {&remove, &recover, &discard}) {
     command->add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
   }
   create.add_option("--count", arguments->count, "Create this many volumes: NAME-0, NAME-1, ...")
@@ -299,6 +333,8 @@ void AddVolumeCommands(CommandLine& command_line) {
                   "Delete even if too few replicas answer to show that it is not attached");
   recover.add_flag("--client-stopped", arguments->is_client_stopped,
                    "State that the volume's client is stopped, or that its host is powered off");
+  recover.add_option("--from", arguments->recovery_source,
+                     "The replica to keep, by its id or its node (default: the highest log)");
   uri.add_option("--gateway", arguments->gateway_name,
                  "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(uri, arguments->access);

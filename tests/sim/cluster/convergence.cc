@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/replica_discard.h"
 #include "tests/sim/cluster/replica_image.h"
 #include "tests/sim/cluster/volume_commands.h"
 
@@ -49,6 +50,17 @@ Status GetHealthProblem(Cluster& cluster) {
 Status GetStoreProblem(Cluster& cluster) {
   const Result<ClusterStatus> status = cluster.FetchClusterStatus();
   if (!status) return std::unexpected(status.error());
+  if (!status->catalog.is_confirmed || !status->catalog.pending_deletions.empty()) {
+    return MakeError(ErrorCode::kTimeout,
+                     "the catalog is unconfirmed ({}), or has a pending deletion",
+                     status->catalog.absent_stores);
+  }
+  // The operator's decision. The content of each volume has been checked.
+  for (const KeptReplica& replica : status->kept_replicas) {
+    const Status discarded =
+        cluster.GetSimulation().RunTask(DiscardKeptReplicas(cluster.GetAdminAccess(), {replica}));
+    if (discarded) cluster.GetSimulation().CountEvent("client.kept_replica_discarded");
+  }
   std::map<std::string, size_t> member_counts;
   for (const VolumeStatus& volume : status->volumes) {
     for (const MemberStatus& member : volume.members) ++member_counts[member.node_name];

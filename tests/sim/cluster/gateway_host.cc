@@ -24,15 +24,19 @@ class GatewayHost::NbdFrontEnd {
                   options.owner_name = host.GetName();
                   return Writer::Create(host.GetStoreClient(), std::move(options));
                 }),
+        gate_(host.GetMetadata(), host.GetName(), host.saved_epoch_,
+              [&host](const CatalogEpoch& epoch) { host.saved_epoch_ = epoch; }),
         router_(host.GetProcess(), host.GetMetadata(), {&worker_},
                 host.IsConfined() ? host.GetName() : ""),
         server_(host.GetProcess(), router_) {
+    router_.SetCatalogGate(gate_);
     WALBD_CHECK(server_.Listen(kNbdAddress).has_value());
   }
 
  private:
   MemoryBudget memory_budget_;
   SimulatedWorker worker_;
+  CatalogGate gate_;
   ExportRouter router_;
   nbd::Server server_;
 };

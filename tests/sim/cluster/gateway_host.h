@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "metadata/gateway_certificates.h"
+#include "protocol/catalog_messages.h"
 #include "tests/sim/cluster/host.h"
 #include "tests/sim/cluster/session.h"
 #include "tests/sim/cluster/workload.h"
@@ -44,6 +45,7 @@ class GatewayHost final : public Host {
 
   Checker& checker_;
   GatewayAccess access_;
+  CatalogEpoch saved_epoch_;  // It outlasts the process.
   Process* guest_process_ = nullptr;
   std::unique_ptr<NbdFrontEnd> front_end_;
   std::list<Client> clients_;

@@ -6,7 +6,9 @@
 #include <map>
 #include <optional>
 
+#include "admin/catalog_rebuild.h"
 #include "io/concurrency.h"
+#include "metadata/keys.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/replica_image.h"
 #include "tests/sim/random_run/metadata_backup.h"
@@ -43,7 +45,10 @@ class QuorumLoss {
     LoseDisks(ListMemberNodes(target));
     backup_.emplace(cluster_, damager_);
     std::vector<CheckedVolume*> lost_volumes = RecoverVolumes();
-    if (random_.GenerateBool(0.2) && backup_->TryRestore()) {
+    const bool restores = random_.GenerateBool(0.2);
+    const std::string epoch = restores ? WaitForWitnessedEpoch() : "";
+    if (restores && backup_->TryRestore()) {
+      ConfirmRestoredCatalog(/*has_lost_epoch=*/GetEpoch() != epoch);
       lost_volumes = RecoverVolumes();
       WaitForRecoveredRecords();
     } else if (random_.GenerateBool(0.25) && last_survivor_node_ != nullptr) {
@@ -221,6 +226,37 @@ class QuorumLoss {
     volume.attachments.RollBackTo(FindNewestWriteId(survivor->second.content));
     last_survivor_node_ = &*std::ranges::find(cluster_.GetNodes(), plan.survivor.store.address,
                                               &NodeHost::GetAddress);
+  }
+
+  // A restore that undoes an epoch which a running node has seen must be noticed. The operator then
+  // gives up the nodes that are down.
+  void ConfirmRestoredCatalog(bool has_lost_epoch) {
+    const uint64_t report_count = simulation_.GetEventCount("metadata.catalog_loss_reported");
+    ClearFaults();
+    cluster_.RunFor(kSettlingTime);
+    if (has_lost_epoch &&
+        simulation_.GetEventCount("metadata.catalog_loss_reported") == report_count) {
+      cluster_.GetChecker().Fail("no process has noticed that etcd has lost a forced recovery");
+    }
+    const RebuildOptions options{.ignores_absent_stores = true};
+    cluster_.PollUntil(
+        [&] {
+          return simulation_.RunTask(RebuildCatalog(cluster_.GetAdminAccess(), options))
+              .has_value();
+        },
+        kConvergenceTimeout);
+  }
+
+  // Returns the epoch that etcd has, once the running processes have had the time to save it.
+  std::string WaitForWitnessedEpoch() {
+    cluster_.RunFor(2s);
+    return GetEpoch();
+  }
+
+  std::string GetEpoch() {
+    const auto& entries = cluster_.GetMetadataServer().GetEntries();
+    const auto entry = entries.find(keys::kCurrentEpoch);
+    return entry == entries.end() ? "" : entry->second.value;
   }
 
   // Until then, the nodes that are down could return and serve under a restored record.

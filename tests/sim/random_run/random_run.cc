@@ -58,6 +58,7 @@ class RandomRun {
       CheckConvergence(cluster_);
       damager_.RecordConvergence();
     }
+    CheckCatalogLossReports();
     if (!random_.GenerateBool(0.15)) return;
     RestoreAndRebuildCatalog(cluster_, old_snapshot_);
     damager_.RestartNodesBehindBackup();
@@ -335,6 +336,16 @@ class RandomRun {
           fmt::format("{} does not start: {}", node.GetName(), node.GetReport().record.failure));
     }
     cluster_.GetChecker().Fail("an administrative operation does not finish");
+  }
+
+  // No crash, power cut or partition may make the catalog unconfirmed. An old copy of a disk may,
+  // with a tombstone that has been trimmed since.
+  void CheckCatalogLossReports() {
+    if (simulation_.GetEventCount("metadata.catalog_loss_reported") > 0 &&
+        simulation_.GetEventCount("fault.etcd_restored") == 0 &&
+        simulation_.GetEventCount("fault.disk_rolled_back") == 0) {
+      cluster_.GetChecker().Fail("the catalog became unconfirmed without a restore of etcd");
+    }
   }
 
   void CheckServiceWithOneNodeDown() {

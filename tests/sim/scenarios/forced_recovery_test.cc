@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "admin/catalog_rebuild.h"
 #include "controller/attachment_admin.h"
 #include "controller/layout_conflict.h"
 #include "io/concurrency.h"
@@ -259,6 +260,8 @@ TEST_P(ForcedRecoveryTest, RecordFromBeforeARecoveryIsNotRecoveredAgain) {
   scenario.WriteAndDetach();
   scenario.GetControllers().front().Kill();
   scenario.GetMetadataServer().Restore(backup);
+  EXPECT_THAT(PlanRecovery(scenario).error().message, testing::HasSubstr("unconfirmed"));
+  ASSERT_TRUE(scenario.GetSimulation().RunTask(RebuildCatalog(scenario.GetAdminAccess(), {})));
   const Result<RecoveryPlan> plan = PlanRecovery(scenario);
   ASSERT_FALSE(plan) << plan->description;
   EXPECT_THAT(plan.error().message, testing::HasSubstr("has a quorum"));

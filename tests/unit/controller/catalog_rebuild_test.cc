@@ -70,15 +70,6 @@ TEST_F(CatalogRebuildTest, RemnantOfADeletedVolumeDoesNotTakeTheReusedName) {
   EXPECT_EQ(CountReplicas(), 3);
 }
 
-TEST_F(CatalogRebuildTest, VolumeThatWasDeletedOnOneStoreIsRestoredOnlyByItsId) {
-  const VolumeLayout deleted = Create("vm").value();
-  DeleteLeavingReplicas(deleted, 2);
-  LoseMetadata();
-  EXPECT_THAT(Rebuild(), ElementsAre(kReplicaDeleted));
-  EXPECT_FALSE(LookUp("vm"));
-  EXPECT_THAT(Rebuild({.volume_ids = {deleted.volume_id}}), ElementsAre(kRestored));
-}
-
 TEST_F(CatalogRebuildTest, TwoIntactVolumesOfOneNameAreLeftToTheOperator) {
   DeleteLeavingReplicas(Create("vm").value(), 2);
   const VolumeLayout layout = Create("vm").value();

@@ -1,4 +1,4 @@
-#include "cli/audit.h"
+#include "admin/audit_batch.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/chrono.h>
@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "io/tls/credentials.h"
 #include "metadata/audit_log.h"
 
 namespace walbd {
@@ -27,7 +28,9 @@ std::string DescribeLocalUser() {
 }
 
 std::string DescribeAuthor() {
-  const PeerIdentity& identity = tls::GetProcessCredentials()->GetIdentity();
+  const std::shared_ptr<tls::Credentials> credentials = tls::GetProcessCredentials();
+  if (!credentials) return "a process without a certificate";
+  const PeerIdentity& identity = credentials->GetIdentity();
   return fmt::format("{:%FT%TZ} {} {} ({})", fmt::gmtime(std::time(nullptr)),
                      GetRoleName(identity.role), identity.name, DescribeLocalUser());
 }

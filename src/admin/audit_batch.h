@@ -1,0 +1,41 @@
+#pragma once
+
+// Writes the lines of metadata/audit_log.h on behalf of this process.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+#include "metadata/key_value_store.h"
+
+namespace walbd {
+
+// The audit lines of `actions`, such as "delete volume vm1". Each starts with the time, the
+// certificate, and the local user and host. `store` outlives it.
+class AuditBatch {
+ public:
+  AuditBatch(KeyValueStore& store, std::vector<std::string> actions);
+
+  // Writes the lines as "not confirmed", which is what an interrupted command leaves.
+  Task<> RecordStart();
+  // Replaces them. `results` has one element for each action. If etcd fails, it logs the lines.
+  Task<> RecordResults(std::vector<Status> results);
+  // For actions that succeed or fail together.
+  Task<> RecordResult(const Status& result) {
+    return RecordResults(std::vector<Status>(actions_.size(), result));
+  }
+
+ private:
+  std::string FormatLine(const std::string& action, std::string_view outcome) const;
+
+  KeyValueStore& store_;
+  const uint64_t batch_id_;
+  const std::vector<std::string> actions_;
+  const std::string author_;
+};
+
+}  // namespace walbd

@@ -1,0 +1,161 @@
+#include "metadata/catalog_witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "metadata/keys.h"
+
+namespace walbd {
+namespace {
+
+constexpr Duration kWitnessRetryInterval = 500ms;
+// A store that was cut off from etcd during more deletions forgets the oldest.
+constexpr size_t kMaxWitnessedTombstones = 60;
+
+// The indexes of the keys that a check reads. Two keys for each tombstone follow.
+enum CheckedKey : uint8_t { kCurrentEpochKey, kOwnEpochKey, kUnconfirmedKey, kFirstTombstoneKey };
+static_assert(kFirstTombstoneKey + 2 * kMaxWitnessedTombstones <= kMaxTransactionSize);
+
+std::vector<std::string> ListCheckedKeys(const WitnessedHistory& history) {
+  std::vector<std::string> checked_keys{keys::kCurrentEpoch, keys::GetEpochKey(history.epoch.id),
+                                        keys::kUnconfirmed};
+  for (const uint64_t volume_id : history.volume_ids) {
+    checked_keys.push_back(keys::GetTombstoneKey(volume_id));
+    checked_keys.push_back(keys::GetVoidedTombstoneKey(volume_id));
+  }
+  return checked_keys;
+}
+
+// Returns the revision of each tombstone of ListCheckedKeys, or 0 if etcd lacks it.
+std::vector<Revision> ListTombstoneRevisions(const std::vector<KeyValue>& entries) {
+  std::vector<Revision> revisions;
+  for (size_t index = kFirstTombstoneKey; index < entries.size(); index += 2) {
+    revisions.push_back(std::max(entries[index].revision, entries[index + 1].revision));
+  }
+  return revisions;
+}
+
+}  // namespace
+
+CatalogWitness::CatalogWitness(KeyValueStore& store, Options options)
+    : store_(store), options_(std::move(options)), changed_(store.GetLoop()) {
+  std::vector<uint64_t>& volume_ids = options_.history.volume_ids;
+  volume_ids.resize(std::min(volume_ids.size(), kMaxWitnessedTombstones));
+  tasks_.Spawn(Run());
+}
+
+void CatalogWitness::AddTombstone(uint64_t volume_id) {
+  std::vector<uint64_t>& volume_ids = options_.history.volume_ids;
+  std::erase(volume_ids, volume_id);
+  if (volume_ids.size() == kMaxWitnessedTombstones) volume_ids.erase(volume_ids.begin());
+  volume_ids.push_back(volume_id);
+  ScheduleCheck();
+}
+
+Task<> CatalogWitness::WaitUntilChecked() {
+  while (!has_checked_) co_await changed_.Wait();
+}
+
+void CatalogWitness::ScheduleCheck() {
+  needs_check_ = true;
+  changed_.NotifyAll();
+}
+
+// The watch starts before the check, so a restore either precedes the check or breaks the watch.
+Task<> CatalogWitness::Run() {
+  for (;; co_await Sleep(store_.GetLoop(), kWitnessRetryInterval)) {
+    const Result<RangePage> page = co_await store_.ReadPrefix(keys::kCurrentEpoch);
+    if (!page) continue;
+    is_watching_ = needs_check_ = true;
+    TaskGroup watch;
+    watch.Spawn(WatchEpoch(page->revision));
+    while (is_watching_) {
+      if (!std::exchange(needs_check_, false)) {
+        co_await changed_.Wait();
+        continue;
+      }
+      const Result<bool> is_confirmed = co_await CheckCatalog();
+      if (!is_confirmed) break;
+    }
+  }
+}
+
+Task<> CatalogWitness::WatchEpoch(Revision revision) {
+  WatchHandler on_event = [this](const WatchEvent&) { ScheduleCheck(); };
+  co_await store_.Watch(keys::kCurrentEpoch, revision, std::move(on_event));
+  is_watching_ = false;
+  changed_.NotifyAll();
+}
+
+Task<Result<bool>> CatalogWitness::CheckCatalog() {
+  const WitnessedHistory checked = options_.history;
+  const Result<std::vector<KeyValue>> result = co_await store_.ReadKeys(ListCheckedKeys(checked));
+  if (!result) co_return std::unexpected(result.error());
+  const std::vector<KeyValue>& entries = *result;
+  const CatalogEpoch current = DecodeCatalogEpoch(entries[kCurrentEpochKey].value);
+  // A confirmation with a higher number has dealt with the loss of the epoch.
+  const bool is_epoch_lost = checked.epoch.id != 0 && entries[kOwnEpochKey].revision == 0 &&
+                             checked.epoch.number >= current.confirmation_number;
+  const std::vector<Revision> revisions = ListTombstoneRevisions(entries);
+  const bool is_outdated = is_epoch_lost || std::ranges::count(revisions, 0) > 0;
+
+  Status reported;
+  if (is_outdated) {
+    std::optional<CatalogEpoch> lost_epoch;
+    if (is_epoch_lost) lost_epoch = checked.epoch;
+    reported = co_await WriteReports(ListReports(lost_epoch), entries[kCurrentEpochKey].revision);
+  } else {
+    WitnessedHistory history = options_.history;
+    if (history.epoch == checked.epoch) history.epoch = current;
+    // A restore that undoes any of the tombstones also undoes the latest.
+    const Revision latest_revision = revisions.empty() ? 0 : std::ranges::max(revisions);
+    bool has_latest = false;
+    for (size_t index = 0; index < revisions.size(); ++index) {
+      if (revisions[index] == latest_revision && !std::exchange(has_latest, true)) continue;
+      std::erase(history.volume_ids, checked.volume_ids[index]);
+    }
+    if (std::exchange(options_.history, history) != history) options_.on_history_changed();
+  }
+  if (!std::exchange(has_checked_, true)) changed_.NotifyAll();
+  if (!reported) co_return std::unexpected(reported.error());
+  co_return !is_outdated && entries[kUnconfirmedKey].revision == 0;
+}
+
+std::vector<Mutation> CatalogWitness::ListReports(std::optional<CatalogEpoch> lost_epoch) const {
+  const std::string value = lost_epoch ? EncodeCatalogEpoch(*lost_epoch) : "";
+  if (!options_.gateway_name.empty()) {
+    return {{keys::kGatewayLossReportPrefix + options_.gateway_name, value}};
+  }
+  std::vector<Mutation> reports{{keys::kUnconfirmed, ""}};
+  if (lost_epoch) reports.push_back({keys::GetLostEpochKey(lost_epoch->id), value});
+  return reports;
+}
+
+// Most stores find that another has written the same reports.
+Task<Status> CatalogWitness::WriteReports(std::vector<Mutation> reports, Revision epoch_revision) {
+  Transaction transaction;
+  for (Mutation& report : reports) {
+    const Result<KeyValue> entry = co_await store_.Get(report.key);
+    if (!entry) co_return std::unexpected(entry.error());
+    if (entry->revision != 0 && entry->value == report.value) continue;
+    transaction.comparisons.push_back({report.key, entry->revision});
+    transaction.mutations.push_back(std::move(report));
+  }
+  if (transaction.mutations.empty()) co_return Status();
+  // A confirmation that has ended meanwhile opens an epoch, which causes another check.
+  transaction.comparisons.push_back({keys::kCurrentEpoch, epoch_revision});
+  const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
+  if (!revision && revision.error().code == ErrorCode::kConflict) {
+    ScheduleCheck();
+    co_return Status();
+  }
+  if (!revision) co_return std::unexpected(revision.error());
+  store_.GetLoop().CountEvent("metadata.catalog_loss_reported");
+  spdlog::warn("etcd has lost data or was restored, so the catalog is unconfirmed. {}",
+               kConfirmationAdvice);
+  co_return Status();
+}
+
+}  // namespace walbd

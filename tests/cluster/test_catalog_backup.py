@@ -1,0 +1,256 @@
+"""`catalog backup` and `catalog restore`, and what an unconfirmed catalog permits."""
+
+import json
+import shutil
+
+import nbd
+import pytest
+
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.etcd import read_persistent_keys
+from harness.volume import connect
+from test_conflicting_layouts import back_up_etcd, restore_etcd
+
+
+def erase_etcd(cluster):
+    cluster.kill("etcd0")
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    cluster.start("etcd0")
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.get_status()["volumes"]]
+
+
+def get_catalog(cluster):
+    return cluster.get_status()["catalog"]
+
+
+def list_member_nodes(volume):
+    return [replica["node"] for replica in volume.get_info()["replicas"]]
+
+
+def write_block(volume, character):
+    with connect(volume.get_uri()) as handle:
+        handle.pwrite(character * BLOCK_SIZE, 0)
+    volume.wait_until_healthy()
+
+
+def read_character(volume):
+    with connect(volume.get_uri()) as handle:
+        return handle.pread(BLOCK_SIZE, 0)[:1]
+
+
+def count_replicas(cluster):
+    return sum(node["stores"][0]["replica_count"] for node in cluster.get_status()["nodes"])
+
+
+def test_restore_brings_a_backup_up_to_date(cluster, create_volume, directory):
+    volume = create_volume(size=MIB)
+    cluster.run("volume", "create", "deleted", "--size", "1M")
+    backup = directory / "catalog.backup"
+    assert "with 2 volumes" in cluster.run("catalog", "backup", backup).stdout
+    cluster.run("volume", "delete", "deleted", "--yes")
+    cluster.run("volume", "create", "later", "--size", "1M")
+    write_block(volume, b"a")
+    cluster.stop("controller0")
+    erase_etcd(cluster)
+
+    result = cluster.run("catalog", "restore", backup)
+    assert "Restored 2 of the backup's 2 volumes" in result.stdout
+    assert "is deleted again" in result.stdout
+    assert list_volume_names(cluster) == ["later", volume.name]
+    assert get_catalog(cluster)["confirmed"]
+    assert "restore the catalog" in cluster.run("cluster", "audit").stdout
+    cluster.start("controller0")
+    assert read_character(volume) == b"a"
+
+    # A restore into an intact etcd takes nothing back.
+    assert "Restored 0 of" in cluster.run("catalog", "restore", backup).stdout
+    assert list_volume_names(cluster) == ["later", volume.name]
+
+
+def test_bad_files_are_refused_and_change_nothing(cluster, directory):
+    def assert_refused(command, path, cause):
+        result = cluster.run("catalog", command, path, check=False)
+        assert result.returncode == 1 and cause in result.stderr, result.stderr
+
+    cluster.run("volume", "create", "volume0", "--size", "1M")
+    backup, bad_file = directory / "catalog.backup", directory / "bad"
+    cluster.run("catalog", "backup", backup)
+    content = backup.read_bytes()
+    assert_refused("backup", backup, "exists")
+    assert_refused("backup", directory / "missing" / "file", "No such file")
+    assert_refused("restore", bad_file, "No such file")
+    assert_refused("restore", directory, "not a file of `walbd catalog backup`")
+    for bad_content, cause in [(b"", "not a file of"), (b"[cluster]\n", "not a file of"),
+                               (content[:-40], "truncated or damaged"),
+                               (content.replace(b"volume0", b"volume1"), "truncated or damaged")]:
+        bad_file.write_bytes(bad_content)
+        assert_refused("restore", bad_file, cause)
+    with cluster.edit_config() as config:
+        cluster_id, config["cluster"]["id"] = config["cluster"]["id"], "00000000000000c1"
+    assert_refused("restore", backup, f"it is of cluster {cluster_id}")
+    with cluster.edit_config() as config:
+        config["cluster"]["id"] = cluster_id
+    assert backup.read_bytes() == content
+    assert not any("unconfirmed" in key for key in read_persistent_keys(cluster))
+
+
+@pytest.mark.cluster_options(nodes=4)
+@pytest.mark.parametrize("etcd_fault", ["restore", "loss"])
+def test_deleted_volume_stays_deleted(cluster, directory, etcd_fault):
+    cluster.run("volume", "create", "volume0", "--size", "1M")
+    info = json.loads(cluster.run("volume", "info", "volume0", "--json").stdout)
+    absent_nodes = [replica["node"] for replica in info["replicas"][1:]]
+    back_up_etcd(cluster, directory / "backup")
+    cluster.stop("controller0", *absent_nodes)
+    deletion = cluster.run("volume", "delete", "volume0", "--yes", "--ignore-unreachable")
+    assert "pending" not in deletion.stdout
+    if etcd_fault == "restore":
+        restore_etcd(cluster, directory / "backup")
+    else:
+        erase_etcd(cluster)
+    cluster.start("controller0", *absent_nodes)
+    cluster.wait_until(lambda: len(cluster.get_status()["nodes"]) == 4
+                       and count_replicas(cluster) == 0, "the replicas are deleted")
+    cluster.wait_until(lambda: cluster.run("catalog", "rebuild", check=False).returncode == 0,
+                       "every store answers")
+    assert list_volume_names(cluster) == []
+
+
+def test_deletion_that_reaches_no_store_is_pending_until_the_nodes_return(cluster):
+    nodes = ("node0", "node1", "node2")
+    cluster.run("volume", "create", "volume0", "--size", "1M")
+    cluster.stop(*nodes)
+    deletion = cluster.run("volume", "delete", "volume0", "--yes", "--ignore-unreachable", "--json")
+    assert json.loads(deletion.stdout)[0]["pending"]
+    assert "Pending deletions: 1 (volume0)" in cluster.run("status").stdout
+    cluster.start(*nodes)
+    cluster.wait_until(lambda: not get_catalog(cluster)["pending_deletions"],
+                       "the deletion is complete")
+
+
+@pytest.mark.cluster_options(nodes=4)
+def test_vm_reconnects_while_the_catalog_is_unconfirmed(cluster, hosts, directory):
+    vm = hosts.start_owner()
+    [absent_node] = {f"node{index}" for index in range(4)} - set(list_member_nodes(hosts.volume))
+    cluster.run("volume", "create", "other", "--size", "1M")
+    cluster.run("volume", "create", "deleted", "--size", "1M")
+    cluster.stop(absent_node)
+    back_up_etcd(cluster, directory / "backup")
+    cluster.run("volume", "delete", "deleted", "--yes")
+    restore_etcd(cluster, directory / "backup")
+    cluster.wait_until(lambda: "deleted" not in list_volume_names(cluster),
+                       "the deletion is repeated")
+    status = cluster.run("status").stdout
+    assert f"stores of {absent_node} do not answer" in status and "catalog rebuild" in status
+    assert cluster.get_status()["health"] == "degraded"
+
+    cluster.kill("gateway0")
+    cluster.start("gateway0")
+    assert vm.read(0) == "a"
+    vm.write(0, "b")
+    for command in [("volume", "delete", "other", "--yes"),
+                    ("volume", "export", "other", directory / "image"),
+                    ("catalog", "backup", directory / "catalog.backup")]:
+        assert "unconfirmed" in cluster.run(*command, check=False).stderr, command
+    cluster.start(absent_node)
+    cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+
+
+@pytest.mark.cluster_options(nodes=5)
+def test_gateway_alone_notices_a_restore(cluster, create_volume, directory):
+    volume = create_volume(size=MIB)
+    write_block(volume, b"a")
+    discarded_nodes = list_member_nodes(volume)[1:]
+    witnesses = [f"node{index}" for index in range(5) if f"node{index}" not in discarded_nodes]
+    cluster.stop(*discarded_nodes)
+    back_up_etcd(cluster, directory / "backup")
+    cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
+    write_block(volume, b"b")
+    cluster.kill("gateway0", *witnesses)
+    restore_etcd(cluster, directory / "backup")
+    cluster.start("gateway0", *discarded_nodes)
+    with pytest.raises(nbd.Error):
+        read_character(volume)
+    assert not get_catalog(cluster)["confirmed"]
+    cluster.start(*witnesses)
+    cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+    assert read_character(volume) == b"b"
+
+
+class OutdatedReadError(AssertionError):
+    """A read has returned content that a forced recovery had replaced."""
+
+
+@pytest.mark.xfail(raises=OutdatedReadError, strict=True,
+                   reason="journal/bugs/known6a_restore_after_recovery.md")
+@pytest.mark.cluster_options(nodes=5, gateways=2)
+def test_restore_that_no_running_process_can_see(cluster, create_volume, directory):
+    volume = create_volume(size=MIB)
+    write_block(volume, b"a")
+    discarded_nodes = list_member_nodes(volume)[1:]
+    witnesses = [f"node{index}" for index in range(5) if f"node{index}" not in discarded_nodes]
+    cluster.stop("gateway1", *discarded_nodes)
+    back_up_etcd(cluster, directory / "backup")
+    cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
+    write_block(volume, b"b")
+    cluster.stop("gateway0", *witnesses)
+    restore_etcd(cluster, directory / "backup")
+    cluster.start("gateway1", *discarded_nodes)
+    with connect(volume.get_uri("gateway1")) as handle:
+        first_character = handle.pread(BLOCK_SIZE, 0)[:1]
+        handle.pwrite(b"c" * BLOCK_SIZE, 0)
+
+    cluster.start("gateway0", *witnesses)
+    kept = cluster.wait_until(lambda: get_catalog(cluster)["kept_replicas"], "the fork is reported")
+    assert read_character(volume) == b"b"
+    cluster.wait_until(lambda: volume.get_info()["owner"] is None, "the client has detached")
+    cluster.run("volume", "force-recover", volume.name, "--from", kept[0]["id"], "--yes",
+                "--client-stopped")
+    assert read_character(volume) == b"c"
+    if first_character != b"b":
+        raise OutdatedReadError(first_character)
+
+
+@pytest.mark.cluster_options(nodes=6)
+@pytest.mark.parametrize("choice", ["from", "discard"])
+def test_replicas_that_a_mistaken_recovery_did_not_list_are_kept(cluster, create_volume, directory,
+                                                                 choice):
+    volume = create_volume(size=MIB)
+    write_block(volume, b"a")
+    former_nodes = list_member_nodes(volume)
+    cluster.stop(former_nodes[0])  # It keeps its replica.
+    back_up_etcd(cluster, directory / "backup")
+    cluster.run("node", "drain", *former_nodes, "--wait")
+    write_block(volume, b"b")
+    present_nodes = list_member_nodes(volume)
+    cluster.stop(*present_nodes)
+    restore_etcd(cluster, directory / "backup")
+    cluster.start(former_nodes[0])
+    cluster.run("catalog", "rebuild", "--ignore-absent-stores")
+    cluster.run("volume", "force-recover", volume.name, "--client-stopped", "--yes")
+    assert read_character(volume) == b"a"
+    cluster.start(*present_nodes)
+    volume.wait_until_healthy()
+    kept = get_catalog(cluster)["kept_replicas"]
+    assert sorted(replica["node"] for replica in kept) == sorted(present_nodes)
+    assert "force-recover NAME --from ID" in cluster.run("status").stdout
+
+    if choice == "from":
+        cluster.wait_until(lambda: volume.get_info()["owner"] is None, "the client has detached")
+        arguments = ("volume", "force-recover", volume.name, "--from", kept[0]["id"], "--yes")
+        assert "--client-stopped" in cluster.run(*arguments, check=False).stderr
+        cluster.run(*arguments, "--client-stopped")
+    else:
+        cluster.run("volume", "discard-kept", volume.name, "--yes")
+    cluster.wait_until(lambda: count_replicas(cluster) == 3, "the other replicas are deleted")
+    assert read_character(volume) == (b"b" if choice == "from" else b"a")
+
+
+def test_cluster_without_a_node_is_not_healthy(new_cluster):
+    new_cluster.configure()
+    new_cluster.start("etcd0", "controller0")
+    assert new_cluster.get_status()["health"] == "unavailable"
+    assert "No node is registered" in new_cluster.run("status").stdout

@@ -1,0 +1,283 @@
+// Restores of etcd that the catalog epoch and the stores' tombstones reveal.
+
+#include <gmock/gmock.h>
+
+#include "admin/catalog_backup.h"
+#include "admin/catalog_rebuild.h"
+#include "admin/node_admin.h"
+#include "admin/replica_discard.h"
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kDetectionTime = 15s;
+
+// Five nodes. `members_` are the nodes of the volume's first layout, and `spares_` the other two.
+class CatalogEpochTest : public ScenarioTest {
+ protected:
+  CatalogEpochTest() {
+    for (const Member& member : scenario_.GetLayout(volume_).members) {
+      members_.push_back(&scenario_.GetMemberNode(member));
+    }
+    for (NodeHost& node : scenario_.GetNodes()) {
+      if (std::ranges::count(members_, &node) == 0) spares_.push_back(&node);
+    }
+    first_write_id_ = scenario_.WriteAndDetach();
+    snapshot_ = scenario_.GetMetadataServer().TakeSnapshot();
+  }
+
+  template <typename Operation, typename... Arguments>
+  auto Run(Operation operation, Arguments... arguments) {
+    return scenario_.GetSimulation().RunTask(operation(scenario_.GetAdminAccess(), arguments...));
+  }
+
+  void Kill(const std::vector<NodeHost*>& nodes) {
+    for (NodeHost* node : nodes) node->Kill();
+    scenario_.RunFor(kDetectionTime);
+  }
+
+  void Start(const std::vector<NodeHost*>& nodes) {
+    for (NodeHost* node : nodes) node->Start();
+    scenario_.RunFor(kDetectionTime);
+  }
+
+  void RestoreSnapshot() {
+    scenario_.GetMetadataServer().Restore(snapshot_);
+    scenario_.RunFor(kDetectionTime);
+  }
+
+  void Recover(const std::string& source = "") {
+    const RecoveryPlan plan = Run(PlanForcedRecoveryFrom, volume_.name, source).value();
+    const RecoveryOptions options{.is_client_stopped = true, .unix_time = scenario_.GetUnixTime()};
+    ASSERT_TRUE(Run(ForceRecovery, plan, options));
+  }
+
+  // Leaves the discarded members down. Returns the id of a write after the recovery.
+  uint64_t RecoverAndWrite() {
+    Kill({members_[1], members_[2]});
+    Recover();
+    return scenario_.WriteAndDetach();
+  }
+
+  void Delete() {
+    std::erase(scenario_.GetVolumes(), &volume_);
+    ASSERT_TRUE(Run(DeleteVolume, volume_.name, DeleteOptions{.ignores_unreachable = true}));
+  }
+
+  void IgnoreAbsentStores() {
+    ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions{.ignores_absent_stores = true}));
+  }
+
+  ClusterStatus FetchStatus() { return scenario_.FetchClusterStatus().value(); }
+  bool IsConfirmed() { return FetchStatus().catalog.is_confirmed; }
+
+  size_t CountReplicas() {
+    size_t count = 0;
+    for (const NodeStatus& node : FetchStatus().nodes) count += node.stores.at(0).replica_count;
+    return count;
+  }
+
+  // Unlike Scenario::Attach, it goes through the gateway's CatalogGate, and may not succeed.
+  Client& TryNbdAttach() {
+    Client& client = scenario_.GetGateway(kSecondGateway).AddNbdClient(volume_, {});
+    scenario_.RunUntil([&] { return client.session.IsAttached(); }, kDetectionTime);
+    return client;
+  }
+
+  Scenario scenario_{GetParam(), {.node_count = 5}};
+  CheckedVolume& volume_ = scenario_.GetVolume();
+  std::vector<NodeHost*> members_;
+  std::vector<NodeHost*> spares_;
+  uint64_t first_write_id_ = 0;
+  MemoryKeyValueServer::Snapshot snapshot_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CatalogEpochTest, ScenarioTest::GetSeeds());
+
+TEST_P(CatalogEpochTest, PowerCutOfEverythingNeedsNoOperator) {
+  const uint64_t write_id = RecoverAndWrite();
+  for (Host* host : scenario_.GetHosts()) host->Kill();
+  scenario_.GetGateway(kSecondGateway).Start();
+  Start(spares_);
+  EXPECT_EQ(scenario_.ReadBlock(TryNbdAttach(), 0), write_id);
+  EXPECT_EQ(scenario_.GetEventCount("metadata.catalog_loss_reported"), 0);
+}
+
+TEST_P(CatalogEpochTest, RestoreFromBeforeARecoveryHoldsAttachesUntilEveryStoreHasAnswered) {
+  const uint64_t write_id = RecoverAndWrite();
+  scenario_.GetGateway(kSecondGateway).Kill();
+  Kill({members_[0], spares_[0], spares_[1]});
+  RestoreSnapshot();
+  // The gateway is the only running witness, and has restarted.
+  scenario_.GetGateway(kSecondGateway).Start();
+  Start({members_[1], members_[2]});
+  const ClusterStatus status = FetchStatus();
+  EXPECT_FALSE(status.catalog.is_confirmed);
+  EXPECT_THAT(status.catalog.absent_stores, HasSubstr(members_[0]->GetName()));
+  EXPECT_THAT(Run(DeleteVolume, volume_.name, DeleteOptions()).error().message,
+              HasSubstr("unconfirmed"));
+  EXPECT_THAT(Run(PlanForcedRecovery, volume_.name).error().message, HasSubstr("unconfirmed"));
+  Client& client = TryNbdAttach();
+  EXPECT_FALSE(client.session.IsAttached());
+  client.session.Close();
+
+  Start({members_[0], spares_[0], spares_[1]});
+  EXPECT_TRUE(IsConfirmed());
+  EXPECT_EQ(scenario_.ReadBlock(TryNbdAttach(), 0), write_id);
+  // etcd has lost the plan, and cannot know whether the two have served since.
+  const std::vector<KeptReplica> kept = Run(ListKeptReplicas, volume_.name).value();
+  EXPECT_EQ(kept.size(), 2);
+  EXPECT_TRUE(Run(DiscardKeptReplicas, kept));
+}
+
+TEST_P(CatalogEpochTest, AttachedVolumeWorksWhileTheCatalogIsUnconfirmed) {
+  Client& client = TryNbdAttach();
+  Kill({spares_[0]});
+  snapshot_ = scenario_.GetMetadataServer().TakeSnapshot();
+  ASSERT_TRUE(
+      scenario_.GetSimulation().RunTask(AdvanceCatalogEpoch(scenario_.GetAdmin().GetMetadata())));
+  scenario_.RunFor(1s);
+  RestoreSnapshot();
+  ASSERT_FALSE(IsConfirmed());
+  const uint64_t write_id = scenario_.WriteBlock(client, 0);
+  EXPECT_EQ(scenario_.ReadBlock(client, 0), write_id);
+  IgnoreAbsentStores();
+  scenario_.RunFor(kDetectionTime);
+  EXPECT_TRUE(IsConfirmed());
+  Start({spares_[0]});
+  EXPECT_EQ(scenario_.GetEventCount("controller.catalog_confirmed"), 1);
+}
+
+TEST_P(CatalogEpochTest, LossOfEtcdWaitsForNodesThatItNoLongerLists) {
+  Kill(spares_);
+  snapshot_ = {};
+  RestoreSnapshot();
+  Catalog catalog(scenario_.GetAdmin().GetMetadata());
+  ASSERT_TRUE(scenario_.GetSimulation().RunTask(catalog.InitializeCluster(kClusterId)));
+  ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions()));
+  EXPECT_EQ(FetchStatus().catalog.absent_stores,
+            "the 3 registered nodes are not the 5 that the cluster had");
+  Start(spares_);
+  EXPECT_TRUE(IsConfirmed());
+}
+
+TEST_P(CatalogEpochTest, ReplicaThatNoPlanListedIsKeptAndCanBeChosen) {
+  NodeHost* former_member = members_[2];
+  Kill({former_member});
+  const NodeNames node_names{former_member->GetName()};
+  ASSERT_TRUE(Run(StartDrain, node_names, /*is_forced=*/true));
+  CheckHealthBecomesOk(scenario_);
+  ASSERT_TRUE(Run(CancelDrain, node_names));
+  Kill({members_[0], members_[1]});
+  for (NodeHost* node : {members_[0], members_[1]}) node->GetDisk().Wipe();
+  Start({members_[0], members_[1]});
+  Recover();
+  Start({former_member});
+  scenario_.RunFor(5min);
+  const ClusterStatus status = FetchStatus();
+  ASSERT_EQ(status.kept_replicas.size(), 1);
+  EXPECT_EQ(status.kept_replicas[0].node_name, former_member->GetName());
+  EXPECT_EQ(status.health, Health::kDegraded);
+
+  EXPECT_THAT(Run(PlanForcedRecovery, volume_.name).error().message, HasSubstr("has a quorum"));
+  EXPECT_THAT(Run(PlanForcedRecoveryFrom, volume_.name, "node9").error().message,
+              HasSubstr("the choices are"));
+  const uint64_t replica_id = status.kept_replicas[0].replica_id;
+  Recover(fmt::format("{:016x}", replica_id));
+  EXPECT_EQ(scenario_.GetLayout(volume_).members.front().replica_id, replica_id);
+  EXPECT_EQ(scenario_.ReadBlock(scenario_.Attach(kSecondGateway), 0), first_write_id_);
+}
+
+TEST_P(CatalogEpochTest, RestoreRepeatsADeletionThatTwoMembersMissed) {
+  Kill({members_[1], members_[2]});
+  Delete();
+  EXPECT_THAT(FetchStatus().catalog.pending_deletions, testing::IsEmpty());
+  Kill({members_[0]});
+  RestoreSnapshot();
+  Start({members_[1], members_[2]});
+  // Only stores that were no members have shown the tombstone.
+  EXPECT_THAT(FetchStatus().volumes, testing::IsEmpty());
+  EXPECT_FALSE(IsConfirmed());
+  EXPECT_EQ(CountReplicas(), 2);
+  Start({members_[0]});
+  EXPECT_TRUE(IsConfirmed());
+  EXPECT_EQ(CountReplicas(), 0);
+}
+
+TEST_P(CatalogEpochTest, VolumeThatIsWrittenAfterItsTombstoneIsKeptAndReported) {
+  Kill({members_[1], members_[2]});
+  Delete();
+  Kill({members_[0], spares_[0], spares_[1]});
+  RestoreSnapshot();
+  Start({members_[1], members_[2]});
+  scenario_.GetVolumes().push_back(&volume_);
+  const uint64_t write_id = scenario_.WriteAndDetach();
+  Start({members_[0], spares_[0], spares_[1]});
+  EXPECT_TRUE(IsConfirmed());
+  const std::vector<VolumeLayout> undeleted = FetchStatus().catalog.undeleted_volumes;
+  ASSERT_EQ(undeleted.size(), 1);
+  EXPECT_EQ(scenario_.ReadBlock(scenario_.Attach(kSecondGateway), 0), write_id);
+  ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions{.volume_ids = {undeleted[0].volume_id}}));
+  EXPECT_THAT(FetchStatus().catalog.undeleted_volumes, testing::IsEmpty());
+}
+
+TEST_P(CatalogEpochTest, DeletionIsPendingUntilTwoNodesHaveItsTombstone) {
+  Kill({members_[1], members_[2], spares_[0], spares_[1]});
+  Delete();
+  scenario_.RunFor(kDetectionTime);
+  EXPECT_EQ(FetchStatus().catalog.pending_deletions.size(), 1);
+  Start({spares_[0]});
+  EXPECT_THAT(FetchStatus().catalog.pending_deletions, testing::IsEmpty());
+}
+
+TEST_P(CatalogEpochTest, TrimmingOfTombstonesCausesNoReportAndHidesNoRestore) {
+  Delete();
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(Run(CreateVolume, VolumeSpec{"scratch", kMiB}));
+    ASSERT_TRUE(Run(DeleteVolume, "scratch", DeleteOptions()));
+  }
+  scenario_.GetControllers().front().Kill();
+  ControllerOptions options{.name = "trimmer"};
+  options.tombstone_retention = 10s;
+  std::unique_ptr<Controller> controller = Controller::Start(scenario_.GetAdminAccess(), options);
+  scenario_.RunFor(60s);
+  ASSERT_GT(scenario_.GetEventCount("controller.tombstones_trimmed"), 0);
+  scenario_.CutAllPower();
+  scenario_.ClearFaults();
+  scenario_.RunFor(kDetectionTime);
+  EXPECT_EQ(scenario_.GetEventCount("metadata.catalog_loss_reported"), 0);
+  RestoreSnapshot();
+  EXPECT_THAT(FetchStatus().volumes, testing::IsEmpty());
+}
+
+TEST_P(CatalogEpochTest, BackupIsRestoredIntoAnEmptyEtcdAndBroughtUpToDate) {
+  ASSERT_TRUE(Run(CreateVolume, VolumeSpec{"deleted", kMiB}));
+  const std::string text = EncodeCatalogBackup(Run(CreateCatalogBackup).value());
+  ASSERT_TRUE(Run(DeleteVolume, "deleted", DeleteOptions()));
+  const uint64_t write_id = RecoverAndWrite();
+  scenario_.GetControllers().front().Kill();
+  scenario_.GetMetadataServer().Clear();
+  EXPECT_EQ(Run(RestoreCatalogBackup, DecodeCatalogBackup(text).value()), 2);
+  EXPECT_THAT(Run(CreateCatalogBackup).error().message, HasSubstr("unconfirmed"));
+  scenario_.RunFor(kDetectionTime);
+  IgnoreAbsentStores();
+  EXPECT_EQ(FetchStatus().volumes.size(), 1);
+  EXPECT_EQ(scenario_.ReadBlock(TryNbdAttach(), 0), write_id);
+  Start({members_[1], members_[2]});
+  EXPECT_TRUE(Run(DiscardKeptReplicas, Run(ListKeptReplicas, volume_.name).value()));
+}
+
+TEST_P(CatalogEpochTest, EveryDamageToABackupIsRefused) {
+  const std::string text = EncodeCatalogBackup(Run(CreateCatalogBackup).value());
+  for (size_t index = 0; index < text.size(); ++index) {
+    std::string damaged = text;
+    damaged[index] ^= 1;
+    ASSERT_FALSE(DecodeCatalogBackup(damaged)) << index;
+    ASSERT_FALSE(DecodeCatalogBackup(text.substr(0, index))) << index;
+  }
+}
+
+}  // namespace
+}  // namespace walbd::sim
