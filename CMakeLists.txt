@@ -62,6 +62,8 @@ walbd_add_component(writer walbd_protocol)
 walbd_add_component(controller walbd_metadata walbd_writer)
 
 walbd_add_component(admin walbd_controller)
+# controller/attachment_admin.cc calls admin/settings_update.h.
+target_link_libraries(walbd_controller INTERFACE walbd_admin)
 
 walbd_add_component(node walbd_metadata walbd_replica)
 
