@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(walbd VERSION 0.3.0 LANGUAGES CXX)
+project(walbd VERSION 0.4.0 LANGUAGES CXX)
 set(WALBD_VERSION ${PROJECT_VERSION}-dev)
 
 set(CMAKE_CXX_STANDARD 23)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds build-0.1/walbd and build-0.2/walbd, the executables of the earlier releases, from this
-# repository's history, unless they exist. tests/cluster/test_upgrade.py runs them.
+# Builds build-0.3/walbd, the executable of the previous release, from this repository's history,
+# unless it exists. The upgrade tests in tests/cluster run it.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source scripts/common.sh
@@ -19,5 +19,4 @@ build_release() {
   rm -r "$directory/source"
 }
 
-build_release 0.1 83ce2f7
-build_release 0.2 6989fe2
+build_release 0.3 cac8521

@@ -29,7 +29,12 @@ target_link_libraries(controller_test PRIVATE walbd_admin)
 
 file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/v1/store.tar.xz
      DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/fixtures/v1)
-set_property(SOURCE unit/store/compatibility_test.cc PROPERTY COMPILE_DEFINITIONS
+foreach(fixture v1 v2 v3 v3-crashed v3-stopped)
+  file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/${fixture}/cluster.tar.xz
+       DESTINATION ${CMAKE_CURRENT_BINARY_DIR}/fixtures/${fixture} PATTERNS node0/store0.img)
+endforeach()
+set_property(SOURCE unit/store/compatibility_test.cc unit/store/conversion_test.cc
+             PROPERTY COMPILE_DEFINITIONS
              WALBD_FIXTURE_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/fixtures")
 
 add_subdirectory(sim)

@@ -1,6 +1,9 @@
 # An NBD VM that is idle across the switch from 0.1 can lose its volume
 
-Status: open
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by reading, and shown by a model that tested clients. The manual listed it as a limit of P7.
 

@@ -16,10 +16,4 @@ restored guest. A VM that boots is still admitted. The change only adds refusals
 destination then see the same as when a saved VM is restored, where `handover start` is the operator's statement that the guest's state is current.
 Only the source's gateway knows better, and it has no part in that handover.
 
-The guest is also admitted while the nodes or the controller run release 0.2, which
-[drop](old_store_drops_record_fields.md) `outdated_handover_generation`. The controller does so when it attaches the free volume after
-the source's release, as to update a lagging replica.
-
 **Test.** `tests/cluster/test_migration_after_recovery.py`. Its trigger, a survivor that missed the attach, is expected to fail.
-So are both triggers of `tests/cluster/test_migration_after_recovery_in_upgrade.py`, where a node misses the source's release: the guest
-read in 30 of 30 runs with each, and in none of 30 after the switch. An earlier version had no lagging replica, and missed the bug in two runs.

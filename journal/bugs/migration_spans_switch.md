@@ -1,6 +1,9 @@
 # A migration that spanned the switch from format version 1 lost its disk
 
-Status: partly fixed
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that tested clients (`migration_spans_switch`). The destination started before the switch, and was refused after it.
 

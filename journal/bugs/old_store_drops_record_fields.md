@@ -1,6 +1,9 @@
 # Stores of release 0.2 drop the newer fields of the ownership record
 
-Status: partly fixed
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that tested the store.
 

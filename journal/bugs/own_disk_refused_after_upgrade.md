@@ -14,4 +14,4 @@ the disk registers that store with id 0, and `node remove` deletes the record. W
 **Fix.** None. Admitting the disk by the node's name alone was considered and not tried: without an address the holder cannot be probed, so
 a copy would start beside a running original.
 
-**Test.** `tests/cluster/test_crashed_disk_of_release_0_1.py`, whose `kill` cases are expected to fail.
+**Test.** `tests/cluster/test_crashed_disk_of_release_0_1.py`, whose cases are expected to fail.

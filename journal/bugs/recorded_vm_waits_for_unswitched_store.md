@@ -1,6 +1,9 @@
 # A recorded VM cannot reconnect beside a store of version 1 and a node that is down
 
-Status: open
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that tested [the fix that lets an unrecorded VM reconnect](writer_beside_unrecorded_vm.md). The bug is older than that fix.
 

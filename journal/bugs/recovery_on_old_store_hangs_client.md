@@ -1,6 +1,9 @@
 # A client waits for good after a recovery whose survivor runs release 0.1
 
-Status: partly fixed
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that read the code.
 

@@ -1,6 +1,9 @@
 # A VM whose stores cannot record it loses its volume while its gateway is down
 
-Status: partly fixed
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that tested [the fix that lets such a VM reconnect](writer_beside_unrecorded_vm.md). The bug is older than that fix.
 

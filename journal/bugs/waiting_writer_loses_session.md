@@ -1,6 +1,9 @@
 # A reader ends the session of a plain client that waits for two switched stores
 
-Status: open
+Status: fixed
+
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that tested [the fix that makes new writers wait](unrecorded_vm_reads_other_writer.md). That fix caused the bug.
 

@@ -132,15 +132,14 @@ class DamageScanner {
 }  // namespace
 
 Task<Result<bool>> ScanForExclusiveDamage(StoreClient& client, MemberStatus member,
-                                          std::vector<MemberStatus> peers, uint64_t block_count) {
+                                          std::vector<MemberStatus> peers) {
   // Any of the replicas may lack the layout of a resize.
   std::vector<Peer> sized_peers;
   for (MemberStatus& peer : peers) {
-    const uint64_t peer_block_count =
-        co_await FetchBlockCount(client, peer.member, *peer.replica, block_count);
+    const uint64_t peer_block_count = peer.replica->size_bytes / kBlockSize;
     sized_peers.push_back({std::move(peer), peer_block_count});
   }
-  block_count = co_await FetchBlockCount(client, member.member, *member.replica, block_count);
+  const uint64_t block_count = member.replica->size_bytes / kBlockSize;
   DamageScanner scanner(client, std::move(member), std::move(sized_peers));
   co_return co_await scanner.Run(block_count);
 }

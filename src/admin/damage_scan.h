@@ -14,6 +14,6 @@ namespace walbd {
 // whether a block stays damaged or unreadable there although one of `peers` has it intact. All of
 // them can serve, and have resolved addresses. Fails with kUnavailable if one does not answer.
 Task<Result<bool>> ScanForExclusiveDamage(StoreClient& client, MemberStatus member,
-                                          std::vector<MemberStatus> peers, uint64_t block_count);
+                                          std::vector<MemberStatus> peers);
 
 }  // namespace walbd

@@ -151,8 +151,7 @@ Task<Result<ScanResults>> ScanCandidates(StoreClient& client, const VolumeLayout
     std::erase_if(peers, [&](const MemberStatus& peer) { return peer.member == member.member; });
     spdlog::info("reading the replica of volume {} on {} to find its damaged blocks", layout.name,
                  member.node_name);
-    const Result<bool> scan =
-        co_await ScanForExclusiveDamage(client, member, std::move(peers), layout.GetBlockCount());
+    const Result<bool> scan = co_await ScanForExclusiveDamage(client, member, std::move(peers));
     if (!scan) {
       co_return MakeError(scan.error().code,
                           "{}. Run force-recover again, or stop that node to discard its replica",
@@ -200,12 +199,6 @@ bool IsResyncOutOfSpace(const MemberStatus& member, const Survey& survey) {
          !survey.FindReply(member.member.store.store_id)->space_shortage.empty();
 }
 
-// Release 0.1 has no ownership record, and release 0.2 reports no format version.
-bool HasRecordOnOldStore(const MemberStatus& member, const Survey& survey) {
-  return member.replica->ownership.epoch != 0 &&
-         survey.FindReply(member.member.store.store_id)->statistics.format_version == 0;
-}
-
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
 // being resynced. A resync from a source with damaged blocks waits for the unreachable members.
 bool HasWorkingQuorum(const VolumeStatus& volume, const Survey& survey) {
@@ -237,20 +230,6 @@ Task<bool> RecoversByItself(StoreClient& client, const VolumeStatus& volume,
   const Result<VolumeLayout> resolution =
       co_await FetchConflictResolution(client, volume, std::move(resolved_layout));
   co_return resolution || resolution.error().code != ErrorCode::kUnavailable;
-}
-
-// Release 0.1 reports a replica that is both suspect and half copied as merely suspect.
-Task<Status> CheckReportIsConclusive(KeyValueStore& metadata, const MemberStatus& survivor) {
-  if (survivor.condition != MemberCondition::kSuspect) co_return Status();
-  const Result<KeyValue> entry = co_await metadata.Get(keys::kNodePrefix + survivor.node_name);
-  if (!entry) co_return std::unexpected(entry.error());
-  const Result<ProcessRecord> node = DecodeRecord<ProcessRecord>(*entry);
-  if (!node) co_return std::unexpected(node.error());
-  if (node->max_format_version >= kExtensibleFormatVersion) co_return Status();
-  co_return MakeError(ErrorCode::kUnsupported,
-                      "the best replica is suspect, and walbd {} on {} does not report whether it "
-                      "is complete; upgrade that node and run force-recover again",
-                      node->release, survivor.node_name);
 }
 
 // Nothing can fence a quorum that does not answer. Even if its nodes are stopped, they may return
@@ -379,25 +358,18 @@ Status PlaceNewReplicas(EventLoop& loop, const Topology& topology, Survey survey
 }
 
 // The discarded replicas may have skipped generations too, in a `catalog rebuild` or a recovery
-// that etcd has lost, and only the clock is known to be ahead of those. Release 0.2 cannot derive
-// an epoch from so high a generation.
-Task<Result<uint64_t>> GetGenerationStep(Catalog& catalog, uint64_t generation,
-                                         std::chrono::milliseconds unix_time) {
-  const Result<bool> uses_clock = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
-  if (!uses_clock) co_return std::unexpected(uses_clock.error());
-  if (!*uses_clock) co_return kGenerationGap;
+// that etcd has lost, and only the clock is known to be ahead of those.
+uint64_t GetGenerationStep(uint64_t generation, std::chrono::milliseconds unix_time) {
   const auto clock_generation =
       static_cast<uint64_t>(std::clamp<int64_t>(unix_time.count(), 0, kMaxClockGeneration));
-  co_return std::max(generation + kGenerationGap, clock_generation) - generation;
+  return std::max(generation + kGenerationGap, clock_generation) - generation;
 }
 
 // Returns the record in state kRecovering, once its members have its layout.
 Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan plan,
                                           std::chrono::milliseconds unix_time) {
   Catalog catalog(cluster.metadata);
-  const Result<uint64_t> generation_step =
-      co_await GetGenerationStep(catalog, plan.record.layout.generation, unix_time);
-  if (!generation_step) co_return std::unexpected(generation_step.error());
+  const uint64_t generation_step = GetGenerationStep(plan.record.layout.generation, unix_time);
   EventLoop& loop = cluster.stores.GetLoop();
   std::vector<Member> new_members;
   new_members.reserve(plan.new_stores.size());
@@ -407,7 +379,7 @@ Task<Result<VolumeRecord>> ReplaceMembers(ClusterAccess cluster, RecoveryPlan pl
   const DeleteReplicaRequest deletion{.generation = plan.record.layout.generation, .force = true};
   plan.record.layout.members = new_members;
   plan.record.layout.members.insert(plan.record.layout.members.begin(), plan.survivor);
-  plan.record.layout.AdvanceMembership(*generation_step);
+  plan.record.layout.AdvanceMembership(generation_step);
   const Result<bool> keeps_replicas = co_await catalog.HasFormatVersion(kFeatureFormatVersion);
   if (!keeps_replicas) co_return std::unexpected(keeps_replicas.error());
   if (*keeps_replicas) {
@@ -468,7 +440,6 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, std
   RecoveryPlan plan{.record = *record, .source = source};
   const MemberStatus* survivor =
       *chosen != nullptr ? *chosen : FindSurvivor(volume, former_members);
-  plan.needs_record_update = survivor != nullptr && HasRecordOnOldStore(*survivor, survey);
   // Clients may have written since the interruption, so another choice of a survivor could lose
   // more.
   if (recovers_by_itself && record->state == VolumeState::kRecovering &&
@@ -499,8 +470,6 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, std
   const Status is_least_damaged =
       CheckSurvivorIsLeastDamaged(volume, *survivor, alternatives, scans);
   if (!is_least_damaged) co_return std::unexpected(is_least_damaged.error());
-  const Status is_conclusive = co_await CheckReportIsConclusive(cluster.metadata, *survivor);
-  if (!is_conclusive) co_return std::unexpected(is_conclusive.error());
   plan.survivor_position = survivor->replica->last_position;
   plan.description = DescribePlan(volume, former_members, *survivor);
   plan.unfenced_client_reason = DescribeUnfencedQuorum(volume);
@@ -569,17 +538,11 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   const Status is_stopped = CheckClientIsStopped(*fresh_plan, options);
   if (!is_stopped) co_return std::unexpected(is_stopped.error());
   Result<VolumeRecord> record = plan.record;
-  const bool needs_record_update = fresh_plan->needs_record_update;
   if (!plan.new_stores.empty()) {
     fresh_plan->listed_replica_ids = plan.listed_replica_ids;  // Those that the operator has seen.
     record = co_await ReplaceMembers(cluster, std::move(*fresh_plan), options.unix_time);
   }
   if (!record) co_return std::unexpected(record.error());
-  // Once the volume is active, a controller of release 0.2 may copy the record to a new epoch.
-  if (needs_record_update) {
-    const Status updated = co_await RecordForcedRecovery(cluster, record->layout);
-    if (!updated) co_return std::unexpected(updated.error());
-  }
   // A backup that lacks this epoch has the earlier record, or one that permits no attach.
   const Status advanced = co_await AdvanceCatalogEpoch(cluster.metadata);
   if (!advanced) co_return std::unexpected(advanced.error());

@@ -5,7 +5,6 @@
 
 #include "controller/current_record.h"
 #include "controller/grant_settlement.h"
-#include "protocol/format_version.h"
 
 namespace walbd {
 namespace {
@@ -33,21 +32,7 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     }
     resolved_members = inspection->topology.ResolveAddresses(record.layout).members;
     if (record == inspection->status.record && !writes_if_unchanged) co_return record.layout;
-    Catalog catalog(cluster.metadata);
-    const Result<uint32_t> version = co_await catalog.GetFormatVersion();
-    if (!version) co_return std::unexpected(version.error());
-    const Result<bool> is_blocked = co_await DetectBlockedFormatSwitch(cluster, *inspection);
-    if (!is_blocked) co_return std::unexpected(is_blocked.error());
-    // Those stores would refuse every attach with the new layout.
-    if (*version >= kExtensibleFormatVersion && *is_blocked) {
-      co_return MakeError(
-          ErrorCode::kNoSpace,
-          "the stores of volume {} have no space for the upgrade's format switch; free space on "
-          "the file systems that `walbd status` lists, or delete a volume",
-          name);
-    }
-    *version >= kExtensibleFormatVersion ? record.layout.AdvanceSettings()
-                                         : record.layout.AdvanceMembership();
+    record.layout.AdvanceSettings();
     const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);
     if (updated) co_return updated->layout;
     if (updated.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {

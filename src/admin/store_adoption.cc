@@ -76,25 +76,16 @@ Task<Status> FenceVolume(ClusterAccess cluster, std::string name, StoreAddress s
 }
 
 // Fails if a change of the layouts' address would not keep `holder` out.
-Task<Status> CheckFenceIsEffective(ClusterAccess cluster, StoreAdoption adoption,
-                                   StoreHolder holder) {
+Status CheckFenceIsEffective(const StoreAdoption& adoption, const StoreHolder& holder) {
   // Such a claim was written by this command, and no node has started under it.
   const bool is_repeated = holder.claim.fenced_replica_id_sum && holder.claim.device_id.empty() &&
                            holder.claim.boot_count > holder.progress.boot_count;
   if (holder.claim.address == adoption.store.address && !is_repeated) {
-    co_return MakeError(ErrorCode::kUnavailable,
-                        "the new node has the same address, so writers would keep their "
-                        "connections to the old one; advertise another address");
+    return MakeError(ErrorCode::kUnavailable,
+                     "the new node has the same address, so writers would keep their "
+                     "connections to the old one; advertise another address");
   }
-  // A new holder that returns to release 0.1 drops its claim, and the old one takes the store back.
-  Catalog catalog(cluster.metadata);
-  const Result<uint32_t> version = co_await catalog.GetFormatVersion();
-  if (!version) co_return std::unexpected(version.error());
-  if (*version >= kExtensibleFormatVersion) co_return Status();
-  co_return MakeError(ErrorCode::kUnavailable,
-                      "the cluster has format version {}, whose disks do not record an adoption; "
-                      "finish the upgrade first",
-                      *version);
+  return {};
 }
 
 // Fails if the store has a replica of a volume that `status` omits or has an outdated record of.
@@ -180,7 +171,7 @@ Task<Status> AdoptStore(ClusterAccess cluster, StoreAdoption adoption) {
   }
   Status status = co_await CheckHolderIsDown(cluster, store_id, *holder);
   if (!status) co_return status;
-  if (!adoption.is_forced) status = co_await CheckFenceIsEffective(cluster, adoption, *holder);
+  if (!adoption.is_forced) status = CheckFenceIsEffective(adoption, *holder);
   Result<std::optional<uint64_t>> replica_id_sum;
   if (status) replica_id_sum = co_await FenceOldHolder(cluster, adoption);
   if (!replica_id_sum) status = std::unexpected(replica_id_sum.error());

@@ -285,9 +285,8 @@ Task<Result<VerifyReport>> VerifyVolume(ClusterAccess cluster, std::string name,
   // none of those entries wrote beyond its end.
   uint64_t block_count = volume.record.layout.GetBlockCount();
   for (const MemberStatus& voter : voters) {
-    const uint64_t voter_block_count =
-        co_await FetchBlockCount(cluster.stores, voter.member, *voter.replica, block_count);
-    block_count = std::min(block_count, voter_block_count);
+    // A replica is smaller than the record until it has the layout of a resize.
+    block_count = std::min(block_count, voter.replica->size_bytes / kBlockSize);
   }
   Verifier verifier(cluster.stores, std::move(voters), block_count, std::move(options));
   co_return co_await verifier.Run();

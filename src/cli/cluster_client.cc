@@ -14,11 +14,15 @@
 #include "metadata/access_policy.h"
 #include "metadata/catalog.h"
 #include "metadata/etcd_client.h"
+#include "metadata/format_status.h"
+#include "metadata/registration.h"
 
 namespace walbd {
 namespace {
 
 constexpr Backoff kJoinBackoff(20ms, 500ms);
+// The leases of killed processes end, and a controller then converts the cluster.
+constexpr Duration kConversionTimeout = 2 * kLeaseTimeToLive;
 
 bool IsRefusedAsUser(const PeerIdentity& identity, const Error& error) {
   return identity.role == Role::kGateway && IsDeniedByEtcd(error);
@@ -75,6 +79,9 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
     return std::unexpected(ExplainRefusal(identity, status.error()));
   }
   if (!status) return std::unexpected(status.error());
+  const Status converted =
+      (*client)->loop_->RunTask(CheckClusterIsConverted(*(*client)->metadata_));
+  if (!converted) return std::unexpected(converted.error());
   const Result<RecordedCertificates> certificates =
       (*client)->loop_->RunTask(ReadCertificates(*(*client)->metadata_));
   if (!certificates) return std::unexpected(certificates.error());
@@ -88,6 +95,7 @@ Result<std::unique_ptr<ClusterClient>> ClusterClient::Connect(const Config& conf
 Task<Status> ClusterClient::JoinCluster() {
   const PeerIdentity identity = tls::GetProcessCredentials()->GetIdentity();
   std::optional<TimePoint> enrollment_deadline;
+  std::optional<TimePoint> conversion_deadline;
   for (Backoff backoff = kJoinBackoff;; co_await Sleep(*loop_, backoff.TakeDelay())) {
     const Result<uint64_t> recorded_id = co_await InitializeOrGetClusterId();
     if (!recorded_id && IsRefusedAsUser(identity, recorded_id.error())) {
@@ -98,6 +106,14 @@ Task<Status> ClusterClient::JoinCluster() {
       }
       if (loop_->GetTime() < *enrollment_deadline) continue;
       co_return std::unexpected(refusal);
+    }
+    if (!recorded_id && recorded_id.error().code == ErrorCode::kConflict) {
+      if (!conversion_deadline) {
+        spdlog::warn("waiting up to {} s: {}", kConversionTimeout / 1s,
+                     recorded_id.error().message);
+        conversion_deadline = loop_->GetTime() + kConversionTimeout;
+      }
+      if (loop_->GetTime() < *conversion_deadline) continue;
     }
     if (recorded_id ||
         (!IsTransient(recorded_id.error()) && recorded_id.error().code != ErrorCode::kNotFound)) {
@@ -111,27 +127,28 @@ Task<Status> ClusterClient::JoinCluster() {
 }
 
 Task<Status> ClusterClient::ApplyAccessPolicy(CertificateList additions) {
-  // The policy of a later release must not be replaced.
-  Catalog catalog(*metadata_);
-  const Result<uint64_t> cluster_id = co_await catalog.GetClusterId();
-  if (!cluster_id &&
-      (cluster_id.error().code == ErrorCode::kUnsupported || IsTransient(cluster_id.error()))) {
-    co_return std::unexpected(cluster_id.error());
+  // The policy of a later release, or of a cluster that is not converted, must not be replaced.
+  const Status supported = co_await CheckClusterIsConverted(*metadata_);
+  if (!supported &&
+      (supported.error().code == ErrorCode::kUnsupported ||
+       supported.error().code == ErrorCode::kConflict || IsTransient(supported.error()))) {
+    co_return supported;
   }
   co_return co_await SynchronizeAccess(*metadata_, config_, std::move(additions));
-}
-
-Status ClusterClient::RequireExtensibleFormat(std::string feature) {
-  Catalog catalog(*metadata_);
-  return loop_->RunTask(catalog.RequireFormatVersion(kExtensibleFormatVersion, std::move(feature)));
 }
 
 // The id is recorded last, so no node or gateway starts while etcd admits every certificate.
 Task<Result<uint64_t>> ClusterClient::InitializeOrGetClusterId() {
   Catalog catalog(*metadata_);
   if (!kUnrestrictedRoles.Contains(tls::GetProcessCredentials()->GetRole())) {
+    const Status converted = co_await CheckClusterIsConverted(*metadata_);
+    if (!converted) co_return std::unexpected(converted.error());
     co_return co_await catalog.GetClusterId();
   }
+  // In a new etcd, the controller may have no access before it has applied the policy.
+  const Status converted = co_await ConvertStoppedCluster(*metadata_);
+  if (!converted && !IsDeniedByEtcd(converted.error()))
+    co_return std::unexpected(converted.error());
   const Status applied = co_await ApplyAccessPolicy();
   if (!applied) co_return std::unexpected(applied.error());
   co_return co_await catalog.InitializeCluster(config_.cluster_id, config_.initial_format_version);

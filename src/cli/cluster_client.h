@@ -42,12 +42,11 @@ class ClusterClient {
   }
 
   // For servers: waits for as long as etcd is unreachable, and fails if it holds another
-  // cluster. A controller initializes an empty etcd, and the other roles wait for that.
+  // cluster. A controller initializes an empty etcd and converts that of a stopped cluster of
+  // format version 1 or 2, and the other roles wait for that.
   Task<Status> JoinCluster();
   // See SynchronizeAccess in cli/cluster/enrollment.h.
   Task<Status> ApplyAccessPolicy(CertificateList additions = {});
-  // See Catalog::RequireFormatVersion.
-  Status RequireExtensibleFormat(std::string feature);
 
   // Adds to a refusal that the configured certificate is not an administrator's, if so.
   Status AddRoleHint(Status status) const;

@@ -37,8 +37,8 @@ inline constexpr RoleSet kLayoutKeyRoles = {Role::kAdmin, Role::kController, Rol
 struct Config {
   std::filesystem::path path;  // Of the file that was loaded.
   uint64_t cluster_id = 0;
-  // What an empty etcd starts at. Only a cluster that was created with a version has no process
-  // that is too old for it.
+  // What an empty etcd starts at, if it exceeds kMinRunningFormatVersion. Only a cluster that was
+  // created with a version has no process that is too old for it.
   uint32_t initial_format_version = kFirstFormatVersion;
   EtcdOptions etcd;
   tls::CredentialOptions credentials;

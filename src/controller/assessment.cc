@@ -116,26 +116,6 @@ bool HasDurableGeneration(const MemberStatus& member, uint64_t generation) {
          member.replica->is_layout_durable;
 }
 
-// A store of kFirstFormatVersion cannot save an ownership record. Version 0 is not reported.
-void MarkOutdatedStores(std::vector<MemberStatus>& members, const Survey& survey) {
-  const auto get_version = [&](const MemberStatus& member) -> uint32_t {
-    return member.replica && !member.is_write_only
-               ? survey.FindReply(member.member.store.store_id)->statistics.format_version
-               : 0;
-  };
-  const auto has_switched = [&](const MemberStatus& member) {
-    return get_version(member) >= kExtensibleFormatVersion;
-  };
-  for (MemberStatus& member : members) {
-    member.has_first_format_version = get_version(member) == kFirstFormatVersion;
-    member.has_outdated_store =
-        member.has_first_format_version && std::ranges::any_of(members, has_switched);
-    member.is_format_switch_blocked =
-        member.has_first_format_version &&
-        !survey.FindReply(member.member.store.store_id)->space_shortage.empty();
-  }
-}
-
 bool IsHealthyVoter(const MemberStatus& member, bool is_moving) {
   return IsIntact(member) && (is_moving || member.member.role == MemberRole::kVoter);
 }
@@ -239,7 +219,6 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
   }
   MarkLaggingMembers(volume.members);
   MarkUnavailableEntries(volume.members);
-  MarkOutdatedStores(volume.members, survey);
   for (const MemberStatus& member : volume.members) {
     if (!member.replica) continue;
     volume.ownership.KeepNewer(member.replica->ownership);
@@ -255,7 +234,6 @@ VolumeStatus AssessVolume(const VolumeRecord& record, const Topology& topology,
   return volume;
 }
 
-// A store of release 0.1 does not report `is_resyncing`.
 bool HasCompleteCopy(const ReplicaStatus& replica) {
   return !replica.is_resyncing && replica.state != ReplicaState::kResyncing &&
          replica.resync_total_blocks == 0;
@@ -281,7 +259,7 @@ bool CanVoteUnderRecord(const MemberStatus& member) {
 bool IsIntact(const MemberStatus& member) {
   return member.condition == MemberCondition::kCurrent &&
          member.replica->damaged_block_count == 0 && !member.has_conflicting_layout &&
-         !member.has_outdated_store && !member.is_write_only && !member.has_unavailable_entry;
+         !member.is_write_only && !member.has_unavailable_entry;
 }
 
 bool IsUnreachable(const MemberStatus& member) {
@@ -431,9 +409,6 @@ std::string DescribeMember(const MemberStatus& member) {
   if (replica.is_unverified && CanVote(member)) {
     text += " and its disk was moved or copied, so it counts only once both other replicas answer";
   }
-  if (member.has_outdated_store) {
-    text += " and does not count until its node has read the cluster's format version from etcd";
-  }
   if (member.is_write_only) text += " and its device fails every read";
   if (member.has_unavailable_entry) {
     text += " and has a damaged write that no other reachable replica has";
@@ -444,39 +419,6 @@ std::string DescribeMember(const MemberStatus& member) {
     text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);
   }
   return text;
-}
-
-Task<Result<bool>> DetectBlockedFormatSwitch(ClusterAccess cluster, VolumeInspection inspection) {
-  constexpr Duration kSwitchTimeout = 10s;
-  constexpr Duration kSwitchPollInterval = 50ms;
-  EventLoop& loop = cluster.stores.GetLoop();
-  const TimePoint deadline = loop.GetTime() + kSwitchTimeout;
-  const VolumeStatus& volume = inspection.status;
-  const auto is_in_every_quorum = [&](auto flag) {
-    const bool has_quorum = HasQuorum(volume, CanVote);
-    return !volume.record.layout.HasQuorum([&](size_t index) {
-      const MemberStatus& member = volume.members[index];
-      return !(member.*flag) && (CanVote(member) || !has_quorum);
-    });
-  };
-  while (!is_in_every_quorum(&MemberStatus::is_format_switch_blocked)) {
-    if (loop.GetTime() >= deadline ||
-        !is_in_every_quorum(&MemberStatus::has_first_format_version)) {
-      co_return false;
-    }
-    Catalog catalog(cluster.metadata);
-    const Result<bool> has_switched = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
-    if (!has_switched || !*has_switched) co_return has_switched;
-    // The extension `volume_id` starts the switch of a store whose node has not read etcd yet.
-    SurveyRequests requests = RequestMembers(volume.record.layout);
-    for (auto& [store_id, request] : requests) request.volume_id = volume.record.layout.volume_id;
-    co_await SurveyStores(cluster.stores, inspection.topology, std::move(requests));
-    co_await Sleep(loop, kSwitchPollInterval);
-    Result<VolumeInspection> next_inspection = co_await InspectRecord(cluster, volume.record);
-    if (!next_inspection) co_return std::unexpected(next_inspection.error());
-    inspection = std::move(*next_inspection);
-  }
-  co_return true;
 }
 
 Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord record) {

@@ -91,9 +91,4 @@ Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord
 // Reads a volume's record, in any state, and asks its members.
 Task<Result<VolumeInspection>> InspectVolume(ClusterAccess cluster, std::string name);
 
-// Returns true if every quorum has a member with `is_format_switch_blocked`. A store finds its file
-// system full only by a write, so if every quorum has a member with `has_first_format_version` and
-// the cluster has a later one, this starts their switch and waits up to 10 s for the result.
-Task<Result<bool>> DetectBlockedFormatSwitch(ClusterAccess cluster, VolumeInspection inspection);
-
 }  // namespace walbd

@@ -46,11 +46,6 @@ struct MemberStatus {
   MemberCondition condition = MemberCondition::kUnreachable;
   std::optional<ReplicaStatus> replica;  // Present if its store reported it.
   bool has_conflicting_layout = false;   // It has the record's generation with other content.
-  // Its store has kFirstFormatVersion and a peer's has a later one, so a writer may not count it.
-  bool has_outdated_store = false;
-  bool has_first_format_version = false;  // Its store reports kFirstFormatVersion.
-  // Its store has kFirstFormatVersion, and no space to raise it.
-  bool is_format_switch_blocked = false;
   // It is kStoreLost, and no node lists its address either. After a loss of etcd, it may be
   // running.
   bool is_unregistered = false;

@@ -70,8 +70,7 @@ class ElectedController final : public Controller {
     }
   }
 
-  // Returns whether this controller holds the leader key. A standby keeps no election lease,
-  // because a lease without a key identifies a standby of release 0.1 (metadata/format_status.h).
+  // Returns whether this controller holds the leader key.
   Task<Result<bool>> Campaign() {
     KeyValueStore& store = cluster_.metadata;
     if (const Status valid = options_.check_certificate(); !valid) {

@@ -31,14 +31,13 @@ Task<Status> FormatUpgrader::TryUpgrade() {
     readiness_.reset();
     co_return Status();
   }
-  Result<FormatStatus> status = co_await ReadFormatStatus(store_, /*counts_standbys=*/false);
-  if (status && status->ListBlockers().empty()) status = co_await ReadFormatStatus(store_);
+  Result<FormatStatus> status = co_await ReadFormatStatus(store_);
   if (!status) co_return std::unexpected(status.error());
   if (!status->IsUpgradePending()) co_return Status();
   if (!status->HasLostSwitch()) {
     if (!status->ListBlockers().empty()) {
       readiness_.reset();
-      co_return co_await RecordVersion1Leader(*status);
+      co_return Status();
     }
     // After etcd was lost or restored, a running process registers again within one lease period.
     if (!readiness_ || status->revision < readiness_->revision) {
@@ -54,22 +53,6 @@ Task<Status> FormatUpgrader::TryUpgrade() {
   co_return Status();
 }
 
-// Writes a ProcessRecord for a leader of release 0.1, which does not register, so that it still
-// blocks the switch after it has stopped.
-Task<Status> FormatUpgrader::RecordVersion1Leader(const FormatStatus& status) {
-  for (const auto& [role, record, is_live] : status.processes) {
-    if (role != Role::kController || !is_live || record.max_format_version > kFirstFormatVersion) {
-      continue;
-    }
-    Transaction transaction;
-    transaction.comparisons.push_back({keys::kControllerPrefix + record.name, 0});
-    transaction.mutations.push_back({keys::kControllerPrefix + record.name, EncodeRecord(record)});
-    const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
-    if (!revision) co_return std::unexpected(revision.error());
-  }
-  co_return Status();
-}
-
 Task<> FormatUpgrader::RunNodeFencing() {
   while (true) {
     co_await FenceOutdatedNodes();
@@ -80,7 +63,7 @@ Task<> FormatUpgrader::RunNodeFencing() {
 Task<> FormatUpgrader::FenceOutdatedNodes() {
   const Result<ClusterRecord> cluster =
       DecodeClusterEntry((co_await store_.Get(keys::kCluster)).value_or(KeyValue()));
-  if (!cluster || cluster->format_version == kFirstFormatVersion) co_return;
+  if (!cluster) co_return;
   const Result<RangePage> page = co_await store_.ReadPrefix(keys::kNodePrefix);
   if (!page) co_return;
   for (const KeyValue& entry : page->entries) co_await FenceIfOutdated(entry);

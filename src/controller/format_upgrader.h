@@ -32,9 +32,8 @@ class FormatUpgrader {
 
   Task<> Run();
   Task<Status> TryUpgrade();
-  Task<Status> RecordVersion1Leader(const FormatStatus& status);
   Task<> RunNodeFencing();
-  // Returns when etcd cannot be watched, and at once at format version 1.
+  // Returns when etcd cannot be watched.
   Task<> FenceOutdatedNodes();
   Task<> FenceIfOutdated(KeyValue entry);
   Task<Status> TryFenceIfOutdated(KeyValue entry);

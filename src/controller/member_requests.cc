@@ -64,14 +64,6 @@ Task<Result<VolumeLayout>> FetchLayout(StoreClient& client, Member member, uint6
                       member.store.address);
 }
 
-Task<uint64_t> FetchBlockCount(StoreClient& client, Member member, ReplicaStatus replica,
-                               uint64_t recorded_block_count) {
-  if (replica.size_bytes != 0) co_return replica.size_bytes / kBlockSize;
-  // Releases 0.1 and 0.2 do not report size_bytes.
-  const Result<VolumeLayout> layout = co_await FetchLayout(client, member, replica.volume_id);
-  co_return layout ? layout->GetBlockCount() : recorded_block_count;
-}
-
 Status GetFirstError(const MemberResults& results) {
   for (const Result<DoneReply>& result : results) {
     if (!result) return std::unexpected(result.error());

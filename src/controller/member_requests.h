@@ -45,11 +45,6 @@ Task<MemberResults> DeleteReplicas(StoreClient& client, std::vector<Member> memb
 // Fails with kCorruption unless `member` returns a valid layout of volume `volume_id`.
 Task<Result<VolumeLayout>> FetchLayout(StoreClient& client, Member member, uint64_t volume_id);
 
-// Returns the block count of `member`, which is below `recorded_block_count` until the replica has
-// the layout of a resize. Returns `recorded_block_count` if the replica does not answer.
-Task<uint64_t> FetchBlockCount(StoreClient& client, Member member, ReplicaStatus replica,
-                               uint64_t recorded_block_count);
-
 Status GetFirstError(const MemberResults& results);
 
 }  // namespace walbd

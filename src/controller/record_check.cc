@@ -10,15 +10,9 @@ namespace {
 
 constexpr size_t kQuorumSize = kReplicaCount / 2 + 1;
 
-Task<Result<Survey>> SurveyVolume(ClusterAccess cluster, const Topology& topology,
-                                  uint64_t volume_id) {
-  Catalog catalog(cluster.metadata);
-  const Result<bool> has_extensions = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
-  if (!has_extensions) co_return std::unexpected(has_extensions.error());
+Task<Survey> SurveyVolume(ClusterAccess cluster, const Topology& topology, uint64_t volume_id) {
   SurveyRequests requests = RequestAllReplicas(topology);
-  if (*has_extensions) {
-    for (auto& [store_id, request] : requests) request.volume_id = volume_id;
-  }
+  for (auto& [store_id, request] : requests) request.volume_id = volume_id;
   co_return co_await SurveyStores(cluster.stores, topology, std::move(requests));
 }
 
@@ -106,9 +100,7 @@ Task<Result<std::optional<CheckedRecord>>> CheckRecord(ClusterAccess cluster, Vo
   const Topology& topology = inspection->topology;
   const bool is_confirmed = HasQuorum(inspection->status, CanVoteUnderRecord);
   if (!is_confirmed) {
-    Result<Survey> survey = co_await SurveyVolume(cluster, topology, record.layout.volume_id);
-    if (!survey) co_return std::unexpected(survey.error());
-    inspection->survey = std::move(*survey);
+    inspection->survey = co_await SurveyVolume(cluster, topology, record.layout.volume_id);
     inspection->status = AssessVolume(record, topology, inspection->survey);
   }
   if (const auto source = FindReplicaAhead(record, topology, inspection->survey)) {

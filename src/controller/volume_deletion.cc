@@ -142,25 +142,6 @@ std::vector<Member> ListWorkingMembers(const VolumeInspection& inspection) {
   return members;
 }
 
-// Before kIntegrityFormatVersion, a replica can exclude writers only by its deletion.
-Task<Result<MemberResults>> ExcludeWriters(ClusterAccess cluster,
-                                           const VolumeInspection& inspection,
-                                           std::vector<Member> members,
-                                           DeleteReplicaRequest request) {
-  Catalog catalog(cluster.metadata);
-  const Result<bool> can_prepare = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
-  if (!can_prepare) co_return std::unexpected(can_prepare.error());
-  const Result<bool> is_blocked = co_await DetectBlockedFormatSwitch(cluster, inspection);
-  if (!is_blocked) co_return std::unexpected(is_blocked.error());
-  if (*is_blocked) {
-    request.ownership_epoch = 0;  // An extension, which those stores would not handle.
-    co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
-  }
-  if (!*can_prepare) co_return co_await DeleteReplicas(cluster.stores, std::move(members), request);
-  const PrepareDeletionRequest preparation{request};
-  co_return co_await PrepareDeletions(cluster.stores, std::move(members), preparation);
-}
-
 // Replaces the record with a tombstone, and copies that to stores, first to those of `members`. The
 // controller repeats a copy that fails.
 Task<Status> CommitDeletion(ClusterAccess cluster, const VolumeInspection& inspection,
@@ -205,14 +186,13 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
       .generation = layout.generation,
       .force = options.is_forced,
       .ownership_epoch = volume.ownership.FindHolder() == nullptr ? volume.ownership.epoch : 0};
-  const Result<MemberResults> results =
-      co_await ExcludeWriters(cluster, checked.inspection, members, request);
-  if (!results) co_return std::unexpected(results.error());
+  const PrepareDeletionRequest preparation{request};
+  const MemberResults results = co_await PrepareDeletions(cluster.stores, members, preparation);
   std::set<uint64_t> remaining_replica_ids;
   std::vector<Member> responsive_members;
   bool is_refused = false;
   for (size_t index = 0; index < members.size(); ++index) {
-    const Result<DoneReply>& result = (*results)[index];
+    const Result<DoneReply>& result = results[index];
     const bool is_conflict = !result && result.error().code == ErrorCode::kConflict;
     if (!result) remaining_replica_ids.insert(members[index].replica_id);
     if (result || is_conflict) responsive_members.push_back(members[index]);
@@ -232,7 +212,7 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
     }
   }
   if (has_quorum && !options.ignores_unreachable) {
-    co_return make_pending_error(GetFirstError(*results).error().message);
+    co_return make_pending_error(GetFirstError(results).error().message);
   }
   // A silent member may have a successor of a confirmed layout, which never took effect.
   const uint64_t later_generation_count = checked.is_confirmed ? 1 : 0;

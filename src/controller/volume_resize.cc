@@ -62,10 +62,6 @@ Task<Status> ReserveSize(ClusterAccess cluster, const Topology& topology, Volume
   // In one order, so that two requests that compete for the same stores do not both fail.
   std::ranges::sort(members, {},
                     [](const MemberStatus& member) { return member.member.store.store_id; });
-  Catalog catalog(cluster.metadata);
-  const Result<bool> has_extensions = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
-  if (!has_extensions) co_return std::unexpected(has_extensions.error());
-  if (!*has_extensions) co_return Status{};
   SetLayoutRequest request{.layout = volume.record.layout, .next_size_bytes = size_bytes};
   std::vector<Member> asked_members;
   for (const MemberStatus& member : members) {

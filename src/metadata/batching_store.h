@@ -33,9 +33,6 @@ class BatchingStore final : public KeyValueStore {
   }
   Task<Status> RenewLease(LeaseId lease_id) override { return store_.RenewLease(lease_id); }
   Task<Status> RevokeLease(LeaseId lease_id) override { return store_.RevokeLease(lease_id); }
-  Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) override {
-    return store_.CountKeylessLeases(time_to_live);
-  }
   Task<Result<std::vector<std::string>>> ListAlarms() override { return store_.ListAlarms(); }
   Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override {
     return store_.Watch(std::move(prefix), after_revision, std::move(on_event));

@@ -137,7 +137,8 @@ std::optional<PendingDeletion> DecodePendingDeletion(const std::string& value) {
 Task<Result<uint64_t>> Catalog::InitializeCluster(uint64_t cluster_id, uint32_t format_version) {
   Transaction transaction;
   transaction.comparisons.push_back({keys::kCluster, 0});
-  AddClusterMutations({cluster_id, format_version}, transaction);
+  AddClusterMutations({cluster_id, std::max(format_version, kMinRunningFormatVersion)},
+                      transaction);
   const Result<Revision> revision = co_await store_.Commit(std::move(transaction));
   if (revision) co_return cluster_id;
   if (revision.error().code != ErrorCode::kConflict) co_return std::unexpected(revision.error());

@@ -42,11 +42,6 @@ constexpr uint32_t kGrantTimeToLive = 1;
 constexpr uint32_t kLeaseRequestId = 1;
 constexpr uint32_t kLeaseReplyId = 2;
 constexpr uint32_t kLeaseReplyTimeToLive = 3;
-constexpr uint32_t kLeaseRequestListsKeys = 2;
-constexpr uint32_t kLeaseReplyGrantedTimeToLive = 4;
-constexpr uint32_t kLeaseReplyKeys = 5;
-constexpr uint32_t kListedLeases = 2;
-constexpr uint32_t kListedLeaseId = 1;
 constexpr uint32_t kStatusErrors = 8;
 constexpr uint32_t kWatchCreate = 1;
 constexpr uint32_t kWatchStartRevision = 3;
@@ -60,7 +55,6 @@ constexpr uint32_t kEventEntry = 2;
 
 constexpr int64_t kCompareTargetMod = 2;
 constexpr int64_t kCompareResultLess = 2;
-constexpr size_t kMaxConcurrentLeaseQueries = 32;
 
 template <typename T>
 using ReplyParser = Result<T> (*)(const ProtobufView&);
@@ -115,20 +109,6 @@ Result<LeaseId> ParseGrantReply(const ProtobufView& reply) {
 Status ParseRenewalReply(const ProtobufView& reply) {
   if (reply.GetInteger(field::kLeaseReplyTimeToLive) > 0) return {};
   return MakeError(ErrorCode::kNotFound, "the lease has ended");
-}
-
-Result<std::vector<LeaseId>> ParseLeaseListReply(const ProtobufView& reply) {
-  std::vector<LeaseId> lease_ids;
-  for (const ProtobufView& lease : reply.GetMessages(field::kListedLeases)) {
-    lease_ids.push_back(lease.GetInteger(field::kListedLeaseId));
-  }
-  return lease_ids;
-}
-
-// Returns the granted time to live, or zero if the lease has a key or has ended.
-Result<Duration> ParseKeylessLeaseReply(const ProtobufView& reply) {
-  if (!reply.GetBytes(field::kLeaseReplyKeys).empty()) return Duration::zero();
-  return std::chrono::seconds(reply.GetInteger(field::kLeaseReplyGrantedTimeToLive));
 }
 
 // The errors also include a missing leader.
@@ -248,28 +228,6 @@ class EtcdClient final : public KeyValueStore {
 
   Task<Status> RevokeLease(LeaseId lease_id) override {
     return CallWithLease("Lease/LeaseRevoke", lease_id, IgnoreReply);
-  }
-
-  Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) override {
-    auto listing = Call("Lease/LeaseLeases", "", ParseLeaseListReply, Resend::kAlways);
-    const Result<std::vector<LeaseId>> lease_ids = co_await std::move(listing);
-    if (!lease_ids) co_return std::unexpected(lease_ids.error());
-    std::vector<Result<Duration>> replies(lease_ids->size());
-    const IndexedTask query_lease = [&](size_t index) {
-      ProtobufBuilder request;
-      request.AddInteger(field::kLeaseRequestId, (*lease_ids)[index])
-          .AddInteger(field::kLeaseRequestListsKeys, 1);
-      return AssignResult(
-          Call("Lease/LeaseTimeToLive", request.Build(), ParseKeylessLeaseReply, Resend::kAlways),
-          replies[index]);
-    };
-    co_await RunConcurrently(GetLoop(), replies.size(), kMaxConcurrentLeaseQueries, query_lease);
-    size_t count = 0;
-    for (const Result<Duration>& reply : replies) {
-      if (!reply) co_return std::unexpected(reply.error());
-      if (*reply == time_to_live) ++count;
-    }
-    co_return count;
   }
 
   Task<Result<std::vector<std::string>>> ListAlarms() override {

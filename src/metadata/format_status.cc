@@ -21,9 +21,6 @@ bool IsLeaderRedirect(const std::string& value) {
   return false;
 }
 
-// A standby controller of release 0.1 renews a lease of this length that has no key.
-constexpr Duration kVersion1ElectionTimeToLive = 5s;
-
 struct ProcessKeys {
   Role role;
   const char* record_prefix;
@@ -52,25 +49,13 @@ Task<Status> ReadProcesses(KeyValueStore& store, ProcessKeys kind,
   co_return Status();
 }
 
-// Controllers of release 0.1 do not register. A later one registers before it competes.
-Task<Status> AddVersion1Controllers(KeyValueStore& store, bool counts_standbys,
-                                    FormatStatus& status) {
-  const Result<KeyValue> leader = co_await ReadLeaderEntry(store);
-  if (!leader) co_return std::unexpected(leader.error());
-  if (counts_standbys) {
-    const Result<size_t> count = co_await store.CountKeylessLeases(kVersion1ElectionTimeToLive);
-    if (!count) co_return std::unexpected(count.error());
-    status.unnamed_controller_count = *count;
-  }
-  if (leader->revision == 0) co_return Status();
-  std::vector<ProcessStatus>& processes = status.processes;
-  auto process = std::ranges::lower_bound(
-      processes, leader->value, {}, [](const ProcessStatus& entry) { return entry.record.name; });
-  if (process == processes.end() || process->record.name != leader->value) {
-    process = processes.emplace(process);
-  }
-  if (!process->is_live) *process = {Role::kController, {.name = leader->value}, true};
-  co_return Status();
+std::unexpected<Error> MakeConversionError(uint32_t format_version, std::string_view obstacle) {
+  return MakeError(
+      ErrorCode::kConflict,
+      "the cluster has format version {}{}; this release runs only from version {} on. Upgrade "
+      "the running cluster to release 0.3 first, or stop every server and VM and then start a "
+      "controller of this release (docs/upgrading.md)",
+      format_version, obstacle, kMinRunningFormatVersion);
 }
 
 }  // namespace
@@ -95,11 +80,6 @@ std::vector<std::string> FormatStatus::ListBlockers() const {
                                      GetRoleName(role), record.name, record.release));
     }
   }
-  if (unnamed_controller_count > 0) {
-    blockers.push_back(
-        fmt::format("{} standby controller(s) run release {} (restart them with this release)",
-                    unnamed_controller_count, ProcessRecord().release));
-  }
   // A controller makes the switch. Without a node, etcd may have just lost its records.
   for (const Role role : {Role::kController, Role::kNode}) {
     if (std::ranges::count(processes, role, &ProcessStatus::role) > 0) continue;
@@ -108,7 +88,7 @@ std::vector<std::string> FormatStatus::ListBlockers() const {
   return blockers;
 }
 
-Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_standbys) {
+Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store) {
   const RangeRequest request{.begin_key = keys::kCluster,
                              .end_key = std::string(keys::kCluster) + '\0'};
   const Result<RangePage> page = co_await store.ReadRange(request);
@@ -118,10 +98,7 @@ Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_st
   if (!cluster) co_return std::unexpected(cluster.error());
   FormatStatus status{.cluster = *cluster, .revision = page->revision};
   for (const ProcessKeys& kind : kProcessKeys) {
-    Status read = co_await ReadProcesses(store, kind, status.processes);
-    if (read && kind.role == Role::kController && cluster->format_version == kFirstFormatVersion) {
-      read = co_await AddVersion1Controllers(store, counts_standbys, status);
-    }
+    const Status read = co_await ReadProcesses(store, kind, status.processes);
     if (!read) co_return std::unexpected(read.error());
   }
   co_return status;
@@ -140,6 +117,50 @@ Task<Status> RaiseClusterFormatVersion(KeyValueStore& store, FormatStatus status
   AddClusterMutations(status.cluster, transaction);
   // After a lost switch, the leader may be of an earlier release.
   if (has_lost_switch) transaction.mutations.push_back({keys::kLeader, std::nullopt});
+  const Result<Revision> revision = co_await store.Commit(std::move(transaction));
+  if (!revision) co_return std::unexpected(revision.error());
+  co_return Status();
+}
+
+Task<Status> CheckClusterIsConverted(KeyValueStore& store) {
+  const Result<KeyValue> entry = co_await store.Get(keys::kCluster);
+  if (!entry) co_return std::unexpected(entry.error());
+  if (entry->revision == 0) co_return Status();
+  const Result<ClusterRecord> cluster = DecodeClusterEntry(*entry);
+  if (!cluster) co_return std::unexpected(cluster.error());
+  if (cluster->format_version >= kMinRunningFormatVersion) co_return Status();
+  // The role of a node or a gateway may be unable to read the other processes' records.
+  const Result<FormatStatus> status = co_await ReadFormatStatus(store);
+  if (status && status->HasLostSwitch()) co_return Status();
+  co_return MakeConversionError(cluster->format_version, "");
+}
+
+Task<Status> ConvertStoppedCluster(KeyValueStore& store) {
+  const Status converted = co_await CheckClusterIsConverted(store);
+  if (converted || converted.error().code != ErrorCode::kConflict) co_return converted;
+  Result<FormatStatus> status = co_await ReadFormatStatus(store);
+  if (!status) co_return std::unexpected(status.error());
+  if (status->cluster.format_version >= kMinRunningFormatVersion) co_return Status();
+  // A controller of release 0.1 does not register. Its standbys never lead after the conversion.
+  const Result<KeyValue> leader = co_await ReadLeaderEntry(store);
+  if (!leader) co_return std::unexpected(leader.error());
+  std::string running_process = leader->revision == 0 ? "" : "controller " + leader->value;
+  for (const auto& [role, record, is_live] : status->processes) {
+    if (!is_live || record.max_format_version >= kFormatVersion) continue;
+    running_process = fmt::format("{} {}", GetRoleName(role), record.name);
+  }
+  if (!running_process.empty()) {
+    co_return MakeConversionError(status->cluster.format_version,
+                                  fmt::format(", and {} is running", running_process));
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({keys::kCluster, status->cluster.revision});
+  transaction.comparisons.push_back({leader->key, 0});
+  for (const ProcessKeys& kind : kProcessKeys) {
+    transaction.comparisons.push_back({kind.live_prefix, status->revision, /*is_prefix=*/true});
+  }
+  status->cluster.format_version = kMinRunningFormatVersion;
+  AddClusterMutations(status->cluster, transaction);
   const Result<Revision> revision = co_await store.Commit(std::move(transaction));
   if (!revision) co_return std::unexpected(revision.error());
   co_return Status();
@@ -174,7 +195,6 @@ Task<Result<KeyValue>> ReadLeaderEntry(KeyValueStore& store) {
 
 void AddClusterMutations(const ClusterRecord& cluster, Transaction& transaction) {
   transaction.mutations.push_back({keys::kCluster, EncodeRecord(cluster)});
-  if (cluster.format_version == kFirstFormatVersion) return;
   transaction.mutations.push_back(
       {keys::kVersion1Leader, FormatLeaderRedirect(cluster.format_version)});
 }

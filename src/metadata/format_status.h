@@ -25,14 +25,15 @@ struct FormatStatus {
   ClusterRecord cluster;
   Revision revision = 0;                 // Of etcd, before anything else was read.
   std::vector<ProcessStatus> processes;  // Controllers, nodes and gateways, each by name.
-  // Standby controllers of release 0.1, which publish no name. Counted only before the switch.
-  size_t unnamed_controller_count = 0;
 
   bool IsUpgradePending() const { return cluster.format_version < kFormatVersion; }
   uint32_t GetHighestStoreVersion() const;
   // Whether a node has a store of a higher version than the cluster's. The switch has then
-  // happened, and etcd has lost it.
-  bool HasLostSwitch() const { return GetHighestStoreVersion() > cluster.format_version; }
+  // happened, and etcd has lost it. A store that was never converted proves no switch.
+  bool HasLostSwitch() const {
+    return GetHighestStoreVersion() > cluster.format_version &&
+           GetHighestStoreVersion() >= kMinRunningFormatVersion;
+  }
   // A lost switch proves only that every process supports the version of the stores.
   uint32_t GetNextVersion() const {
     return HasLostSwitch() ? GetHighestStoreVersion() : kFormatVersion;
@@ -41,13 +42,19 @@ struct FormatStatus {
   std::vector<std::string> ListBlockers() const;
 };
 
-// A process whose record is malformed counts as release 0.1. Before the switch, `counts_standbys`
-// costs one etcd request for each running process; without it `unnamed_controller_count` is 0.
-Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store, bool counts_standbys = true);
+// A process whose record is malformed counts as release 0.1.
+Task<Result<FormatStatus>> ReadFormatStatus(KeyValueStore& store);
 
 // Raises the cluster to `status.GetNextVersion()`. Fails with kConflict if the cluster record has
 // changed or, unless `status.HasLostSwitch()`, if a process has registered after `status.revision`.
 Task<Status> RaiseClusterFormatVersion(KeyValueStore& store, FormatStatus status);
+
+// Fails with kConflict, and the upgrade steps, if the cluster is below kMinRunningFormatVersion. It
+// succeeds for an empty etcd and after a lost switch. It writes nothing.
+Task<Status> CheckClusterIsConverted(KeyValueStore& store);
+// Raises a cluster that CheckClusterIsConverted refuses to kMinRunningFormatVersion. Fails with
+// kConflict, and writes nothing, while a process of an earlier release holds a lease.
+Task<Status> ConvertStoppedCluster(KeyValueStore& store);
 
 // Deletes the record of a gateway or a controller. Fails with kConflict while it holds a lease.
 Task<Status> RemoveProcessRecord(KeyValueStore& store, Role role, std::string name);

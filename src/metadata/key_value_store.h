@@ -90,9 +90,6 @@ class KeyValueStore {
   // Both fail with kNotFound if the lease has ended.
   virtual Task<Status> RenewLease(LeaseId lease_id) = 0;
   virtual Task<Status> RevokeLease(LeaseId lease_id) = 0;
-  // Counts the leases that were granted with `time_to_live` and have no key. It costs one request
-  // for each lease of the store.
-  virtual Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) = 0;
 
   // Describes the active alarms, such as that of the space quota. Each makes writes fail.
   virtual Task<Result<std::vector<std::string>>> ListAlarms();

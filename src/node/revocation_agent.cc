@@ -24,17 +24,16 @@ RevocationAgent::RevocationAgent(Store& store, KeyValueStore& metadata, StoreWit
 
 void RevocationAgent::OnListUpdated() {
   if (enforce_) enforce_(mirror_.GetList().GetRevokedIds());
-  if (save_task_.GetTaskCount() == 0) save_task_.Spawn(SaveList());
+  SaveList();
 }
 
-Task<> RevocationAgent::SaveList() {
-  co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
+void RevocationAgent::SaveList() {
   const std::string text = mirror_.GetList().FormatForStore();
-  if (text == GetStoredText(store_)) co_return;
+  if (text == GetStoredText(store_)) return;
   if (text.size() > GetMaxPropertySize(StoreProperty::kRevocations)) {
     spdlog::error("store {:016x} cannot keep {} bytes of revocations; only etcd has the newest",
                   store_.GetIdentity().store_id, text.size());
-    co_return;
+    return;
   }
   const ByteSpan bytes(reinterpret_cast<const uint8_t*>(text.data()), text.size());
   witness_.ReserveForRevocations(bytes.size());

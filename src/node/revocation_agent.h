@@ -28,13 +28,12 @@ class RevocationAgent {
 
  private:
   void OnListUpdated();
-  Task<> SaveList();
+  void SaveList();
 
   Store& store_;
   StoreWitness& witness_;
   Enforcer enforce_;
   CertificateMirror mirror_;
-  TaskGroup save_task_;
 };
 
 }  // namespace walbd

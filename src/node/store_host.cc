@@ -32,14 +32,15 @@ bool HasErrorCode(const Status& status, ErrorCode code) {
   return !status && status.error().code == code;
 }
 
-// Returns the cluster's format version, or kFirstFormatVersion if etcd has no cluster record. It
-// waits for as long as etcd is unreachable.
+// Returns the cluster's format version, and at least kMinRunningFormatVersion: etcd may be empty or
+// restored from an old backup. It waits for as long as etcd is unreachable.
 Task<Result<uint32_t>> ReadClusterFormatVersion(EventLoop& loop, KeyValueStore& metadata) {
   Catalog catalog(metadata);
   while (true) {
     const Result<uint32_t> version = co_await catalog.GetFormatVersion();
-    if (!version && version.error().code == ErrorCode::kNotFound) co_return kFirstFormatVersion;
-    if (version || !IsTransient(version.error())) co_return version;
+    if (version) co_return std::max(*version, kMinRunningFormatVersion);
+    if (version.error().code == ErrorCode::kNotFound) co_return kMinRunningFormatVersion;
+    if (!IsTransient(version.error())) co_return version;
     co_await Sleep(loop, kProgressInterval);
   }
 }
@@ -126,6 +127,7 @@ Task<> StoreHost::OpenOrRebuild(Task<Status> first_attempt) {
     store_failure_ = std::move(error);
     failure_timer_.Defer();
   });
+  co_await WaitForConversion();
   co_await HandleDamagedLastBatch();
   co_await RecordHolderOnDisk();
   options_.replica.witness = &witness_.emplace(*store_, metadata_);
@@ -249,6 +251,17 @@ Task<Status> StoreHost::OpenStore() {
   co_return Status();
 }
 
+// Store::Open has raised the store's format version, unless its file system is full.
+Task<> StoreHost::WaitForConversion() {
+  if (store_->GetFormatVersion() >= kMinRunningFormatVersion) co_return;
+  SetFailure(StorePhase::kOutOfSpace,
+             {ErrorCode::kNoSpace,
+              fmt::format("its file system has no space for the conversion from format version {}; "
+                          "the store serves once there is 1 MiB",
+                          store_->GetFormatVersion())});
+  co_await store_->WaitForFormatVersion(kMinRunningFormatVersion);
+}
+
 Task<> StoreHost::HandleDamagedLastBatch() {
   if (!store_->HasDamagedLastBatch()) co_return;
   spdlog::warn(
@@ -260,7 +273,6 @@ Task<> StoreHost::HandleDamagedLastBatch() {
 }
 
 Task<> StoreHost::RecordHolderOnDisk() {
-  if (store_->GetFormatVersion() < kExtensibleFormatVersion) co_return;
   DiskHolder recorded;
   if (!Decode(store_->GetProperty(StoreProperty::kHolder), recorded)) recorded = {};
   // A restored etcd may have forgotten an adoption.
@@ -272,7 +284,7 @@ Task<> StoreHost::RecordHolderOnDisk() {
   uint64_t replica_id_sum = 0;
   for (const ReplicaLog* log : store_->GetReplicas()) replica_id_sum += log->GetReplicaId();
   // The old record is the evidence, so it stays until the marks are durable.
-  if (!server_ && MayBeCopy(recorded, holder, claim, replica_id_sum, options_.node_addresses)) {
+  if (MayBeCopy(recorded, holder, claim, replica_id_sum, options_.node_addresses)) {
     loop_.CountEvent("node.store_unverified");
     spdlog::warn(
         "store {} last ran on another node, address, file or device. Each of its replicas counts "
@@ -331,7 +343,6 @@ Task<> StoreHost::Serve() {
                options_.disk.path, store_->GetReplicas().size(), options_.disk.listen_address);
   SetPhase(StorePhase::kServing);
   co_await FollowFormatVersion();
-  co_await RecordHolderOnDisk();
 }
 
 Task<> StoreHost::FollowFormatVersion() {
@@ -339,7 +350,6 @@ Task<> StoreHost::FollowFormatVersion() {
     const Result<uint32_t> version = co_await ReadClusterFormatVersion(loop_, metadata_);
     if (version) store_->RaiseFormatVersion(*version);
     co_await Sleep(loop_, kProgressInterval);
-    co_await RecordHolderOnDisk();
   }
 }
 

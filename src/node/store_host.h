@@ -33,7 +33,7 @@ enum class StorePhase : uint8_t {
   kOpened,      // It waits for kServe, which follows the publication of its new boot count.
   kServing,
   kDamaged,     // It cannot be opened. It is formatted once no volume can need its content.
-  kOutOfSpace,  // Its file system is full. It is formatted once there is space.
+  kOutOfSpace,  // Its file system is full. It is formatted or converted once there is space.
   kIoError,     // Its device failed a request at the start, which is repeated until it succeeds.
   kFailed,      // The device was refused, or an I/O error occurred. It waits for a restart.
   kRefused,     // Another node holds its store id (node/store_admission.h).
@@ -102,6 +102,7 @@ class StoreHost {
   Task<> RecordHolderOnDisk();
   Task<> Serve();
   Task<> FollowFormatVersion();
+  Task<> WaitForConversion();
   Task<> Close();
   void DropStore();
   void OnStoreFailure();

@@ -36,8 +36,8 @@ class Channel : private StreamHandler {
   template <typename T>
   void Send(uint64_t tag, const T& message) {
     if (error_) return;
-    const size_t size = GetFramePrefixSize(message, omits_extensions_);
-    EncodeFramePrefix(tag, message, {stream_->AllocateSendBytes(size), size}, omits_extensions_);
+    const size_t size = GetFramePrefixSize(message);
+    EncodeFramePrefix(tag, message, {stream_->AllocateSendBytes(size), size});
     if constexpr (MessageWithPayload<T>) {
       if (!T::GetPayload(message).empty()) stream_->Send(T::GetPayload(message));
     }
@@ -45,9 +45,6 @@ class Channel : private StreamHandler {
     idle_interval_count_ = 0;
   }
   void Send(uint64_t tag, const Message& message);
-
-  // For a peer of format version 1, which rejects a message that has an extension.
-  void OmitExtensions() { omits_extensions_ = true; }
 
   size_t GetQueuedBytes() const { return stream_->GetQueuedBytes(); }
   // Returns when a payload, or a part of a frame, last arrived.
@@ -83,7 +80,6 @@ class Channel : private StreamHandler {
   std::optional<Error> error_;
   size_t max_frame_size_ = SIZE_MAX;
   bool is_client_ = false;
-  bool omits_extensions_ = false;
   int idle_interval_count_ = 0;
   int silent_interval_count_ = 0;
   TimePoint transfer_time_;

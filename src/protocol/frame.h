@@ -28,7 +28,9 @@ inline constexpr size_t kMaxFrameFieldsSize = 16 * kMiB;
 inline constexpr size_t kMaxFramePayloadSize = 2 * kMiB;
 
 template <typename T>
-concept MessageWithPayload = requires(T& message) { T::GetPayload(message); };
+concept MessageWithPayload = requires(T& message) {
+  T::GetPayload(message);
+};
 
 template <typename T, uint32_t kIndex = 0>
 consteval uint32_t GetMessageType() {
@@ -40,21 +42,19 @@ consteval uint32_t GetMessageType() {
 }
 
 // Returns the size of a frame without its payload.
-size_t GetFramePrefixSize(const auto& message, bool omits_extensions = false) {
-  return sizeof(FrameHeader) +
-         (omits_extensions ? GetFieldsSize(message) : GetEncodedSize(message));
+size_t GetFramePrefixSize(const auto& message) {
+  return sizeof(FrameHeader) + GetEncodedSize(message);
 }
 
-// Fills `output`, which has GetFramePrefixSize(message, omits_extensions) bytes.
+// Fills `output`, which has GetFramePrefixSize(message) bytes.
 template <typename T>
-void EncodeFramePrefix(uint64_t tag, const T& message, std::span<uint8_t> output,
-                       bool omits_extensions = false) {
+void EncodeFramePrefix(uint64_t tag, const T& message, std::span<uint8_t> output) {
   uint32_t payload_size = 0;
   if constexpr (MessageWithPayload<T>) payload_size = T::GetPayload(message).size();
   const auto fields_size = static_cast<uint32_t>(output.size() - sizeof(FrameHeader));
   const std::span<uint8_t> covered = output.subspan(sizeof(FrameHeader::checksum));
   uint8_t* fields = EncodeTo(covered.data(), GetMessageType<T>(), fields_size, payload_size, tag);
-  omits_extensions ? EncodeFieldsTo(fields, message) : EncodeTo(fields, message);
+  EncodeTo(fields, message);
   EncodeTo(output.data(), ComputeCrc32c(covered));
 }
 

@@ -16,8 +16,7 @@ inline constexpr uint32_t kWireVersion = 1;
 // The first message of a client. A store that is not the one named answers with an ErrorReply. The
 // frame header, this message and ErrorReply are the same in every wire version.
 //
-// The frame's tag is the highest format version that the client supports, or 0 for version 1. A
-// store of version 1 ignores that tag, whereas it would reject any change to the fields.
+// The frame's tag is the highest format version that the client supports, or 0 for version 1.
 struct Hello {
   uint32_t wire_version = kWireVersion;
   uint64_t cluster_id = 0;

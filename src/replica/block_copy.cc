@@ -10,7 +10,6 @@
 #include <string_view>
 #include <utility>
 
-#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/block_data.h"
 #include "replica/log_matching.h"
@@ -59,7 +58,6 @@ HashBlocksRequest MakeCandidateRequest(const Member& peer, uint64_t min_commit_s
 // If `peers` omits a voter, it also fails for a deferred block, which that voter may have intact.
 Task<Status> ConfirmDamage(ReplicaCore& core, std::vector<Member> peers,
                            std::vector<BlockRange> ranges, bool omits_voter) {
-  if (core.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return Status();
   // Only a reply to a candidate reports read errors. This one matches no guest's block.
   std::vector<uint8_t> candidate(kBlockSize);
   const uint64_t replica_id = core.GetReplicaId();
@@ -365,10 +363,7 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     }
     co_return status;
   }
-  if (comparison.may_have_intact_peer_copy &&
-      core_.context.GetStore().GetFormatVersion() >= kIntegrityFormatVersion) {
-    is_deferred = true;
-  }
+  if (comparison.may_have_intact_peer_copy) is_deferred = true;
   co_await WriteDamagedBlocks(std::move(ranges), is_deferred);
   co_return Status();
 }
@@ -376,8 +371,6 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
 // The voter with the intact copies must stay a member. Only a learner can replace it, so a learner
 // never defers, and none may have finished its first resync.
 Task<bool> BlockCopy::CanDeferBlocks() {
-  // A replica of release 0.2 would overwrite its intact copy when it returns.
-  if (core_.context.GetStore().GetFormatVersion() < kIntegrityFormatVersion) co_return false;
   const std::vector<Member> members = core_.metadata.layout.members;
   for (const Member& member : members) {
     if (member.role == MemberRole::kVoter) continue;
@@ -417,8 +410,6 @@ Task<> BlockCopy::WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_def
 Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
                                                                     std::vector<BlockRange> ranges,
                                                                     CopyComparison& comparison) {
-  // A request with an extension would raise the peer's format version before the switch.
-  if (core_.context.GetStore().GetFormatVersion() < kExtensibleFormatVersion) co_return ranges;
   const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
   const BlockData own_data = co_await core_.ReadBlocks(ranges);
   const bool has_read_error = core_.context.GetStore().GetReadErrorCount() != read_error_count;

@@ -28,15 +28,6 @@ Scrubber::Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
   if (!Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
     start_position_ = {.replica_id = loop.GenerateRandom()};
   if (options.scrub_bytes_per_second > 0) tasks_.Spawn(ScrubRepeatedly());
-  if (store.GetFormatVersion() < kIntegrityFormatVersion)
-    format_task_.Spawn(SchedulePassAtFormatSwitch());
-}
-
-// The store replaces the CRC32C of each block that the pass reads with its hash.
-Task<> Scrubber::SchedulePassAtFormatSwitch() {
-  co_await store_.WaitForFormatVersion(kIntegrityFormatVersion);
-  next_pass_time_ = std::min(next_pass_time_, loop_.GetTime() + kMaxFirstPassDelay);
-  schedule_changed_.NotifyAll();
 }
 
 void Scrubber::OnReplicaDeleted(uint64_t replica_id) {
@@ -55,9 +46,7 @@ Task<> Scrubber::ScrubRepeatedly() {
         position.block = std::exchange(start_position_.block, 0);
       co_await ScrubReplica(*replica->second, position);
     }
-    do {
-      co_await schedule_changed_.Wait(next_pass_time_ - loop_.GetTime());
-    } while (loop_.GetTime() < next_pass_time_);
+    co_await Sleep(loop_, std::max(next_pass_time_ - loop_.GetTime(), Duration::zero()));
     co_await store_.ScrubMetadata();
     save_time_ = loop_.GetTime();
     next_pass_time_ = loop_.GetTime() + interval_;
@@ -73,8 +62,7 @@ Task<> Scrubber::ScrubRepeatedly() {
 // A restart repeats at most an eighth of the work since the previous one.
 void Scrubber::SavePositionIfDue(Position position) {
   const TimePoint now = loop_.GetTime();
-  if (now - save_time_ < std::clamp((now - start_time_) / 8, kMinSaveInterval, kMaxSaveInterval) ||
-      store_.GetFormatVersion() < kExtensibleFormatVersion) {
+  if (now - save_time_ < std::clamp((now - start_time_) / 8, kMinSaveInterval, kMaxSaveInterval)) {
     return;
   }
   save_time_ = now;

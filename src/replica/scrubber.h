@@ -35,7 +35,6 @@ class Scrubber {
   };
 
   Task<> ScrubRepeatedly();
-  Task<> SchedulePassAtFormatSwitch();
   Task<> ScrubReplica(Replica& replica, Position position);
   void SavePositionIfDue(Position position);
 
@@ -45,7 +44,6 @@ class Scrubber {
   const Duration interval_;
   BandwidthLimiter limiter_;
   TimePoint next_pass_time_;
-  Condition schedule_changed_{loop_};
   const TimePoint start_time_ = loop_.GetTime();
   TimePoint save_time_;  // Of the last saved position, or of the start of the pass.
   // Each pass starts at this replica and wraps around, and the first one at this block. The replica
@@ -53,7 +51,6 @@ class Scrubber {
   Position start_position_;
   std::vector<uint64_t> remaining_replica_ids_;  // Of this pass. The last one is being scrubbed.
   TaskGroup tasks_;
-  TaskGroup format_task_;
 };
 
 }  // namespace walbd

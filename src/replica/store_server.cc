@@ -48,7 +48,9 @@ class ClientConnection : private Channel::Handler {
         stream_(*stream),
         channel_(loop, std::move(stream), *this),
         client_{.link = std::make_shared<ClientLink>()},
-        hello_timer_(loop, [this] { channel_.Fail({ErrorCode::kTimeout, "no hello arrived"}); }) {
+        hello_timer_(loop, [this] {
+          channel_.Fail({ErrorCode::kTimeout, "no hello arrived"});
+        }) {
     hello_timer_.Start(kHelloTimeout);
     channel_.SetMaxFrameSize(ConfinedLinks::kMaxFrameSize);
     client_.link->channel = &channel_;
@@ -76,7 +78,6 @@ class ClientConnection : private Channel::Handler {
       link.peer = stream_.GetPeerIdentity();
       if (!link.peer.is_confined) channel_.SetMaxFrameSize(SIZE_MAX);
       link.format_version = std::clamp<uint64_t>(tag, kFirstFormatVersion, kFormatVersion);
-      if (link.format_version < kExtensibleFormatVersion) channel_.OmitExtensions();
       Status status = link.peer.is_confined ? replicas_.GetConfinedLinks().Add(link) : Status();
       if (status) status = CheckHello(message, store_.GetIdentity());
       if (!status) {
@@ -88,8 +89,6 @@ class ClientConnection : private Channel::Handler {
       channel_.Refuse({ErrorCode::kPermissionDenied,
                        fmt::format("a certificate with the role '{}' may not send message type {}",
                                    GetRoleName(link.peer.role), message.index())});
-    } else if (!is_store_extensible_ && NeedsRaise(message)) {
-      tasks_.Spawn(HandleAfterRaise(std::move(message), client_));
     } else {
       replicas_.OnRequest(message, client_);
     }
@@ -109,32 +108,6 @@ class ClientConnection : private Channel::Handler {
                      store_.GetFormatVersion(), client_version)});
   }
 
-  bool NeedsRaise(const Message& message) {
-    is_store_extensible_ = store_.GetFormatVersion() >= kExtensibleFormatVersion;
-    if (is_store_extensible_) return false;
-    return message.index() > GetMessageType<StoreActivity>() ||  // The last type of version 1.
-           std::visit([](const auto& request) { return HasExtensions(request); }, message);
-  }
-
-  // `request` needs a higher format version than the store has, because this node may be cut off
-  // from etcd. A request from any role except a gateway raises the store's version.
-  Task<> HandleAfterRaise(Message request, ReplyAddress client) {
-    const bool is_trusted = client.link->peer.role != Role::kGateway;
-    if (is_trusted) store_.RaiseFormatVersion(kExtensibleFormatVersion);
-    // The later messages of a writer's exchange must not overtake its first. The writer retries.
-    if (!is_trusted || std::holds_alternative<AttachRequest>(request)) {
-      client.Fail(
-          {ErrorCode::kUnavailable, fmt::format("the store has not reached format version {} yet",
-                                                kExtensibleFormatVersion)});
-      co_return;
-    }
-    // A status request stores nothing, and must also reach a store that has no space to rise.
-    if (!std::holds_alternative<GetStatusRequest>(request)) {
-      co_await store_.WaitForFormatVersion(kExtensibleFormatVersion);
-    }
-    replicas_.OnRequest(request, client);
-  }
-
   void OnFailed(const Error& error) override { std::exchange(on_closed_, nullptr)(error); }
 
   Store& store_;
@@ -143,8 +116,7 @@ class ClientConnection : private Channel::Handler {
   Channel channel_;
   ReplyAddress client_;
   Timer hello_timer_;
-  uint64_t message_count_ = 0;        // Only of a confined gateway.
-  bool is_store_extensible_ = false;  // As of the last request.
+  uint64_t message_count_ = 0;  // Only of a confined gateway.
   Callback<const Error&> on_closed_;
   TaskGroup tasks_;
 };

@@ -1,82 +1,26 @@
 """Stored data of earlier and later versions. See tests/fixtures/README.md."""
 
 import json
-import struct
-import tarfile
-import tomllib
-from pathlib import Path
 
 import pytest
-import tomli_w
 
 from harness.access import get_grants
 from harness.cluster import BLOCK_SIZE, NODES
 from harness.etcd import put_key, read_persistent_keys, run_etcdctl
+from harness.fixtures import (FIXTURE_VOLUMES, check_blocks, check_fixture_volumes,
+                              load_fixture_cluster, make_block, update_dev_file)
 from harness.upgrade import Upgrade
 from harness.volume import connect
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures"
-
-# Each volume's block count and acknowledged writes: (first_block, block_count, version).
-# The later clusters have the same.
-VERSION_1_VOLUMES = {
-    "template": (3072, [(2040, 8, 7)]),
-    "data": (2048, [(0, 1100, 1), (100, 20, 0),
-                    # node2 has none of the following.
-                    (1000, 200, 2),
-                    # These are only in the journals.
-                    (50, 3, 3), (60, 2, 0), (2047, 1, 4)]),
-}
 # The process id of the VM that has the volume "attached", and the revoked certificate's id.
-RECORDED_IDS = {"v2": (32406, "3d81b8947ff94a79"), "v3": (6728, "4d0370e78e5375f8")}
-
-
-def make_block(block, version):
-    """Version 0 is a block of zeros."""
-    return struct.pack("<II", block if version else 0, version) * (BLOCK_SIZE // 8)
-
-
-def check_blocks(handle, block_count, writes):
-    assert handle.get_size() == block_count * BLOCK_SIZE
-    versions = {block: version for first_block, count, version in writes
-                for block in range(first_block, first_block + count)}
-    content = handle.pread(block_count * BLOCK_SIZE, 0)
-    assert [block for block in range(block_count)
-            if content[block * BLOCK_SIZE:(block + 1) * BLOCK_SIZE]
-            != make_block(block, versions.get(block, 0))] == []
-
-
-def update_dev_file(cluster, **values):
-    path = cluster.directory / "dev.toml"
-    path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | values))
+RECORDED_IDS = {"v2": (32406, "3d81b8947ff94a79"), "v3": (6728, "4d0370e78e5375f8"),
+                "v3-crashed": (25464, "56a894df7c487c18"),
+                "v3-stopped": (25675, "f584fee844c4aa4b")}
 
 
 def list_replica_ids(keys):
     return {member[0] for key, value in keys.items() if key.startswith("/walbd/catalog/volumes/")
             for member in json.loads(value)["members"]}
-
-
-def start_fixture_cluster(cluster, version):
-    """Returns the keys of the fixture's etcd."""
-    with tarfile.open(FIXTURE_DIRECTORY / version / "cluster.tar.xz") as archive:
-        cluster.directory.mkdir(mode=0o700)
-        archive.extract("dev.toml", cluster.directory)
-        update_dev_file(cluster, base_port=cluster.base_port)
-        cluster.run_dev("up", "--no-start")  # Creates the certificates and configuration files.
-        archive.extractall(cluster.directory)
-    for path in cluster.directory.glob("*/layout-key.pem"):
-        path.write_bytes((cluster.directory / "layout-key.pem").read_bytes())
-    cluster.start("etcd0")
-    keys = json.loads((FIXTURE_DIRECTORY / version / "etcd.json").read_text())
-    if version != "v1":  # After a crash, a disk opens only at the address of its holder.
-        for node in NODES:
-            record = json.loads(keys[f"/walbd/catalog/nodes/{node}"])
-            with cluster.edit_config(node) as config:
-                config["node"]["stores"][0]["listen"] = record["stores"][0]["address"]
-    for key, value in keys.items():
-        put_key(cluster, key, value)
-    cluster.start_all()
-    return keys
 
 
 def check_records_of_version_2(cluster, process_id, certificate_id):
@@ -95,10 +39,11 @@ def check_records_of_version_2(cluster, process_id, certificate_id):
     cluster.wait_until(lambda: key in read_persistent_keys(cluster), "the revocation is restored")
 
 
-@pytest.mark.parametrize("version", ["v1", "v2", "v3"])
-def test_killed_cluster_of_an_earlier_version_starts_with_all_its_data(new_cluster, version):
+@pytest.mark.parametrize("version", ["v1", *RECORDED_IDS])
+def test_cluster_of_an_earlier_version_starts_with_all_its_data(new_cluster, version):
     cluster = new_cluster
-    keys = start_fixture_cluster(cluster, version)
+    keys = load_fixture_cluster(cluster, version)
+    cluster.start_all()
 
     def connect_volume(name):
         return connect(cluster.run("volume", "uri", name).stdout.strip())
@@ -107,21 +52,17 @@ def test_killed_cluster_of_an_earlier_version_starts_with_all_its_data(new_clust
         cluster.wait_until(lambda: cluster.run("status", "--check", check=False).returncode == 0,
                            "every volume has three current replicas")
 
-    wait_until_healthy()
-    for name, (block_count, writes) in VERSION_1_VOLUMES.items():
-        with connect_volume(name) as handle:
-            assert handle.is_read_only() == (name == "template")
-            check_blocks(handle, block_count, writes)
-        cluster.run("volume", "verify", name)
+    check_fixture_volumes(cluster)
     for node in NODES:
         assert cluster.get_statistic(node, "checksum_error_count") == 0
 
-    block_count, writes = VERSION_1_VOLUMES["data"]
+    block_count, writes = FIXTURE_VOLUMES["data"]
+    writes = [*writes, (51, 1, 5)]
     with connect_volume("data") as handle:
         handle.pwrite(make_block(51, 5), 51 * BLOCK_SIZE)
         cluster.kill(*NODES)
         cluster.start(*NODES)
-        check_blocks(handle, block_count, [*writes, (51, 1, 5)])
+        check_blocks(handle.pread(handle.get_size(), 0), block_count, writes)
     wait_until_healthy()
     assert list_replica_ids(read_persistent_keys(cluster)) == list_replica_ids(keys)
 
@@ -129,7 +70,7 @@ def test_killed_cluster_of_an_earlier_version_starts_with_all_its_data(new_clust
     cluster.kill(*NODES)
     cluster.start(*NODES)
     with connect_volume("data") as handle:
-        check_blocks(handle, block_count, [*writes, (51, 1, 5)])
+        check_blocks(handle.pread(handle.get_size(), 0), block_count, writes)
     if version != "v1":
         check_records_of_version_2(cluster, *RECORDED_IDS[version])
 

@@ -11,7 +11,7 @@ import pytest
 from harness.cluster import BLOCK_SIZE, MIB, NODES
 from harness.disks import copy_store, read_nonzero_blocks
 from harness.etcd import read_persistent_keys, run_etcdctl
-from harness.upgrade import OLD_EXECUTABLE, Upgrade
+from harness.fixtures import check_fixture_volumes, load_fixture_cluster
 from harness.volume import connect
 
 SPARE_NODES = ("node3", "node4", "node5")
@@ -253,28 +253,14 @@ def test_r17_copy_is_refused_after_etcd_has_lost_its_data(cluster):
     check_version(cluster, 2)
 
 
-def test_r17_stores_of_release_0_1_move_only_after_a_clean_stop(new_cluster):
-    if not OLD_EXECUTABLE.exists():
-        pytest.skip("needs scripts/build-releases.sh")
+def test_r17_copy_of_a_crashed_store_of_release_0_1_is_refused(new_cluster):
     cluster = new_cluster
-    with Upgrade(cluster).use_old_release():
-        cluster.configure(nodes=6)
-        cluster.start("etcd0", "controller0", *NODES, "gateway0")
-        cluster.run("volume", "create", "volume0", "--size", VOLUME_SIZE)
-    write_version(cluster, 1)
-    cluster.kill("node0")
-    wait_until_leases_end(cluster, "nodes", ["node0"])
-    for name in ("node0", "node3"):
-        copy_machine(cluster, "node0", "node3", name)
-        assert "held by node node0" in start_refused(cluster, "node3")
+    load_fixture_cluster(cluster, "v1", nodes=4)
+    cluster.start("controller0", "node1", "node2", "gateway0")
+    copy_machine(cluster, "node0", "node3")
+    assert "held by node node0" in start_refused(cluster, "node3")
     cluster.start("node0")
-    cluster.stop("node1")
-    copy_machine(cluster, "node1", "node4")
-    cluster.start("node4")
-    assert "held by node node4" in start_refused(cluster, "node1")
-    wait_until_healthy_on(cluster, ["node0", "node2", "node4"])
-    cluster.kill("node2")
-    check_version(cluster, 1)
+    check_fixture_volumes(cluster)
 
 
 def test_second_gateway_of_one_name_is_refused(cluster):

@@ -2,19 +2,16 @@
 
 import pytest
 
-from harness.upgrade import RELEASE_0_1, Upgrade
+from harness.cluster import NODES
+from harness.fixtures import load_fixture_cluster
 
 
 class DiskRefusedError(Exception):
     pass
 
 
-pytestmark = pytest.mark.skipif(not RELEASE_0_1.executable.exists(),
-                                reason="needs scripts/build-releases.sh")
-parametrize_stop_method = pytest.mark.parametrize("stop_method", [
-    "stop",
-    pytest.param("kill", marks=pytest.mark.xfail(
-        strict=True, raises=DiskRefusedError, reason="journal/bugs/own_disk_refused_after_upgrade.md"))])
+is_refused = pytest.mark.xfail(strict=True, raises=DiskRefusedError,
+                               reason="journal/bugs/own_disk_refused_after_upgrade.md")
 
 
 def start_node(cluster, name):
@@ -24,31 +21,27 @@ def start_node(cluster, name):
     assert result.returncode == 0, result
 
 
-@parametrize_stop_method
-def test_disk_that_is_absent_at_the_first_start_returns(new_cluster, directory, stop_method):
+@is_refused
+def test_disk_that_is_absent_at_the_first_start_returns(new_cluster, directory):
     cluster = new_cluster
+    load_fixture_cluster(cluster, "v1", stores_per_node=2)
     mount_point, detached_path = directory / "mounted", directory / "detached"
-    mount_point.mkdir()
-    with Upgrade(cluster).use_old_release():
-        cluster.configure(stores_per_node=2)
-        with cluster.edit_config("node0") as config:
-            config["node"]["stores"][1]["path"] = str(mount_point / "store.img")
-        cluster.start_all()
-    getattr(cluster, stop_method)("node0")
-    mount_point.rename(detached_path)
-    cluster.start("node0")
+    detached_path.mkdir()
+    cluster.get_store_path("node0").rename(detached_path / "store.img")
+    cluster.set_store_path("node0", mount_point / "store.img")
+    cluster.start("controller0", *NODES)
     cluster.stop("node0")
     detached_path.rename(mount_point)
     start_node(cluster, "node0")
 
 
-@parametrize_stop_method
-def test_removed_node_joins_again(new_cluster, stop_method):
+@is_refused
+def test_removed_node_joins_again(new_cluster):
     cluster = new_cluster
-    with Upgrade(cluster).use_old_release():
-        cluster.configure()
-        cluster.start_all()
-    getattr(cluster, stop_method)("node0")
+    load_fixture_cluster(cluster, "v1")
+    cluster.start("controller0", "node1", "node2")
+    for name in ("data", "template"):
+        cluster.run("volume", "delete", name, "--yes")
     cluster.wait_until(lambda: cluster.run("node", "remove", "node0", check=False).returncode == 0,
                        "node0 is removed")
     start_node(cluster, "node0")

@@ -4,7 +4,6 @@ import pytest
 
 from harness.cluster import MIB, NODES
 from harness.disks import copy_store
-from harness.upgrade import OLD_EXECUTABLE, Upgrade
 from harness.volume import connect
 
 # Twice the journal, so a replica that misses one pass over the volume needs a resync.
@@ -69,25 +68,6 @@ def test_suspect_replica_that_is_half_resynced_is_not_chosen(cluster, create_vol
     assert refusal.returncode != 0 and "no complete copy" in refusal.stderr
 
     cluster.start("node1")
-    recovery = cluster.run("volume", "force-recover", volume.name, "--yes")
-    assert "its replica on node1" in recovery.stdout
-    assert_filled_with(volume, b"a")
-
-
-@pytest.mark.skipif(not OLD_EXECUTABLE.exists(), reason="needs scripts/build-releases.sh")
-def test_volume_that_release_0_1_recovered_from_a_half_copy(new_cluster, create_volume, directory):
-    cluster, upgrade = new_cluster, Upgrade(new_cluster)
-    with upgrade.use_old_release():
-        cluster.configure()
-        cluster.start_all()
-        volume = create_volume(size=VOLUME_SIZE)
-        leave_two_suspect_replicas(cluster, volume, directory)
-        cluster.start("node1")
-    refusal = cluster.run("volume", "force-recover", volume.name, "--yes", check=False)
-    assert refusal.returncode != 0 and "upgrade that node" in refusal.stderr
-
-    assert "on node2" in upgrade.run_old("volume", "force-recover", volume.name, "--yes").stdout
-    upgrade.restart_new("node1")
     recovery = cluster.run("volume", "force-recover", volume.name, "--yes")
     assert "its replica on node1" in recovery.stdout
     assert_filled_with(volume, b"a")

@@ -1,6 +1,5 @@
 """No tool takes a store for the RAID member or file system that its device was before."""
 
-import contextlib
 import hashlib
 import os
 import struct
@@ -11,9 +10,8 @@ import pytest
 
 from harness.cluster import MIB
 from harness.disks import attach_loop_device, read_nonzero_blocks
+from harness.fixtures import check_fixture_volumes, load_fixture_cluster
 from harness.processes import run_command
-from harness.upgrade import OLD_EXECUTABLE, Upgrade
-from harness.volume import connect
 
 # Not a multiple of 4 KiB, so the last sector is outside every block of the store.
 DEVICE_SIZE = 256 * MIB + 512
@@ -78,23 +76,26 @@ def create_file(path):
     os.truncate(path, DEVICE_SIZE)
 
 
-@pytest.fixture
-def uses_release_0_1():
-    return False
-
-
 @pytest.fixture(params=["file", pytest.param("loop device", marks=pytest.mark.root)])
-def store_path(request, directory, resources, new_cluster, uses_release_0_1):
+def device_path(request, directory, resources):
     path = directory / "device"
     create_file(path)
     if request.param == "loop device":
         path = resources.enter_context(attach_loop_device(path, DEVICE_SIZE))
-    with Upgrade(new_cluster).use_old_release() if uses_release_0_1 else contextlib.nullcontext():
-        new_cluster.configure()
-    new_cluster.set_store_path("node0", path)
-    with new_cluster.edit_config("node0") as config:
-        del config["node"]["stores"][0]["size"]
     return path
+
+
+def use_device(cluster, path):
+    cluster.set_store_path("node0", path)
+    with cluster.edit_config("node0") as config:
+        del config["node"]["stores"][0]["size"]
+
+
+@pytest.fixture
+def store_path(new_cluster, device_path):
+    new_cluster.configure()
+    use_device(new_cluster, device_path)
+    return device_path
 
 
 def test_forced_format_leaves_no_signature(new_cluster, store_path):
@@ -153,19 +154,13 @@ def test_store_with_a_zeroed_header_is_left_unchanged(cluster):
     assert_node_leaves_store_unchanged(cluster, path, "the journal of a store, but no superblock")
 
 
-@pytest.mark.skipif(not OLD_EXECUTABLE.exists(), reason="needs scripts/build-releases.sh")
-@pytest.mark.parametrize("uses_release_0_1", [True], ids=["0.1"])
-def test_start_erases_the_signatures_that_a_format_of_release_0_1_left(
-        new_cluster, store_path, directory, create_volume):
-    cluster = new_cluster
-    with Upgrade(cluster).use_old_release():
-        cluster.start_all()
-    volume = create_volume(size=8 * MIB)
-    content = os.urandom(volume.size)
-    with connect(volume.get_uri()) as handle:
-        handle.pwrite(content, 0)
-    cluster.run("volume", "verify", volume.name)
-    cluster.stop("node0")
+def test_start_erases_the_signatures_that_a_format_of_release_0_1_left(new_cluster, device_path,
+                                                                       directory):
+    cluster, store_path = new_cluster, device_path
+    load_fixture_cluster(cluster, "v1")
+    for offset, block in read_nonzero_blocks(cluster.get_store_path("node0")):
+        write_bytes(store_path, offset, block)
+    use_device(cluster, store_path)
     original_path = directory / "original"
     for name in ("md 0.90", "md 1.0", "md 1.2", "GPT", "LUKS2", "btrfs"):
         create_file(original_path)
@@ -174,9 +169,7 @@ def test_start_erases_the_signatures_that_a_format_of_release_0_1_left(
             if 0 < offset < MIB // 4 or offset >= 255 * MIB:
                 write_bytes(store_path, offset, block)
     assert len(list_signatures(store_path)) >= 3
-    cluster.start("node0")
+    cluster.start_all()
     assert list_signatures(store_path) == []
-    cluster.run("volume", "verify", volume.name)
+    check_fixture_volumes(cluster)
     assert cluster.get_statistic("node0", "checksum_error_count") == 0
-    with connect(volume.get_uri()) as handle:
-        assert handle.pread(volume.size, 0) == content

@@ -9,12 +9,12 @@ import nbd
 import pytest
 
 from harness.access import (copy_credentials, get_gateway_access, get_grants, is_admitted_by_etcd,
-                            is_admitted_by_store, run_as, start_confined_cluster)
+                            is_admitted_by_store, run_as, start_cluster_with_legacy_gateways,
+                            start_confined_cluster)
 from harness.cluster import MIB, NODES
 from harness.etcd import run_etcdctl
 from harness.network import Network
 from harness.processes import assert_fails, run_command
-from harness.upgrade import OLD_EXECUTABLE, RELEASE_0_2, Upgrade
 from harness.volume import connect
 
 SIZE = 16 * MIB
@@ -145,22 +145,6 @@ def test_revocation_reaches_a_store_that_is_cut_off_from_etcd(new_cluster, netwo
     assert is_gateway1_refused(new_cluster, "node2")
 
 
-@pytest.mark.root
-def test_store_of_release_0_2_that_is_cut_off_from_etcd_is_named(new_cluster, resources):
-    if not RELEASE_0_2.executable.exists():
-        pytest.skip("needs scripts/build-releases.sh")
-    cluster, network = new_cluster, resources.enter_context(contextlib.closing(Network()))
-    with Upgrade(cluster, RELEASE_0_2).use_old_release():
-        cluster.configure(gateways=2)
-        network.start_cluster(cluster)
-    network.drop_connection(cluster.base_port, "node2")
-    result = cluster.run("cluster", "revoke", "gateway1", check=False)
-    assert_fails(result, "of node node2 has not confirmed")
-    assert "node0" not in result.stderr and "node1" not in result.stderr
-    network.heal()
-    cluster.wait_until(lambda: is_gateway1_refused(cluster, "node2"), "node2 has read etcd")
-
-
 @pytest.mark.parametrize("has_backup", [True, False], ids=["restored", "lost"])
 def test_stores_restore_revocations_and_users(cluster, directory, has_backup):
     data_directory = cluster.directory / "etcd0" / "data"
@@ -251,21 +235,10 @@ def test_renewal_keeps_lifetime_and_confinement(new_cluster):
     assert read_validity_days(path) == 30
 
 
-def test_certificates_of_release_0_1_are_reissued_after_the_upgrade(new_cluster, create_volume):
-    if not OLD_EXECUTABLE.exists():
-        pytest.skip("needs scripts/build-releases.sh")
-    cluster, upgrade = new_cluster, Upgrade(new_cluster)
-    with upgrade.use_old_release():
-        cluster.configure(gateways=2)
-        cluster.start_all()
+def test_certificates_of_release_0_1_are_reissued(new_cluster, create_volume):
+    cluster = start_cluster_with_legacy_gateways(new_cluster, gateways=2)
     volume, other = create_volume("volume0", SIZE), create_volume("volume1", SIZE)
     old = copy_credentials(cluster, "gateway0", "old")
-    for arguments in (["reissue", "gateway0"], ["issue", "gateway", "new"], ["revoke", "gateway0"]):
-        assert_fails(cluster.run("cluster", *arguments, "--dir", cluster.directory, check=False),
-                     "runs release 0.1")
-    assert (old / "cert.pem").read_text() == (cluster.directory / "gateway0/cert.pem").read_text()
-    upgrade.restart_new(*upgrade.list_servers())
-    upgrade.wait_for_switch(list(NODES))
     assert "Unconfined:  gateway0, gateway1 " in cluster.run("status").stdout
 
     with connect(volume.get_uri("gateway0")) as handle:
@@ -273,7 +246,8 @@ def test_certificates_of_release_0_1_are_reissued_after_the_upgrade(new_cluster,
         handle.pwrite(b"kept", 0)
     assert [get_grants(cluster, name) for name in ("volume0", "volume1")] == [["gateway0"], []]
     assert get_gateway_access(cluster)["gateway0"] == "unconfined"
-    upgrade.restart_new("gateway0")
+    cluster.stop("gateway0")
+    cluster.start("gateway0")
     cluster.wait_until(lambda: not is_admitted_by_store(cluster, old, "node0"),
                        "the replaced certificate is revoked")
     assert get_gateway_access(cluster) == {"gateway0": "confined", "gateway1": "unconfined"}

@@ -1,4 +1,4 @@
-"""A cluster of an earlier release is upgraded one process at a time. See docs/upgrading.md."""
+"""A cluster of the previous release is upgraded one process at a time. See docs/upgrading.md."""
 
 import hashlib
 import random
@@ -10,8 +10,7 @@ import pytest
 
 from harness.cluster import JOURNAL_SIZE, MIB
 from harness.etcd import read_persistent_keys
-from harness.upgrade import (FORMAT_VERSION, RELEASE_0_1, RELEASE_0_2, Upgrade,
-                             measure_longest_stall)
+from harness.upgrade import FORMAT_VERSION, RELEASE_0_3, Upgrade, measure_longest_stall
 from harness.volume import connect
 
 NODES = ["node0", "node1", "node2"]
@@ -19,23 +18,13 @@ GATEWAYS = ["gateway0", "gateway1"]
 CONTROLLERS = ["controller0", "controller1"]
 VOLUME_SIZE = 32 * MIB
 NEWER_DISK_FORMAT = f"newer disk format version {FORMAT_VERSION}"
-OLD_STANDBY = "1 standby controller(s) run release 0.1"
-
-from_each_release = pytest.mark.parametrize("old_release", [RELEASE_0_1, RELEASE_0_2],
-                                            ids=["0.1", "0.2"])
-from_release_0_2 = pytest.mark.parametrize("old_release", [RELEASE_0_2], ids=["0.2"])
 
 
 @pytest.fixture
-def old_release():
-    return RELEASE_0_1
-
-
-@pytest.fixture
-def upgrade(new_cluster, old_release):
-    if not old_release.executable.exists():
+def upgrade(new_cluster):
+    if not RELEASE_0_3.executable.exists():
         pytest.skip("needs scripts/build-releases.sh")
-    upgrade = Upgrade(new_cluster, old_release)
+    upgrade = Upgrade(new_cluster)
     with upgrade.use_old_release():
         new_cluster.configure(gateways=2, controllers=2)
         new_cluster.start_all()
@@ -91,7 +80,6 @@ def rebuild_catalog(cluster):
     cluster.wait_until(has_volume, "the catalog is rebuilt")
 
 
-@from_each_release
 @pytest.mark.parametrize("order_name, stop_method", [("nodes_first", "stop"), ("random", "stop"),
                                                      ("nodes_last", "kill")])
 def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directory, order_name,
@@ -128,7 +116,6 @@ def test_cluster_is_upgraded_under_load(upgrade, cluster, create_volume, directo
         volume.check_promises()
 
 
-@from_each_release
 @pytest.mark.parametrize("new_servers", [["node0", "gateway0", *CONTROLLERS], ["node1", "node2"]],
                          ids=["new_controllers", "old_controllers"])
 def test_mixed_releases_repair_and_administer_volumes(upgrade, cluster, create_volume, new_servers):
@@ -172,31 +159,7 @@ def test_each_process_can_return_to_the_old_release_before_the_switch(upgrade, c
     for name in servers:
         upgrade.restart_new(name)
         wait_until_working([volume], [load])
-    upgrade.wait_for_blockers("gateway gateway1 runs release 0.1")
-    for name in servers:
-        cluster.stop(name)
-        upgrade.start_old(name)
-        wait_until_working([volume], [load])
-    upgrade.restart_new("gateway1")
-    leader = wait_for_leader(cluster)
-    upgrade.wait_for_blockers(
-        *(f"controller {name} {'runs release 0.1' if name == leader else 'is down'}"
-          for name in CONTROLLERS),
-        *(f"node {name} runs release 0.1" for name in NODES),
-        "gateway gateway0 runs release 0.1", OLD_STANDBY)
-    upgrade.assert_old_version()
-    volume.check_promises()
-
-
-@from_release_0_2
-def test_each_process_can_return_to_release_0_2_before_the_switch(upgrade, cluster, create_volume):
-    volume = create_volume(size=VOLUME_SIZE)
-    load = volume.start_load(depth=4)
-    servers = CONTROLLERS + ["gateway0"] + NODES
-    for name in servers:
-        upgrade.restart_new(name)
-        wait_until_working([volume], [load])
-    upgrade.assert_held_back("gateway gateway1 runs release 0.2.0-dev")
+    upgrade.assert_held_back("gateway gateway1 runs release 0.3.0-dev")
     for name in servers:
         cluster.kill(name)
         upgrade.start_old(name)
@@ -205,8 +168,7 @@ def test_each_process_can_return_to_release_0_2_before_the_switch(upgrade, clust
     volume.check_promises()
 
 
-@from_release_0_2
-def test_removed_controller_of_release_0_2_never_leads_after_the_switch(upgrade, cluster):
+def test_removed_old_controller_never_leads_after_the_switch(upgrade, cluster):
     old_controller = wait_for_leader(cluster)
     new_controller = get_other_controller(old_controller)
     cluster.pause(old_controller)
@@ -228,8 +190,6 @@ def test_removed_controller_of_release_0_2_never_leads_after_the_switch(upgrade,
 def test_down_process_holds_the_switch_back_until_it_is_removed(upgrade, cluster):
     old_leader = wait_for_leader(cluster)
     upgrade.restart_new(get_other_controller(old_leader), *NODES, "gateway0")
-    cluster.wait_until(lambda: f"/walbd/controllers/{old_leader}" in read_persistent_keys(cluster),
-                       "the new controller has recorded the old one")
     cluster.stop(old_leader, "gateway1")
     upgrade.wait_for_blockers(f"controller {old_leader} is down", "gateway gateway1 is down")
     assert upgrade.get_format()["waiting_features"] != []
@@ -242,29 +202,6 @@ def test_down_process_holds_the_switch_back_until_it_is_removed(upgrade, cluster
     upgrade.wait_for_switch(NODES)
 
 
-def test_old_standby_controller_holds_the_switch_back_and_never_leads_after_it(upgrade, cluster):
-    leader = wait_for_leader(cluster)
-    standby = get_other_controller(leader)
-    cluster.stop(standby)
-    upgrade.restart_new(leader)
-    assert wait_for_leader(cluster) == leader
-    upgrade.start_old(standby)
-    upgrade.restart_new(*NODES, *GATEWAYS)
-    upgrade.assert_held_back(OLD_STANDBY)
-
-    cluster.pause(standby)  # Its lease ends, and nothing else shows that it exists.
-    upgrade.wait_for_switch(NODES)
-    log = cluster.read_log(standby)
-    cluster.stop(leader)
-    cluster.resume(standby)
-    time.sleep(3)
-    assert "leads the cluster" not in cluster.read_log(standby)[len(log):]
-    assert cluster.get_status()["controller"] is None
-    cluster.start(leader)
-    assert wait_for_leader(cluster) == leader
-
-
-@from_each_release
 def test_old_node_that_registers_after_the_switch_gets_no_replica(upgrade, cluster):
     cluster.pause("node2")
     upgrade.restart_new(*CONTROLLERS, *GATEWAYS, "node0", "node1")
@@ -279,7 +216,6 @@ def test_old_node_that_registers_after_the_switch_gets_no_replica(upgrade, clust
     cluster.run("volume", "create", "vm1", "--size", "1M")
 
 
-@from_each_release
 def test_old_release_is_refused_after_the_switch(upgrade, cluster, create_volume):
     volume = create_volume(size=VOLUME_SIZE)
     volume.write_and_detach(MIB)
@@ -306,7 +242,6 @@ def test_old_release_is_refused_after_the_switch(upgrade, cluster, create_volume
     volume.check_promises()
 
 
-@from_each_release
 def test_old_command_that_runs_during_the_switch_is_refused(upgrade, cluster, directory):
     log_path = directory / "import.log"
     command = [upgrade.old_release.executable, "--config", cluster.get_config_path(), "volume",
@@ -328,7 +263,6 @@ def test_old_command_that_runs_during_the_switch_is_refused(upgrade, cluster, di
     cluster.run("volume", "delete", "vm1", "--yes")
 
 
-@from_each_release
 @pytest.mark.parametrize("has_snapshot", [True, False], ids=["restored", "lost"])
 def test_switch_outlasts_etcd_while_a_node_is_down(upgrade, cluster, create_volume, directory,
                                                    has_snapshot):
@@ -364,7 +298,6 @@ def test_switch_outlasts_etcd_while_a_node_is_down(upgrade, cluster, create_volu
     volume.check_promises()
 
 
-@from_each_release
 def test_loss_of_etcd_during_the_upgrade_causes_no_switch(upgrade, cluster, create_volume):
     volume = create_volume(size=VOLUME_SIZE)
     volume.write_and_detach(MIB)
@@ -379,7 +312,6 @@ def test_loss_of_etcd_during_the_upgrade_causes_no_switch(upgrade, cluster, crea
     volume.check_promises()
 
 
-@from_each_release
 def test_stopped_dev_directory_starts_with_either_release_and_switches(upgrade, cluster,
                                                                        create_volume):
     volume = create_volume(size=VOLUME_SIZE)
@@ -403,110 +335,3 @@ def test_new_cluster_starts_at_the_newest_version(new_cluster):
     assert [upgrade.read_store_versions(node) for node in NODES] == [{FORMAT_VERSION}] * 3
     assert (f"Release:     {upgrade.new_release}: controller0, node0, node1, node2, gateway0\n"
             in new_cluster.run("status").stdout)
-
-
-def test_running_vm_is_protected_from_the_upgrade_of_its_gateway_on(upgrade, cluster, hosts):
-    assert "@" not in " ".join(hosts.get_arguments())  # The gateway of 0.1 knows no ids.
-    vm = hosts.start_vm()
-    vm.write(0, "a")
-    upgrade.restart_new(*GATEWAYS)
-    vm.write(0, "b")
-    hosts.assert_second_vm_is_refused("gateway0", "attached by gateway0")
-    upgrade.assert_old_version()
-
-    upgrade.restart_new(*NODES, *CONTROLLERS)
-    upgrade.wait_for_switch(NODES)
-    hosts.wait_for_attachment("gateway0", vm)
-    cluster.kill("gateway0")
-    hosts.assert_deletion_is_refused(vm)
-    cluster.start("gateway0")
-    assert vm.read(0) == "b"
-
-
-@pytest.mark.parametrize("front_end", ["vhost-user"])
-def test_vm_migrates_without_a_handover_until_the_switch(upgrade, hosts):
-    upgrade.restart_new("gateway1")
-    vm = hosts.start_vm()
-    for gateway, character in [("gateway1", "a"), ("gateway1", "b"), ("gateway0", "c")]:
-        vm.write(0, character)
-        destination, uri = hosts.start_destination(gateway)
-        vm.migrate_to(destination, uri)
-        assert destination.read(0) == character
-        vm = destination
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needs a handover by then")
-@pytest.mark.parametrize("front_end", ["vhost-user"])
-def test_migration_without_a_handover_spans_the_switch(cluster, upgrade, hosts):
-    upgrade.restart_new(*GATEWAYS, *NODES, CONTROLLERS[0])
-    source = hosts.start_vm()
-    source.write(0, "a")
-    destination, uri = hosts.start_destination("gateway1")
-    upgrade.restart_new(CONTROLLERS[1])
-    upgrade.wait_for_switch(list(NODES))
-    source.migrate_to(destination, uri)
-    source.kill()
-    request = destination.submit_write(0, "b")
-    cluster.wait_until(lambda: request in destination.list_completions()
-                       or hosts.volume.get_info()["waiting_vms"], "the write completes or waits")
-    assert request in destination.list_completions()
-    assert not hosts.volume.get_info()["waiting_vms"]
-
-
-@pytest.mark.parametrize("front_end", ["nbd"])
-def test_destination_that_is_disconnected_at_the_switch_keeps_its_handover(upgrade, hosts):
-    upgrade.restart_new(*GATEWAYS, *NODES, CONTROLLERS[0])
-    source = hosts.start_vm()
-    source.write(0, "a")
-    hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination, uri = hosts.start_destination("gateway1")
-    upgrade.restart_new("gateway1", CONTROLLERS[1])
-    upgrade.wait_for_switch(list(NODES))
-    source.migrate_to(destination, uri)
-    source.kill()
-    destination.write(0, "b")
-
-
-@pytest.mark.parametrize("front_end", ["nbd"])
-def test_vm_that_is_idle_throughout_the_upgrade_returns_after_a_reader(upgrade, hosts):
-    vm = hosts.start_vm()
-    vm.write(0, "a")
-    upgrade.restart_new(*GATEWAYS, *NODES, *CONTROLLERS)
-    upgrade.wait_for_switch(NODES)
-    assert hosts.read_block(0, "--read-only") == "a"
-    vm.write(0, "b")
-    hosts.wait_for_attachment("gateway0", vm)
-
-
-@pytest.mark.parametrize("is_listed", [False, True])
-@pytest.mark.parametrize("front_end", ["nbd"])
-def test_vm_that_is_disconnected_at_the_switch_does_not_return_after_another(upgrade, hosts,
-                                                                             is_listed):
-    upgrade.restart_new(*(GATEWAYS if is_listed else GATEWAYS[1:]))
-    vm = hosts.start_vm()
-    vm.write(0, "a")
-    upgrade.restart_new("gateway0", *NODES, *CONTROLLERS)
-    upgrade.wait_for_switch(NODES)
-    hosts.start_owner("gateway1").kill()
-    hosts.wait_until_free()
-    vm.assert_blocked(vm.submit_write(0, "x"))
-    assert "stop the VM" in hosts.wait_until_waiting(vm)
-
-
-@pytest.mark.parametrize("front_end", ["vhost-user"])
-def test_vm_that_is_paused_throughout_the_upgrade_gets_its_attachment(upgrade, hosts):
-    vm = hosts.start_vm()
-    vm.write(0, "a")
-    vm.execute("stop")
-    upgrade.restart_new(*GATEWAYS, *NODES, *CONTROLLERS)
-    upgrade.wait_for_switch(NODES)
-    hosts.wait_for_attachment("gateway0", vm)
-    vm.execute("cont")
-    assert vm.read(0) == "a"
-
-
-def test_node_returns_to_release_0_1_after_dev_up_with_nbd_tcp(upgrade):
-    upgrade.cluster.run_dev("up", "--nbd-tcp")
-    upgrade.cluster.stop("node0")
-    upgrade.start_old("node0")
-    assert upgrade.get_releases()["node0"] == "0.1"

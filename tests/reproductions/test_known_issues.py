@@ -67,7 +67,7 @@ def run_script(name, walbd_path):
         os.environ,
         PYTHONPATH=str(DIRECTORY / "helpers"),
         WALBD=os.path.abspath(walbd_path),
-        WALBD_0_1=str(REPOSITORY_ROOT / "build-0.1/walbd"),
+        WALBD_0_3=str(REPOSITORY_ROOT / "build-0.3/walbd"),
         WALBD_SOURCE=str(REPOSITORY_ROOT),
     )
     # The PID namespace ends every process that the script leaves, and its shell reaps orphans.

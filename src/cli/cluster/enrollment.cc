@@ -25,10 +25,6 @@ Task<Result<CertificateList>> RecordDueRevocations(KeyValueStore& store) {
   if (!gateways) co_return std::unexpected(gateways.error());
   const CertificateList due = gateways->FindDueRevocations();
   if (due.IsEmpty()) co_return std::move(gateways->list);
-  // Until the switch, release 0.1 issues the gateways' certificates, for the shared user.
-  Catalog catalog(store);
-  const Result<bool> has_switched = co_await catalog.HasFormatVersion(kExtensibleFormatVersion);
-  if (!has_switched.value_or(false)) co_return std::move(gateways->list);
   Result<RecordedCertificates> merged = co_await MergeCertificates(store, due);
   if (!merged) co_return std::unexpected(merged.error());
   std::vector<std::string> actions;
@@ -87,12 +83,6 @@ Result<CertificateList> CollectCertificates(ClusterClient& client,
   CertificateList list = gateways->list;
   for (const PeerIdentity& legacy : gateways->ListLegacyCertificates()) list.AddIssued(legacy);
   return list;
-}
-
-Result<CertificateList> CollectCertificatesForIssue(ClusterClient& client) {
-  const Status ready = client.RequireExtensibleFormat("a new gateway certificate");
-  if (!ready) return std::unexpected(ready.error());
-  return CollectCertificates(client);
 }
 
 Status PublishCertificates(ClusterClient& client, const CertificateList& list) {

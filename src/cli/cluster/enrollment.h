@@ -28,8 +28,6 @@ Result<GatewayCertificates> CollectGatewayCertificates(ClusterClient& client);
 // If `gateway_name` states none, it is assumed to have the legacy certificate of its name.
 Result<CertificateList> CollectCertificates(ClusterClient& client,
                                             const std::string& gateway_name = "");
-// Likewise, but fails while the cluster has a process that would refuse a new gateway certificate.
-Result<CertificateList> CollectCertificatesForIssue(ClusterClient& client);
 // Records `list`, and applies it to etcd's users.
 Status PublishCertificates(ClusterClient& client, const CertificateList& list);
 

@@ -336,7 +336,7 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
   if (!holders) return std::unexpected(holders.error());
   const std::unique_ptr<ClusterClient> client = ConnectForEnrollment(*config, issue);
   Result<CertificateList> list =
-      client ? CollectCertificatesForIssue(*client) : ReadCertificateFile(options.directory);
+      client ? CollectCertificates(*client) : ReadCertificateFile(options.directory);
   if (!list) return std::unexpected(list.error());
   const auto check_names = [&]() -> Status {
     for (const Holder& holder : *holders) {

@@ -89,7 +89,7 @@ Status ReissueGateways(const ClusterDirectoryOptions& options, const Result<Conf
   if (!config) return std::unexpected(config.error());
   const Result<std::unique_ptr<ClusterClient>> client = ClusterClient::Connect(*config);
   if (!client) return std::unexpected(client.error());
-  Result<CertificateList> list = CollectCertificatesForIssue(**client);
+  Result<CertificateList> list = CollectCertificates(**client);
   if (!list) return std::unexpected(list.error());
   if (!reaches_all_volumes) {
     if (Status granted = GrantAttachedVolumes(**client, names); !granted) return granted;

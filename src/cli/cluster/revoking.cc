@@ -166,9 +166,6 @@ Lines DescribeEtcdAccess(const GatewayCertificates& gateways, const PeerIdentity
 // A store that misses `list` stays unconfirmed.
 Task<> SendCertificates(ClusterAccess cluster, const std::vector<StoreAddress>& stores,
                         const CertificateList& list) {
-  Catalog catalog(cluster.metadata);
-  const Result<bool> is_supported = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
-  if (!is_supported.value_or(false)) co_return;
   const MergeCertificatesRequest request{list.FormatForStore()};
   std::vector<Result<DoneReply>> replies(stores.size());
   const IndexedTask send_request = [&](size_t index) {
@@ -261,7 +258,6 @@ Status AddEtcdAccess(ClusterClient& client, const std::vector<PeerIdentity>& cer
 Status RevokeCertificate(ClusterClient& client, const std::string& name) {
   Status status = ValidateName("certificate", name);
   if (status) status = RequireUnrestrictedRole();
-  if (status) status = client.RequireExtensibleFormat("`walbd cluster revoke`");
   if (status) status = CheckGatewayHasOwnCertificate(client, name);
   if (!status) return status;
   const Result<CertificateList> list = CollectCertificates(client, name);

@@ -31,7 +31,6 @@ enum class ProblemKind : uint8_t {
   kSingleCopy,
   kDiverged,
   kSharedNode,
-  kOutdatedStore,
   kStoreFailed,
   kStoreLost,
   kSuspect,
@@ -198,7 +197,6 @@ class Diagnoser {
     if (IsFallingBehind(member)) return ProblemKind::kTooSlow;
     switch (member.is_write_only ? MemberCondition::kUnreachable : member.condition) {
       case MemberCondition::kCurrent:
-        if (member.has_outdated_store) return ProblemKind::kOutdatedStore;
         if (!member.replica || member.replica->damaged_block_count == 0) return std::nullopt;
         return ProblemKind::kDamaged;
       case MemberCondition::kBehind:

@@ -11,15 +11,9 @@ namespace {
 constexpr size_t kMaxListedCount = 20;
 
 std::vector<std::string> ListWaitingFeatures(const FormatStatus& status) {
-  std::vector<std::string> features;
-  if (status.cluster.format_version < kExtensibleFormatVersion) {
-    features = {"durable VM attachments", "confined gateways", "revocation by stores",
-                "holder records on disks"};
-  }
-  if (status.cluster.format_version < kIntegrityFormatVersion) {
-    features.emplace_back("the integrity checks of version 3");
-  }
-  return features;
+  if (status.cluster.format_version >= kFeatureFormatVersion) return {};
+  return {"VM migration with attachment records", "detection of a damaged last journal batch",
+          "detection of a restored catalog"};
 }
 
 std::vector<std::string> ListPendingBlockers(const FormatStatus& status) {

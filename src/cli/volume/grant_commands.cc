@@ -48,7 +48,6 @@ void NoteIfGrantIsUnneeded(const std::string& gateway_name, GatewayAccess access
 
 Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
   const std::string gateway_name = arguments.gateway_name.value_or("");
-  if (Status ready = client.RequireExtensibleFormat("`walbd volume attach`"); !ready) return ready;
   if (const auto volume = GetVisibleVolumeStatus(client, arguments.name); !volume) {
     return std::unexpected(volume.error());
   }
@@ -70,7 +69,6 @@ Status RunAttach(ClusterClient& client, const GrantArguments& arguments) {
 }
 
 Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
-  if (Status ready = client.RequireExtensibleFormat("`walbd volume detach`"); !ready) return ready;
   const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
   if (const std::optional<std::string>& name = arguments.gateway_name) {

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .cluster import Cluster
 from .etcd import run_etcdctl
-from .processes import TIMEOUT_SECONDS
+from .processes import TIMEOUT_SECONDS, run_command
 
 
 def issue_gateway(cluster: Cluster, name: str, *options: object) -> None:
@@ -30,6 +30,25 @@ def issue_confined_gateways(cluster: Cluster) -> None:
         path.unlink()
     for name in names:
         issue_gateway(cluster, name, "--offline")
+
+
+def start_cluster_with_legacy_gateways(cluster: Cluster, gateways: int = 1) -> Cluster:
+    """The gateways have certificates as release 0.1 issued them, which share one etcd user."""
+    cluster.configure(gateways=gateways)
+    for path in cluster.directory.rglob("certificates.txt"):
+        path.unlink()
+    for name in (f"gateway{index}" for index in range(gateways)):
+        run_command("openssl", "req", "-x509", "-days", 3650, "-subj", f"/OU={name}/CN=gateway",
+                    "-config", "/dev/null", "-addext", "basicConstraints=critical,CA:FALSE",
+                    "-addext", "keyUsage=critical,digitalSignature",
+                    "-addext", "extendedKeyUsage=clientAuth,serverAuth",
+                    "-addext", "subjectAltName=IP:127.0.0.1",
+                    "-CA", cluster.directory / "ca-cert.pem",
+                    "-CAkey", cluster.directory / "ca-key.pem",
+                    "-key", cluster.directory / name / "key.pem",
+                    "-out", cluster.directory / name / "cert.pem")
+    cluster.start(*cluster.list_processes())
+    return cluster
 
 
 def start_confined_cluster(cluster: Cluster, nbd_tcp: bool = False) -> Cluster:

@@ -1,4 +1,4 @@
-"""A local cluster that an earlier release created, and whose processes run either release."""
+"""A local cluster that the previous release created, and whose processes run either release."""
 
 import contextlib
 import dataclasses
@@ -20,9 +20,7 @@ class Release:
     format_version: int
 
 
-RELEASE_0_1 = Release("0.1", Path(__file__).parents[3] / "build-0.1" / "walbd", 1)
-RELEASE_0_2 = Release("0.2.0-dev", Path(__file__).parents[3] / "build-0.2" / "walbd", 2)
-OLD_EXECUTABLE = RELEASE_0_1.executable
+RELEASE_0_3 = Release("0.3.0-dev", Path(__file__).parents[3] / "build-0.3" / "walbd", 3)
 FORMAT_VERSION = 4
 # A controller makes the switch after 10 s in which nothing has held it back.
 SWITCH_SECONDS = 13.0
@@ -33,7 +31,7 @@ _SUPERBLOCK_OFFSETS = (0, 512 << 10)
 class Upgrade:
     """Commands of `cluster` itself use the new executable."""
 
-    def __init__(self, cluster: Cluster, old_release: Release = RELEASE_0_1) -> None:
+    def __init__(self, cluster: Cluster, old_release: Release = RELEASE_0_3) -> None:
         self.cluster = cluster
         self.old_release = old_release
         self.new_release = cluster.run("--version").stdout.split()[1]

@@ -21,7 +21,6 @@ import uuid
 from harness import WALBD, note, run, wait_for
 
 IS_CONTROL = "--control" in sys.argv
-RELEASE_0_1_COMMIT = "83ce2f7"
 LIBVIRT_UNITS = "/var/cache/walbd-libvirt/lib/systemd/system"
 KERNEL_DIRECTORY = "/var/cache/walbd-guest-kernel"
 MODULES = (
@@ -273,12 +272,8 @@ class Fleet:
     """host0 to host2 each run a node. host0 and host1 run a gateway and libvirtd, and host0 a
     controller."""
 
-    def __init__(self, gateway_user="libvirt-qemu", has_libvirt=True, is_release_0_1=False):
-        self.gateway_user, self.has_libvirt, self.is_release_0_1 = (
-            gateway_user,
-            has_libvirt,
-            is_release_0_1,
-        )
+    def __init__(self, gateway_user="libvirt-qemu", has_libvirt=True):
+        self.gateway_user, self.has_libvirt = gateway_user, has_libvirt
         self.root = tempfile.mkdtemp(
             prefix="fleet", dir=os.environ.get("WALBD_SCRATCH", tempfile.gettempdir())
         )
@@ -341,9 +336,7 @@ class Fleet:
             shutil.copy(os.environ["WALBD_PACKAGE"], self.shared)
         else:
             self.build_package("HEAD", WALBD, self.shared)
-        if self.is_release_0_1:
-            self.build_package(RELEASE_0_1_COMMIT, os.environ["WALBD_0_1"], self.shared + "/0.1")
-        package = "/shared/0.1/walbd_*.deb" if self.is_release_0_1 else "/shared/walbd_*.deb"
+        package = "/shared/walbd_*.deb"
         for index in range(3):
             self.hosts.append(Host(self, f"host{index}"))
             self.hosts[-1].boot()

@@ -1,12 +1,13 @@
 """Before format version 3, a checksum page that has missed a write turns written blocks into holes.
 
-Steps: a cluster of release 0.1 gets the new nodes and gateway. Its controller delays the switch.
-Block 0 is written, and then blocks 1 to 255, each time followed by a compaction. node0 stops, the
-home page of that extent gets its content from between the two writes, and node0 starts again.
+Steps: release 0.3 runs a cluster at format version 2, without a controller to switch it.
+Block 0 is written, and then blocks 1 to 255, each time followed by a compaction. The cluster stops,
+node0's home page of that extent gets its content from between the two writes, and this release
+starts.
 
 Expected: the three replicas are identical, after a repair if necessary.
 Actual: node0 has holes in place of blocks 1 to 255, and serves them as zeros.
-With --control the controller is upgraded too, and the writes follow the switch.
+With --control the cluster has format version 3 throughout.
 """
 from full_file_system import *
 
@@ -40,14 +41,13 @@ def count_zero_reads(handle):
 
 
 def main():
-    with Cluster(journal="8M", store="512M", executable=WALBD_0_1) as cluster:
-        cluster.executable = WALBD
-        for name in cluster.nodes + ["gateway0"] + ["controller0"] * IS_CONTROL:
-            cluster.stop(name)
-            assert cluster.start(name)
-        if IS_CONTROL:
-            assert wait_for(lambda: cluster.status()["format"]["version"] == 3, 60)
-            time.sleep(2)
+    with Cluster(journal="8M", store="512M", executable=WALBD_0_3, start=False) as cluster:
+        if not IS_CONTROL:
+            cluster.edit("controller0", "initial_format_version = 3", "initial_format_version = 2")
+        servers = cluster.nodes + ["gateway0"]
+        assert cluster.start("etcd0") and cluster.start("controller0")
+        cluster.stop("controller0")
+        assert all(cluster.start(name) for name in servers)
         cluster.create("volume")
         cluster.create("filler")
         handle, filler_handle = cluster.connect("volume"), cluster.connect("filler")
@@ -57,9 +57,12 @@ def main():
             old_page = wait_for_home_page_write(store_file, filler_handle, bytes(BLOCK))
             handle.pwrite(b"b" * BLOCK * (BLOCK_COUNT - 1), BLOCK)
             wait_for_home_page_write(store_file, filler_handle, old_page)
-            cluster.stop("node0")
+            for name in reversed(servers):
+                cluster.stop(name)
             os.pwrite(store_file.fileno(), old_page, HOME_PAGE_OFFSET)
-        assert cluster.start("node0") and cluster.healthy()
+        cluster.executable = WALBD
+        assert all(cluster.start(name) for name in ["controller0"] + servers) and cluster.healthy()
+        handle = cluster.connect("volume")
         zero_count = sum(count_zero_reads(handle) for _ in range(100))
         expect(zero_count == 0, f"no written block reads as zeros; {zero_count} reads did")
         expect(cluster.identical("volume"), "the replicas are identical")

@@ -53,7 +53,7 @@ ClusterOptions GenerateClusterOptions(Random& random) {
   options.controller.rebalance_delay = ChooseValue<Duration>(random, {100ms, 2s, 60s});
   options.rack_count = ChooseValue(random, {0, 0, 2, 3});
   if (random.GenerateBool(0.15)) {
-    options.initial_format_version = kFirstFormatVersion;
+    options.initial_format_version = kMinRunningFormatVersion;
     options.switch_delay = GenerateLogUniformDuration(random, 5ms, 30s);
   }
   if (random.GenerateBool(0.75)) {

@@ -155,14 +155,6 @@ Status MemoryKeyValueServer::RevokeLease(LeaseId lease_id) {
   return {};
 }
 
-size_t MemoryKeyValueServer::CountKeylessLeases(Duration time_to_live) const {
-  return std::ranges::count_if(leases_, [&](const auto& lease) {
-    return lease.second.time_to_live == time_to_live &&
-           std::ranges::none_of(key_leases_,
-                                [&](const auto& key) { return key.second == lease.first; });
-  });
-}
-
 void MemoryKeyValueServer::NotifyWatches() {
   for (Condition* condition : watch_conditions_) condition->NotifyAll();
 }
@@ -248,12 +240,6 @@ Task<Status> MemoryKeyValueStore::RenewLease(LeaseId lease_id) {
 Task<Status> MemoryKeyValueStore::RevokeLease(LeaseId lease_id) {
   return Call<void>(
       [lease_id](MemoryKeyValueServer& server) { return server.RevokeLease(lease_id); });
-}
-
-Task<Result<size_t>> MemoryKeyValueStore::CountKeylessLeases(Duration time_to_live) {
-  return Call<size_t>([time_to_live](MemoryKeyValueServer& server) {
-    return server.CountKeylessLeases(time_to_live);
-  });
 }
 
 Task<Error> MemoryKeyValueStore::Watch(std::string prefix, Revision after_revision,

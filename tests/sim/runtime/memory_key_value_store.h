@@ -61,7 +61,6 @@ class MemoryKeyValueServer {
   void AddLease(LeaseId lease_id, Duration time_to_live);
   Status RenewLease(LeaseId lease_id);
   Status RevokeLease(LeaseId lease_id);
-  size_t CountKeylessLeases(Duration time_to_live) const;
   bool IsTrue(const Comparison& comparison) const;
   void NotifyWatches();
 
@@ -109,7 +108,6 @@ class MemoryKeyValueStore : public KeyValueStore {
   Task<Result<LeaseId>> GrantLease(Duration time_to_live) override;
   Task<Status> RenewLease(LeaseId lease_id) override;
   Task<Status> RevokeLease(LeaseId lease_id) override;
-  Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) override;
   Task<Error> Watch(std::string prefix, Revision after_revision, WatchHandler on_event) override;
 
  private:

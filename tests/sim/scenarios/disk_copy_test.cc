@@ -419,20 +419,6 @@ TEST(MovedDiskTest, R17MovedDiskDoesNotMakeAnotherStoreRedundant) {
   EXPECT_THAT(status.error().message, HasSubstr("has no quorum without it"));
 }
 
-TEST(MovedDiskTest, R17AdoptionBeforeTheFormatSwitchNeedsForce) {
-  Scenario scenario(/*seed=*/1,
-                    {.initial_format_version = kFirstFormatVersion, .controller_count = 0});
-  scenario.GetNode(kA).Kill();
-  scenario.RunFor(kLeaseTimeout);
-  StoreAdoption adoption{.node_name = "node7",
-                         .store = scenario.GetNode(kA).GetReport().record.store};
-  adoption.store.address = "node7:1";
-  const Status adopted =
-      scenario.GetSimulation().RunTask(AdoptStore(scenario.GetAdminAccess(), adoption));
-  ASSERT_FALSE(adopted);
-  EXPECT_THAT(adopted.error().message, HasSubstr("finish the upgrade"));
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskCopyTest, ScenarioTest::GetSeeds());
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Handovers between gateways, and other changes of a volume's settings.
 
 #include "controller/attachment_admin.h"
+#include "replica/replica_metadata.h"
 #include "tests/sim/scenarios/scenario.h"
 
 namespace walbd::sim {
@@ -51,6 +52,10 @@ class HandoverTest : public ScenarioTest {
     scenario.GetNetwork().Isolate(name);
     scenario.RunFor(10s);
     scenario.ReadBlock(destination, 0);
+    for (size_t index = 0; index < maintenance_epoch_count; ++index) {
+      ASSERT_TRUE(scenario.GetSimulation().RunTask(
+          CommitOwnershipRecord(scenario.GetAdminAccess(), scenario.GetLayout(volume))));
+    }
     scenario.RunFor(stabilization_time);
     scenario.GetNetwork().HealAll();
   }
@@ -120,6 +125,7 @@ class HandoverTest : public ScenarioTest {
   }
 
   Duration stabilization_time{};  // From a maintenance writer's read to the source's return.
+  size_t maintenance_epoch_count = 0;
   Scenario scenario;
   CheckedVolume& volume = scenario.GetVolume();
   Client& source = scenario.Attach(kSource);
@@ -216,15 +222,13 @@ TEST_P(HandoverTest, SourceCompletesOverlappingWritesAfterOtherWritersInterruptI
   End();
 }
 
-// Replicas of the first format version forget an epoch once a later one is stable. The source then
+// A replica forgets an epoch after kMaxSavedEpochCount later ones. The source then
 // cannot tell which of its entries the adopted log holds, and resends all.
 class ShortHistoryHandoverTest : public HandoverTest {
  protected:
-  ShortHistoryHandoverTest()
-      : HandoverTest({.initial_format_version = kFirstFormatVersion,
-                      .controller_count = 0,
-                      .volume_block_counts = {8}}) {
+  ShortHistoryHandoverTest() : HandoverTest({.controller_count = 0, .volume_block_counts = {8}}) {
     stabilization_time = 10s;
+    maintenance_epoch_count = kMaxSavedEpochCount;
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ShortHistoryHandoverTest, ScenarioTest::GetSeeds());

@@ -204,7 +204,7 @@ void ExpectOutdatedCopyIsStoredAsDamaged(uint64_t seed, const ClusterOptions& op
 
 TEST_P(ResyncDamageTest, S9ResyncDoesNotKeepAnOutdatedCopyWithTheSameCrc) {
   SetCrcCollisions(true);
-  for (const uint32_t version : {kExtensibleFormatVersion, kFormatVersion}) {
+  for (const uint32_t version : {kMinRunningFormatVersion, kFormatVersion}) {
     SCOPED_TRACE(version);
     ClusterOptions options = MakeOptions();
     options.initial_format_version = version;
@@ -286,25 +286,6 @@ TEST_P(ResyncDamageTest, S9ResyncDefersABlockBesideASuspectOrEmptyDisk) {
     EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
     scenario.WriteBlock(client, 1);  // The convergence check reads every block.
   }
-}
-
-TEST_P(ResyncDamageTest, S9ResyncWaitsForTheThirdReplicaBeforeFormatVersion3) {
-  ClusterOptions options = MakeOptions();
-  options.initial_format_version = kExtensibleFormatVersion;
-  options.controller_count = 0;  // A controller would raise the version.
-  Scenario scenario(GetParam(), options);
-  Client& client = scenario.Attach(kFirstGateway);
-  scenario.ForceResync(client, kC);
-  const uint64_t write_id = scenario.WriteBlock(client, kLateBlock);
-  scenario.RunFor(5s);
-  DamageBlock(scenario.GetNode(kA), kLateBlock);
-  scenario.GetNode(kB).Kill();
-  scenario.StartNodes({kC});
-  scenario.RunFor(60s);
-  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().state, ReplicaState::kResyncing);
-  EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().is_resync_blocked);
-  scenario.StartNodes({kB});
-  EXPECT_EQ(scenario.ReadBlock(client, kLateBlock), write_id);
 }
 
 TEST_P(ResyncDamageTest, S9ResyncDoesNotStartFromAnUnreadableDevice) {
@@ -920,20 +901,15 @@ TEST_P(ResyncDamageTest, DamageScanReadsAPeerThatMissedAResize) {
   scenario.RunFor(3s);
   const std::vector<MemberStatus> members =
       scenario.FetchClusterStatus().value().volumes.at(0).members;
-  // Release 0.2 reports a size_bytes of 0.
-  for (const bool reports_size : {true, false}) {
-    const auto get_member = [&](size_t node_index) {
-      MemberStatus member = *std::ranges::find(members, scenario.GetNode(node_index).GetName(),
-                                               &MemberStatus::node_name);
-      if (!reports_size) member.replica->size_bytes = 0;
-      return member;
-    };
-    for (const auto& [scanned_index, peer_index] : {std::pair(kA, kC), std::pair(kC, kA)}) {
-      const Result<bool> has_exclusive_damage = simulation.RunTask(ScanForExclusiveDamage(
-          access.stores, get_member(scanned_index), {get_member(peer_index)}, volume.block_count));
-      ASSERT_TRUE(has_exclusive_damage) << has_exclusive_damage.error().message;
-      EXPECT_EQ(*has_exclusive_damage, scanned_index == kA);
-    }
+  const auto get_member = [&](size_t node_index) {
+    return *std::ranges::find(members, scenario.GetNode(node_index).GetName(),
+                              &MemberStatus::node_name);
+  };
+  for (const auto& [scanned_index, peer_index] : {std::pair(kA, kC), std::pair(kC, kA)}) {
+    const Result<bool> has_exclusive_damage = simulation.RunTask(
+        ScanForExclusiveDamage(access.stores, get_member(scanned_index), {get_member(peer_index)}));
+    ASSERT_TRUE(has_exclusive_damage) << has_exclusive_damage.error().message;
+    EXPECT_EQ(*has_exclusive_damage, scanned_index == kA);
   }
 }
 

@@ -69,35 +69,6 @@ TEST_F(ControllerTest, LeaderYieldsWhileItsCertificateIsInvalid) {
   controller_.reset();
 }
 
-// In a real etcd, each count costs one request for each running process.
-class LeaseCountingStore final : public MemoryKeyValueStore {
- public:
-  using MemoryKeyValueStore::MemoryKeyValueStore;
-
-  Task<Result<size_t>> CountKeylessLeases(Duration time_to_live) override {
-    ++call_count;
-    return MemoryKeyValueStore::CountKeylessLeases(time_to_live);
-  }
-
-  int call_count = 0;
-};
-
-TEST_F(ControllerTest, UpgraderCountsLeasesOnlyWhenNoRegisteredProcessBlocksTheSwitch) {
-  MemoryKeyValueServer server(simulation_.CreateProcess("old-etcd"));
-  LeaseCountingStore store(loop_, server);
-  Catalog catalog(store);
-  ASSERT_TRUE(Await(catalog.InitializeCluster(1, kFirstFormatVersion)));
-  const Registration controller(loop_, store, ProcessRecord{.name = "controller0"});
-  const FormatUpgrader upgrader(store);
-  simulation_.RunFor(60s);
-  EXPECT_EQ(store.call_count, 0);
-
-  const Registration node(loop_, store, NodeRecord{.name = "node0"});
-  simulation_.RunFor(60s);
-  EXPECT_GT(store.call_count, 0);
-  EXPECT_EQ(Await(catalog.GetFormatVersion()).value(), kFormatVersion);
-}
-
 TEST_F(ControllerTest, RestartedControllerDoesNotWaitForItsOldLease) {
   StartController();
   simulation_.RunFor(1s);

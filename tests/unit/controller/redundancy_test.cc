@@ -52,19 +52,6 @@ class RedundancyTest : public StubClusterTest {
   Member GetLearner() { return ListReplacements().at(0).members.back(); }
 };
 
-TEST_F(RedundancyTest, StoreThatMissedTheFormatSwitchDoesNotCount) {
-  AddNodes(3);
-  CreateMany(1);
-  for (StubStore& store : stores_) store.GetBaseStatistics().format_version = kFirstFormatVersion;
-  EXPECT_EQ(Await(GetClusterStatus(cluster_))->health, Health::kOk);
-  stores_[1].GetBaseStatistics().format_version = kFormatVersion;
-  stores_[2].GetBaseStatistics().format_version = kExtensibleFormatVersion;
-  EXPECT_EQ(Await(GetClusterStatus(cluster_))->health, Health::kDegraded);
-  EXPECT_TRUE(Await(FindStopBlockers(cluster_, {"node0"}))->empty());
-  EXPECT_THAT(Await(FindStopBlockers(cluster_, {"node1"}))->at(0).reason,
-              HasSubstr("format version"));
-}
-
 TEST_F(RedundancyTest, ReplicaWithAConflictingLayoutDoesNotAllowAStop) {
   AddNodes(3);
   CreateMany(1);

@@ -14,11 +14,6 @@ class VolumeDeletionTest : public StubClusterTest {
     layout_ = Create("vm").value();
   }
 
-  void SetFormatVersion(uint32_t format_version) {
-    const std::string value = EncodeRecord(ClusterRecord{1, format_version});
-    ASSERT_TRUE(Await(metadata_.Commit({.mutations = {{keys::kCluster, value}}})));
-  }
-
   void AttachClient() {
     for (const Member& member : layout_.members) {
       GetReplica(member).status.has_client_owner = true;
@@ -86,14 +81,6 @@ TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWins) {
   for (const Member& member : layout_.members) EXPECT_EQ(GetReplica(member).status.generation, 2);
 }
 
-TEST_F(VolumeDeletionTest, AttachThatRacesWithDeletionWinsAtFormatVersion2) {
-  SetFormatVersion(kExtensibleFormatVersion);
-  AttachClientAtRequest<DeleteReplicaRequest>();
-  EXPECT_EQ(Await(DeleteVolume(cluster_, "vm")).error().code, ErrorCode::kConflict);
-  EXPECT_EQ(Await(GetVolumeStatus(cluster_, "vm"))->health, Health::kOk);
-  for (const Member& member : layout_.members) EXPECT_EQ(GetReplica(member).status.generation, 2);
-}
-
 TEST_F(VolumeDeletionTest, CanceledDeletionDoesNotFinishAForcedRecovery) {
   VolumeRecord record = Await(catalog_.GetVolume("vm")).value();
   record.state = VolumeState::kRecovering;
@@ -137,11 +124,6 @@ TEST_F(VolumeDeletionTest, ControllerDeletesTheReplicaOfAStoreThatWasDown) {
 
 TEST_F(VolumeDeletionTest, ControllerFinishesInterruptedOperationsOnlyAfterTheTimeout) {
   ExpectCleanupAfterTimeout<PrepareDeletionRequest>();
-}
-
-TEST_F(VolumeDeletionTest, ControllerFinishesInterruptedOperationsAtFormatVersion2) {
-  SetFormatVersion(kExtensibleFormatVersion);
-  ExpectCleanupAfterTimeout<DeleteReplicaRequest>();
 }
 
 TEST_F(VolumeDeletionTest, EmptiedEtcdDeletesNothing) {

@@ -64,14 +64,6 @@ TEST_P(KeyValueStoreTest, PrefixComparisonFailsOnlyAfterAChangeUnderThePrefix) {
   EXPECT_EQ(Await(store_->Commit(transaction)).error().code, ErrorCode::kConflict);
 }
 
-TEST_P(KeyValueStoreTest, KeylessLeasesAreCountedByTheirTimeToLive) {
-  ASSERT_TRUE(Await(store_->GrantLease(500s)) && Await(store_->GrantLease(600s)));
-  const LeaseId lease_id = Await(store_->GrantLease(500s)).value();
-  EXPECT_EQ(Await(store_->CountKeylessLeases(500s)).value(), 2);
-  ASSERT_TRUE(Await(store_->Commit({.mutations = {{"key", "", lease_id}}})));
-  EXPECT_EQ(Await(store_->CountKeylessLeases(500s)).value(), 1);
-}
-
 TEST_P(KeyValueStoreTest, ReadPrefixSpansPagesAndExcludesNeighbors) {
   constexpr size_t kKeyCount = 70 * kMaxTransactionSize;
   ASSERT_TRUE(Put("p", "before") && Put("p0", "after"));

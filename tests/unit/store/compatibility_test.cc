@@ -4,11 +4,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <fstream>
 #include <map>
 
 #include "base/codec.h"
 #include "replica/replica_metadata.h"
+#include "tests/unit/store/fixture_image.h"
 #include "tests/unit/store/store_harness.h"
 
 namespace walbd {
@@ -102,14 +102,7 @@ class Version1StoreTest : public testing::Test {
  protected:
   void SetUp() override {
     harness_.Kill();
-    harness_.disk.Wipe();
-    std::ifstream image(WALBD_FIXTURE_DIRECTORY "/v1/store.img", std::ios::binary);
-    const std::vector<uint8_t> zeros(64 * kKiB);
-    std::vector<uint8_t> chunk = zeros;
-    for (uint64_t offset = 0; offset < harness_.disk.GetSize(); offset += chunk.size()) {
-      ASSERT_TRUE(image.read(reinterpret_cast<char*>(chunk.data()), std::ssize(chunk)));
-      if (chunk != zeros) harness_.disk.WriteBytes(offset, chunk);
-    }
+    ASSERT_NO_FATAL_FAILURE(LoadFixtureImage(harness_.disk, "v1/store.img"));
     // What etcd would hold. A store that computes a lower progress makes every replica suspect.
     harness_.store_options.published_progress = StoreProgress{12, 1'074'081'792};
     const Status opened = harness_.Open();
