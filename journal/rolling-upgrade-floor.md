@@ -27,6 +27,10 @@ Two facts replace the branches: **a running cluster has at least version 3, and 
 - The conversion goes to 3 and not to 4. The ordinary switch follows, with its check that every registered process has the new release.
 - A store raises its version when it opens. Without space, `StoreHost` reports it and waits, so no request ever sees a lower version.
 
+Version 4 also adds required features, so that the next addition needs no switch of the whole cluster. They are stored as names and not as bits, because
+a program cannot name a bit that it does not know. Only the refusal has to exist before the first feature does. `Hello` has no list yet: an absent
+extension already means that the client supports none.
+
 ## What was kept
 
 - Every decoder, and the recovery of batches without hashes or parity.

@@ -30,19 +30,59 @@ are lost.
 
 A moved disk forms no quorum with one peer until the other has answered. If that one is gone, `force-recover` is needed.
 
+## Witnesses of a rollback in place
+
+A disk that is rolled back *in place* has the same holder record, so only a memory outside it can expose it. An earlier version of this file
+dismissed the gateway's disk, because it "would have to be synced before each acknowledgement". That is true of a witness that must
+catch every rollback. One that only gives a lower bound needs no sync, and can never accuse an intact disk.
+
+| Witness | Mechanism | Cost |
+|---|---|---|
+| The other members | Once a second, a `MarkRequest` carries each member's last committed position. A replica saves it in its metadata, and returns it to the next writer's probe. | One metadata record a second for each replica that is being written |
+| The gateway | `WitnessFile`, a mapped file. The writer stores the positions before it completes the writes. | One CRC32C and one copy of 256 bytes for each commit. Not measured. |
+| The hypervisor | The holder record has a hash of the generation id. | None |
+| The operator | The holder record has the store's `restore_label`. | None |
+
+The first two only raise `AttachRequest::committed`, which a replica already compared with its log for the current writer. The other two make the disk
+unverified. A witness from before a forced recovery is dropped, since that command accepts an older state. The test for it is a step of 1,000
+generations. `HasRecoveryGenerationJump` would miss a second recovery within 11 days.
+
+Rejected:
+
+- Positions in the marks of every append. That adds about 90 bytes to each, and a replica cannot save them that often.
+- A command that marks a restored disk. Opening the store raises its boot count, which is evidence too, and a flag of the server must be removed again.
+  A label is idempotent.
+- A mark that "C lags", which A and B journal before further acknowledgements. After a power cut in which C lagged, A and C would need an operator.
+
+The mapped file is allocated at the start. On a file system that copies on write and is full, or that turns read-only, a store into it raises
+SIGBUS and ends the gateway. The next start runs without the file if it cannot allocate or open it.
+
 ## What remains
 
-Take a disk that is rolled back *in place*, to an image that is not behind etcd, while the writer is gone and B is away. Compare a power
-cut at the moment of the image, after which B does not return. A, C and etcd hold the same bytes in both histories, and the second must
-serve with no operator. No rule on those bytes can refuse only the first. The same holds for the clone of a whole machine, and for a
-former holder's disk under a restored etcd. B is [kept and reported](diverged_replica_rejoins.md) when it returns.
+Let A and B acknowledge a write W that C lacks, and let A be rolled back in place to an image from time t, before W. W is lost if B is away and all of this holds:
 
-Another witness, such as the gateway's disk, would have to be synced before each acknowledgement, and read before each attach. It is then a fourth
-replica that every quorum needs.
+1. etcd has no progress of A from after t.
+2. C has saved no position of A from after t.
+3. The gateway that attaches has no position of A from after t, in a session or in its file.
+4. A's generation id is as at t, or unreadable, or A's node was restored with its memory and has not started again. Nobody declares the restore.
 
-Not built: a node could record on its disk that it has failed to publish for some seconds. That would expose an image taken later in an
-outage, but not one taken before it or at its start, as in the reproduction. It would also stop two intact replicas from serving after a
-power cut that takes etcd's hosts down first.
+**No rule can refuse that history without refusing a correct one.** Take a second history that equals the first up to t. At t, A and B lose power, before W
+is sent, and B never returns. C, etcd and the gateway stop where they stopped hearing from A in the first history.
+
+- A's disk holds the image in both, and by 4 so does all that A can read of its machine.
+- By 1 and 2, whatever etcd and C hold about A is from before t. What else they have received since t is no evidence: entries that C has are adopted
+  from C, and W is not among them.
+- By 3, the attaching gateway knows nothing of W.
+
+So every process that takes part in the attach has the same inputs in both histories, or inputs that a second history without W can produce. In the second,
+two intact replicas must serve with no operator. They therefore serve in the first too. Only a record that is durable before W's acknowledgement, and
+that every later attach must read, breaks the symmetry, and that is a further replica in every quorum.
+
+The proof does not cover two gaps of the implementation, in which evidence exists and is not used. C may have received entries from after t that are
+newer than its last witness, by up to a second. Their commit marks do not say whether A or B acknowledged them, so the second history is still possible
+for C, but a mark with positions would have told. And another gateway's file may know of W, but an attach cannot wait for every gateway.
+
+B is [kept and reported](diverged_replica_rejoins.md) when it returns.
 
 Such a loss has a second effect if B returns after more than 64 epochs, when nothing shows that its log has diverged. If a block of the lost write is then
 damaged on A and C, B's resync [keeps its own copy](unproven_resync_destroys_last_copy.md), and reads return the lost write. Discarding that copy
@@ -51,5 +91,5 @@ would destroy the last intact one whenever the log has not diverged. This was on
 ## Tests
 
 `DiskCopyTest.R17CopyOfARestoredCleanStopDoesNotFormAQuorum`, `R17ImageInAnotherFileDoesNotFormAQuorumAfterAnOutageOfEtcd`,
-`R17CopiesThatAreAdoptedByForceDoNotFormAQuorum`, `MovedDiskTest`, and `test_rollback.py`, whose
-`test_r9_rollback_in_place_does_not_lose_a_write` is expected to fail.
+`R17CopiesThatAreAdoptedByForceDoNotFormAQuorum`, `MovedDiskTest`, `CommitWitnessTest`, `WitnessFileTest`, and `test_rollback.py`, whose
+`test_r9_rollback_in_place_without_a_witness_does_not_lose_a_write` is expected to fail.

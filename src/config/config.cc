@@ -108,6 +108,7 @@ class SectionReader {
     table.ReadSize("resync_bytes_per_second", node.replica.resync_bytes_per_second, kMiB);
     table.ReadSize("scrub_bytes_per_second", node.replica.scrub_bytes_per_second, 0);
     ReadSeconds(table, "scrub_interval_seconds", node.replica.scrub_interval);
+    table.ReadString("generation_id_file", StorePath(node.generation_id_file));
     table.ReadTableArray("stores", std::bind_front(&SectionReader::ReadStore, this));
     // One etcd transaction registers all of them.
     if (node.stores.size() >= kMaxTransactionSize) {
@@ -121,6 +122,7 @@ class SectionReader {
     NodeStoreOptions store;
     table.RequireKeys({"path"});
     table.ReadString("path", StorePath(store.path));
+    table.ReadString("restore_label", StoreName("restore label", store.restore_label));
     uint64_t create_size = 0;
     table.ReadSize("size", create_size, kMinJournalSize);
     if (create_size != 0) store.create_size = create_size;

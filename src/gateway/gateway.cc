@@ -16,6 +16,7 @@
 #include "gateway/vhost_user/server.h"
 #include "gateway/vhost_user/socket_directory.h"
 #include "gateway/vm_tracker.h"
+#include "gateway/witness_file.h"
 #include "io/address.h"
 #include "io/loop_pool.h"
 #include "io/system_error.h"
@@ -241,6 +242,15 @@ class ThreadedGateway final : public Gateway {
   }
 
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
+    Result<std::unique_ptr<WitnessFile>> witness_file =
+        WitnessFile::Open(std::filesystem::path(options.state_directory) /
+                          fmt::format("commits-{:016x}-{}", cluster_id, options.name));
+    if (witness_file) {
+      witness_file_ = std::move(*witness_file);
+    } else {
+      spdlog::warn("after a restart, gateway {} cannot expose a disk that was rolled back: {}",
+                   options.name, witness_file.error().message);
+    }
     const size_t count = options.thread_count != 0 ? options.thread_count : GetDefaultThreadCount();
     std::vector<UringLoop*> loops;
     while (workers_.size() < count) {
@@ -249,7 +259,8 @@ class ThreadedGateway final : public Gateway {
                                     .owner_name = options.name,
                                     .processes = *processes_,
                                     .memory_budget = memory_budget_,
-                                    .connection_per_volume = options.connection_per_volume});
+                                    .connection_per_volume = options.connection_per_volume,
+                                    .witness_storage = witness_file_.get()});
       if (!worker) return std::unexpected(std::move(worker.error()));
       loops.push_back(&(*worker)->GetLoop());
       workers_.push_back(std::move(*worker));
@@ -263,6 +274,7 @@ class ThreadedGateway final : public Gateway {
   GatewayRecord record_;
   std::unique_ptr<ProcessMonitor> processes_;
   MemoryBudget memory_budget_;
+  std::unique_ptr<WitnessFile> witness_file_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopPool> pool_;
   std::optional<CatalogGate> catalog_gate_;

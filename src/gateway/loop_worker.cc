@@ -21,6 +21,7 @@ LoopWorker::LoopWorker(UringLoop& router_loop, std::unique_ptr<UringLoop> loop,
         writer_options.is_vm_gone = std::bind_front(&ProcessMonitor::HasExited, &options.processes);
         const uint64_t key = options.connection_per_volume ? writer_options.layout.volume_id : 0;
         StoreClient& client = clients_.try_emplace(key, *loop_, options.cluster_id).first->second;
+        client.SetWitnessStorage(options.witness_storage);
         return Writer::Create(client, std::move(writer_options));
       }) {}
 

@@ -18,10 +18,11 @@ class LoopWorker final : public ExportWorker {
  public:
   struct Options {
     uint64_t cluster_id = 0;
-    std::string owner_name;              // See WriterOptions.
-    const ProcessMonitor& processes;     // Outlives the worker.
-    MemoryBudget& memory_budget;         // Outlives the worker.
-    bool connection_per_volume = false;  // See GatewayOptions.
+    std::string owner_name;                     // See WriterOptions.
+    const ProcessMonitor& processes;            // Outlives the worker.
+    MemoryBudget& memory_budget;                // Outlives the worker.
+    bool connection_per_volume = false;         // See GatewayOptions.
+    WitnessStorage* witness_storage = nullptr;  // Optional. Outlives the worker.
   };
 
   // `router_loop` outlives the worker.

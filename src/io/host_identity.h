@@ -18,6 +18,10 @@ uint64_t ReadBootId();
 // share.
 uint64_t ReadHostId();
 
+// Of a small file, such as the one with a hypervisor's generation id. 0 if it is empty or
+// unreadable.
+uint64_t HashFileContent(const std::string& path);
+
 // Equal for two paths only if they are the same file or block device, within one boot.
 std::string ReadFileId(const std::string& path);
 

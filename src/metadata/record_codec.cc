@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "metadata/record_json.h"
 #include "metadata/records.h"
+#include "protocol/required_features.h"
 
 namespace walbd {
 namespace {
@@ -64,6 +65,14 @@ Result<Record> DecodeRecord(const KeyValue& entry) {
       return MakeError(ErrorCode::kUnsupported,
                        "etcd key {} has record version {}, and this walbd reads up to version {}",
                        entry.key, version, kFormatVersion);
+    }
+    if (const auto features = record_json::FindField(json, "required_features")) {
+      std::vector<std::string> names;
+      for (const JsonView name : record_json::ParseArray(*features)) {
+        names.emplace_back(record_json::ParseString(name));
+      }
+      const Status supported = CheckFeaturesAreSupported("etcd key " + entry.key, names);
+      if (!supported) return std::unexpected(supported.error());
     }
     Record record;
     ParseFields(json, record);

@@ -63,6 +63,7 @@ Status Node::StartStore(size_t index) {
     options.node_addresses.push_back(disk.advertised_address);
   }
   options.get_device_id = [path = options.disk.path] { return ReadFileId(path); };
+  options.machine_generation = HashFileContent(options_.generation_id_file);
   options.get_file_identity = [path = options.disk.path] { return ReadFileIdentity(path); };
   options.open_device = [this, index, &store_loop]() -> Result<std::unique_ptr<Device>> {
     const NodeStoreOptions& disk = options_.stores[index];

@@ -17,6 +17,8 @@ struct NodeStoreOptions {
   uint64_t journal_size = FormatOptions().journal_size;  // Applies when the store is formatted.
   std::string listen_address;
   std::string advertised_address;
+  // A label that the disk has not run with declares that it was restored from a backup.
+  std::string restore_label;
 };
 
 struct NodeOptions {
@@ -26,6 +28,8 @@ struct NodeOptions {
   StoreOptions store;  // `published_progress` is fetched from etcd.
   ReplicaOptions replica;
   bool volatile_cache = false;
+  // Its content changes when the hypervisor restores or clones this machine. It may be missing.
+  std::string generation_id_file = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
 };
 
 }  // namespace walbd

@@ -152,6 +152,11 @@ Task<Result<StoreAdmission>> AdmitStore(StoreClient& peers, KeyValueStore& metad
 
 bool MayBeCopy(const DiskHolder& recorded, const DiskHolder& current, const StoreClaim& claim,
                uint64_t replica_id_sum, const std::vector<std::string>& node_addresses) {
+  if (recorded.restore_label != current.restore_label ||
+      (recorded.machine_generation != 0 &&
+       recorded.machine_generation != current.machine_generation)) {
+    return true;
+  }
   if (recorded.node_name.empty()) return false;  // It is new, or has kFirstFormatVersion.
   // The fence has committed an epoch without the store, so both peers have every write.
   if (recorded.adoption_count < current.adoption_count) {

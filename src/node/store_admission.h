@@ -33,12 +33,18 @@ struct DiskHolder {
   std::string address;
   uint64_t adoption_count = 0;
   FileIdentity file;
+  uint64_t machine_generation = 0;  // A hash of the hypervisor's generation id, or 0 if unknown.
+  std::string restore_label;        // See NodeStoreOptions.
 
   bool operator==(const DiskHolder&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.node_name, self.address, self.adoption_count);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.file); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.file);
+    visit(200, self.machine_generation);
+    visit(201, self.restore_label);
+  }
 };
 
 struct StoreClaimant {

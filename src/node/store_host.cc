@@ -278,8 +278,12 @@ Task<> StoreHost::RecordHolderOnDisk() {
   // A restored etcd may have forgotten an adoption.
   StoreClaim& claim = report_.claim;
   claim.adoption_count = std::max(claim.adoption_count, recorded.adoption_count);
-  const DiskHolder holder = {options_.node_name, claim.address, claim.adoption_count,
-                             options_.get_file_identity()};
+  DiskHolder holder = {options_.node_name,          claim.address,
+                       claim.adoption_count,        options_.get_file_identity(),
+                       options_.machine_generation, options_.disk.restore_label};
+  // A generation id that is unreadable, or a label that was removed, says nothing about the disk.
+  if (holder.machine_generation == 0) holder.machine_generation = recorded.machine_generation;
+  if (holder.restore_label.empty()) holder.restore_label = recorded.restore_label;
   if (holder == recorded) co_return;
   uint64_t replica_id_sum = 0;
   for (const ReplicaLog* log : store_->GetReplicas()) replica_id_sum += log->GetReplicaId();
@@ -287,8 +291,8 @@ Task<> StoreHost::RecordHolderOnDisk() {
   if (MayBeCopy(recorded, holder, claim, replica_id_sum, options_.node_addresses)) {
     loop_.CountEvent("node.store_unverified");
     spdlog::warn(
-        "store {} last ran on another node, address, file or device. Each of its replicas counts "
-        "toward a quorum only after both other replicas have answered",
+        "store {} was restored, or last ran on another node, address, file or device. Each of its "
+        "replicas counts toward a quorum only after both other replicas have answered",
         options_.disk.path);
     co_await MarkReplicasUnverified(*store_);
   }

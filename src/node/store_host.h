@@ -64,6 +64,7 @@ struct StoreHostOptions {
   std::move_only_function<Result<std::unique_ptr<Device>>()> open_device;
   // Returns StoreClaim::device_id for the open device.
   std::move_only_function<std::string()> get_device_id = [] { return ""; };
+  uint64_t machine_generation = 0;  // See DiskHolder.
   std::move_only_function<FileIdentity()> get_file_identity = [] { return FileIdentity(); };
   StreamRelay* stream_relay = nullptr;            // Optional. See StoreServer.
   RevocationAgent::Enforcer enforce_revocations;  // Optional.

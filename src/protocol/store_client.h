@@ -30,6 +30,11 @@ class StoreClient {
 
   EventLoop& GetLoop() const { return loop_; }
 
+  // Where the writers that use this client keep what the stores have acknowledged to them. It is
+  // null by default, and outlives those writers.
+  WitnessStorage* GetWitnessStorage() const { return witness_storage_; }
+  void SetWitnessStorage(WitnessStorage* storage) { witness_storage_ = storage; }
+
   // Starts to connect to `store`, so that a call in the next seconds need not wait for that.
   void OpenConnection(const StoreAddress& store);
 
@@ -57,6 +62,7 @@ class StoreClient {
   EventLoop& loop_;
   uint64_t cluster_id_;
   uint64_t next_tag_ = 1;
+  WitnessStorage* witness_storage_ = nullptr;
   absl::btree_map<StoreAddress, std::unique_ptr<StoreLink>> links_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/units.h"
 #include "protocol/attachment.h"
+#include "protocol/commit_witness.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
 #include "protocol/status.h"
@@ -92,6 +93,7 @@ struct AttachReply {
   bool can_save_ownership = false;  // The replica's store has kExtensibleFormatVersion.
   OwnershipRecord ownership;
   EpochHistory earlier_epochs;  // Those immediately before `epochs`, as far as it remembers them.
+  CommitWitness witness;        // The last one that a writer has sent.
   bool is_unverified = false;   // See ReplicaStatus.
   // Empty unless a replica without `ownership` would refuse it from this writer.
   OwnershipProof ownership_proof;
@@ -103,6 +105,7 @@ struct AttachReply {
   }
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.can_save_ownership);
+    visit(200, self.witness);
     visit(2, self.ownership);
     visit(3, self.earlier_epochs);
     visit(4, self.is_unverified);
@@ -129,6 +132,7 @@ struct Rejection {
   RejectionReason reason = RejectionReason::kStaleEpoch;
   uint64_t promised_epoch = 0;
   EpochRecord last_epoch;              // Of the replica's log.
+  CommitWitness witness;               // kStaleEpoch and kOwned. See AttachReply.
   std::string owner_name;              // kOwned.
   bool is_owner_established = false;   // kOwned: the owner has won its attach.
   std::optional<VolumeLayout> layout;  // kStaleLayout.
@@ -138,7 +142,10 @@ struct Rejection {
     visit(self.request_id, self.reason, self.promised_epoch, self.last_epoch, self.owner_name,
           self.is_owner_established, self.layout);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.ownership);
+    visit(200, self.witness);
+  }
 };
 
 // What the writer knows about the whole volume.
@@ -201,8 +208,10 @@ struct CatchUpRequest {
 struct MarkRequest {
   LogMarks marks;
   uint64_t confirmation_round = 0;
+  CommitWitness witness;  // If it has commits, a replica of kFeatureFormatVersion keeps it.
 
   static void VisitFields(auto& self, auto& visit) { visit(self.marks, self.confirmation_round); }
+  static void VisitExtensions(auto& self, auto& visit) { visit(200, self.witness); }
 };
 
 struct Progress {

@@ -41,6 +41,13 @@ void Follower::OnCatchUp(CatchUpRequest& request) {
 
 void Follower::OnMark(const MarkRequest& request) {
   ApplyMarks(request.marks);
+  // On a full file system, the rest of the journal is reserved for attaches and deletions.
+  const size_t commit_count = request.witness.commits.size();
+  if (commit_count > 0 && commit_count <= kMaxWitnessedMembers && core_.log.HasSpaceForAttach() &&
+      core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion) {
+    core_.metadata.witness = request.witness;
+    core_.SaveMetadata();
+  }
   if (request.confirmation_round == 0) return;
   confirmation_round_ = request.confirmation_round;
   ScheduleProgress();

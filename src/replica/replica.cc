@@ -173,6 +173,7 @@ Rejection Replica::MakeRejection(uint64_t request_id, RejectionReason reason) co
   if (!core_.log.GetEpochs().empty()) rejection.last_epoch = core_.log.GetEpochs().back();
   if (reason == RejectionReason::kStaleLayout) rejection.layout = core_.metadata.layout;
   if (reason == RejectionReason::kStaleEpoch || reason == RejectionReason::kOwned) {
+    rejection.witness = core_.metadata.witness;
     rejection.ownership = core_.metadata.ownership;
   }
   if (reason == RejectionReason::kOwned && claim_) {
@@ -305,6 +306,7 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .can_save_ownership = CanSaveOwnership(),
                           .ownership = core_.metadata.ownership,
                           .earlier_epochs = GetEarlierEpochs(),
+                          .witness = core_.metadata.witness,
                           .is_unverified = core_.metadata.is_unverified,
                           .ownership_proof = CreateOwnershipProof(writer.link->peer, core_),
                           .deferral_position = deferral_position});

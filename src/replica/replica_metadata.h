@@ -5,6 +5,7 @@
 
 #include "base/task.h"
 #include "protocol/attachment.h"
+#include "protocol/commit_witness.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
 
@@ -44,6 +45,7 @@ struct ReplicaMetadata {
   // The last kMaxSavedEpochCount epochs of that writer's log. The log itself forgets an epoch as
   // soon as a later one is stable.
   EpochHistory matched_epochs;
+  CommitWitness witness;  // From the last MarkRequest that had one.
   // See ReplicaStatus for both.
   bool is_diverged = false;
   bool is_unverified = false;
@@ -57,6 +59,7 @@ struct ReplicaMetadata {
   }
   static void VisitExtensions(auto& self, auto& visit) {
     visit(1, self.ownership);
+    visit(200, self.witness);
     visit(10, self.deletion_generation);
     visit(2, self.matched_epochs);
     visit(3, self.is_diverged);
@@ -67,7 +70,7 @@ struct ReplicaMetadata {
 
 class Store;
 
-// Resumes when the marks are durable. `store` has kExtensibleFormatVersion, and no server.
+// Resumes when the marks are durable. `store` has no server.
 Task<> MarkReplicasUnverified(Store& store);
 
 }  // namespace walbd

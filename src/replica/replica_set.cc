@@ -182,10 +182,11 @@ void ReplicaSet::HandleRollback(Replica& replica, const AttachRequest& request,
   const bool is_from_earlier_run =
       request.acknowledged_run_id != 0 && request.acknowledged_run_id != context_.GetRunId();
   if (!(reporter.is_confined ? receipts_.ProvesRollback(request.receipt) : is_from_earlier_run)) {
+    const LogPosition position = std::max(request.acknowledged, request.committed);
     spdlog::error(
         "replica {:016x} will be replaced: its writer reports that it acknowledged ({}, {}), which "
-        "it lacks. Nothing shows that the disk is an old copy, so the report may be false",
-        request.replica_id, request.acknowledged.epoch, request.acknowledged.seq);
+        "it lacks. Either the disk is an old copy, or the report is false",
+        request.replica_id, position.epoch, position.seq);
     replica.MarkSuspect();
     return;
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/zero_check.h"
+#include "protocol/required_features.h"
 #include "store/checkpoint_log.h"
 #include "store/device_io.h"
 #include "store/foreign_signatures.h"
@@ -144,6 +145,8 @@ Task<Result<Superblock>> ReadSuperblock(Device& device) {
     if (!body || envelope->version < kFirstFormatVersion || !Decode(*body, superblock)) continue;
     is_format_interrupted = !superblock.is_formatted;
     if (is_format_interrupted) continue;
+    const Status supported = CheckFeaturesAreSupported("the store", superblock.required_features);
+    if (!supported) co_return std::unexpected(supported.error());
     if (Status valid = ValidateGeometry(superblock, device.GetSize()); !valid) {
       co_return std::unexpected(std::move(valid.error()));
     }

@@ -4,6 +4,8 @@
 
 #include <array>
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/task.h"
 #include "io/device.h"
@@ -38,6 +40,7 @@ struct Superblock {
   uint64_t checkpoint_log_size = 0;
   uint32_t extent_count = 0;
   uint32_t format_version = kFirstFormatVersion;  // Of the store. It is the envelope's version.
+  std::vector<std::string> required_features;     // See protocol/required_features.h.
 
   // Stands in for the checksum of a block whose own is lost. It is secret, so no guest can choose
   // data that matches it.
@@ -64,6 +67,7 @@ struct Superblock {
     visit(self.is_formatted, self.cluster_id, self.store_id, self.salt, self.journal_size,
           self.checkpoint_log_size, self.extent_count);
   }
+  static void VisitExtensions(auto& self, auto& visit) { visit(200, self.required_features); }
 };
 
 Buffer SealSuperblock(const Superblock& superblock);

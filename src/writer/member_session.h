@@ -88,6 +88,7 @@ class MemberSession : private Exchange::Handler {
   void ForgetAcknowledgements() { acknowledged_ = committed_ = {}; }
   // The member's acknowledgement has counted toward the commit of the entry at `position`.
   void RecordCommit(LogPosition position) { committed_ = position; }
+  LogPosition GetCommitted() const { return committed_; }
 
   // Sends `request`, completed for this member, now and after every failure. A claim that the
   // session already has stays in place meanwhile.
@@ -112,8 +113,11 @@ class MemberSession : private Exchange::Handler {
   // Returns when the member was last sent marks.
   TimePoint GetMarksTime() const { return marks_time_; }
   void ExpediteMarks() { marks_time_ = TimePoint::min(); }
-  // The next three require that the member is following.
+  // The next four require that the member is following.
   void SendMarks(const LogMarks& marks, uint64_t confirmation_round = 0);
+  void SendWitness(const CommitWitness& witness) {
+    exchange_->Send(MarkRequest{.marks = sent_marks_, .witness = witness});
+  }
   void SendRead(const ReadRequest& request) { exchange_->Send(request); }
   void SendActivity(const VolumeActivity& activity) { exchange_->Send(activity); }
 

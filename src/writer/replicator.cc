@@ -75,6 +75,7 @@ void Replicator::CreateSessions() {
           client_, member, members_.size(), static_cast<MemberSession::Handler&>(*this)));
     }
   }
+  witness_.OnSessionsCreated(options_.layout);
 }
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
@@ -166,6 +167,9 @@ void Replicator::ReportActivity(const VolumeActivity& activity) {
 
 void Replicator::OnAttachEvent(MemberSession& member) {
   reads_.OnMemberLost(member);
+  if (witness_.AdoptWitnessOf(member) && attacher_.GetPhase() == Phase::kPromising) {
+    attacher_.Restart();
+  }
   for (const auto& other : members_) other->InvalidateCatchUp();  // Their sources changed.
   attacher_.ScheduleEvaluation();  // It runs first, so a member that promised is already a source.
   send_timer_.Defer();
@@ -251,6 +255,7 @@ void Replicator::AdvanceCommit() {
       member->RecordCommit({attacher_.GetEpoch().epoch, quorum_seq});
     }
   }
+  witness_.OnCommit();
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
     options_.migration_step = MigrationStep::kNone;
@@ -402,6 +407,7 @@ void Replicator::SendCatchUp(MemberSession& member) {
 }
 
 void Replicator::SendStaleMarks() {
+  witness_.SendIfDue();
   const bool is_idle =
       window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
   const TimePoint limit = loop_.GetTime() - (is_idle ? kIdleMarksDelay : kBusyMarksDelay);

@@ -10,6 +10,7 @@
 #include "writer/log_window.h"
 #include "writer/member_session.h"
 #include "writer/read_dispatcher.h"
+#include "writer/witness_keeper.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -91,6 +92,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;
   MemberSessions members_;
+  WitnessKeeper witness_{client_, members_};
   CopyDeferral deferral_;
   ReadDispatcher reads_;
   Attacher attacher_;

@@ -21,7 +21,7 @@ class StaleReadError(Exception):
     """A read returned the content from before an acknowledged write."""
 
 
-def write_to_two_replicas_and_crash(cluster, volume, image_path):
+def write_to_two_replicas_and_crash(cluster, volume, image_path, keeps_gateway_file=False):
     """Leaves the new content on node0 and node1 only, and node0's earlier image at `image_path`."""
     handle = nbd.NBD()
     handle.connect_uri(volume.get_uri())
@@ -33,6 +33,16 @@ def write_to_two_replicas_and_crash(cluster, volume, image_path):
     cluster.resume("node0")
     handle.pwrite(NEW_CONTENT, 0)
     cluster.kill("gateway0", "node0", "node1")
+    if not keeps_gateway_file:
+        (commits_path,) = (cluster.directory / "gateway0").glob("commits-*")
+        commits_path.unlink()
+
+
+def roll_node0_back_in_place(cluster, volume, keeps_gateway_file=False):
+    path = cluster.get_store_path("node0")
+    image_path = path.with_suffix(".old")
+    write_to_two_replicas_and_crash(cluster, volume, image_path, keeps_gateway_file)
+    copy_store(image_path, path)
 
 
 def check_read_while_node1_is_away(cluster, volume):
@@ -67,13 +77,56 @@ def test_r9_image_in_a_new_file_does_not_lose_a_write(cluster, volume):
     check_read_while_node1_is_away(cluster, volume)
 
 
-@pytest.mark.xfail(raises=StaleReadError, reason="a rollback in place looks like a power cut")
 def test_r9_rollback_in_place_does_not_lose_a_write(cluster, volume):
-    path = cluster.get_store_path("node0")
-    image_path = path.with_suffix(".old")
-    write_to_two_replicas_and_crash(cluster, volume, image_path)
-    copy_store(image_path, path)
+    roll_node0_back_in_place(cluster, volume, keeps_gateway_file=True)
     check_read_while_node1_is_away(cluster, volume)
+
+
+def test_r9_declared_restore_does_not_lose_a_write(cluster, volume):
+    roll_node0_back_in_place(cluster, volume)
+    with cluster.edit_config("node0") as config:
+        config["node"]["stores"][0]["restore_label"] = "2027-01-10"
+    check_read_while_node1_is_away(cluster, volume)
+
+    # The label has no effect on a later start.
+    volume.wait_until_healthy()
+    cluster.kill("node0", "node1")
+    cluster.start("node0")
+    assert cluster.read_log("node0").count("was restored") == 1
+
+
+def test_r9_restore_by_the_hypervisor_does_not_lose_a_write(cluster, volume, directory):
+    id_path = directory / "generation-id"
+    id_path.write_text("first")
+    with cluster.edit_config("node0") as config:
+        config["node"]["generation_id_file"] = str(id_path)
+    for _ in range(2):
+        cluster.kill("node0")
+        cluster.start("node0")
+    assert "was restored" not in cluster.read_log("node0")
+    roll_node0_back_in_place(cluster, volume)
+    id_path.write_text("second")
+    check_read_while_node1_is_away(cluster, volume)
+
+
+@pytest.mark.xfail(raises=StaleReadError, reason="journal/bugs/known3_old_disk_votes.md")
+def test_r9_rollback_in_place_without_a_witness_does_not_lose_a_write(cluster, volume):
+    roll_node0_back_in_place(cluster, volume)
+    check_read_while_node1_is_away(cluster, volume)
+
+
+def test_forced_recovery_overrules_the_gateways_file(cluster, volume):
+    roll_node0_back_in_place(cluster, volume, keeps_gateway_file=True)
+    for node in ("node1", "node2"):
+        cluster.get_store_path(node).unlink()
+    cluster.start("etcd0", "node0", "node1", "node2", "gateway0")
+    cluster.wait_until(lambda: cluster.run("volume", "force-recover", volume.name, "--yes",
+                                           "--client-stopped", check=False).returncode == 0,
+                       "the volume is recovered")
+    with connect(volume.get_uri()) as handle:
+        assert handle.pread(BLOCK_SIZE, 0) == OLD_CONTENT
+    volume.wait_until_healthy()
+    assert "will be replaced" not in cluster.read_log("node0")
 
 
 @pytest.mark.parametrize("sector_indexes", [

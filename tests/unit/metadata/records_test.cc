@@ -60,8 +60,17 @@ TEST(Records, InvalidUtf8InAFailureTextIsEncodable) {
 }
 
 TEST(Records, NewerVersionIsUnsupportedAndUnknownFieldIsIgnored) {
-  EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 4})").error().code, ErrorCode::kUnsupported);
+  EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 5})").error().code, ErrorCode::kUnsupported);
   EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 1, "id": "ff", "x": 0})")->cluster_id, 255);
+}
+
+TEST(Records, UnknownRequiredFeatureIsRefusedByName) {
+  const Result<ClusterRecord> record =
+      DecodeValue<ClusterRecord>(R"({"version": 4, "id": "ff", "required_features": ["later"]})");
+  ASSERT_FALSE(record);
+  EXPECT_EQ(record.error().code, ErrorCode::kUnsupported);
+  EXPECT_THAT(record.error().message, testing::HasSubstr("the feature 'later'"));
+  EXPECT_TRUE(DecodeValue<ClusterRecord>(R"({"version": 4, "id": "ff", "required_features": []})"));
 }
 
 TEST(Records, UnsettledHandoverNeedsVersion2) {

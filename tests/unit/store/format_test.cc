@@ -65,6 +65,18 @@ TEST_F(FormatTest, NewerVersionInTheFirstCopyIsUnsupportedOnlyWithAValidChecksum
   EXPECT_EQ(identity.error().code, ErrorCode::kUnsupported);
 }
 
+TEST_F(FormatTest, UnknownRequiredFeatureInTheFirstCopyIsRefusedByName) {
+  ASSERT_TRUE(Format());
+  Superblock superblock = simulation.RunTask(ReadSuperblock(*device)).value();
+  superblock.required_features = {"later"};
+  disk.WriteBytes(0, SealSuperblock(superblock).span());
+  const Result<StoreIdentity> identity = ReadIdentity();
+  ASSERT_FALSE(identity);
+  EXPECT_EQ(identity.error().code, ErrorCode::kUnsupported);
+  EXPECT_THAT(identity.error().message, testing::HasSubstr("the feature 'later'"));
+  EXPECT_FALSE(Format());
+}
+
 TEST_F(FormatTest, S9DamageInEverySuperblockCopyIsCorruption) {
   ASSERT_TRUE(Format());
   for (const uint64_t offset : kSuperblockOffsets) disk.FlipBit(offset + 30);

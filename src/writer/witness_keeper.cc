@@ -1,0 +1,62 @@
+#include "writer/witness_keeper.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/recovery_epoch.h"
+
+namespace walbd {
+
+void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout) {
+  const bool is_first_layout = std::exchange(witness_.generation, layout.generation) == 0;
+  if (!is_first_layout || client_.GetWitnessStorage() == nullptr) return;
+  slot_ = client_.GetWitnessStorage()->OpenSlot(layout.volume_id);
+  if (slot_) Adopt(slot_->Read());
+}
+
+bool WitnessKeeper::AdoptWitnessOf(const MemberSession& member) {
+  if (const Rejection* rejection = member.GetRejection()) return Adopt(rejection->witness);
+  return member.HasPromised() && Adopt(member.GetPromise().witness);
+}
+
+bool WitnessKeeper::Adopt(const CommitWitness& witness) {
+  // A forced recovery, which skips this many generations, accepts its survivor's older state.
+  if (witness.generation + kGenerationGap <= witness_.generation) return false;
+  bool is_raised = false;
+  for (const auto& member : members_) {
+    const auto commit = std::ranges::find(witness.commits, member->GetMember().replica_id,
+                                          &MemberCommit::replica_id);
+    if (commit == witness.commits.end() || commit->position <= member->GetCommitted()) continue;
+    member->RecordCommit(commit->position);
+    is_raised = true;
+  }
+  return is_raised;
+}
+
+void WitnessKeeper::CollectCommits() {
+  witness_.commits.clear();
+  for (const auto& member : members_) {
+    witness_.commits.push_back({member->GetMember().replica_id, member->GetCommitted()});
+  }
+}
+
+void WitnessKeeper::OnCommit() {
+  has_unsent_commit_ = true;
+  if (!slot_) return;
+  CollectCommits();
+  slot_->Write(witness_);
+}
+
+void WitnessKeeper::SendIfDue() {
+  if (!has_unsent_commit_) return;
+  const TimePoint now = client_.GetLoop().GetTime();
+  if (now - send_time_ < kSendInterval) return;
+  send_time_ = now;
+  has_unsent_commit_ = false;
+  CollectCommits();
+  for (const auto& member : members_) {
+    if (member->IsFollowing()) member->SendWitness(witness_);
+  }
+}
+
+}  // namespace walbd

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/commit_witness.h"
+#include "writer/member_session.h"
+
+namespace walbd {
+
+// Passes the positions that a session's members have committed to later sessions, through the
+// other members and through the client's WitnessStorage. Each MemberSession presents its position
+// in its attach requests, and a replica that lacks the position declares itself suspect.
+class WitnessKeeper {
+ public:
+  // Each witness costs a member one metadata record in its journal.
+  static constexpr Duration kSendInterval = 1s;
+
+  // Both arguments outlive the keeper.
+  WitnessKeeper(StoreClient& client, const MemberSessions& members)
+      : client_(client), members_(members) {}
+
+  // Call it whenever the members' sessions were created for `layout`, before they attach.
+  void OnSessionsCreated(const VolumeLayout& layout);
+  // Adopts the witness in the last answer of `member`. Returns true if that has raised a position,
+  // which the promises that were requested earlier do not cover.
+  bool AdoptWitnessOf(const MemberSession& member);
+  // Call it after MemberSession::RecordCommit, and before the committed writes complete.
+  void OnCommit();
+  // Call it together with other messages, so that the witness shares their journal batch.
+  void SendIfDue();
+
+ private:
+  bool Adopt(const CommitWitness& witness);
+  void CollectCommits();
+
+  StoreClient& client_;
+  const MemberSessions& members_;
+  CommitWitness witness_;
+  std::unique_ptr<WitnessStorage::Slot> slot_;
+  bool has_unsent_commit_ = false;
+  TimePoint send_time_ = client_.GetLoop().GetTime();
+};
+
+}  // namespace walbd

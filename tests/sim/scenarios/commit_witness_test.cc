@@ -1,0 +1,65 @@
+// The members of a volume expose a disk that was rolled back in place, without etcd and without
+// the gateway that wrote.
+
+#include "tests/sim/scenarios/scenario.h"
+
+namespace walbd::sim {
+namespace {
+
+using CommitWitnessTest = ScenarioTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, CommitWitnessTest, ScenarioTest::GetSeeds());
+
+// Each write is later than WitnessKeeper::kSendInterval after the previous one.
+void WriteWithWitnesses(Scenario& scenario, Client& client) {
+  for (int index = 0; index < 3; ++index) {
+    scenario.WriteBlock(client, 0);
+    scenario.RunFor(1100ms);
+  }
+}
+
+TEST_P(CommitWitnessTest, R9LaggingMemberExposesAnImageFromBeforeItsFailure) {
+  Scenario scenario(GetParam(), {.controller_count = 0});
+  NodeHost& node = scenario.GetNode(kA);
+  Client& client = scenario.Attach(kFirstGateway);
+  node.SetMetadataFaults({.is_partitioned = true});
+  const DiskImage image = node.GetDisk().TakeSnapshot();
+  // Every commit needs A, so its acknowledgements count.
+  scenario.GetNode(kB).Kill();
+  WriteWithWitnesses(scenario, client);
+  scenario.StartNodes({kB});
+  scenario.RunFor(1s);
+  scenario.GetNode(kC).Kill();
+  const uint64_t write_id = scenario.WriteBlock(client, 0);
+  scenario.GetGateway(kFirstGateway).Kill();
+  for (const size_t index : {kA, kB}) scenario.GetNode(index).Kill();
+  node.GetDisk().RestoreSnapshot(image);
+  node.SetMetadataFaults({});
+  scenario.StartNodes({kA, kC});
+  ASSERT_EQ(scenario.GetEventCount("store.old_copy"), 0);
+
+  Client& reader = scenario.BeginAttach(kSecondGateway);
+  scenario.RunFor(30s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kA).value().state, ReplicaState::kSuspect);
+  scenario.StartNodes({kB});
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
+}
+
+TEST_P(CommitWitnessTest, R1AnyTwoReplicasServeAfterAPowerCut) {
+  for (const size_t absent_index : {kA, kB, kC}) {
+    Scenario scenario(GetParam());
+    Client& client = scenario.Attach(kFirstGateway);
+    WriteWithWitnesses(scenario, client);
+    scenario.GetNode(kC).Kill();
+    WriteWithWitnesses(scenario, client);
+    const uint64_t write_id = scenario.WriteBlock(client, 0);
+    scenario.GetGateway(kFirstGateway).Kill();
+    scenario.CutAllPower();
+    scenario.StartNodes({(absent_index + 1) % 3, (absent_index + 2) % 3});
+    EXPECT_EQ(scenario.ReadBlock(scenario.Attach(kSecondGateway), 0), write_id);
+    EXPECT_EQ(scenario.GetEventCount("replica.rollback_detected"), 0);
+  }
+}
+
+}  // namespace
+}  // namespace walbd::sim

@@ -1,0 +1,64 @@
+#include "gateway/witness_file.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace walbd {
+namespace {
+
+class WitnessFileTest : public testing::Test {
+ protected:
+  ~WitnessFileTest() override { std::filesystem::remove_all(path_.parent_path()); }
+
+  static CommitWitness MakeWitness(uint64_t seq) { return {7, {{11, {2, seq}}, {12, {1, 3}}}}; }
+
+  void Reopen() {
+    file_.reset();
+    file_ = WitnessFile::Open(path_).value();
+  }
+
+  const std::filesystem::path path_ =
+      std::filesystem::path(testing::TempDir()) / fmt::format("witness-{}", ::getpid()) / "file";
+  std::unique_ptr<WitnessFile> file_ = WitnessFile::Open(path_).value();
+};
+
+TEST_F(WitnessFileTest, LastWriteOfEachVolumeSurvivesARestart) {
+  for (uint64_t seq = 1; seq <= 3; ++seq) file_->OpenSlot(1)->Write(MakeWitness(seq));
+  file_->OpenSlot(2)->Write(MakeWitness(20));
+  Reopen();
+  EXPECT_EQ(file_->OpenSlot(1)->Read(), MakeWitness(3));
+  EXPECT_EQ(file_->OpenSlot(2)->Read(), MakeWitness(20));
+  EXPECT_EQ(file_->OpenSlot(3)->Read(), CommitWitness());
+}
+
+TEST_F(WitnessFileTest, TornRecordYieldsThePreviousWitness) {
+  for (uint64_t seq = 1; seq <= 2; ++seq) file_->OpenSlot(1)->Write(MakeWitness(seq));
+  constexpr int kFirstSeqOffset = 48;  // In the first record, which has the second write.
+  std::fstream(path_, std::ios::in | std::ios::out).seekp(kFirstSeqOffset).put(99).flush();
+  Reopen();
+  EXPECT_EQ(file_->OpenSlot(1)->Read(), MakeWitness(1));
+}
+
+TEST_F(WitnessFileTest, NewVolumeTakesTheLeastRecentlyOpenedSlotThatIsUnused) {
+  const auto first_slot = file_->OpenSlot(1);
+  first_slot->Write(MakeWitness(1));
+  for (uint64_t id = 2; id <= WitnessFile::kSlotCount; ++id) {
+    file_->OpenSlot(id)->Write(MakeWitness(id));
+  }
+  EXPECT_EQ(file_->OpenSlot(WitnessFile::kSlotCount + 1)->Read(), CommitWitness());
+  EXPECT_EQ(first_slot->Read(), MakeWitness(1));
+  EXPECT_EQ(file_->OpenSlot(3)->Read(), MakeWitness(3));
+  EXPECT_EQ(file_->OpenSlot(2)->Read(), CommitWitness());
+}
+
+TEST_F(WitnessFileTest, NoSlotIsOpenedWhileAllAreInUse) {
+  std::vector<std::unique_ptr<WitnessStorage::Slot>> slots;
+  for (uint64_t id = 1; id <= WitnessFile::kSlotCount; ++id) slots.push_back(file_->OpenSlot(id));
+  EXPECT_EQ(file_->OpenSlot(WitnessFile::kSlotCount + 1), nullptr);
+  EXPECT_NE(file_->OpenSlot(1), nullptr);
+}
+
+}  // namespace
+}  // namespace walbd
