@@ -1,6 +1,5 @@
 """A revoked certificate reaches nothing. See docs/security.md."""
 
-import contextlib
 import datetime
 import shutil
 import ssl
@@ -13,7 +12,6 @@ from harness.access import (copy_credentials, get_gateway_access, get_grants, is
                             start_confined_cluster)
 from harness.cluster import MIB, NODES
 from harness.etcd import run_etcdctl
-from harness.network import Network
 from harness.processes import assert_fails, run_command
 from harness.volume import connect
 
