@@ -62,3 +62,9 @@ the third none.
 Nine deliberate bugs then checked the tests. Three went unnoticed, also by 30 seeds of the model test:
 freeing the journal before the checkpoint, skipping a version for one that is not yet stable, and
 omitting the sync at boot. Each needs a long delay at one exact point, and each now has a named test.
+
+**Structure.** `FlushRound` once had eight jobs, and changed extent maps while it decided what to write. It now selects entries and allocates extents,
+`BuildFlushPlan` decides the writes without changing the store, and `ExecuteFlushPlan` makes them. Between the two, the plan names every block that will change while
+the block region still has the old content, which is where a copy-on-write step would go. Spills and copies are added to the plan afterwards, because a spill may first wait
+for a checkpoint. Allocating everything before planning would give one pure call, but changes which superseded versions are skipped. `BlockRegion` has the allocator, the spill
+reserve and the checksums, and knows no journal, so that several journals could share it. The event counts of simulator seeds 1 to 100 were the same before and after.

@@ -29,12 +29,13 @@ Task<Roaring> BlockLister::CollectUnflushedBlocks(uint64_t through_seq, uint64_t
 
 Task<> BlockLister::AddWrittenBlocks(uint32_t logical_index, Roaring& blocks) {
   const MappedExtent* mapped = replica_.extents.Find(logical_index);
-  if (mapped != nullptr) co_await core_.checksums.Load(mapped->extent);
+  if (mapped != nullptr) co_await core_.region.GetChecksums().Load(mapped->extent);
   mapped = replica_.extents.Find(logical_index);
   if (mapped == nullptr) co_return;
   // After a read error, a block that may be written is listed. A new extent is known without a
   // load.
-  const ChecksumTable::Checksums checksums = core_.checksums.GetKnownChecksums(mapped->extent);
+  const ChecksumTable::Checksums checksums =
+      core_.region.GetChecksums().GetKnownChecksums(mapped->extent);
   const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
   const bool may_be_dirty = mapped->pending_write_count > 0 || replica_.dirty_map.HasZeros();
   const auto is_written = [&](uint32_t index) {

@@ -16,13 +16,13 @@ constexpr ptrdiff_t kMaxSortSize = 2048;
 }  // namespace
 
 Task<> BlockWriter::SortBlocks() {
-  const auto is_before = [](const Block& left, const Block& right) {
+  const auto is_before = [](const BlockWrite& left, const BlockWrite& right) {
     return std::tie(left.offset, right.order) < std::tie(right.offset, left.order);
   };
   // A quicksort that can yield: each range is split at its median until it is small.
-  absl::InlinedVector<std::span<Block>, 8> ranges = {blocks_};
+  absl::InlinedVector<std::span<BlockWrite>, 8> ranges = {blocks_};
   while (!ranges.empty()) {
-    const std::span<Block> range = ranges.back();
+    const std::span<BlockWrite> range = ranges.back();
     ranges.pop_back();
     if (std::ssize(range) <= kMaxSortSize) {
       std::ranges::sort(range, is_before);
@@ -33,7 +33,7 @@ Task<> BlockWriter::SortBlocks() {
     }
     if (pacer_.CountWork(range.size() / 2)) co_await pacer_.Yield();
   }
-  const auto superseded = std::ranges::unique(blocks_, {}, &Block::offset);
+  const auto superseded = std::ranges::unique(blocks_, {}, &BlockWrite::offset);
   blocks_.erase(superseded.begin(), superseded.end());
 }
 
@@ -43,7 +43,7 @@ size_t BlockWriter::MergeBlocks(size_t first, BufferList& data) const {
        end < blocks_.size() && (end - first) * kBlockSize < kMaxWriteSize &&
        blocks_[end].offset == blocks_[first].offset + (end - first) * kBlockSize;
        ++end) {
-    const Block& start = blocks_[run];
+    const BlockWrite& start = blocks_[run];
     const size_t run_size = (end - run) * kBlockSize;
     if (end > run && blocks_[end].source == start.source &&
         blocks_[end].source_offset == start.source_offset + run_size) {

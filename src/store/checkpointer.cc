@@ -95,7 +95,7 @@ Task<> Checkpointer::FinishRounds() {
     core_.throttle.OnSpaceFreed();
     // The freed spill extents return to the reserve before admission can see them as free.
     if (!round.freed_spill_extents.isEmpty()) {
-      core_.spill_extent_count -= round.freed_spill_extents.cardinality();
+      core_.region.ReturnToSpillReserve(round.freed_spill_extents.cardinality());
       co_await reclaimer_.Free(round.freed_spill_extents);
     }
     RoundResult finished = std::move(round);
@@ -116,7 +116,7 @@ Task<> Checkpointer::FinishRounds() {
 }
 
 void Checkpointer::RunCallbacks(RoundResult& round) {
-  core_.removed_replica_count -= round.removed_replica_count;
+  core_.region.RemoveSpillReserves(round.removed_replica_count);
   core_.WakeBlockedReplicas();
   for (Callback<>& callback : round.callbacks) callback();
   on_finished_();  // A copy may have waited for a free extent.

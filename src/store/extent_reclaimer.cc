@@ -23,7 +23,7 @@ void ExtentReclaimer::DiscardDeletedReplicas() {
 
 Task<> ExtentReclaimer::ScanFreeExtents(std::function<void()> on_freed) {
   const Superblock& superblock = core_.superblock;
-  ExtentAllocator& allocator = core_.allocator;
+  const ExtentAllocator& allocator = core_.region.GetAllocator();
   for (uint32_t extent = 0; extent < superblock.extent_count; ++extent) {
     if (!allocator.IsFree(extent)) continue;
     co_await Sleep(core_.loop, Duration::zero());
@@ -32,26 +32,17 @@ Task<> ExtentReclaimer::ScanFreeExtents(std::function<void()> on_freed) {
     if (!offset || *offset >= superblock.GetExtentOffset(superblock.extent_count)) break;
     extent = static_cast<uint32_t>((*offset - superblock.GetExtentOffset(0)) / kExtentSize);
     if (!allocator.IsFree(extent)) continue;
-    if (allocator.GetFreeCount() <= core_.GetUnusedSpillReserve()) break;
-    allocator.MarkUsed(extent);
-    co_await Discard(extent);
-    allocator.Free(extent);
+    if (core_.region.GetSpareCount() == 0) break;
+    co_await core_.region.DiscardFreeExtent(extent);
     core_.loop.CountEvent("store.free_extent_discarded");
     core_.WakeBlockedReplicas();
     on_freed();
   }
 }
 
-// A discard holds the file's lock, and on tmpfs the thread, so it covers only one extent.
-Task<> ExtentReclaimer::Discard(uint32_t extent) {
-  return core_.device.Discard(core_.superblock.GetExtentOffset(extent), kExtentSize);
-}
-
 Task<> ExtentReclaimer::Free(const Roaring& extents) {
   for (const uint32_t extent : extents) {
-    co_await Discard(extent);
-    core_.checksums.Remove(extent);
-    core_.allocator.Free(extent);
+    co_await core_.region.FreeExtent(extent);
     core_.loop.CountEvent("store.extent_freed");
   }
 }
@@ -65,7 +56,7 @@ Task<> ExtentReclaimer::DiscardReplica(std::shared_ptr<ReplicaRecord> replica) {
   core_.loop.CountEvent("store.deleted_replica_discarded");
   const ExtentMap& extents = replica->extents;
   for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1))
-    co_await Discard(extents.Find(*index)->extent);
+    co_await core_.region.DiscardExtent(extents.Find(*index)->extent);
   replica->ReportDeletion();
 }
 

@@ -33,7 +33,6 @@ class ExtentReclaimer {
   Task<> ScanFreeExtents(std::function<void()> on_freed);
   Task<> FreeAndNotify(Roaring extents, Callback<> done);
   Task<> DiscardReplica(std::shared_ptr<ReplicaRecord> replica);
-  Task<> Discard(uint32_t extent);
   void Enqueue(Task<> job);
   Task<> RunJobs();
 

@@ -73,7 +73,8 @@ Duration Flusher::GetBusyTime() const {
 bool Flusher::CanServeCopies(const ReplicaRecord& replica) const {
   if (replica.copy_requests.empty() || IsCopyBehindJournal(replica)) return false;
   const BlockCopyRequest& request = replica.copy_requests.front();
-  return request.copier->is_destroyed || core_.CanMapExtents(replica, request.GetWrittenRanges());
+  return request.copier->is_destroyed ||
+         core_.region.CanMapExtents(replica.extents, request.GetWrittenRanges());
 }
 
 Flusher::Urgency Flusher::GetRequestUrgency() {

@@ -72,12 +72,13 @@ Task<> Journal::StartWriting(JournalState state, uint64_t boot_count, bool has_d
 }
 
 void Journal::Touch(Batch& batch, ReplicaRecord& replica) {
-  if (std::exchange(replica.touched_batch_position, batch.position) != batch.position) {
-    replica.touch_index = batch.touches.size();
+  if (std::exchange(replica.journal_cursor.touched_batch_position_, batch.position) !=
+      batch.position) {
+    replica.journal_cursor.touch_index_ = batch.touches.size();
     batch.touches.emplace_back();
   }
-  batch.touches[replica.touch_index] = {&replica, replica.GetLastSeq(),
-                                        replica.journaled_commit_seq};
+  batch.touches[replica.journal_cursor.touch_index_] = {&replica, replica.GetLastSeq(),
+                                                        replica.journal_cursor.marked_commit_seq_};
 }
 
 uint64_t Journal::GetHead() const {
@@ -172,8 +173,8 @@ void Journal::AddParityToOpenBatch() {
 }
 
 void Journal::AddCommitRecord(ReplicaRecord& replica) {
-  if (replica.journaled_commit_seq == replica.commit_seq) return;
-  replica.journaled_commit_seq = replica.commit_seq;
+  if (replica.journal_cursor.marked_commit_seq_ == replica.commit_seq) return;
+  replica.journal_cursor.marked_commit_seq_ = replica.commit_seq;
   const ControlRecord record{
       .kind = RecordKind::kCommit, .replica_id = replica.id, .value = replica.commit_seq};
   Batch& batch = GetOpenBatch(GetStreamRecordSize(record), 0);
@@ -207,14 +208,14 @@ void Journal::AddControl(ReplicaRecord* replica, ControlRecord record) {
 }
 
 void Journal::ScheduleCommit(ReplicaRecord& replica) {
-  if (std::exchange(replica.has_pending_commit, true)) return;
+  if (std::exchange(replica.journal_cursor.has_pending_commit_, true)) return;
   pending_commits_.push_back(&replica);
   if (!commit_timer_.IsPending()) commit_timer_.Start(kCommitDelay);
 }
 
 void Journal::AddPendingCommits() {
   for (ReplicaRecord* replica : pending_commits_) {
-    replica->has_pending_commit = false;
+    replica->journal_cursor.has_pending_commit_ = false;
     AddCommitRecord(*replica);
   }
   pending_commits_.clear();
@@ -324,12 +325,12 @@ void Journal::OnBatchWritten(Batch& written_batch) {
     for (const auto& [replica, last_seq, commit_seq] : batch.touches) {
       replica->durable_seq = std::max(replica->durable_seq, last_seq);
       replica->MarkStable(commit_seq);
-      if (!std::exchange(replica->has_pending_notification, true))
+      if (!std::exchange(replica->journal_cursor.has_pending_notification_, true))
         advanced_replicas_.push_back(replica);
     }
   }
   for (ReplicaRecord* replica : advanced_replicas_) {
-    replica->has_pending_notification = false;
+    replica->journal_cursor.has_pending_notification_ = false;
     if (replica->observer != nullptr) replica->observer->OnDurable();
   }
   advanced_replicas_.clear();

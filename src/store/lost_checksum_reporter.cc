@@ -8,7 +8,7 @@ namespace walbd {
 
 LostChecksumReporter::LostChecksumReporter(StoreCore& core)
     : core_(core), pacer_(core.loop, core.statistics) {
-  core_.checksums.SetLossHandler([this](uint32_t extent) {
+  core_.region.GetChecksums().SetLossHandler([this](uint32_t extent) {
     pending_extents_.add(extent);
     if (tasks_.GetTaskCount() == 0) tasks_.Spawn(ReportExtents());
   });
@@ -34,14 +34,14 @@ Task<> LostChecksumReporter::ReportExtents() {
 
 Task<> LostChecksumReporter::ReportExtent(ReplicaRecord& replica, uint32_t logical_index) {
   const uint32_t extent = replica.extents.Find(logical_index)->extent;
-  co_await core_.checksums.Load(extent);
+  co_await core_.region.GetChecksums().Load(extent);
   pending_extents_.remove(extent);  // The load has added it again.
   const uint64_t first_block = uint64_t{logical_index} * kExtentBlocks;
   if (first_block + kExtentBlocks > replica.settings.block_count)
     co_await core_.checksum_rewriter.WaitForRoom(core_.loop, kExtentBlocks);
   const MappedExtent* mapped = replica.extents.Find(logical_index);
   if (replica.is_deleted || mapped == nullptr || mapped->extent != extent) co_return;
-  const ChecksumTable::Checksums checksums = core_.checksums.GetKnownChecksums(extent);
+  const ChecksumTable::Checksums checksums = core_.region.GetChecksums().GetKnownChecksums(extent);
   for (uint32_t index = 0; index < kExtentBlocks; ++index) {
     if (checksums[index] != core_.superblock.GetUnknownChecksum()) continue;
     const uint64_t block = first_block + index;

@@ -95,7 +95,8 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
 
 void Recovery::ApplyChecksumUpdates() {
   for (std::deque<ChecksumUpdate>& partition : checksum_updates_) {
-    for (; !partition.empty(); partition.pop_front()) core_.checksums.Apply(partition.front());
+    for (; !partition.empty(); partition.pop_front())
+      core_.region.GetChecksums().Apply(partition.front());
   }
 }
 
@@ -136,6 +137,7 @@ Status Recovery::ApplyReplicaCheckpoint(ReplicaCheckpoint& changes) {
 
 Status Recovery::ClaimExtents() {
   std::vector<bool> is_used(core_.superblock.extent_count);
+  uint64_t spill_extent_count = 0;
   const auto claim = [&is_used](uint32_t extent) {
     if (extent >= is_used.size() || is_used[extent]) return false;
     is_used[extent] = true;
@@ -149,10 +151,9 @@ Status Recovery::ClaimExtents() {
     for (auto index = extents.FindNextIndex(0); index; index = extents.FindNextIndex(*index + 1))
       is_valid &= claim(extents.Find(*index)->extent);
     if (!is_valid) return MakeInconsistencyError("the extent map", replica->id);
-    core_.spill_extent_count += spill_extents.size();
+    spill_extent_count += spill_extents.size();
   }
-  core_.allocator = ExtentAllocator(is_used);
-  core_.checksums.RemoveAllExcept(is_used);
+  core_.region.RestoreAllocation(is_used, core_.replicas.size(), spill_extent_count);
   return {};
 }
 
@@ -161,7 +162,8 @@ Task<Status> Recovery::LoadSpill(ReplicaRecord& replica) {
   replica.settings = base.settings;
   if (base.flushed_seq > 0) replica.epochs = {base.flushed_epoch};
   replica.freed_seq = replica.flushed_seq = replica.stable_seq = replica.commit_seq =
-      replica.journaled_commit_seq = base.flushed_seq;
+      base.flushed_seq;
+  replica.journal_cursor.SetMarkedCommitSeq(base.flushed_seq);
   const Buffer payloads = Buffer::Allocate(base.spill.extents.size() * kExtentSize);
   uint64_t size = 0;
   for (const LogEntry& entry : base.spill.entries) size += entry.checksums.size() * kBlockSize;
@@ -205,7 +207,7 @@ Status Recovery::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
   const LogEntry& entry = stored.entry;
   if (!ValidateEntryFields(entry, replica.GetLastPosition(), replica.settings.block_count) ||
       (entry.kind == EntryKind::kWrite &&
-       core_.CountUnmappedExtents(replica, {&entry.blocks, 1}) > core_.allocator.GetFreeCount())) {
+       CountUnmappedExtents(replica.extents, {&entry.blocks, 1}) > core_.region.GetFreeCount())) {
     return MakeInconsistencyError("an entry", replica.id);
   }
   core_.AddEntry(replica, std::move(stored));
@@ -344,7 +346,7 @@ Status Recovery::ApplyControl(const ControlRecord& record, Batch& batch) {
   if (!is_valid) return MakeInconsistencyError("a journal record", record.replica_id);
   if (record.kind == RecordKind::kCommit) {
     replica.Commit(record.value);
-    replica.journaled_commit_seq = replica.commit_seq;
+    replica.journal_cursor.SetMarkedCommitSeq(replica.commit_seq);
     replica.MarkStable(replica.commit_seq);
   } else {
     replica.Apply(record);
@@ -386,7 +388,7 @@ Task<Result<RecoveryResult>> Recovery::Run() {
     core_.loop.CountEvent("store.lost_checkpoint");
     status = MakeError(ErrorCode::kCorruption, "both copies of a checkpoint are damaged");
   }
-  if (status && core_.allocator.GetFreeCount() < core_.GetUnusedSpillReserve()) {
+  if (status && core_.region.GetFreeCount() < core_.region.GetUnusedSpillReserve()) {
     status = MakeError(ErrorCode::kCorruption, "the replicas exceed the block region");
   }
   if (!status) co_return std::unexpected(std::move(status.error()));

@@ -41,11 +41,11 @@ std::optional<uint32_t> ReplicaReader::LocateBlocks(std::span<const BlockRange> 
       const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks);
       if (mapped == nullptr) continue;
       const uint32_t extent = mapped->extent;
-      const ChecksumTable::Checksums* checksums = core_.checksums.Find(extent);
+      const ChecksumTable::Checksums* checksums = core_.region.GetChecksums().Find(extent);
       if (checksums == nullptr) {
         if (std::ranges::count(unreadable_extents, extent) == 0) return extent;
         if (std::exchange(known_extent, extent) != extent)
-          known_checksums = core_.checksums.GetKnownChecksums(extent);
+          known_checksums = core_.region.GetChecksums().GetKnownChecksums(extent);
         checksums = &known_checksums;
       }
       const uint64_t index = block % kExtentBlocks;
@@ -72,7 +72,7 @@ Task<> ReplicaReader::LoadPagesAndRead(std::vector<BlockRange> ranges, Callback<
     Locations locations;
     const std::optional<uint32_t> extent = LocateBlocks(ranges, unreadable_extents, locations);
     if (!extent) co_return StartRead(std::move(locations), std::move(done));
-    const bool is_loaded = co_await core_.checksums.Load(*extent);
+    const bool is_loaded = co_await core_.region.GetChecksums().Load(*extent);
     if (!is_loaded) unreadable_extents.push_back(*extent);
   }
 }
@@ -105,7 +105,7 @@ void ReplicaReader::StartRead(Locations&& block_locations, Callback<BlockData>&&
                   payload.data() + run_offset);
       continue;
     }
-    if (read->remaining_count++ == 0) read->on_device_done = core_.block_reads.Start();
+    if (read->remaining_count++ == 0) read->on_device_done = core_.region.StartRead();
     const Buffer run = payload.Slice(run_offset, offset - run_offset);
     core_.device.Read(location.offset, run,
                       [&core = core_, read, start = location.offset,
@@ -166,7 +166,7 @@ StoredHashMatch ReplicaReader::CompareStoredHash(uint64_t block, ByteSpan conten
       stored = dirty.hashes[index];
     }
   } else if (const MappedExtent* mapped = replica_.extents.Find(block / kExtentBlocks)) {
-    stored = core_.checksums.GetKnownChecksums(mapped->extent)[block % kExtentBlocks];
+    stored = core_.region.GetChecksums().GetKnownChecksums(mapped->extent)[block % kExtentBlocks];
   }
   if (stored == core_.superblock.GetDeferredChecksum()) return StoredHashMatch::kDeferred;
   if (stored == kHoleChecksum || stored == core_.superblock.GetUnknownChecksum() ||

@@ -44,8 +44,8 @@ void ReplicaRecord::Apply(const ControlRecord& record) {
                 !record.epochs.empty());
     entries.clear();
     epochs = {record.epochs.back()};
-    freed_seq = flushed_seq = stable_seq = commit_seq = journaled_commit_seq = durable_seq =
-        reset_seq = record.value;
+    freed_seq = flushed_seq = stable_seq = commit_seq = durable_seq = reset_seq = record.value;
+    journal_cursor.SetMarkedCommitSeq(record.value);
   }
 }
 

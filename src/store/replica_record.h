@@ -8,19 +8,18 @@
 #include <roaring/roaring.hh>
 #include <vector>
 
+#include "store/block_region.h"
 #include "store/block_set.h"
 #include "store/checkpoint_format.h"
 #include "store/dirty_map.h"
 #include "store/extent_map.h"
+#include "store/journal_cursor.h"
 #include "store/journal_format.h"
 #include "store/payload_hashes.h"
 #include "store/replica_log.h"
+#include "store/throttle_account.h"
 
 namespace walbd {
-
-// Extents that a replica's unstable entries may occupy: the current spill and the one it replaces.
-inline constexpr uint32_t kSpillExtentCount =
-    2 * DivideRoundingUp(kMaxUnstableBlocks, kExtentBlocks);
 
 // A pass over entries prefetches the table slots of this many together.
 inline constexpr uint64_t kPrefetchEntryCount = 32;
@@ -88,10 +87,12 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   LogPosition GetLastPosition() const {
     return {.epoch = epochs.empty() ? 0 : epochs.back().epoch, .seq = GetLastSeq()};
   }
-  StoredEntry& GetEntry(uint64_t seq) {
+  size_t GetEntryIndex(uint64_t seq) const {
     WALBD_CHECK(seq - freed_seq - 1 < entries.size());
-    return entries[seq - freed_seq - 1];
+    return seq - freed_seq - 1;
   }
+  StoredEntry& GetEntry(uint64_t seq) { return entries[GetEntryIndex(seq)]; }
+  const StoredEntry& GetEntry(uint64_t seq) const { return entries[GetEntryIndex(seq)]; }
 
   // Starts to load what the extent map and the dirty map hold for the first block of `entry`.
   void PrefetchSlots(const LogEntry& entry) const {
@@ -134,17 +135,9 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   uint64_t deletion_position = 0;  // The deletion is durable when the journal is, up to here.
   Callback<> on_deleted;           // Runs when the space of its extents has been returned.
   bool is_in_round = false;
-
-  // For the journal.
-  uint64_t touched_batch_position = UINT64_MAX;
-  size_t touch_index = 0;
-  bool has_pending_commit = false;
-  bool has_pending_notification = false;
-
-  // For admission.
-  int64_t virtual_time = 0;
-  bool is_throttled = false;
-  bool is_blocked = false;
+  bool is_blocked = false;  // It waits in StoreCore::blocked_replicas.
+  JournalCursor journal_cursor;
+  ThrottleAccount throttle_account{id, observer};
 
   // At the head.
   ReplicaSettings settings;
@@ -158,7 +151,6 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
   uint64_t flushed_seq = 0;
   uint64_t stable_seq = 0;
   uint64_t commit_seq = 0;
-  uint64_t journaled_commit_seq = 0;
   uint64_t durable_seq = 0;
   uint64_t released_seq = 0;
   uint64_t reset_seq = 0;  // The base of the last ResetLog.
@@ -183,16 +175,5 @@ struct ReplicaRecord : std::enable_shared_from_this<ReplicaRecord> {
     ReplicaCheckpoint changes;  // The optional parts of the next checkpoint.
   } base;
 };
-
-// Calls `visit(logical_index, index_in_extent, count)` for each extent that `blocks` overlaps.
-void VisitExtents(BlockRange blocks, auto visit) {
-  for (uint64_t block = blocks.first; block < blocks.GetEnd();) {
-    const auto index = static_cast<uint16_t>(block % kExtentBlocks);
-    const auto count =
-        static_cast<uint16_t>(std::min<uint64_t>(kExtentBlocks - index, blocks.GetEnd() - block));
-    visit(static_cast<uint32_t>(block / kExtentBlocks), index, count);
-    block += count;
-  }
-}
 
 }  // namespace walbd

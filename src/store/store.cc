@@ -174,8 +174,8 @@ Task<Status> DiskStore::Boot(StoreOptions options) {
   }
   if (!recovered) co_return std::unexpected(recovered.error());
   co_await core_.checkpoints.EraseUnreadableCheckpoint();
-  const Status erased = co_await EraseSignaturesInUnusedSpace(core_.device.GetRawDevice(),
-                                                              core_.superblock, core_.allocator);
+  const Status erased = co_await EraseSignaturesInUnusedSpace(
+      core_.device.GetRawDevice(), core_.superblock, core_.region.GetAllocator());
   if (!erased) co_return erased;
   header_.StartRepair(options.min_format_version);
   co_await header_.WaitUntilDurableOrOutOfSpace();
@@ -222,7 +222,7 @@ StoreStatistics DiskStore::GetStatistics() const {
   const Journal& journal = core_.journal;
   statistics.capacity_bytes = extent_count * kExtentSize;
   statistics.reserved_bytes = core_.GetReservedExtentCount() * kExtentSize;
-  statistics.allocated_bytes = (extent_count - core_.allocator.GetFreeCount()) * kExtentSize;
+  statistics.allocated_bytes = (extent_count - core_.region.GetFreeCount()) * kExtentSize;
   statistics.format_version = GetFormatVersion();
   statistics.replica_count = core_.replicas.size();
   statistics.max_replica_count = GetMaxReplicaCount();
@@ -255,7 +255,7 @@ StoreStatistics DiskStore::GetStatistics() const {
 
 std::string DiskStore::DescribeSpaceShortage() const {
   if (core_.device.IsWaitingForSpace()) return "its file system is full";
-  const bool is_full = core_.allocator.GetFreeCount() <= core_.GetUnusedSpillReserve() &&
+  const bool is_full = core_.region.GetSpareCount() == 0 &&
                        core_.GetReservedExtentCount() > core_.superblock.extent_count;
   return is_full ? "it is overcommitted and full" : "";
 }
@@ -283,7 +283,7 @@ Result<ReplicaLog*> DiskStore::CreateReplica(uint64_t replica_id, uint64_t block
   if (Status reserved = core_.CheckReservation(CountReservedExtents(block_count)); !reserved) {
     return std::unexpected(std::move(reserved.error()));
   }
-  if (core_.allocator.GetFreeCount() < core_.GetUnusedSpillReserve() + kSpillExtentCount) {
+  if (core_.region.GetSpareCount() < kSpillExtentCount) {
     return MakeError(ErrorCode::kNoSpace, "the block region is full");
   }
   StoredReplica& log = AddLog(core_.AddReplica(replica_id));

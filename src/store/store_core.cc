@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/checksum.h"
-
 namespace walbd {
 
 StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
@@ -13,35 +11,14 @@ StoreCore::StoreCore(EventLoop& event_loop, std::unique_ptr<Device> raw_device,
       superblock(stored_superblock),
       dirty_table(superblock.journal_size),
       device(loop, std::move(raw_device)),
-      checksums(loop, device, superblock, statistics),
-      checkpoints(loop, device, superblock, header, checksums),
+      region(loop, device, superblock, statistics),
+      checkpoints(loop, device, superblock, header, region.GetChecksums()),
       journal(loop, device, superblock, header, std::move(on_durable)),
       throttle(loop, journal, superblock.journal_size) {}
 
 ReplicaRecord& StoreCore::AddReplica(uint64_t replica_id) {
+  region.AddSpillReserve();
   return *replicas.emplace_back(std::make_shared<ReplicaRecord>(replica_id, dirty_table));
-}
-
-bool StoreCore::CanMapExtents(const ReplicaRecord& replica,
-                              std::span<const BlockRange> blocks) const {
-  const uint64_t free_count = allocator.GetFreeCount();
-  const uint64_t spare_count = free_count - std::min(free_count, GetUnusedSpillReserve());
-  // An entry of one range rarely needs the lookups.
-  return (blocks.size() == 1 && blocks.front().count <= spare_count) ||
-         CountUnmappedExtents(replica, blocks) <= spare_count;
-}
-
-uint64_t StoreCore::CountUnmappedExtents(const ReplicaRecord& replica,
-                                         std::span<const BlockRange> blocks) {
-  uint64_t unmapped_count = 0;
-  uint32_t previous_index = kNoExtent;
-  for (const BlockRange& range : blocks) {
-    VisitExtents(range, [&](uint32_t logical_index, uint16_t, uint16_t) {
-      if (std::exchange(previous_index, logical_index) == logical_index) return;
-      if (replica.extents.Find(logical_index) == nullptr) ++unmapped_count;
-    });
-  }
-  return unmapped_count;
 }
 
 uint64_t StoreCore::GetReservedExtentCount() const {
@@ -64,17 +41,10 @@ Status StoreCore::CheckReservation(uint64_t extent_count) const {
                    extent_count * kExtentSize, reserved_count * kExtentSize, limit * kExtentSize);
 }
 
-MappedExtent& StoreCore::MapExtent(ReplicaRecord& replica, uint32_t logical_index) {
-  if (MappedExtent* mapped = replica.extents.Find(logical_index)) return *mapped;
-  const uint32_t extent = allocator.Allocate();
-  checksums.Apply({extent, 0, kExtentBlocks, kHoleChecksum});
-  return replica.extents.Insert(logical_index, extent);
-}
-
 void StoreCore::AddEntry(ReplicaRecord& replica, StoredEntry&& stored) {
   if (stored.entry.kind == EntryKind::kWrite) {
     VisitExtents(stored.entry.blocks, [&](uint32_t logical_index, uint16_t, uint16_t) {
-      ++MapExtent(replica, logical_index).pending_write_count;
+      ++region.MapExtent(replica.extents, logical_index).pending_write_count;
     });
   }
   replica.AddEntry(std::move(stored));

@@ -1,15 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <list>
 #include <memory>
 #include <vector>
 
+#include "store/block_region.h"
 #include "store/checkpoint_log.h"
 #include "store/checksum_rewriter.h"
-#include "store/checksum_table.h"
 #include "store/device_io.h"
-#include "store/extent_allocator.h"
 #include "store/journal.h"
 #include "store/replica_record.h"
 #include "store/retention_window.h"
@@ -26,19 +26,13 @@ struct StoreCore {
 
   ReplicaRecord& AddReplica(uint64_t replica_id);
 
-  // Whether the extents that `blocks` lacks can be allocated without using the spill reserve.
-  bool CanMapExtents(const ReplicaRecord& replica, std::span<const BlockRange> blocks) const;
-  // `blocks` is ascending.
-  static uint64_t CountUnmappedExtents(const ReplicaRecord& replica,
-                                       std::span<const BlockRange> blocks);
   uint64_t GetReservedExtentCount() const;
   // Checks that `extent_count` more extents can be promised to replicas.
   Status CheckReservation(uint64_t extent_count) const;
-  uint64_t GetUnusedSpillReserve() const {
-    const uint64_t reserve = (replicas.size() + removed_replica_count) * kSpillExtentCount;
-    return reserve - std::min(reserve, spill_extent_count);
+  // The flushed entries before this journal position are freed.
+  uint64_t GetRetainedPosition() const {
+    return std::max(journal.GetIntactPosition(), retention.GetStartPosition());
   }
-  MappedExtent& MapExtent(ReplicaRecord& replica, uint32_t logical_index);
   // Maps the entry's extents and appends it to the replica in memory.
   void AddEntry(ReplicaRecord& replica, StoredEntry&& stored);
 
@@ -56,20 +50,14 @@ struct StoreCore {
   std::list<std::shared_ptr<ReplicaRecord>> uncheckpointed_removals;
   StoreDevice device;
   StoreHeader header{loop, device, superblock};
-  ChecksumTable checksums;
+  BlockRegion region;
   ChecksumRewriter checksum_rewriter;
   CheckpointLog checkpoints;
   Journal journal;
   Throttle throttle;
   RetentionWindow retention{journal.GetMaxEntryCount()};
-  ExtentAllocator allocator;  // Recovery sets it.
   double overcommit_ratio = 1;
-  uint64_t spill_extent_count = 0;
-  // Replicas that left `replicas` after the last durable checkpoint. Recovery needs their reserve.
-  uint64_t removed_replica_count = 0;
   JournalState flushed_state;  // At the flusher's position.
-  OperationCounter
-      block_reads;  // Of the block region. Each flush round waits for the earlier ones.
   std::vector<std::shared_ptr<ReplicaRecord>> blocked_replicas;
   WorkPacer flush_pacer{loop, statistics};
 };

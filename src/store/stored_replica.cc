@@ -26,7 +26,8 @@ class StoredCopier final : public ReplicaLog::Copier {
   bool IsWaitingForSpace() const override {
     if (record_.copy_requests.empty()) return false;
     const BlockCopyRequest& request = record_.copy_requests.front();
-    return request.copier == state_ && !core_.CanMapExtents(record_, request.GetWrittenRanges());
+    return request.copier == state_ &&
+           !core_.region.CanMapExtents(record_.extents, request.GetWrittenRanges());
   }
 
   void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) override {
@@ -63,7 +64,7 @@ void StoredReplica::Delete(Callback<> done) {
   record_.observer = nullptr;
   record_.copy_requests.clear();
   record_.flush_requests.clear();
-  core_.throttle.Remove(record_);
+  core_.throttle.Remove(record_.throttle_account);
   flusher_.OnRequest();
 }
 
@@ -77,11 +78,12 @@ bool StoredReplica::TryAdmitEntry(const LogEntry& entry, bool may_use_reserve) {
              core_.journal.GetEntryCount() >= core_.journal.GetMaxEntryCount()) {
     core_.loop.CountEvent("store.entry_limit");
     core_.journal.AddPendingCommits();
-  } else if (entry.kind == EntryKind::kWrite && !core_.CanMapExtents(record_, {&entry.blocks, 1})) {
+  } else if (entry.kind == EntryKind::kWrite &&
+             !core_.region.CanMapExtents(record_.extents, {&entry.blocks, 1})) {
     core_.loop.CountEvent("store.no_free_extent");
   } else {
     return (may_use_reserve && core_.throttle.FitsInReserve(cost)) ||
-           core_.throttle.TryAdmit(record_, cost);
+           core_.throttle.TryAdmit(record_.throttle_account, cost);
   }
   core_.BlockReplica(record_);
   return false;

@@ -71,28 +71,28 @@ Duration Throttle::GetBlockTime() const {
       std::chrono::duration<double>(slowdown * flush_seconds_ / flushed_blocks_));
 }
 
-bool Throttle::TryAdmit(ReplicaRecord& replica, uint32_t cost) {
-  if (replica.is_throttled) return false;
+bool Throttle::TryAdmit(ThrottleAccount& account, uint32_t cost) {
+  if (account.is_waiting_) return false;
   const TimePoint now = loop_.GetTime();
   const Duration block_time = GetBlockTime();
   const Duration burst_time = ComputeBurstTime(block_time);
-  replica.virtual_time = std::max(replica.virtual_time, virtual_time_ - kMaxCreditBlocks);
+  account.virtual_time_ = std::max(account.virtual_time_, virtual_time_ - kMaxCreditBlocks);
   const bool is_below_share =
-      replica.virtual_time + cost <= virtual_time_ &&
+      account.virtual_time_ + cost <= virtual_time_ &&
       next_admission_time_ <= now + burst_time + kMaxDebtBlocks * block_time;
-  const bool has_turn = granted_replica_ == &replica || is_below_share ||
+  const bool has_turn = granted_account_ == &account || is_below_share ||
                         (waiting_.empty() && next_admission_time_ <= now + burst_time);
   if (has_turn && HasSpace()) {
-    if (granted_replica_ == &replica) granted_replica_ = nullptr;
-    if (waiting_.empty()) virtual_time_ = std::max(virtual_time_, replica.virtual_time);
-    replica.virtual_time += cost;
+    if (granted_account_ == &account) granted_account_ = nullptr;
+    if (waiting_.empty()) virtual_time_ = std::max(virtual_time_, account.virtual_time_);
+    account.virtual_time_ += cost;
     admitted_blocks_ += cost;
     next_admission_time_ = std::max(next_admission_time_, now) + cost * block_time;
     return true;
   }
-  if (waiting_.empty() && granted_replica_ == nullptr) waiting_since_ = now;
-  replica.is_throttled = true;
-  waiting_.emplace(std::pair(replica.virtual_time, replica.id), &replica);
+  if (waiting_.empty() && granted_account_ == nullptr) waiting_since_ = now;
+  account.is_waiting_ = true;
+  waiting_.emplace(std::pair(account.virtual_time_, account.replica_id_), &account);
   if (!grant_timer_.IsPending()) grant_timer_.Defer();
   return false;
 }
@@ -104,21 +104,21 @@ void Throttle::GrantTurns() {
   total_delay_ += now - std::exchange(waiting_since_, now);
   const Duration burst_time = ComputeBurstTime(GetBlockTime());
   while (!waiting_.empty() && HasSpace() && next_admission_time_ <= now + burst_time) {
-    ReplicaRecord& replica = *waiting_.extract(waiting_.begin()).mapped();
-    replica.is_throttled = false;
-    virtual_time_ = std::max(virtual_time_, replica.virtual_time);
-    granted_replica_ = &replica;
-    if (replica.observer != nullptr) replica.observer->OnAdmissionReady();
-    granted_replica_ = nullptr;
+    ThrottleAccount& account = *waiting_.extract(waiting_.begin()).mapped();
+    account.is_waiting_ = false;
+    virtual_time_ = std::max(virtual_time_, account.virtual_time_);
+    granted_account_ = &account;
+    if (account.observer_ != nullptr) account.observer_->OnAdmissionReady();
+    granted_account_ = nullptr;
   }
   grant_timer_.Stop();
   if (!waiting_.empty() && HasSpace())
     grant_timer_.Start(next_admission_time_ - now - burst_time / 2);
 }
 
-void Throttle::Remove(ReplicaRecord& replica) {
-  if (std::exchange(replica.is_throttled, false))
-    waiting_.erase({replica.virtual_time, replica.id});
+void Throttle::Remove(ThrottleAccount& account) {
+  if (std::exchange(account.is_waiting_, false))
+    waiting_.erase({account.virtual_time_, account.replica_id_});
 }
 
 uint32_t Throttle::GetWindowBlocks() const {

@@ -7,7 +7,7 @@
 
 #include "io/event_loop.h"
 #include "store/journal.h"
-#include "store/replica_record.h"
+#include "store/throttle_account.h"
 
 namespace walbd {
 
@@ -22,12 +22,12 @@ class Throttle {
   Throttle(EventLoop& loop, const Journal& journal, uint64_t journal_size);
 
   // If it returns false, the replica's observer is called when it is the replica's turn.
-  bool TryAdmit(ReplicaRecord& replica, uint32_t cost);
+  bool TryAdmit(ThrottleAccount& account, uint32_t cost);
   // Whether an entry of `cost` leaves half of the space that TryAdmit keeps for control records.
   bool FitsInReserve(uint32_t cost) const;
   // Whether the free space exceeds the reserve for deletions.
   bool HasSpaceForAttach() const;
-  void Remove(ReplicaRecord& replica);
+  void Remove(ThrottleAccount& account);
   uint32_t GetWindowBlocks() const;
 
   // The flusher advanced to about `position`, and passed entries with a total cost of `block_count`
@@ -57,9 +57,9 @@ class Throttle {
   uint64_t flush_position_ = 0;
   TimePoint next_admission_time_;
   int64_t virtual_time_ = 0;
-  absl::btree_map<std::pair<int64_t, uint64_t>, ReplicaRecord*>
+  absl::btree_map<std::pair<int64_t, uint64_t>, ThrottleAccount*>
       waiting_;  // By virtual time and id.
-  ReplicaRecord* granted_replica_ = nullptr;
+  ThrottleAccount* granted_account_ = nullptr;
   TimePoint waiting_since_;
   Duration total_delay_{};
   Timer grant_timer_;
