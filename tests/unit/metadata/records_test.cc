@@ -60,7 +60,7 @@ TEST(Records, InvalidUtf8InAFailureTextIsEncodable) {
 }
 
 TEST(Records, NewerVersionIsUnsupportedAndUnknownFieldIsIgnored) {
-  EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 4})").error().code, ErrorCode::kUnsupported);
+  EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 5})").error().code, ErrorCode::kUnsupported);
   EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 1, "id": "ff", "x": 0})")->cluster_id, 255);
 }
 
