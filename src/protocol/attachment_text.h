@@ -8,9 +8,10 @@
 
 namespace walbd {
 
-// For example "host1 (VM process 4242)".
-inline std::string FormatAttachment(const Attachment& attachment) {
-  return fmt::format("{} (VM process {})", attachment.gateway_name, attachment.vm.process_id);
+// For example "host1 (VM process 4242)" or "host1 (attachment cinder-7)".
+inline std::string FormatHolder(const Holder& holder) {
+  return holder.vm ? fmt::format("{} (VM process {})", holder.gateway_name, holder.vm->process_id)
+                   : fmt::format("{} (attachment {})", holder.gateway_name, holder.name);
 }
 
 }  // namespace walbd

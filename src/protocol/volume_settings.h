@@ -26,12 +26,17 @@ struct Handover {
   std::string destination_name;
   uint64_t generation = 0;  // Of the layout that started it. It identifies the handover.
   bool adds_grant = false;  // The destination had no grant before, and loses it on cancellation.
+  // Admits one incoming VM at the destination without a check of its version. Format version 4.
+  bool is_unverified = false;
 
   bool operator==(const Handover&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.destination_name, self.generation);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.adds_grant); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.adds_grant);
+    visit(160, self.is_unverified);
+  }
 };
 
 // A request to end the grant of one gateway, or all grants.

@@ -18,15 +18,6 @@ struct AllocationExtent {
   bool operator==(const AllocationExtent&) const = default;
 };
 
-// A step in the live migration of a VM away from its session.
-enum class MigrationStep : uint8_t {
-  kNone,
-  kBacklog,     // Requests from before the connection run. The guest may have migrated with them.
-  kPreCopy,     // The guest runs, and the destination will receive what it changes.
-  kSwitchover,  // Pre-copy has stopped, and the destination may have the guest's final state.
-  kResumed,     // The guest runs outside any migration, which outdates an earlier switchover.
-};
-
 // An attached volume as front ends see it. Offsets and sizes are bytes of any alignment. The caller
 // validates that a request is nonempty and within the volume, and that a read or write has at most
 // kMaxRequestSize bytes, and bounds the requests that it has outstanding.
@@ -52,8 +43,6 @@ class Volume {
   // Returns consecutive extents that cover a nonempty prefix of the range.
   virtual void GetAllocation(uint64_t offset, uint64_t size,
                              Callback<std::vector<AllocationExtent>> done) = 0;
-  // After kSwitchover, and until kPreCopy, a write or kResumed fences the recorded destination.
-  virtual void ReportMigrationStep(MigrationStep /*step*/) {}
 };
 
 }  // namespace walbd

@@ -10,80 +10,44 @@
 #include "protocol/layout.h"
 #include "protocol/store_client.h"
 #include "protocol/writer_messages.h"
+#include "writer/ownership_request.h"
 #include "writer/volume.h"
 
 namespace walbd {
-
-// What a session does with the ownership record. Only a kServe session takes requests.
-enum class AttachPurpose : uint8_t {
-  kServe,
-  kRegisterDestination,  // Records `vm` as the destination of the open handover.
-  kRelease,              // Ends the record of `vm`.
-  kRevoke,               // Ends the record, and fences the VM or the plain client that has it.
-};
-
-// Whether the first write of a handover's destination waits until the source VM has reported a
-// switchover or has lost its attachment. Without a report, the source may have resumed and written.
-enum class SwitchoverRule : uint8_t {
-  kNone,
-  kRequiredIfConnected,  // A source that reports switchovers cannot do so while it has no session.
-  kRequired,
-};
 
 // The callbacks run from the event loop. on_attached and on_stopped may destroy the writer.
 struct WriterOptions {
   VolumeLayout layout;  // Valid.
   AttachMode mode = AttachMode::kClient;
-  std::string owner_name;  // Shown to other sessions that are refused.
-  // The virtual machine that this session serves. The attach records it on the replicas, and no
-  // other client session attaches until that record ends. Absent for a plain client.
-  std::optional<VmIdentity> vm;
-  // `vm` has been served before, so the session attaches only if the record still names it.
-  bool resumes_attachment = false;
-  // `vm` may be a migrated or restored guest, whose caches may be outdated. It attaches only as the
-  // destination of a handover that is not complete, and never by a takeover.
-  bool requires_handover = false;
-  // A plain client cannot be the source of `vm`, so the registration as a destination fences one.
-  bool excludes_plain_source = false;
-  // If present, the only handover that `vm` may be the destination of, or 0 for none.
-  std::optional<uint64_t> handover_generation;
-  // `vm` has missed no write while this is the record's `last_writer_session_id`. Until that
-  // changes, `resumes_attachment` does not keep it from a free volume.
-  std::optional<uint64_t> known_writer_session_id;
-  SwitchoverRule switchover_rule = SwitchoverRule::kNone;
-  bool has_waiting_write = false;  // kRegisterDestination records that `switchover_rule` holds one.
-  // The waiting write proves that the source was stopped while the log ended at this seq. If only
-  // epoch starts follow it, kRegisterDestination records a switchover.
-  std::optional<uint64_t> source_inactive_seq;
-  bool is_read_only = false;  // Until AllowWrites. See Writer::GetLastWriterSessionId.
-  bool serves_read_only_vms = false;
-  // The cluster may have a process of release 0.2, which drops the ownership record's extensions.
-  bool may_lose_record_extensions = false;
-  // The cluster is known to have left kFirstFormatVersion, even if no member's store has.
-  bool has_cluster_switched = false;
-  // kRelease fences the destination of this handover, which would otherwise succeed `vm`.
-  uint64_t fenced_handover_generation = 0;
-  MigrationStep migration_step = MigrationStep::kNone;  // Until an attach has committed it.
-  // See OwnershipRecord::HasUnsyncedLog. If absent, the attach keeps the record's value.
-  std::optional<bool> has_unsynced_log;
+  std::string owner_name;  // The gateway's name. It is shown to other sessions that are refused.
+  // The VM or the named attachment that this session serves. Absent for a plain client. The attach
+  // makes a VM a holder, which it remains after the session. Each holder has its own session, and
+  // the sessions of one volume need not know of each other.
+  std::optional<HolderRequest> holder;
+  // If present, the session takes no requests, and on_attached reports that the change has
+  // committed. `mode` is kClient: the command displaces other sessions as far as it needs to.
+  std::optional<OwnershipCommand> command;
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;
-  AttachPurpose purpose = AttachPurpose::kServe;
-  std::optional<std::string> revoked_gateway_name;  // Limits kRevoke to the VMs of one gateway.
 
-  // The first attach has committed. Requests may be submitted from now on. Without a quorum the
-  // writer keeps trying, and neither callback runs.
+  // Requests may be submitted from now on. Without a quorum the writer keeps trying, and neither
+  // callback runs.
   Callback<> on_attached;
   // The writer has stopped for good. With kConflict, another client has the volume (the message
   // names it) or has written to it since. With kPermissionDenied, a new session would be refused
-  // too: `vm` has lost the volume, or the gateway has no grant. Outstanding requests never
+  // too: `holder` has lost the volume, or the gateway has no grant. Outstanding requests never
   // complete. The owner closes its client connections and destroys the writer.
   Callback<Error> on_stopped;
-  // Optional. The replicas' record names `vm`. It runs before on_attached, or later for a
-  // handover's destination and in a cluster that does not keep records yet.
-  Callback<> on_attachment_recorded;
+  // Required for a VM. It replaces the disk's saved GuestState, whose origin is then kKnown, and
+  // runs `done` from the writer's event loop once that is durable. `done` is safe to run after the
+  // writer's destruction, and an error stops the session. A writer has one call outstanding, and
+  // the calls of successive writers must take effect in order.
+  //
+  // The writer saves the volume's version before it serves the guest's first read, and a new
+  // version before it commits it. So the saved state is current whenever the gateway crashes.
+  std::move_only_function<void(GuestState, Callback<Status> done)> save_guest;
   // Optional. Whether there is proof that a VM which the record names with this session's
-  // `owner_name` has exited. The session then replaces that record.
+  // `owner_name` has exited. The session then removes that holder.
   std::move_only_function<bool(const VmIdentity&)> is_vm_gone;
   // Optional. Members do not know their replicas, so the layout may be outdated or the volume
   // deleted. It runs at most once a second. The owner looks the volume up and calls UpdateLayout.
@@ -104,27 +68,33 @@ struct WriterOptions {
 // members catch up. Destroying it releases the volume. `client` outlives it.
 class Writer : public Volume {
  public:
-  // A kClient session of a handover's destination starts in standby: see standby_writer.h.
+  // See holder_writer.h for a session with `options.holder`, and handover_writer.h for that of a
+  // plain client at a handover's destination.
   static std::unique_ptr<Writer> Create(StoreClient& client, WriterOptions options);
 
   virtual const VolumeLayout& GetLayout() const = 0;
   // `layout` is valid. It is ignored unless it supersedes the present one.
   virtual void UpdateLayout(const VolumeLayout& layout) = 0;
-  // Ends the record of the session's VM, which has exited or unplugged the disk. It may be called
-  // once, in any state. Outstanding requests are dropped, none may follow, and on_attached and
-  // on_stopped no longer run. `done` runs when the record does not name the VM, or the gateway has
-  // no grant, and may destroy the writer. Destroying the writer without this call keeps the record.
-  virtual void EndAttachment(Callback<> done) = 0;
-  // Changes whenever a client session without `is_read_only` attaches. Valid after on_attached. It
-  // is 0 while the volume has no ownership record.
-  virtual uint64_t GetLastWriterSessionId() const = 0;
-  // Returns a committed seq that every later read reflects, if the session knows one.
-  virtual std::optional<uint64_t> GetCommitSeq() const { return std::nullopt; }
-  // Fails if the last known ownership record would stop the session after AllowWrites. Valid after
-  // on_attached.
-  virtual Status CheckWritesAllowed() { return {}; }
-  // Clears `is_read_only`. No later write takes effect before the replicas know that.
-  virtual void AllowWrites() = 0;
+  // The reason for the error that on_stopped has reported.
+  virtual RefusalReason GetRefusalReason() const = 0;
+
+  // The next four functions require `holder.vm`, and may be called in any state.
+
+  // Whether the last record that the session has seen names its VM.
+  virtual bool IsHolder() const { return false; }
+  // Gives an incoming VM its guest's state, which the caller has already saved with origin kKnown.
+  // Later requests wait for the join. `on_joined` runs when the VM is a holder, and on_stopped if
+  // it is refused. Without a quorum neither runs.
+  virtual void LoadGuest(GuestState /*guest*/, Callback<> /*on_joined*/) {}
+  // Returns the state that goes into a migration or a saved state. The next write commits a version
+  // that the result does not contain.
+  virtual GuestState SaveGuest() { return {}; }
+  // Removes the VM, which has exited or unplugged the disk, from the holders. It may be called
+  // once. Outstanding requests are dropped, none may follow, and on_attached and on_stopped no
+  // longer run. `done` runs when the record does not name the VM, or the gateway has no grant, and
+  // may destroy the writer. Destroying the writer without this call keeps the holder.
+  virtual void EndAttachment(Callback<> /*done*/) {}
+
   // Describes what outstanding requests are waiting for, for a slow-request log line.
   virtual std::string DescribeState() const = 0;
   // The most committed entries that one voter has not reported as durable. It ignores a voter that
