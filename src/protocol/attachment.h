@@ -30,6 +30,12 @@ struct VolumeVersion {
   static void VisitFields(auto& self, auto& visit) { visit(self.high, self.low); }
 };
 
+// Returns a random version. `random_source` has GenerateRandom, as an EventLoop does.
+VolumeVersion GenerateVersion(auto& random_source, bool is_format_4) {
+  return {.high = is_format_4 ? random_source.GenerateRandom() : 0,
+          .low = random_source.GenerateRandom() | 1};
+}
+
 // What a guest knows of one volume. Its gateway saves it, and it migrates with the guest.
 struct GuestState {
   uint64_t attachment_id = 0;  // Random and nonzero. Drawn when the guest first opens the disk.
@@ -91,6 +97,7 @@ struct OwnershipRecord {
   VolumeVersion GetVersion() const;
   std::vector<Holder> ListHolders() const { return GetAttachments().holders; }
   bool HasHolders() const { return !ListHolders().empty(); }
+  std::vector<std::string> ListGatewayNames() const;  // Each once.
   bool NamesGateway(std::string_view gateway_name) const;
   // Whether a command of release 0.3 has fenced `vm`, and the version has not changed since.
   bool IsFencedWithoutVersion(const VmIdentity& vm) const;

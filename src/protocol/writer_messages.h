@@ -96,6 +96,7 @@ struct AttachReply {
   // Empty unless a replica without `ownership` would refuse it from this writer.
   OwnershipProof ownership_proof;
   LogPosition deferral_position;  // See ReplicaMetadata.
+  bool accepts_holders = false;   // The store has format version 4, and so has the cluster.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.last_position, self.epochs, self.is_resyncing, self.is_unconfirmed,
@@ -108,6 +109,7 @@ struct AttachReply {
     visit(4, self.is_unverified);
     visit(20, self.deferral_position);
     visit(39, self.ownership_proof);
+    visit(160, self.accepts_holders);
   }
 };
 
@@ -133,12 +135,16 @@ struct Rejection {
   bool is_owner_established = false;   // kOwned: the owner has won its attach.
   std::optional<VolumeLayout> layout;  // kStaleLayout.
   OwnershipRecord ownership;           // kStaleEpoch and kOwned.
+  bool accepts_holders = false;        // See AttachReply.
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.request_id, self.reason, self.promised_epoch, self.last_epoch, self.owner_name,
           self.is_owner_established, self.layout);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.ownership); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.ownership);
+    visit(160, self.accepts_holders);
+  }
 };
 
 // What the writer knows about the whole volume.

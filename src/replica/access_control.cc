@@ -81,6 +81,8 @@ AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& reques
                            const ReplicaStatus& status) {
   if (request.mode != AttachMode::kForced) return request.mode;
   const bool may_force = request.layout.settings.IsHandoverDestination(peer.name) ||
+                         status.ownership.HasHolders() ||
+                         status.ownership.legacy.has_had_read_only_vm ||
                          status.ownership.NamesGateway(peer.name) || status.owner_name == peer.name;
   return may_force ? AttachMode::kForced : AttachMode::kClient;
 }
@@ -104,10 +106,7 @@ OwnershipProof CreateOwnershipProof(const PeerIdentity& peer, const ReplicaCore&
                                                  peer.name, record)) {
     return {};
   }
-  OwnershipProof proof;
-  if (record.attachment) proof.gateway_names.push_back(record.attachment->gateway_name);
-  if (record.destination)
-    proof.gateway_names.push_back(record.destination->attachment.gateway_name);
+  OwnershipProof proof{.gateway_names = record.ListGatewayNames()};
   proof.signature = SignGatewayNames(proof.gateway_names, core);
   return proof;
 }

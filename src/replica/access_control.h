@@ -29,7 +29,7 @@ std::optional<RejectionReason> FindAccessRefusal(const PeerIdentity& peer,
 bool IsSessionOfAnotherGateway(const PeerIdentity& peer, const AttachRequest& request,
                                const ReplicaStatus& status);
 // Returns the mode in which the replica handles `request`. A gateway displaces another
-// gateway's session only as a handover's destination, or as the gateway of the recorded VM.
+// gateway's session only as a handover's destination, or to join or leave the volume's holders.
 AttachMode LimitAttachMode(const PeerIdentity& peer, const AttachRequest& request,
                            const ReplicaStatus& status);
 

@@ -19,7 +19,6 @@ namespace {
 
 // Several times what a writer has outstanding.
 constexpr uint64_t kMaxReadingBlocks = 16384;
-constexpr size_t kMaxEncodedOwnershipSize = 4 * kKiB;
 
 }  // namespace
 
@@ -40,6 +39,7 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
   // The alert on this event lasts for as long as the replica does.
   if (IsDiverged()) core_.loop.CountEvent("replica.diverged");
   log.SetObserver(this);
+  if (!AcceptsHolders()) tasks_.Spawn(RestartReaderAfterSwitch());
   if (!CanSaveOwnership()) tasks_.Spawn(RestartWriterAfterUpgrade());
 }
 
@@ -127,7 +127,7 @@ uint64_t Replica::GetLastSessionId() const {
 
 // The ownership record protects a VM.
 void Replica::ReserveForLastSession(Duration timeout) {
-  if (core_.metadata.ownership.attachment || GetLastSessionId() == 0) return;
+  if (core_.metadata.ownership.HasHolders() || GetLastSessionId() == 0) return;
   reservation_deadline_ = std::max(reservation_deadline_, core_.loop.GetTime() + timeout);
 }
 
@@ -174,6 +174,7 @@ Rejection Replica::MakeRejection(uint64_t request_id, RejectionReason reason) co
   if (reason == RejectionReason::kStaleLayout) rejection.layout = core_.metadata.layout;
   if (reason == RejectionReason::kStaleEpoch || reason == RejectionReason::kOwned) {
     rejection.ownership = core_.metadata.ownership;
+    rejection.accepts_holders = AcceptsHolders();
   }
   if (reason == RejectionReason::kOwned && claim_) {
     rejection.owner_name = claim_->owner_name;
@@ -204,6 +205,18 @@ bool Replica::CanSaveOwnership() const {
 Task<> Replica::RestartWriterAfterUpgrade() {
   co_await core_.context.GetStore().WaitForFormatVersion(kExtensibleFormatVersion);
   RestartWriter(RejectionReason::kStaleEpoch);
+}
+
+bool Replica::AcceptsHolders() const {
+  return core_.context.GetStore().GetFormatVersion() > kIntegrityFormatVersion;
+}
+
+// The next epoch converts the ownership record, and records the read-only VMs that are running.
+Task<> Replica::RestartReaderAfterSwitch() {
+  co_await core_.context.GetStore().WaitForFormatVersion(kIntegrityFormatVersion + 1);
+  if (core_.metadata.ownership.legacy.has_had_read_only_vm) {
+    RestartWriter(RejectionReason::kStaleEpoch);
+  }
 }
 
 void Replica::ReleaseClaim() {
@@ -307,7 +320,8 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .earlier_epochs = GetEarlierEpochs(),
                           .is_unverified = core_.metadata.is_unverified,
                           .ownership_proof = CreateOwnershipProof(writer.link->peer, core_),
-                          .deferral_position = deferral_position});
+                          .deferral_position = deferral_position,
+                          .accepts_holders = AcceptsHolders()});
 }
 
 EpochHistory Replica::GetEarlierEpochs() const {
@@ -551,7 +565,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     if (ownership.epoch == 0 && CanSaveOwnership()) {
       ownership.epoch = GetEpochAfterForcedRecovery(request.layout.generation);
     }
-    ownership.ApplyForcedRecovery(request.layout.generation);
+    ownership.ApplyForcedRecovery(GenerateVersion(core_.loop, ownership.attachments.has_value()));
     core_.metadata.promised_epoch = std::max(
         core_.metadata.promised_epoch, GetEpochAfterForcedRecovery(request.layout.generation));
     core_.metadata.deferral_position = {};  // Its deferred blocks now count as lost.
@@ -584,10 +598,10 @@ Status Replica::PrepareDeletion(const DeleteReplicaRequest& request) {
                      core_.metadata.layout.name, claim_->owner_name);
   }
   const OwnershipRecord& ownership = core_.metadata.ownership;
-  const Attachment* holder = ownership.FindHolder();
-  if (holder != nullptr && ownership.epoch > request.ownership_epoch && !request.force) {
+  const std::vector<Holder> holders = ownership.ListHolders();
+  if (!holders.empty() && ownership.epoch > request.ownership_epoch && !request.force) {
     return MakeError(ErrorCode::kConflict, "volume {} is attached by {}",
-                     core_.metadata.layout.name, FormatAttachment(*holder));
+                     core_.metadata.layout.name, FormatHolder(holders.front()));
   }
   RejectWriter(RejectionReason::kUnknownReplica);
   return {};

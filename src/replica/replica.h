@@ -104,6 +104,8 @@ class Replica : private ReplicaLog::Observer {
   // Calls RejectWriter, and cancels the reply to a promise that is not yet durable.
   void RestartWriter(RejectionReason reason);
   bool CanSaveOwnership() const;
+  bool AcceptsHolders() const;
+  Task<> RestartReaderAfterSwitch();
   Task<> RestartWriterAfterUpgrade();
   Status AdoptLayout(const VolumeLayout& layout);
   void ReportInvalidSignature(const VolumeLayout& layout);

@@ -57,29 +57,28 @@ bool IsHeldByEstablishedOwner(const MemberSession& member) {
 
 }  // namespace
 
-Attacher::Attacher(EventLoop& loop, WriterOptions& options, MemberSessions& members,
-                   Handler& handler)
+Attacher::Attacher(EventLoop& loop, Options options, const VolumeLayout& layout,
+                   MemberSessions& members, Policy& policy, Handler& handler)
     : loop_(loop),
-      options_(options),
+      options_(std::move(options)),
+      layout_(layout),
       members_(members),
+      policy_(policy),
       handler_(handler),
-      ownership_(loop, options, members),
+      mode_(options_.mode),
       contention_timeout_(kMinContentionTimeout, kMaxContentionTimeout),
       start_timeout_(kMinStartTimeout, kMaxStartTimeout),
-      record_grace_(kPromiseGrace, kMaxStartTimeout),
       layout_check_delay_(kMinLayoutCheckDelay, kMaxLayoutCheckDelay),
       evaluation_timer_(loop, [this] { Evaluate(); }),
       phase_timer_(loop, [this] { OnPhaseTimer(); }),
       layout_timer_(loop, [this] { CheckLayout(); }),
-      attached_timer_(loop, [this] { std::exchange(options_.on_attached, nullptr)(); }),
-      stopped_timer_(loop, [this] {
-        std::exchange(options_.on_stopped, nullptr)(stop_error_.value_or(Error()));
-      }) {}
+      attached_timer_(loop, [this] { handler_.OnAttached(); }),
+      stopped_timer_(loop, [this] { handler_.OnStopped(stop_error_.value_or(Error())); }) {}
 
 void Attacher::Restart() {
   if (phase_ == Phase::kStopped) return;
   if (committed_epoch_ != 0) loop_.CountEvent("writer.reattach");
-  if (ownership_.HasHandoverExpired()) StopForcing();
+  if (!policy_.MayForce()) StopForcing();
   handler_.OnAttachStarted();
   SendRequests(Phase::kProbing, 0);
 }
@@ -93,22 +92,21 @@ void Attacher::SendRequests(Phase phase, uint64_t epoch) {
   quorum_time_.reset();
   for (const auto& member : members_) {
     member->Attach({.epoch = epoch,
-                    .session_id = ownership_.GetSessionId(),
-                    .mode = options_.mode,
+                    .session_id = policy_.GetSessionId(),
+                    .mode = mode_,
                     .owner_name = options_.owner_name,
-                    .layout = options_.layout});
+                    .layout = layout_});
   }
 }
 
 void Attacher::OnStartCommitted() {
   phase_ = Phase::kActive;
   phase_timer_.Stop();
-  ownership_.OnCommitted();
-  if (committed_epoch_ == 0 && options_.on_attached) attached_timer_.Defer();
+  policy_.OnCommitted();
+  if (committed_epoch_ == 0) attached_timer_.Defer();
   committed_epoch_ = GetEpoch().epoch;
-  has_committed_as_writer_ |= !options_.is_read_only && !must_hold_writes_;
   committed_generation_ = GetEpoch().generation;
-  committed_members_ = options_.layout.members;
+  was_displaced_ = false;
   avoided_replica_id_ = 0;
   contention_timeout_.Reset();
   start_timeout_.Reset();
@@ -117,9 +115,9 @@ void Attacher::OnStartCommitted() {
 }
 
 void Attacher::StopForcing() {
-  if (options_.mode != AttachMode::kForced) return;
-  options_.mode = AttachMode::kClient;
-  for (const auto& member : members_) member->SetAttachMode(options_.mode);
+  if (mode_ != AttachMode::kForced) return;
+  mode_ = AttachMode::kClient;
+  for (const auto& member : members_) member->SetAttachMode(mode_);
 }
 
 void Attacher::Evaluate() {
@@ -132,16 +130,15 @@ void Attacher::Evaluate() {
     Stop({ErrorCode::kPermissionDenied,
           fmt::format(
               "volume {0} is not granted to gateway {1}; run: walbd volume attach {0} --to {1}",
-              options_.layout.name, options_.owner_name)});
+              layout_.name, options_.owner_name)});
     return;
   }
   // Clients may have requests beyond the members' size, so only a new session can use their layout.
-  // A release has no client, and its stop would count as its completion.
-  if (options_.mode != AttachMode::kMaintenance && options_.purpose != AttachPurpose::kRelease &&
-      !HasQuorum([this](auto& member) { return !HasUndoneResize(member, options_.layout); })) {
+  if (options_.has_clients &&
+      !HasQuorum([this](auto& member) { return !HasUndoneResize(member, layout_); })) {
     Stop({ErrorCode::kConflict,
           fmt::format("the resize of volume {} to {} bytes was undone, as by a restore of etcd",
-                      options_.layout.name, options_.layout.size_bytes)});
+                      layout_.name, layout_.size_bytes)});
     return;
   }
   // A member that missed a handover keeps this session's claim, and the new owner may need that
@@ -164,10 +161,6 @@ void Attacher::Evaluate() {
     EvaluateProbes();
   } else if (phase_ == Phase::kPromising) {
     EvaluatePromises();
-  } else if (ownership_.CanCreateVmRecord()) {
-    // A member that was away or slow has completed the record's quorum.
-    record_grace_.Increase();
-    Restart();
   } else {
     FollowPromisedMembers();
     const auto is_lost_source = [this](const auto& member) {
@@ -187,22 +180,10 @@ bool Attacher::LacksCommittedEntries(const AttachReply& promise) const {
 }
 
 // Whether a forced recovery has followed the start of `committed_epoch_`.
-bool Attacher::HasRecoverySinceCommit(const AttachReply& promise) const {
-  if (committed_epoch_ == 0) return false;
-  const VolumeLayout& layout = options_.layout;
-  if (HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) ||
-      HasRecoveryGenerationJump(committed_generation_, layout.generation)) {
-    return true;
-  }
-  // A survivor of release 0.1 does not raise its epoch. A recovery replaces two members in one
-  // generation step, which is 1 in that release's command and kGenerationGap in later ones.
-  const uint64_t generation_step = layout.generation - committed_generation_;
-  const auto is_member = [&layout](const Member& member) {
-    return layout.FindMember(member.replica_id) != nullptr;
-  };
-  return !promise.can_save_ownership &&
-         (generation_step == 1 || generation_step >= kGenerationGap) &&
-         std::ranges::count_if(committed_members_, is_member) <= 1;
+bool Attacher::HasRecoverySinceCommit() const {
+  return committed_epoch_ != 0 &&
+         (HasForcedRecoveryBetween(committed_epoch_, requested_epoch_) ||
+          HasRecoveryGenerationJump(committed_generation_, layout_.generation));
 }
 
 // Only this session knows of the loss. If it stopped, its client would reconnect and read old data.
@@ -214,22 +195,26 @@ void Attacher::WaitForForcedRecovery() {
       "volume {0}: the highest log lacks acknowledged writes up to seq {1}, because a disk was "
       "rolled back. Requests wait. Stop the nodes that ran with that disk, and run `walbd volume "
       "force-recover {0}`",
-      options_.layout.name, handler_.GetMarks().commit_seq);
+      layout_.name, handler_.GetMarks().commit_seq);
 }
 
 bool Attacher::IsSuperseded(const EpochRecord& last_epoch) const {
-  return options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 &&
-         last_epoch.epoch > committed_epoch_ && last_epoch.session_id != ownership_.GetSessionId();
+  return mode_ != AttachMode::kMaintenance && committed_epoch_ != 0 &&
+         last_epoch.epoch > committed_epoch_ && last_epoch.session_id != policy_.GetSessionId();
 }
 
-bool Attacher::ContinueAfter(const Result<OwnershipDecision>& decision) {
-  if (!decision) {
-    loop_.CountEvent(options_.layout.settings.handover ? "writer.handed_over"
-                                                       : "writer.refused_by_record");
-    Stop(decision.error());
-  } else if (!decision->needs_attach) {
+void Attacher::YieldToClient(std::string message) {
+  has_yielded_to_client_ = true;
+  Stop({ErrorCode::kConflict, std::move(message)});
+}
+
+bool Attacher::ContinueAfter(const Result<Plan>& plan) {
+  if (!plan) {
+    Stop(plan.error());
+  } else if (!plan->needs_epoch) {
     Close();
-    if (options_.on_attached) attached_timer_.Defer();
+    policy_.OnSkipped();
+    attached_timer_.Defer();
   }
   return phase_ != Phase::kStopped;
 }
@@ -241,16 +226,22 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
                                   return !member.IsRejectedFor(RejectionReason::kOwned);
                                 });
   if (IsSuperseded(rejection.last_epoch) ||
-      (is_owned && options_.mode == AttachMode::kMaintenance && !may_ignore_claim)) {
-    Stop({ErrorCode::kConflict, fmt::format("volume {} was taken over by {}", options_.layout.name,
-                                            is_owned ? rejection.owner_name : "another session")});
+      (is_owned && mode_ == AttachMode::kMaintenance && !may_ignore_claim)) {
+    if (Status admitted = policy_.CheckRecord(rejection.ownership); !admitted) {
+      Stop(std::move(admitted.error()));
+    } else {
+      YieldToClient(fmt::format("volume {} was taken over by {}", layout_.name,
+                                is_owned ? rejection.owner_name : "another session"));
+    }
     return true;
   }
   // A later forced session has displaced this one. Forcing again would displace it in turn, forever
   // if an attach takes longer than a retry.
-  if (is_owned) StopForcing();
-  if (rejection.layout && rejection.layout->Validate() &&
-      rejection.layout->IsNewerThan(options_.layout)) {
+  if (is_owned && mode_ == AttachMode::kForced) {
+    was_displaced_ = true;
+    StopForcing();
+  }
+  if (rejection.layout && rejection.layout->Validate() && rejection.layout->IsNewerThan(layout_)) {
     const VolumeLayout layout = *rejection.layout;  // The change may destroy `rejection`.
     handler_.OnNewerLayout(layout);
     return true;
@@ -264,9 +255,10 @@ bool Attacher::HandleRejection(const Rejection& rejection) {
 
 // AdoptHighestLog decides again. A refusal here leaves the replicas and their owner undisturbed.
 void Attacher::EvaluateProbes() {
-  const Result<OwnershipDecision> decision = ownership_.DecideFromProbes();
-  const bool has_quorum = ownership_.HasProbeQuorum();
-  if (has_quorum && !ContinueAfter(decision)) return;
+  const bool has_quorum = HasQuorum(&MemberSession::HasAnsweredProbe);
+  const Result<Plan> plan = policy_.DecideFromProbes(has_quorum);
+  if (has_quorum && !ContinueAfter(plan)) return;
+  const ContentionRule rule = plan ? plan->contention_rule : ContentionRule::kRefuse;
   // After a restart, a member whose log lacks this session's epoch is reserved for an earlier
   // client. That refuses only probes.
   const auto may_promise = [this](const MemberSession& member) {
@@ -274,10 +266,11 @@ void Attacher::EvaluateProbes() {
            (member.IsRejectedFor(RejectionReason::kOwned) && !IsHeldByEstablishedOwner(member) &&
             member.GetRejection()->last_epoch.epoch < committed_epoch_);
   };
-  if (has_quorum && decision->contention_rule == ContentionRule::kDisplace) {
-    options_.mode = AttachMode::kForced;
+  if (has_quorum && rule == ContentionRule::kDisplace) {
+    if (was_displaced_) return BackOff();
+    mode_ = AttachMode::kForced;
   } else if (!HasQuorum(may_promise)) {
-    EvaluateContention(decision ? decision->contention_rule : ContentionRule::kRefuse);
+    EvaluateContention(rule);
     return;
   }
   SendRequests(Phase::kPromising, ++highest_epoch_);
@@ -296,8 +289,8 @@ void Attacher::EvaluateContention(ContentionRule rule) {
   // an epoch, which IsSuperseded reports.
   if (owned == members_.end() || committed_epoch_ != 0) return;
   if (rule != ContentionRule::kRefuse) {
-    if (rule == ContentionRule::kSkip && ownership_.HasProbeQuorum()) {
-      ContinueAfter(OwnershipDecision{.needs_attach = false});
+    if (rule == ContentionRule::kSkip && HasQuorum(&MemberSession::HasAnsweredProbe)) {
+      ContinueAfter(Plan{.needs_epoch = false});
     }
     return;
   }
@@ -305,8 +298,8 @@ void Attacher::EvaluateContention(ContentionRule rule) {
   phase_event_time_ = first_refusal_time;
   if (!HasQuorum([](auto& member) { return !IsHeldByEstablishedOwner(member); }) ||
       loop_.GetTime() - first_refusal_time >= kOwnedTimeout) {
-    Stop({ErrorCode::kConflict, fmt::format("volume {} is attached by {}", options_.layout.name,
-                                            (*owned)->GetRejection()->owner_name)});
+    YieldToClient(fmt::format("volume {} is attached by {}", layout_.name,
+                              (*owned)->GetRejection()->owner_name));
   }
 }
 
@@ -330,66 +323,14 @@ void Attacher::EvaluatePromises() {
     is_any_unreachable |= member->GetState() == State::kUnreachable;
   }
   Duration grace = Duration::zero();
-  // While the stores' format versions differ, the last member may complete a quorum for the record.
-  const bool are_versions_mixed = ownership_.AreFormatVersionsMixed();
   const TimePoint quorum_time = quorum_time_.value_or(now);
   quorum_time_ = quorum_time;
-  // The next quorum of promises may lack the store that has switched.
-  options_.has_cluster_switched |= are_versions_mixed;
-  must_hold_writes_ = IsNewWriter() && LacksRecordQuorum();
-  // A plain client that only reads may have opened a writable export.
-  if (must_hold_writes_ && (options_.vm || has_held_write_)) {
-    WaitForRecordQuorum(now - quorum_time, is_any_pending);
-    return;
-  }
-  if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0 || are_versions_mixed))
-    grace = are_versions_mixed ? record_grace_.GetDelay() : kPromiseGrace;
+  if (is_any_pending && (committed_epoch_ == 0 || avoided_replica_id_ != 0)) grace = kPromiseGrace;
   if (committed_epoch_ == 0 && is_any_unconfirmed && (is_any_pending || is_any_unreachable)) {
     grace = std::max(grace, kUnconfirmedPromiseGrace - GetSilenceBefore(quorum_time));
   }
   const Duration remaining = quorum_time + grace - now;
   remaining > Duration::zero() ? phase_timer_.Start(remaining) : AdoptHighestLog();
-}
-
-// A VM that has already run without a record must attach again, because only its claims exclude
-// other clients.
-bool Attacher::IsNewWriter() const {
-  return !has_committed_as_writer_ && !options_.is_read_only && !options_.resumes_attachment &&
-         options_.purpose == AttachPurpose::kServe && options_.mode != AttachMode::kMaintenance;
-}
-
-bool Attacher::LacksRecordQuorum() const {
-  const auto can_save_record = [](const MemberSession& member) {
-    return member.HasPromised() && member.GetPromise().can_save_ownership;
-  };
-  return options_.has_cluster_switched && !HasQuorum(can_save_record);
-}
-
-// Without a record, a VM from before the switch could reconnect after this session's writes.
-void Attacher::WaitForRecordQuorum(Duration waited_time, bool is_any_pending) {
-  const Duration timeout = is_any_pending ? start_timeout_.GetDelay() : kMinStartTimeout;
-  if (waited_time < timeout) {
-    phase_timer_.Start(timeout - waited_time);
-    return;
-  }
-  if (!std::exchange(has_reported_version_wait_, true)) {
-    spdlog::warn(
-        "volume {}: {} waits until two reachable stores have left format version 1, which cannot "
-        "record a VM's attachment; `walbd status` names full file systems and stopped nodes",
-        options_.layout.name, options_.vm ? "a VM" : "a write");
-  }
-  phase_timer_.Stop();
-  // That VM needs the claims to reconnect, unless a handover displaces it. So does the controller's
-  // writer, whose replacement may complete the record's quorum.
-  if (options_.mode != AttachMode::kForced || members_.size() > kReplicaCount) {
-    start_timeout_.Increase();
-    YieldClaims();
-  }
-}
-
-void Attacher::OnWriteHeld() {
-  has_held_write_ = true;
-  Restart();
 }
 
 Duration Attacher::GetSilenceBefore(TimePoint quorum_time) const {
@@ -427,27 +368,24 @@ void Attacher::AdoptHighestLog() {
     return;
   }
   const EpochRecord last_epoch = promise.epochs.empty() ? EpochRecord() : promise.epochs.back();
-  const Result<OwnershipDecision> decision =
-      ownership_.DecideFromPromises(promise, requested_epoch_);
-  if (!ContinueAfter(decision)) return;
+  const Result<Plan> plan = policy_.DecideFromPromises(last_epoch.session_id, requested_epoch_);
+  if (!ContinueAfter(plan)) return;
   if (IsSuperseded(last_epoch)) {
-    Stop({ErrorCode::kConflict,
-          fmt::format("volume {} was written by another session", options_.layout.name)});
-    return;
+    return YieldToClient(fmt::format("volume {} was written by another session", layout_.name));
   }
   const bool follows_other_writer = !epochs_.empty() && last_epoch.epoch > epochs_.back().epoch;
   // The epoch that would show a loss follows this writer's, and may have left the history with it.
   const bool may_hide_loss = follows_other_writer && committed_epoch_ != 0 &&
                              HasForcedRecoveryBetween(epochs_.back().epoch, last_epoch.epoch) &&
                              std::ranges::count(GetFullHistory(promise), epochs_.back()) == 0;
-  const bool is_recovered = HasRecoverySinceCommit(promise);
+  const bool is_recovered = HasRecoverySinceCommit();
   if (LacksCommittedEntries(promise) || may_hide_loss) {
-    if (options_.mode != AttachMode::kMaintenance && committed_epoch_ != 0 && !is_recovered) {
+    if (mode_ != AttachMode::kMaintenance && committed_epoch_ != 0 && !is_recovered) {
       WaitForForcedRecovery();
       return;
     }
     Stop({ErrorCode::kConflict,
-          fmt::format("volume {} was recovered to an earlier state", options_.layout.name)});
+          fmt::format("volume {} was recovered to an earlier state", layout_.name)});
     return;
   }
   // A forced recovery commits the entries of one journal, and an acknowledged write needs two.
@@ -459,14 +397,13 @@ void Attacher::AdoptHighestLog() {
     Stop(std::move(safe.error()));
     return;
   }
-  ownership_.Propose(*decision, requested_epoch_);
   source_replica_id_ = source->GetMember().replica_id;
   epochs_ = promise.epochs;
   earlier_epochs_ = promise.earlier_epochs;
   epochs_.push_back({.epoch = requested_epoch_,
                      .first_seq = promise.last_position.seq + 1,
-                     .session_id = decision->state.last_session_id,
-                     .generation = options_.layout.generation});
+                     .session_id = plan->last_session_id,
+                     .generation = layout_.generation});
   phase_ = Phase::kStarting;
   phase_timer_.Start(GetStartTimeout());
   handler_.OnLogAdopted(epochs_, adopted_count.value_or(0));
@@ -480,9 +417,13 @@ void Attacher::FollowPromisedMembers() {
   }
   for (const auto& member : members_) {
     if (member->GetState() != State::kPromised) continue;
-    member->Follow({handler_.GetMarks(), epochs_, handler_.GetWindow().GetLastResentSeq(),
-                    ownership_.GetRecord(), earlier_epochs_, ownership_.GetProof(),
-                    deferral_position});
+    FollowRequest request{.marks = handler_.GetMarks(),
+                          .epochs = epochs_,
+                          .last_resent_seq = handler_.GetWindow().GetLastResentSeq(),
+                          .earlier_epochs = earlier_epochs_,
+                          .deferral_position = deferral_position};
+    policy_.CompleteFollowRequest(request);
+    member->Follow(std::move(request));
   }
 }
 
@@ -504,7 +445,7 @@ void Attacher::OnPhaseTimer() {
     start_timeout_.Increase();
     // The epoch may need a member that another session has claimed, and that session these.
     const bool are_claims_split = committed_epoch_ == 0 && std::ranges::any_of(members_, IsOwned);
-    if (MayMembersIgnoreRecord()) {
+    if (policy_.MayMembersIgnoreRecord()) {
       // Every retry would adopt the same record, which the members accept from the controller.
       loop_.CountEvent("writer.yielded_to_maintenance");
       YieldClaims();
@@ -512,19 +453,6 @@ void Attacher::OnPhaseTimer() {
       are_claims_split ? YieldClaims() : Restart();
     }
   }
-}
-
-// A session does not know whether its certificate is confined, so this only explains a timeout.
-// Release 0.2 neither creates nor accepts an OwnershipProof.
-bool Attacher::MayMembersIgnoreRecord() const {
-  if (options_.mode == AttachMode::kMaintenance || options_.purpose == AttachPurpose::kRevoke) {
-    return false;
-  }
-  return std::ranges::any_of(members_, [this](const auto& member) {
-    return member->HasPromised() &&
-           !MayGatewayWriteRecord(options_.layout.settings, member->GetPromise().ownership,
-                                  options_.owner_name, ownership_.GetRecord());
-  });
 }
 
 // Releases the members for long enough that another session can commit an epoch.
@@ -547,13 +475,13 @@ void Attacher::CheckLayout() {
   }
   layout_check_delay_.Increase();
   layout_timer_.Start(layout_check_delay_.GetDelay());
-  if (options_.on_layout_doubtful) options_.on_layout_doubtful();
+  handler_.OnLayoutRefreshNeeded();
 }
 
 void Attacher::BackOff() {
   loop_.CountEvent("writer.attach_backoff");
   phase_ = Phase::kBackoff;
-  may_hold_claims_ = false;
+  may_hold_claims_ = was_displaced_ = false;
   for (const auto& member : members_) member->Detach(handler_.GetMarks());
   phase_timer_.Start(
       Duration(loop_.GenerateRandom() % (4 * contention_timeout_.TakeDelay()).count()));
@@ -564,7 +492,7 @@ void Attacher::Stop(Error error) {
   loop_.CountEvent(committed_epoch_ != 0 ? "writer.fenced" : "writer.refused");
   Close();
   stop_error_ = std::move(error);
-  if (options_.on_stopped) stopped_timer_.Defer();
+  stopped_timer_.Defer();
 }
 
 void Attacher::Close() {

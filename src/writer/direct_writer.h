@@ -1,21 +1,45 @@
 #pragma once
 
-// The sessions that a writer runs on its own behalf. `outer` outlives them.
-
+#include <functional>
 #include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
+#include "writer/ownership_policy.h"
 #include "writer/writer.h"
 
 namespace walbd {
 
-// Like Writer::Create, but the session never starts in standby.
-std::unique_ptr<Writer> CreateDirectWriter(StoreClient& client, WriterOptions options);
+// A DirectWriter does not call `save_guest`, nor the three callbacks about client connections.
+struct DirectWriterOptions : WriterOptions {
+  bool has_waiting_write = false;            // The first epoch commits a version.
+  std::optional<VolumeVersion> new_version;  // That version for a VM, which has saved it.
+  // The next two are optional, and must not destroy the writer.
+  // A VM's write waits for AllowWrites. It runs repeatedly.
+  std::move_only_function<void()> on_version_needed;
+  std::move_only_function<void()> on_epoch_committed;  // GetDecision has changed.
+};
 
-// Returns options with the identity of `outer`, which forward is_vm_gone and on_layout_doubtful.
-WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose purpose);
+// A session that serves requests only in its own epoch. It has no standby.
+class DirectWriter : public Writer {
+ public:
+  static std::unique_ptr<DirectWriter> Create(StoreClient& client, DirectWriterOptions options);
 
-// Returns the session that implements Writer::EndAttachment.
-std::unique_ptr<Writer> CreateReleaseWriter(StoreClient& client, WriterOptions& outer,
-                                            Callback<> done);
+  // Valid after on_attached. The writer takes no requests unless the decision has `keeps_epoch`.
+  virtual const OwnershipDecision& GetDecision() const = 0;
+  // Whether on_stopped has reported the claims or the epoch of another client, and no refusal.
+  virtual bool HasYieldedToClient() const = 0;
+  // Commits `version`, which the VM has saved, and then sends the waiting writes.
+  virtual void AllowWrites(VolumeVersion version) = 0;
+  // Later writes wait for AllowWrites, even if an earlier call has not taken effect yet.
+  virtual void GiveUpVersion() = 0;
+};
+
+// Returns the holders of `record` at `gateway_name` for which `is_vm_gone`, which may be null,
+// holds.
+std::vector<VmIdentity> ListExitedVms(const OwnershipRecord& record,
+                                      const std::string& gateway_name,
+                                      std::move_only_function<bool(const VmIdentity&)>& is_vm_gone);
 
 }  // namespace walbd

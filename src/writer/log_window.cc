@@ -119,8 +119,10 @@ bool LogWindow::MergePendingPatches() {
 }
 
 bool LogWindow::HasPendingWrites() const {
-  return CountUnnumbered() > 0 || !ListPendingSlots(*this).empty();
+  return CountUnnumbered() > 0 || HasNumberedPendingWrites();
 }
+
+bool LogWindow::HasNumberedPendingWrites() const { return !ListPendingSlots(*this).empty(); }
 
 std::optional<Buffer> LogWindow::FindBlock(uint64_t block) const {
   const auto slot = std::find_if(slots_.rbegin(), slots_.rend(), [block](const Slot& candidate) {

@@ -65,6 +65,7 @@ class LogWindow {
   [[nodiscard]] bool MergePendingPatches();
   // Whether a write or zero entry is not completed, numbered or not.
   bool HasPendingWrites() const;
+  bool HasNumberedPendingWrites() const;
 
  private:
   struct Slot {

@@ -81,8 +81,7 @@ void MemberSession::SendAttach() {
   request_.acknowledged = acknowledged_;
   request_.acknowledged_run_id = promise_.run_id;
   request_.receipt = receipt_;
-  // A store of kFirstFormatVersion accepts no extension.
-  request_.committed = promise_.can_save_ownership ? committed_ : LogPosition();
+  request_.committed = committed_;
   request_time_ = client_.GetLoop().GetTime();
   if (state_ == State::kIdle) answer_change_time_ = request_time_;
   state_ = State::kRequested;
@@ -113,13 +112,6 @@ void MemberSession::Detach(const LogMarks& marks) {
 
 void MemberSession::Follow(FollowRequest request) {
   WALBD_CHECK(state_ == State::kPromised);
-  lacks_record_ = request.ownership.epoch != 0 && !promise_.can_save_ownership;
-  if (lacks_record_) request.ownership = {};
-  if (!promise_.can_save_ownership) {
-    request.earlier_epochs.clear();
-    request.ownership_proof = {};
-    request.deferral_position = {};
-  }
   state_ = State::kMatching;
   RecordSentMarks(request.marks);
   exchange_->Send(request);

@@ -70,9 +70,13 @@ class MemberSession : private Exchange::Handler {
   bool IsRejectedFor(RejectionReason reason) const {
     return GetRejection() != nullptr && GetRejection()->reason == reason;
   }
+  // Whether the member has rejected the request with its ownership record, as it does a probe.
+  bool HasAnsweredProbe() const {
+    return IsRejectedFor(RejectionReason::kStaleEpoch) || IsRejectedFor(RejectionReason::kOwned);
+  }
   // The seq up to which this member counts toward commit and can serve reads.
   uint64_t GetCountedSeq() const {
-    return IsFollowing() && !progress_.is_resyncing && !lacks_record_ ? progress_.durable_seq : 0;
+    return IsFollowing() && !progress_.is_resyncing ? progress_.durable_seq : 0;
   }
   // Returns true for the first promise of each run of an unverified member.
   bool RecordUnverifiedRun() {
@@ -98,8 +102,7 @@ class MemberSession : private Exchange::Handler {
   void Detach(const LogMarks& marks);
   // Treats the member as unreachable, because of `error`.
   void Disconnect(const Error& error);
-  // Requires kPromised. A member that cannot save the request's ownership record follows without
-  // it, and does not count toward commit.
+  // Requires kPromised.
   void Follow(FollowRequest request);
 
   // Sends the entries that the member's window allows. Returns true if the member needs a
@@ -154,7 +157,6 @@ class MemberSession : private Exchange::Handler {
   LogMarks sent_marks_;
   TimePoint marks_time_;
   bool is_catch_up_current_ = false;
-  bool lacks_record_ = false;
   LagLimiter lag_limiter_;
   Backoff retry_delay_;
   Timer retry_timer_;

@@ -1,473 +1,438 @@
 #include "writer/ownership_policy.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
+#include "base/codec.h"
 #include "protocol/attachment_text.h"
 
 namespace walbd {
 namespace {
 
-// The high bits of a session id are the tag of the handover that permitted the session, or zero.
-constexpr int kHandoverTagShift = 44;
-constexpr uint64_t kMaxHandoverTag = UINT64_MAX >> kHandoverTagShift;
+using Admission = std::expected<void, Refusal>;
 
-uint64_t GetHandoverTag(const VolumeSettings& settings) {
-  return settings.handover ? settings.handover->generation % kMaxHandoverTag + 1 : 0;
+template <typename... Arguments>
+std::unexpected<Refusal> Refuse(RefusalReason reason, fmt::format_string<Arguments...> format,
+                                Arguments&&... arguments) {
+  const bool is_temporary =
+      reason == RefusalReason::kInUse || reason == RefusalReason::kFormatTooOld;
+  return std::unexpected(
+      Refusal{reason,
+              {is_temporary ? ErrorCode::kConflict : ErrorCode::kPermissionDenied,
+               fmt::format(format, std::forward<Arguments>(arguments)...)}});
 }
 
-bool HasOpenHandoverTag(const VolumeSettings& settings, uint64_t session_id) {
-  return settings.handover && session_id >> kHandoverTagShift == GetHandoverTag(settings);
+bool HasVersion(const GuestState& guest, VolumeVersion version) {
+  return std::ranges::count(guest.versions, version) > 0;
 }
 
-// Applies the rules to one session. Without a record they run on an empty one, which is discarded.
+// The remaining room is for the holders that cannot stay unrecorded.
+bool IsNearlyFull(const OwnershipRecord& record) {
+  constexpr size_t kReservedSize = 512;
+  return record.attachments && record.attachments->holders.size() > 1 &&
+         GetEncodedSize(record) > kMaxEncodedOwnershipSize - kReservedSize;
+}
+
+// Applies the rules to one session.
 class Decider {
  public:
-  Decider(WriterOptions& options, SessionState session, const OwnershipState& state)
-      : options_(options),
-        settings_(options.layout.settings),
-        name_(options.layout.name),
+  Decider(const VolumeLayout& layout, const OwnershipSession& session, const OwnershipState& state)
+      : settings_(layout.settings),
+        name_(layout.name),
         session_(session),
-        has_record_(state.record.has_value()),
-        record_(state.record.value_or(OwnershipRecord())),
-        decision_{.state = state} {
-    if (options.vm && has_record_) self_ = Attachment{options.owner_name, *options.vm};
+        state_(state),
+        is_format_4_(state.is_format_4 || state.record.attachments),
+        decision_{.record = state.record, .last_session_id = state.last_session_id} {
+    if (record_.epoch == 0) record_.legacy.has_unrecorded_client = state.last_session_id != 0;
+    attachments_ = record_.GetAttachments();
   }
 
-  Result<OwnershipDecision> Decide() {
-    UpdateRecord();
-    if (options_.purpose == AttachPurpose::kRelease) {
-      Release();
-    } else if (options_.purpose == AttachPurpose::kRevoke) {
-      Revoke();
-    } else if (Status admitted = Admit(); !admitted) {
-      return std::unexpected(std::move(admitted.error()));
+  OwnershipResult Decide() {
+    const std::vector<Holder> previous_holders = holders_;
+    RemoveHolders([this](const Holder& holder) {
+      return holder.vm && std::ranges::count(state_.exited_vms, *holder.vm) > 0;
+    });
+    if (Admission admitted = Admit(); !admitted) return std::unexpected(admitted.error());
+    const bool has_moved =
+        previous_holders.empty() || !FindHolder([&](const Holder& holder) {
+          return holder.vm == previous_holders[0].vm && holder.name == previous_holders[0].name;
+        }) ||
+        holders_.size() < previous_holders.size();
+    if (has_moved && !holders_.empty() && !FindHolder(IsNotAtDestination())) CompleteHandover();
+    record_.SetAttachments(attachments_, is_format_4_);
+    if (decision_.keeps_epoch && !session_.is_maintenance) {
+      decision_.last_session_id = session_.id;
+      record_.legacy.has_had_read_only_vm = is_unrecorded_reader_;
     }
-    if (has_record_) decision_.state.record = std::move(record_);
+    if (GetEncodedSize(record_) > kMaxEncodedOwnershipSize) {
+      return Refuse(RefusalReason::kInUse, "volume {} has {} holders, and no room for another",
+                    name_, previous_holders.size());
+    }
     return std::move(decision_);
   }
 
  private:
-  bool IsClient() const {
-    return options_.purpose == AttachPurpose::kServe && options_.mode != AttachMode::kMaintenance;
+  const Holder* FindHolder(auto predicate) const {
+    const auto found = std::ranges::find_if(holders_, predicate);
+    return found == holders_.end() ? nullptr : &*found;
   }
-  bool IsAtDestination() const { return settings_.IsHandoverDestination(options_.owner_name); }
-  bool IsOwner() const { return self_ && record_.attachment == self_; }
-  bool IsNewWriter() const {
-    return record_.last_writer_session_id != session_.id &&
-           !(session_.has_attached && record_.has_unrecorded_client);
+  const Holder* FindNamedHolder(const std::string& name) const {
+    return FindHolder([&](const Holder& holder) { return !holder.vm && holder.name == name; });
   }
-  bool IsRegistered() const {
-    return record_.destination && record_.destination->attachment == self_;
+  const Holder* FindOwn() const {
+    return session_.holder ? FindOwnHolder(attachments_, session_.gateway_name, *session_.holder)
+                           : nullptr;
   }
-  bool IsGone(const Attachment& attachment) const {
-    return attachment.gateway_name == options_.owner_name && attachment.vm != options_.vm &&
-           options_.is_vm_gone && options_.is_vm_gone(attachment.vm);
+  std::function<bool(const Holder&)> IsNotAtDestination() const {
+    return [this](const Holder& holder) {
+      return !settings_.IsHandoverDestination(holder.gateway_name);
+    };
   }
-  // Whether the open handover can still give the volume to the session's VM.
-  bool MayBeDestination() const {
-    const uint64_t generation = settings_.handover.value_or(Handover()).generation;
-    return IsAtDestination() && !record_.HasCompletedHandover(settings_) &&
-           options_.handover_generation.value_or(generation) == generation;
-  }
-  // Whether the settlement of a cancelled handover may end the grant of the session's gateway.
-  bool HasUnsettledGrant() const {
-    const std::optional<Handover>& handover = settings_.unsettled_handover;
-    return handover && handover->adds_grant && handover->destination_name == options_.owner_name &&
-           !record_.HasCompleted(*handover);
-  }
-  // A forced recovery has taken the volume from the recorded VM, which may have exited long ago.
-  // Its entry then only keeps out a VM that may have its state, or another state from before the
-  // loss.
-  bool MaySucceedRecoveredVm() const {
-    return record_.may_have_lost_writes &&
-           (settings_.handover ? self_ && IsAtDestination() : IsClient()) &&
-           !options_.requires_handover && !options_.resumes_attachment;
-  }
-  // Whether the session acts for the destination of the open handover.
-  bool IsDestinationSession() const {
-    return HasOpenHandoverTag(settings_, session_.id) ||
-           (options_.purpose == AttachPurpose::kRegisterDestination && IsAtDestination());
+  // Returns a holder that keeps `candidate` out, or null.
+  const Holder* FindConflict(const Holder& candidate) const {
+    return FindHolder([&](const Holder& holder) {
+      return holder.attachment_id != candidate.attachment_id &&
+             holder.attachment_id != candidate.predecessor_id &&
+             !(holder.is_read_only && candidate.is_read_only);
+    });
   }
 
-  // Applies the handover changes and the VM exits that have happened since the record was saved.
-  void UpdateRecord() {
-    const uint64_t last_session_id = decision_.state.last_session_id;
-    if (record_.epoch == 0) record_.has_unrecorded_client = last_session_id != 0;
-    if (HasOpenHandoverTag(settings_, last_session_id)) CompleteOpenHandover();
-    // The handover's guest would have the state of the VM whose writes may be lost.
-    if (record_.may_have_lost_writes && settings_.handover) {
-      record_.outdated_handover_generation = settings_.handover->generation;
+  // Returns whether it removed any. A successor whose predecessor is gone becomes a plain holder.
+  bool RemoveHolders(auto predicate) {
+    if (std::erase_if(holders_, predicate) == 0) return false;
+    for (Holder& successor : holders_) {
+      const auto is_predecessor = [&successor](const Holder& holder) {
+        return &holder != &successor && holder.attachment_id == successor.predecessor_id;
+      };
+      if (FindHolder(is_predecessor)) continue;
+      successor.predecessor_id = 0;
+      successor.waits_for_predecessor = false;
     }
-    if (IsOwner() && !record_.may_have_lost_writes) UpdateUnsyncedLog();
-    if (record_.destination && IsGone(record_.destination->attachment)) record_.destination.reset();
-    if (record_.destination) UpdateDestination(*record_.destination);
-    if (record_.attachment && IsGone(*record_.attachment) && !MayReleaseFenceDestination()) {
-      EndAttachment();
-    }
+    return true;
   }
 
-  // Only the source's release knows whether a restart of its gateway has lost the dirty log, and
-  // whether a source that has reported no switchover has resumed and written.
-  bool MayReleaseFenceDestination() const {
-    return MayDestinationLackPages() ||
-           (record_.destination && !record_.destination->has_switchover_report);
-  }
-
-  bool MayDestinationLackPages() const {
-    return record_.destination && record_.HasUnsyncedLog(record_.destination->handover_generation);
-  }
-
-  void UpdateUnsyncedLog() {
-    if (options_.has_unsynced_log == false) {
-      ClearUnsyncedLog();
-    } else if (options_.has_unsynced_log == true && settings_.handover &&
-               !record_.HasCompletedHandover(settings_)) {
-      record_.outdated_handover_generation = settings_.handover->generation;
-    } else if (options_.has_unsynced_log == true && !settings_.handover && record_.destination) {
-      record_.outdated_handover_generation = record_.destination->handover_generation;
-    }
-  }
-
-  void ClearUnsyncedLog() {
-    uint64_t& generation = record_.outdated_handover_generation;
-    if (record_.HasUnsyncedLog(generation)) generation = 0;
-  }
-
-  // The end of a handover does not show which of the two VMs runs. A later write of the source
-  // fences the destination, and the end of the source's attachment promotes the destination. The
-  // same holds from a switchover until the source reports pre-copy again, and from a write of the
-  // destination that waits.
-  void UpdateDestination(HandoverDestination& destination) {
-    const bool is_handover_open =
-        settings_.handover && settings_.handover->generation == destination.handover_generation;
-    const MigrationStep step = IsOwner() ? options_.migration_step : MigrationStep::kNone;
-    const std::optional<uint64_t> last_seq = decision_.state.last_seq;
-    const bool has_source_run = destination.has_source_backlog ? step != MigrationStep::kNone &&
-                                                                     step != MigrationStep::kBacklog
-                                                               : last_seq > destination.idle_seq;
-    if (step != MigrationStep::kNone || !is_handover_open) {
-      destination.has_source_backlog = is_handover_open && step == MigrationStep::kBacklog;
-    }
-    if (is_handover_open && destination.idle_seq == 0 && step != MigrationStep::kSwitchover) return;
-    const bool has_switched_over = is_handover_open && destination.HasSwitchedOver();
-    if ((destination.idle_seq != 0 && has_source_run) ||
-        (has_switched_over && step == MigrationStep::kResumed)) {
-      record_.FenceDestination();
-    } else if (!record_.attachment && !MayHavePlainSource(destination)) {
-      EndAttachment();
-    } else if (last_seq) {
-      const bool is_copying = step == MigrationStep::kPreCopy || step == MigrationStep::kBacklog;
-      destination.idle_seq = has_switched_over && is_copying ? 0 : *last_seq + 1;
-      if (destination.idle_seq == 0) destination.has_switchover_report = false;
-      if (step == MigrationStep::kSwitchover) destination.RecordSwitchover();
-    }
-  }
-
-  // A release or a revocation takes the claims by force, so it does not show that a source has
-  // gone.
-  bool MayHavePlainSource(const HandoverDestination& destination) const {
-    if (options_.purpose == AttachPurpose::kRelease) return IsRegistered();
-    if (options_.purpose == AttachPurpose::kRevoke) return destination.idle_seq != 0;
-    return IsClient() && session_.has_attached &&
-           (!options_.is_read_only || options_.serves_read_only_vms);
-  }
-
-  void CompleteOpenHandover() {
+  void CompleteHandover() {
     if (settings_.handover) record_.completed_handover_generation = settings_.handover->generation;
   }
 
-  // A registered destination succeeds the VM that had the volume.
-  void EndAttachment() {
-    ClearUnsyncedLog();
-    record_.has_ended_attachment |= record_.attachment.has_value();
-    record_.attachment.reset();
-    record_.may_have_lost_writes = false;
-    if (!record_.destination) return;
-    record_.attachment = std::move(record_.destination->attachment);
-    record_.completed_handover_generation = record_.destination->handover_generation;
-    record_.destination.reset();
+  void CommitNewVersion() {
+    attachments_.version = session_.new_version.value_or(VolumeVersion());
+    WALBD_CHECK(!attachments_.version.IsUnwritten());
   }
 
-  void FenceAttachment() {
-    if (record_.attachment) record_.Fence(record_.attachment->vm);
-    record_.has_unrecorded_client = false;
-    EndAttachment();
+  Admission Admit() {
+    if (session_.command) {
+      // A command that attaches again must not affect the holders that have joined since.
+      if (session_.has_attached) return {};
+      return std::visit([this](const auto& command) { return Apply(command); }, *session_.command);
+    }
+    decision_.keeps_epoch = true;
+    if (session_.is_maintenance) return {};
+    return session_.holder ? AdmitHolder(*session_.holder) : AdmitPlainClient();
   }
 
-  void Release() {
-    if (IsOwner()) {
-      const uint64_t generation = options_.fenced_handover_generation;
-      if (record_.destination && generation != 0 &&
-          (generation == kAnyHandoverGeneration ||
-           (generation == kUnsyncedHandoverGeneration && MayDestinationLackPages()) ||
-           generation == record_.destination->handover_generation)) {
-        record_.FenceDestination();
+  Admission AdmitPlainClient() {
+    if (!holders_.empty()) return RefuseFor(holders_.front());
+    if (Admission allowed = CheckGateway(session_.gateway_name); !allowed) return allowed;
+    if (settings_.handover && settings_.handover->generation == session_.handover_generation) {
+      CompleteHandover();
+    }
+    AdmitWrites(Holder());
+    return {};
+  }
+
+  Admission AdmitHolder(const HolderRequest& request) {
+    if (FindOwn() != nullptr) return Resume(request);
+    if (!request.vm) {
+      return Refuse(RefusalReason::kUnknownName,
+                    "volume {} has no attachment {} at gateway {}: it was never created, or was "
+                    "deleted, fenced or replaced by its successor",
+                    name_, request.name, session_.gateway_name);
+    }
+    const Holder candidate{.attachment_id = request.guest.attachment_id,
+                           .gateway_name = session_.gateway_name,
+                           .is_read_only = request.is_read_only,
+                           .vm = request.vm};
+    if (request.origin == GuestOrigin::kIncoming) return AdmitIncomingVm(candidate);
+    if (Admission current = CheckGuestIsCurrent(request); !current) return current;
+    // A writer keeps its version across a join, unless the version has left its process.
+    const Holder* writer = FindHolder([](const Holder& holder) { return !holder.is_read_only; });
+    if (writer != nullptr && request.guest.versions.empty()) return RefuseFor(*writer);
+    return Join(candidate);
+  }
+
+  Admission CheckGuestIsCurrent(const HolderRequest& request) const {
+    if (request.origin == GuestOrigin::kLost ||
+        (request.origin == GuestOrigin::kLostNamedById && !attachments_.version.IsUnwritten())) {
+      return Refuse(RefusalReason::kUnknownGuest,
+                    "gateway {} has lost its state of this VM, and cannot tell whether volume {} "
+                    "has been written since the guest last used it; stop the VM and start it again",
+                    session_.gateway_name, name_);
+    }
+    const GuestState& guest = request.guest;
+    if ((guest.versions.empty() || HasVersion(guest, attachments_.version)) &&
+        !record_.IsFencedWithoutVersion(request.vm.value_or(VmIdentity()))) {
+      return {};
+    }
+    const Holder* successor = FindHolder(
+        [&guest](const Holder& holder) { return holder.attachment_id == guest.attachment_id; });
+    if (successor != nullptr) {
+      return Refuse(RefusalReason::kSuperseded,
+                    "volume {} has been written by another process of the same guest, on {}, so "
+                    "this VM's state is outdated; stop this VM",
+                    name_, FormatHolder(*successor));
+    }
+    return Refuse(RefusalReason::kOutdated,
+                  "volume {} has been written by another client, taken over, detached by force or "
+                  "recovered since this guest last used it, so the guest's state is outdated; stop "
+                  "the VM, and boot the guest again",
+                  name_);
+  }
+
+  // The guest's version is unknown, but every guest is current on an unwritten volume.
+  Admission AdmitIncomingVm(Holder candidate) {
+    if (!is_format_4_) return RefuseForFormat("a migrated or restored guest");
+    const bool is_unverified =
+        HasUnverifiedAdmission(settings_, attachments_, session_.gateway_name);
+    if (const Holder* source = FindConflict(candidate); source != nullptr && is_unverified) {
+      candidate.predecessor_id = source->attachment_id;
+      candidate.waits_for_predecessor = true;
+    }
+    if ((is_unverified || attachments_.version.IsUnwritten()) && Join(candidate)) {
+      if (is_unverified) {
+        attachments_.unverified_handover_generation =
+            settings_.handover.value_or(Handover()).generation;
       }
-      const bool keeps_mark =
-          generation == kUnverifiedHandoverGeneration && MayDestinationLackPages();
-      EndAttachment();
-      if (keeps_mark) record_.outdated_handover_generation = record_.completed_handover_generation;
-      decision_.contention_rule = ContentionRule::kWait;
-    } else if (IsRegistered() ||
-               (self_ && IsAtDestination() && !record_.HasCompletedHandover(settings_))) {
-      // The VM's registration may have reached only a replica outside the quorum.
-      if (IsRegistered()) record_.destination.reset();
-      decision_.contention_rule = ContentionRule::kDisplace;
-    } else if (decision_.state.may_be_uncommitted) {
-      // The record may be that of an interrupted release, and the committed one may name the VM.
-      decision_.contention_rule = ContentionRule::kWait;
     } else {
-      // A replica outside the quorum may have the record of an attach that never finished. Any
-      // later epoch that commits replaces it.
-      decision_.needs_attach = !record_.attachment;
-      decision_.contention_rule = ContentionRule::kSkip;
+      decision_.needs_epoch = decision_.keeps_epoch = false;
     }
-  }
-
-  void Revoke() {
-    decision_.contention_rule = ContentionRule::kDisplace;
-    if (session_.has_attached) return;
-    // The handover's destination may have taken the volume just before the takeover.
-    if (IsDestinationSession() && record_.HasCompletedHandover(settings_) && record_.attachment &&
-        record_.attachment->gateway_name == options_.owner_name) {
-      return;
-    }
-    const auto is_revoked = [this](const Attachment& attachment) {
-      const std::optional<std::string>& gateway_name = options_.revoked_gateway_name;
-      return !gateway_name || attachment.gateway_name == *gateway_name;
-    };
-    // The record omits plain clients. A new `last_session_id` in the log stops such a client.
-    if (record_.FindHolder() == nullptr || !options_.revoked_gateway_name) {
-      decision_.state.last_session_id = session_.id;
-    }
-    const bool is_takeover = IsDestinationSession();
-    if (record_.destination) {
-      const Attachment& waiting = record_.destination->attachment;
-      if (is_takeover ? waiting.gateway_name != options_.owner_name : is_revoked(waiting))
-        record_.FenceDestination();
-    }
-    if (is_takeover || (record_.attachment && is_revoked(*record_.attachment))) {
-      if (MayDestinationLackPages()) record_.FenceDestination();
-      FenceAttachment();
-    }
-    if (is_takeover) CompleteOpenHandover();
-  }
-
-  Status Admit() {
-    if (self_ && std::ranges::count(record_.fenced_vms, self_->vm) > 0) {
-      return MakeError(ErrorCode::kPermissionDenied,
-                       "volume {} was handed over, taken over or detached from this VM, which "
-                       "cannot attach it again; stop the VM",
-                       name_);
-    }
-    if (options_.mode == AttachMode::kMaintenance) return {};
-    const bool is_new_client = !session_.has_attached && !IsOwner() && !IsRegistered();
-    if (is_new_client && MaySucceedRecoveredVm()) {
-      FenceAttachment();
-      CompleteOpenHandover();  // So no migrated guest follows, even if this VM exits.
-    }
-    Status admitted = self_ ? AdmitVm(*self_) : AdmitPlainClient();
-    if (!admitted) return admitted;
-    if (is_new_client && settings_.IsBeingDetached(options_.owner_name)) return RefuseForDetach();
-    if (!IsClient()) return {};
-    decision_.state.last_session_id = session_.id;
-    if (!options_.is_read_only) RecordWriter();
-    record_.has_had_read_only_vm =
-        options_.is_read_only && (options_.serves_read_only_vms || record_.has_had_read_only_vm);
-    record_.has_unrecorded_client = false;
-    if (IsDestinationSession()) CompleteOpenHandover();
     return {};
   }
 
-  // A plain source's reconnect cannot be told from a client that writes after the source's exit.
-  void RecordWriter() {
-    if (IsNewWriter() && !self_ && settings_.handover) {
-      record_.outdated_handover_generation = settings_.handover->generation;
+  Admission Join(const Holder& candidate) {
+    if (const Holder* holder = FindConflict(candidate)) return RefuseFor(*holder);
+    const bool is_migration = FindHolder([&candidate](const Holder& holder) {
+      return holder.attachment_id == candidate.attachment_id;
+    });
+    if (Admission allowed = CheckGateway(candidate.gateway_name, is_migration); !allowed) {
+      return allowed;
     }
-    record_.last_writer_session_id = session_.id;
-    record_.has_ended_attachment = false;
-  }
-
-  Status AdmitPlainClient() const {
-    if (record_.attachment) return RefuseFor(*record_.attachment);
-    // The destination of a read-only VM has no claim until the handover ends. That of a VM which
-    // has exited may not be recorded yet.
-    const bool may_follow_vm =
-        record_.has_ended_attachment ||
-        (has_record_ && options_.may_lose_record_extensions && IsNewWriter());
-    const bool is_reserved =
-        record_.has_had_read_only_vm || (may_follow_vm && !IsDestinationSession());
-    if (is_reserved && !options_.is_read_only && settings_.handover &&
-        !record_.HasCompletedHandover(settings_)) {
-      return RefuseForHandover();
+    if (!is_format_4_) {
+      if (!candidate.vm) return RefuseForFormat("a named attachment");
+      if (!holders_.empty()) return RefuseForFormat("a migration");
+      is_unrecorded_reader_ = candidate.is_read_only;
     }
-    if (IsDestinationSession()) {
-      return record_.destination ? RefuseFor(record_.destination->attachment) : Status();
+    if (is_unrecorded_reader_) {
+      if (record_.legacy.has_had_read_only_vm) decision_.contention_rule = ContentionRule::kSkip;
+      return {};
     }
-    // Only a plain source that was there before the destination's VM continues.
-    const bool is_source = session_.has_attached &&
-                           (options_.is_read_only || record_.last_writer_session_id == session_.id);
-    if (record_.destination && !is_source) return RefuseFor(record_.destination->attachment);
-    const bool is_excluded = !has_record_ || !IsAtDestination();
-    return is_excluded && record_.HasCompletedHandover(settings_) ? RefuseForHandover() : Status();
-  }
-
-  Status AdmitVm(const Attachment& self) {
-    if (IsOwner()) return ResumeAttachment();
-    // The VM may have attached the volume under format version 1, which has no record.
-    const bool may_be_unrecorded_owner = session_.has_attached || record_.has_unrecorded_client;
-    const bool may_be_recorded = IsRegistered() || may_be_unrecorded_owner;
-    const bool has_missed_no_write =
-        !record_.attachment && options_.known_writer_session_id == record_.last_writer_session_id;
-    if (options_.resumes_attachment && !may_be_recorded && !has_missed_no_write) {
-      return MakeError(ErrorCode::kPermissionDenied,
-                       "volume {} is no longer attached to this VM, and may have been written "
-                       "since; stop the VM",
-                       name_);
+    if (candidate.vm && candidate.is_read_only && !is_migration && IsNearlyFull(record_)) {
+      decision_.needs_epoch = decision_.keeps_epoch = false;
+      return {};
     }
-    if (options_.requires_handover && !may_be_recorded && !MayBeDestination()) {
-      return RefuseMigratedGuest(name_, options_.owner_name);
+    // Only the claims show whether a volume without holders has a client.
+    if (!holders_.empty() || (candidate.is_read_only && record_.legacy.has_had_read_only_vm)) {
+      decision_.contention_rule = ContentionRule::kDisplace;
     }
-    if (options_.requires_handover && !may_be_recorded && settings_.handover &&
-        settings_.handover->generation == record_.outdated_handover_generation &&
-        !record_.HasUnsyncedLog(settings_.handover->generation)) {
-      return RefuseForPlainWriter();
-    }
-    if (record_.attachment && !MayBeDestination()) return RefuseFor(*record_.attachment);
-    const bool is_completed = record_.HasCompletedHandover(settings_);
-    if (!is_completed && IsDestinationSession()) return AdmitDestination(self);
-    if (record_.attachment) return RefuseFor(*record_.attachment);
-    if (settings_.handover && !(is_completed ? IsAtDestination() : may_be_unrecorded_owner)) {
-      return RefuseForHandover();
-    }
-    if (HasUnsettledGrant() && !may_be_unrecorded_owner) {
-      return MakeError(ErrorCode::kConflict,
-                       "the handover of volume {0} to {1} has ended, and its grant may end too; "
-                       "`walbd volume handover end {0}` decides that if no controller runs",
-                       name_, options_.owner_name);
-    }
-    record_.attachment = self;
+    holders_.push_back(candidate);
+    if (!session_.command) AdmitRequests(candidate);
     return {};
   }
 
-  Status ResumeAttachment() {
-    if (record_.may_have_lost_writes) {
-      return MakeError(ErrorCode::kPermissionDenied,
-                       "the forced recovery of volume {} may have lost writes of this VM; stop the "
-                       "VM and start it again",
-                       name_);
+  Admission Resume(const HolderRequest& request) {
+    Holder& own = holders_[FindOwn() - holders_.data()];
+    // The state of an unverified VM has arrived, and shows that it runs its predecessor's guest.
+    if (own.waits_for_predecessor && own.predecessor_id == request.guest.attachment_id) {
+      own.attachment_id = own.predecessor_id;
+      own.waits_for_predecessor = false;
     }
+    const bool is_read_only = own.is_read_only;
     decision_.contention_rule = ContentionRule::kWait;
+    AdmitRequests(own);
+    if (decision_.contention_rule == ContentionRule::kDisplace || session_.has_attached) return {};
+    const bool is_recorded = !state_.may_be_uncommitted && attachments_ == record_.GetAttachments();
+    if (!decision_.keeps_epoch) {
+      decision_.needs_epoch = !is_recorded;
+      decision_.contention_rule = ContentionRule::kDisplace;
+    } else if (is_read_only) {
+      decision_.contention_rule = is_recorded ? ContentionRule::kSkip : ContentionRule::kDisplace;
+    }
     return {};
   }
 
-  Status AdmitDestination(const Attachment& self) {
-    if (record_.destination && !IsRegistered()) return RefuseFor(record_.destination->attachment);
-    const uint64_t handover_generation = settings_.handover.value_or(Handover()).generation;
-    // The destination of an earlier handover has the state of that migration, which the source's
-    // next write outdates.
-    const bool is_of_earlier_handover =
-        record_.destination && record_.destination->handover_generation != handover_generation;
-    if (record_.attachment && (is_of_earlier_handover || record_.may_have_lost_writes)) {
-      return RefuseFor(*record_.attachment);
+  // `own` is a copy, because the write rule changes `holders_`.
+  void AdmitRequests(Holder own) {
+    decision_.keeps_epoch = session_.has_attached || MayKeepEpoch(holders_, own);
+    if (!own.is_read_only && !own.waits_for_predecessor) AdmitWrites(own);
+  }
+
+  void AdmitWrites(const Holder& own) {
+    const auto is_outdated_by_write = [&own](const Holder& holder) {
+      return holder != own && holder.predecessor_id != own.attachment_id;
+    };
+    if (session_.own_version != attachments_.version || FindHolder(is_outdated_by_write)) {
+      if (!session_.new_version || (!is_format_4_ && session_.new_version->high != 0)) return;
+      if (holders_.size() > 1) decision_.contention_rule = ContentionRule::kDisplace;
+      RemoveHolders(is_outdated_by_write);
+      CommitNewVersion();
     }
-    const bool may_have_vm_source =
-        record_.attachment || record_.has_unrecorded_client || record_.has_had_read_only_vm;
-    if (options_.excludes_plain_source && !may_have_vm_source) {
-      decision_.state.last_session_id = session_.id;  // As in Revoke.
+    decision_.keeps_epoch = decision_.may_write = true;
+  }
+
+  // Whether a handover or a detach keeps a client of `gateway_name` that is no holder out.
+  Admission CheckGateway(const std::string& gateway_name, bool is_migration = false) const {
+    if (!is_migration && record_.HasCompletedHandover(settings_) &&
+        !settings_.IsHandoverDestination(gateway_name)) {
+      return Refuse(
+          RefusalReason::kInUse,
+          "volume {} was handed over to {}; `walbd volume handover end` ends the handover", name_,
+          settings_.handover.value_or(Handover()).destination_name);
     }
-    if (!record_.destination) record_.destination = {self};
-    record_.destination->handover_generation = handover_generation;
-    if (options_.has_waiting_write && record_.attachment && record_.destination->idle_seq == 0) {
-      record_.destination->idle_seq = decision_.state.last_seq.value_or(0) + 1;
-      record_.destination->awaits_switchover = true;
-      if (const OwnershipState& state = decision_.state;
-          state.last_seq && options_.source_inactive_seq <= state.last_seq &&
-          options_.source_inactive_seq >= *state.last_seq - state.trailing_epoch_start_count) {
-        record_.destination->RecordSwitchover();
-      }
+    if (session_.has_attached || !settings_.IsBeingDetached(gateway_name)) return {};
+    return Refuse(RefusalReason::kInUse,
+                  "volume {0} is being detached from gateway {1}; `walbd volume attach {0} --to "
+                  "{1}` cancels that",
+                  name_, gateway_name);
+  }
+
+  Admission Apply(const LeaveCommand& /*command*/) { return RemoveWithoutVersion(FindOwn()); }
+
+  // A named attachment cannot join again, so it is fenced without a new version.
+  Admission Apply(const DeleteAttachmentCommand& command) {
+    return RemoveWithoutVersion(FindNamedHolder(command.name));
+  }
+
+  Admission RemoveWithoutVersion(const Holder* removed) {
+    if (removed != nullptr) {
+      RemoveHolders([copy = *removed](const Holder& holder) { return holder == copy; });
+      decision_.contention_rule = ContentionRule::kDisplace;
+    } else {
+      // The record may be that of an interrupted removal, or a replica outside the quorum may have
+      // that of an unfinished join. The epoch of any session decides between them.
+      decision_.contention_rule =
+          state_.may_be_uncommitted ? ContentionRule::kWait : ContentionRule::kSkip;
     }
-    if (IsClient() && record_.attachment && options_.has_waiting_write &&
-        options_.switchover_rule == SwitchoverRule::kRequired &&
-        !record_.destination->HasSwitchedOver()) {
-      return MakeError(ErrorCode::kConflict, "the source of volume {} has withdrawn its switchover",
-                       name_);
+    return {};
+  }
+
+  Admission Apply(const TakeoverCommand& /*command*/) {
+    const bool spares_destination =
+        FindHolder(IsNotAtDestination()) || record_.HasCompletedHandover(settings_);
+    Fence(
+        [&](const Holder& holder) { return !spares_destination || IsNotAtDestination()(holder); });
+    CompleteHandover();
+    return {};
+  }
+
+  Admission Apply(const ForcedDetachCommand& command) {
+    Fence([&command](const Holder& holder) {
+      return command.gateway_name.value_or(holder.gateway_name) == holder.gateway_name;
+    });
+    return {};
+  }
+
+  void Fence(auto is_fenced) {
+    const std::optional<LegacyDestination>& destination = record_.legacy.destination;
+    if (RemoveHolders(is_fenced) ||
+        (destination && is_fenced(Holder{.gateway_name = destination->attachment.gateway_name}))) {
+      CommitNewVersion();
     }
-    if (IsClient()) FenceAttachment();
+    // The record omits plain clients. A new `last_session_id` in the log stops such a client.
+    if (holders_.empty()) decision_.last_session_id = session_.id;
     decision_.contention_rule = ContentionRule::kDisplace;
-    return {};
   }
 
-  Status RefuseFor(const Attachment& holder) const {
-    return MakeError(ErrorCode::kConflict,
-                     "volume {} is attached by {}; stop that VM, or run `walbd volume takeover`",
-                     name_, FormatAttachment(holder));
+  Admission Apply(const CreateAttachmentCommand& command) {
+    if (const Holder* existing = FindNamedHolder(command.name)) {
+      if (existing->gateway_name != command.gateway_name ||
+          existing->is_read_only != command.is_read_only) {
+        return Refuse(RefusalReason::kInUse,
+                      "volume {} already has a {} attachment {} at gateway {}", name_,
+                      existing->is_read_only ? "read-only" : "writable", command.name,
+                      existing->gateway_name);
+      }
+      decision_.needs_epoch = state_.may_be_uncommitted;
+      decision_.contention_rule = ContentionRule::kDisplace;
+      return {};
+    }
+    const Holder* predecessor = FindNamedHolder(command.predecessor_name);
+    if (holders_.empty()) decision_.last_session_id = session_.id;
+    return Join({.attachment_id = session_.id,
+                 .gateway_name = command.gateway_name,
+                 .is_read_only = command.is_read_only,
+                 .name = command.name,
+                 .predecessor_id = predecessor != nullptr ? predecessor->attachment_id : 0});
   }
 
-  Status RefuseForPlainWriter() const {
-    return MakeError(ErrorCode::kPermissionDenied,
-                     "a plain NBD client has attached volume {0} for writing since its handover "
-                     "started, or the source ran before a forced recovery; if that client was this "
-                     "guest's source, run `walbd volume handover end {0}`, start a new handover, "
-                     "and then migrate or restore the guest again; otherwise stop the VM",
-                     name_);
+  std::unexpected<Refusal> RefuseFor(const Holder& holder) const {
+    if (!holder.vm) {
+      return Refuse(RefusalReason::kInUse,
+                    "volume {} is attached by {}; once its client has stopped, `walbd attachment "
+                    "delete` ends that attachment",
+                    name_, FormatHolder(holder));
+    }
+    return Refuse(RefusalReason::kInUse,
+                  "volume {} is attached by {}; stop that VM, or run `walbd volume takeover` if "
+                  "its host has failed",
+                  name_, FormatHolder(holder));
   }
 
-  Status RefuseForHandover() const {
-    return MakeError(
-        ErrorCode::kConflict, "volume {} {} to {}; `walbd volume handover end` ends the handover",
-        name_, record_.HasCompletedHandover(settings_) ? "was handed over" : "is being handed over",
-        settings_.handover.value_or(Handover()).destination_name);
+  std::unexpected<Refusal> RefuseForFormat(std::string_view subject) const {
+    return Refuse(RefusalReason::kFormatTooOld,
+                  "volume {}: {} needs format version 4, and the cluster has not switched to it; "
+                  "finish the upgrade (see `walbd status`)",
+                  name_, subject);
   }
 
-  Status RefuseForDetach() const {
-    return MakeError(ErrorCode::kConflict,
-                     "volume {0} is being detached from gateway {1}; `walbd volume attach {0} --to "
-                     "{1}` cancels that",
-                     name_, options_.owner_name);
-  }
-
-  WriterOptions& options_;
   const VolumeSettings& settings_;
   const std::string& name_;
-  const SessionState session_;
-  const bool has_record_;
-  std::optional<Attachment> self_;  // Absent for a plain client, and for a VM without a record.
-  OwnershipRecord record_;
+  const OwnershipSession& session_;
+  const OwnershipState& state_;
+  const bool is_format_4_;
   OwnershipDecision decision_;
+  OwnershipRecord& record_ = decision_.record;  // It gets `attachments_` at the end.
+  Attachments attachments_;
+  std::vector<Holder>& holders_ = attachments_.holders;
+  bool is_unrecorded_reader_ = false;
 };
 
 }  // namespace
 
-Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
-                                          const OwnershipState& state) {
-  return Decider(options, session, state).Decide();
+OwnershipResult DecideOwnership(const VolumeLayout& layout, const OwnershipSession& session,
+                                const OwnershipState& state) {
+  return Decider(layout, session, state).Decide();
 }
 
-Status RefuseMigratedGuest(std::string_view volume_name, std::string_view gateway_name) {
-  return MakeError(ErrorCode::kPermissionDenied,
-                   "a migrated or restored guest gets volume {0} only by a handover that starts "
-                   "before its QEMU; if nothing has written the volume since the guest last had "
-                   "it, run `walbd volume handover start {0} --to {1}`, and then migrate or "
-                   "restore the guest again; otherwise stop the VM",
-                   volume_name, gateway_name);
+// A session that has seen its named attachment does not continue under a later one of that name.
+const Holder* FindOwnHolder(const Attachments& attachments, const std::string& gateway_name,
+                            const HolderRequest& request) {
+  const auto found = std::ranges::find_if(attachments.holders, [&](const Holder& holder) {
+    const uint64_t known_id = request.guest.attachment_id;
+    return holder.gateway_name == gateway_name && holder.vm == request.vm &&
+           (request.vm ||
+            (holder.name == request.name && (known_id == 0 || known_id == holder.attachment_id)));
+  });
+  return found == attachments.holders.end() ? nullptr : &*found;
 }
 
-bool IsRecordedVm(const WriterOptions& options, const OwnershipRecord& record) {
-  return options.vm && record.attachment == Attachment{options.owner_name, *options.vm};
+bool IsUnrecordedReader(const OwnershipRecord& record, const HolderRequest& request) {
+  return request.vm && request.is_read_only &&
+         (record.legacy.has_had_read_only_vm || IsNearlyFull(record)) &&
+         HasVersion(request.guest, record.GetVersion());
 }
 
-uint64_t GenerateSessionId(const WriterOptions& options, uint64_t random_bits) {
-  const VolumeSettings& settings = options.layout.settings;
-  const bool is_tagged =
-      options.mode == AttachMode::kForced && settings.IsHandoverDestination(options.owner_name);
-  return (is_tagged ? GetHandoverTag(settings) << kHandoverTagShift : 0) |
-         random_bits % (uint64_t{1} << kHandoverTagShift) | 1;
+bool MayKeepEpoch(const std::vector<Holder>& holders, const Holder& own) {
+  return std::ranges::all_of(holders, [&own](const Holder& holder) {
+    return holder == own || (holder.is_read_only && own.is_read_only);
+  });
 }
 
-bool HasExpiredHandoverTag(const VolumeSettings& settings, uint64_t session_id) {
-  return session_id >> kHandoverTagShift != 0 && !HasOpenHandoverTag(settings, session_id);
+bool HasUnverifiedAdmission(const VolumeSettings& settings, const Attachments& attachments,
+                            const std::string& gateway_name) {
+  const Handover handover = settings.handover.value_or(Handover());
+  return handover.is_unverified && handover.destination_name == gateway_name &&
+         handover.generation != attachments.unverified_handover_generation;
 }
 
 }  // namespace walbd

@@ -1,78 +1,95 @@
 #pragma once
 
-// Decides which session may have a volume, and how its attach changes the ownership record (P7).
-// The functions have no effects. Attacher supplies what a quorum reports, and commits the decision.
+// Decides which session may use a volume, and how its epoch changes the ownership record (P7). The
+// functions have no effects: OwnershipProposer supplies what a quorum reports, and Attacher commits
+// the decision.
 //
-// - While the record names a VM, only that VM attaches as a client.
-// - The record ends by the VM's release, by proof at its gateway that it has exited, or by an
-//   operator's command. A VM that loses it while it runs is fenced, and never attaches again.
-// - Under an open handover, one VM at the destination registers, and takes the record with its
-//   first write or when the source ends. If the handover ends first, only the latter remains, and a
-//   write of the source fences that VM. So it does after a switchover or a waiting write.
-// - A migrated or restored guest attaches in no other way, nor after a new plain writer.
+//   Join   A VM becomes a holder if its guest has no version or the current one, and no holder of
+//          another attachment conflicts. Only two readers do not conflict. Any holder excludes
+//          plain clients.
+//   Write  A session writes only under a version that it has committed itself, and only while no
+//          holder but its successors is beside it. Committing a version removes the other holders.
+//   Read   A holder has therefore missed no write, and may read for as long as it is one.
+//   Leave  A VM stops being a holder by LeaveCommand, or when its gateway has proof of its exit.
+//   Force  A command that fences a holder commits a version, so that the holder cannot join again.
+//
+// A guest's state leaves its process only through Writer::SaveGuest, which makes the session give
+// up its version. So no write happens under a version that another process knows.
 
 #include <cstdint>
+#include <expected>
 #include <optional>
-#include <string_view>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "protocol/attachment.h"
-#include "writer/writer.h"
+#include "protocol/layout.h"
+#include "writer/contention_rule.h"
+#include "writer/ownership_request.h"
 
 namespace walbd {
 
-// A WriterOptions::fenced_handover_generation that matches every destination.
-inline constexpr uint64_t kAnyHandoverGeneration = UINT64_MAX;
-// One that matches a destination whose source has an unsynced log.
-inline constexpr uint64_t kUnsyncedHandoverGeneration = UINT64_MAX - 1;
-// One that matches none, and keeps the mark of an unsynced log for the promoted destination. Only
-// its gateway sees whether the guest's rings have been reset.
-inline constexpr uint64_t kUnverifiedHandoverGeneration = UINT64_MAX - 2;
-
-// What a session does about replicas that another client session has claimed.
-enum class ContentionRule : uint8_t {
-  kRefuse,    // The session stops with kConflict.
-  kWait,      // The record names the session's VM, so the other claim is temporary.
-  kDisplace,  // The session attaches with AttachMode::kForced.
-  kSkip,      // The other session's attach has made this one unnecessary.
+// A session has `holder`, `command`, both (LeaveCommand), or neither (a plain client).
+struct OwnershipSession {
+  uint64_t id = 0;
+  std::string gateway_name;
+  bool is_maintenance = false;
+  std::optional<HolderRequest> holder;
+  std::optional<OwnershipCommand> command;
+  // Of the handover under which a plain client takes the volume by force, or 0.
+  uint64_t handover_generation = 0;
+  bool has_attached = false;  // The session has committed an epoch, and no other client has since.
+  std::optional<VolumeVersion>
+      own_version;  // The session has committed it, and may write under it.
+  // Unknown to every other process. The session commits it if it writes or fences, and has no
+  // usable `own_version`. A VM has saved it.
+  std::optional<VolumeVersion> new_version;
 };
 
 struct OwnershipState {
-  // Absent while the stores have format version 1. Its epoch is 0 for the volume's first record.
-  std::optional<OwnershipRecord> record;
-  uint64_t last_session_id = 0;             // Of the last client session, as the log names it.
-  std::optional<uint64_t> last_seq;         // Of the adopted log. Absent in the probe phase.
-  uint64_t trailing_epoch_start_count = 0;  // That log ends with at least this many epoch starts.
+  OwnershipRecord record;        // Its epoch is 0 if the volume has none yet.
+  uint64_t last_session_id = 0;  // Of the last client session, as the log names it.
   // No quorum has reported `record`, so another quorum may still adopt an older one.
   bool may_be_uncommitted = false;
+  bool is_format_4 = false;            // A member's store has switched, and so has the cluster.
+  std::vector<VmIdentity> exited_vms;  // Holders at the session's gateway.
 };
 
 struct OwnershipDecision {
-  OwnershipState state;  // For the session's epoch.
+  OwnershipRecord record;        // For the session's epoch, which the caller fills in.
+  uint64_t last_session_id = 0;  // For the epoch's start entry.
   ContentionRule contention_rule = ContentionRule::kRefuse;
-  bool needs_attach = true;  // False if the session has nothing to change.
+  bool needs_epoch = true;   // False if the session changes nothing, and would not keep the epoch.
+  bool keeps_epoch = false;  // The session serves requests in the epoch. Otherwise it releases it.
+  bool may_write = false;    // In the epoch, under the version of `record`.
 };
 
-struct SessionState {
-  uint64_t id = 0;
-  bool has_attached = false;  // The session has committed an epoch, and no other client has since.
+struct Refusal {
+  RefusalReason reason = RefusalReason::kNone;
+  Error error;
 };
 
-// Fails with kConflict if the session may not have the volume now, and with kPermissionDenied if
-// its VM never may. `options` is non-const only for the call of `is_vm_gone`.
-Result<OwnershipDecision> DecideOwnership(WriterOptions& options, SessionState session,
-                                          const OwnershipState& state);
+using OwnershipResult = std::expected<OwnershipDecision, Refusal>;
 
-// Returns the error for a migrated or restored guest that has no usable handover.
-Status RefuseMigratedGuest(std::string_view volume_name, std::string_view gateway_name);
+OwnershipResult DecideOwnership(const VolumeLayout& layout, const OwnershipSession& session,
+                                const OwnershipState& state);
 
-// Whether `record` gives the volume to the VM of `options`.
-bool IsRecordedVm(const WriterOptions& options, const OwnershipRecord& record);
+// Returns the holder of `attachments` that `request` at `gateway_name` stands for, or null.
+const Holder* FindOwnHolder(const Attachments& attachments, const std::string& gateway_name,
+                            const HolderRequest& request);
 
-// The id of a kForced session of a handover's destination carries a tag of that handover. So the
-// log shows that the destination has taken the volume, even without an ownership record.
-uint64_t GenerateSessionId(const WriterOptions& options, uint64_t random_bits);
-// Whether `session_id` carries the tag of a handover that is no longer open.
-bool HasExpiredHandoverTag(const VolumeSettings& settings, uint64_t session_id);
+// A record of format version 3 has no entry for a read-only VM, and a later one has room for about
+// 50. Returns whether `request` is a reader that `record` omits, and whose guest is current. Such a
+// reader keeps no writer out, but it notices the writer's version.
+bool IsUnrecordedReader(const OwnershipRecord& record, const HolderRequest& request);
+
+// Whether `own` keeps an epoch beside `holders` without having written. Two holders that did so
+// while one of them may write would wait for each other.
+bool MayKeepEpoch(const std::vector<Holder>& holders, const Holder& own);
+
+// Whether the open handover can still admit an incoming VM at `gateway_name` without its version.
+bool HasUnverifiedAdmission(const VolumeSettings& settings, const Attachments& attachments,
+                            const std::string& gateway_name);
 
 }  // namespace walbd

@@ -1,119 +1,161 @@
 #include "writer/ownership_proposer.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
-
-#include "protocol/recovery_epoch.h"
-#include "writer/direct_writer.h"
 
 namespace walbd {
 namespace {
 
-bool CanSaveRecord(const MemberSession& member) {
-  return member.HasPromised() && member.GetPromise().can_save_ownership;
-}
-
-bool HasReportedRecord(const MemberSession& member) {
-  return member.IsRejectedFor(RejectionReason::kStaleEpoch) ||
-         member.IsRejectedFor(RejectionReason::kOwned);
-}
-
-uint64_t CountTrailingEpochStarts(const AttachReply& promise) {
-  const EpochHistory epochs = GetFullHistory(promise);
-  uint64_t count = 0;
-  for (const EpochRecord& epoch : std::views::reverse(epochs)) {
-    if (epoch.first_seq + count == promise.last_position.seq) ++count;
-  }
-  return count;
-}
+// A gateway of release 0.3 takes the higher bits of a session id for the tag of a handover.
+constexpr uint64_t kSessionIdLimit = uint64_t{1} << 44;
 
 }  // namespace
 
-OwnershipProposer::OwnershipProposer(EventLoop& loop, WriterOptions& options,
-                                     const MemberSessions& members)
-    : options_(options),
+OwnershipProposer::OwnershipProposer(EventLoop& loop, const VolumeLayout& layout,
+                                     const MemberSessions& members, DirectWriterOptions& options)
+    : loop_(loop),
+      layout_(layout),
       members_(members),
-      session_{.id = GenerateSessionId(options, loop.GenerateRandom())},
-      recorded_timer_(loop, [this] { std::exchange(options_.on_attachment_recorded, nullptr)(); }) {
-}
-
-bool OwnershipProposer::HasProbeQuorum() const { return HasQuorum(HasReportedRecord); }
-
-Result<OwnershipDecision> OwnershipProposer::DecideFromProbes() {
-  OwnershipRecord record;
-  EpochRecord last_epoch;
-  for (const auto& member : members_) {
-    if (!HasReportedRecord(*member)) continue;
-    const Rejection& rejection = *member->GetRejection();
-    record.KeepNewer(rejection.ownership);
-    if (rejection.last_epoch.epoch > last_epoch.epoch) last_epoch = rejection.last_epoch;
+      is_vm_gone_(std::move(options.is_vm_gone)),
+      session_{.id = loop.GenerateRandom() % kSessionIdLimit | 1,
+               .gateway_name = options.owner_name,
+               .is_maintenance = options.mode == AttachMode::kMaintenance,
+               .holder = options.holder,
+               .command = options.command,
+               .new_version = options.new_version},
+      generates_versions_(options.command || (options.has_waiting_write && !IsVm())) {
+  const std::optional<Handover>& handover = layout.settings.handover;
+  if (options.mode == AttachMode::kForced && handover &&
+      handover->destination_name == options.owner_name) {
+    session_.handover_generation = handover->generation;
   }
-  OwnershipState state{.last_session_id = last_epoch.session_id};
-  state.may_be_uncommitted = !HasQuorum([&](const MemberSession& member) {
-    return HasReportedRecord(member) && member.GetRejection()->ownership.epoch == record.epoch;
+}
+
+bool OwnershipProposer::MayHaveOtherReaders(bool follows_other_writer) const {
+  return session_.holder && (follows_other_writer || proposal_.record.ListHolders().size() > 1);
+}
+
+void OwnershipProposer::RequestWrites(std::optional<VolumeVersion> version) {
+  session_.new_version = version;
+  generates_versions_ = !IsVm();
+}
+
+void OwnershipProposer::GiveUpVersion() { session_.own_version = session_.new_version = {}; }
+
+bool OwnershipProposer::MayForce() const {
+  return session_.handover_generation == 0 ||
+         session_.handover_generation == layout_.settings.handover.value_or(Handover()).generation;
+}
+
+OwnershipResult OwnershipProposer::Decide(OwnershipState state) {
+  state.exited_vms = ListExitedVms(state.record, session_.gateway_name, is_vm_gone_);
+  if (session_.holder) std::erase(state.exited_vms, session_.holder->vm);
+  if (generates_versions_) {
+    session_.new_version = GenerateVersion(loop_, state.is_format_4 || state.record.attachments);
+  }
+  return DecideOwnership(layout_, session_, state);
+}
+
+Result<Attacher::Plan> OwnershipProposer::MakePlan(const OwnershipResult& result,
+                                                   bool is_refusal_final) {
+  if (result) {
+    return Attacher::Plan{result->contention_rule, result->needs_epoch, result->last_session_id};
+  }
+  if (!is_refusal_final) return Attacher::Plan();
+  loop_.CountEvent(layout_.settings.handover ? "writer.handed_over" : "writer.refused_by_record");
+  refusal_reason_ = result.error().reason;
+  return std::unexpected(result.error().error);
+}
+
+Result<Attacher::Plan> OwnershipProposer::DecideFromProbes(bool has_quorum) {
+  OwnershipState state;
+  uint64_t last_epoch = 0;
+  for (const auto& member : members_) {
+    if (!member->HasAnsweredProbe()) continue;
+    const Rejection& rejection = *member->GetRejection();
+    state.record.KeepNewer(rejection.ownership);
+    state.is_format_4 |= rejection.accepts_holders;
+    if (rejection.last_epoch.epoch <= last_epoch) continue;
+    last_epoch = rejection.last_epoch.epoch;
+    state.last_session_id = rejection.last_epoch.session_id;
+  }
+  state.may_be_uncommitted = !HasQuorum([&state](const MemberSession& member) {
+    return member.HasAnsweredProbe() &&
+           member.GetRejection()->ownership.epoch == state.record.epoch;
   });
-  if (record.epoch != 0) state.record = std::move(record);
-  return DecideOwnership(options_, session_, state);
+  probed_record_ = state.record;
+  return MakePlan(Decide(std::move(state)), has_quorum);
 }
 
-Status OwnershipProposer::CheckWritesAllowed() {
-  WriterOptions options = DeriveOptions(options_, options_.mode, options_.purpose);
-  options.is_read_only = false;
-  OwnershipState state{.last_session_id = session_.id};
-  if (record_.epoch != 0) state.record = record_;
-  const Result<OwnershipDecision> decision = DecideOwnership(options, session_, state);
-  return decision ? Status() : std::unexpected(decision.error());
-}
-
-bool OwnershipProposer::AreFormatVersionsMixed() const {
-  return std::ranges::any_of(members_, [](const auto& member) { return CanSaveRecord(*member); }) &&
-         !HasQuorum(CanSaveRecord);
-}
-
-bool OwnershipProposer::CanCreateVmRecord() const {
-  return options_.vm && record_.epoch == 0 && HasQuorum(CanSaveRecord);
-}
-
-Result<OwnershipDecision> OwnershipProposer::DecideFromPromises(const AttachReply& adopted,
-                                                                uint64_t epoch) {
-  OwnershipRecord record;
+Result<Attacher::Plan> OwnershipProposer::DecideFromPromises(uint64_t last_session_id,
+                                                             uint64_t epoch) {
+  OwnershipState state{.last_session_id = last_session_id};
   proof_ = {};
   for (const auto& member : members_) {
-    if (!member->HasPromised() || member->GetPromise().ownership.epoch <= record.epoch) continue;
-    record = member->GetPromise().ownership;
-    proof_ = member->GetPromise().ownership_proof;
+    if (!member->HasPromised()) continue;
+    const AttachReply& promise = member->GetPromise();
+    state.is_format_4 |= promise.accepts_holders;
+    if (promise.ownership.epoch <= state.record.epoch) continue;
+    state.record = promise.ownership;
+    proof_ = promise.ownership_proof;
   }
-  // A survivor of release 0.2 only sets `may_have_lost_writes`. For another, this changes nothing.
-  if (record.epoch != 0 && HasForcedRecoveryBetween(record.epoch, epoch) &&
-      (adopted.epochs.empty() ||
-       options_.layout.generation >= adopted.epochs.back().generation + kGenerationGap)) {
-    record.ApplyForcedRecovery(epoch / kEpochsPerGeneration);
-  }
-  OwnershipState state{
-      .last_session_id = adopted.epochs.empty() ? 0 : adopted.epochs.back().session_id,
-      .last_seq = adopted.last_position.seq,
-      .trailing_epoch_start_count = CountTrailingEpochStarts(adopted)};
-  state.may_be_uncommitted = !HasQuorum([&](const MemberSession& member) {
-    return member.HasPromised() && member.GetPromise().ownership.epoch == record.epoch;
+  state.may_be_uncommitted = !HasQuorum([&state](const MemberSession& member) {
+    return member.HasPromised() && member.GetPromise().ownership.epoch == state.record.epoch;
   });
-  if (record.epoch != 0 || HasQuorum(CanSaveRecord)) state.record = std::move(record);
-  return DecideOwnership(options_, session_, state);
+  probed_record_ = state.record;
+  const OwnershipResult result = Decide(std::move(state));
+  if (result) {
+    proposal_ = *result;
+    proposal_.record.epoch = epoch;
+  }
+  return MakePlan(result, /*is_refusal_final=*/true);
 }
 
-void OwnershipProposer::Propose(const OwnershipDecision& decision, uint64_t epoch) {
-  record_ = decision.state.record.value_or(OwnershipRecord());
-  if (decision.state.record) record_.epoch = epoch;
+Status OwnershipProposer::CheckRecord(const OwnershipRecord& record) {
+  if (record.epoch == 0 || !session_.holder) return {};
+  const Result<Attacher::Plan> plan = MakePlan(Decide({.record = record}), true);
+  return plan ? Status() : std::unexpected(plan.error());
 }
+
+void OwnershipProposer::CompleteFollowRequest(FollowRequest& request) const {
+  request.ownership = proposal_.record;
+  request.ownership_proof = proof_;
+}
+
+// A session does not know whether its certificate is confined, so this only explains a timeout.
+bool OwnershipProposer::MayMembersIgnoreRecord() const {
+  const bool is_administrative = session_.command && !session_.holder;
+  if (session_.is_maintenance || is_administrative) return false;
+  return std::ranges::any_of(members_, [this](const auto& member) {
+    return member->HasPromised() &&
+           !MayGatewayWriteRecord(layout_.settings, member->GetPromise().ownership,
+                                  session_.gateway_name, proposal_.record);
+  });
+}
+
+void OwnershipProposer::OnSkipped() { decision_ = {.record = probed_record_}; }
 
 void OwnershipProposer::OnCommitted() {
-  session_.has_attached = true;
-  if (options_.on_attachment_recorded && IsRecordedVm(options_, record_)) recorded_timer_.Defer();
+  decision_ = proposal_;
+  session_.has_attached = decision_.keeps_epoch || session_.command;
+  const Attachments attachments = decision_.record.GetAttachments();
+  // GiveUpVersion may have run since the proposal.
+  const bool has_version = generates_versions_ || attachments.version == session_.own_version ||
+                           attachments.version == session_.new_version;
+  GiveUpVersion();
+  if (decision_.may_write && has_version) session_.own_version = attachments.version;
+  if (!session_.holder) return;
+  // The session has now used the volume, whatever it knew before.
+  HolderRequest& request = *session_.holder;
+  const Holder* own = FindOwnHolder(attachments, session_.gateway_name, request);
+  if (own != nullptr) request.guest.attachment_id = own->attachment_id;
+  request.guest.versions = {attachments.version};
+  request.origin = GuestOrigin::kKnown;
 }
 
 bool OwnershipProposer::HasQuorum(
     absl::FunctionRef<bool(const MemberSession&)> includes_member) const {
-  return options_.layout.HasQuorum([&](size_t index) { return includes_member(*members_[index]); });
+  return layout_.HasQuorum([&](size_t index) { return includes_member(*members_[index]); });
 }
 
 }  // namespace walbd

@@ -3,59 +3,67 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 
 #include "io/event_loop.h"
+#include "writer/attacher.h"
+#include "writer/direct_writer.h"
 #include "writer/member_session.h"
 #include "writer/ownership_policy.h"
-#include "writer/writer.h"
 
 namespace walbd {
 
 // Selects the ownership record that each epoch of one session commits. It merges the records that
-// the members report and applies writer/ownership_policy.h. Attacher calls it in each phase.
-class OwnershipProposer {
+// the members report, applies writer/ownership_policy.h, and remembers the session's version.
+class OwnershipProposer final : public Attacher::Policy {
  public:
-  // `options` and `members` belong to the writer, and outlive the proposer.
-  OwnershipProposer(EventLoop& loop, WriterOptions& options, const MemberSessions& members);
+  // `layout` and `members` belong to the writer, and outlive the proposer.
+  OwnershipProposer(EventLoop& loop, const VolumeLayout& layout, const MemberSessions& members,
+                    DirectWriterOptions& options);
 
-  uint64_t GetSessionId() const { return session_.id; }
-  // Returns the record of the last Propose. It is empty if the stores cannot save one.
-  const OwnershipRecord& GetRecord() const { return record_; }
-  // Returns the proof of the record that the last DecideFromPromises adopted.
-  const OwnershipProof& GetProof() const { return proof_; }
-  // Whether the session was created to take the volume under a handover that has since ended.
-  bool HasHandoverExpired() const {
-    return HasExpiredHandoverTag(options_.layout.settings, session_.id);
-  }
+  // Returns the decision of the last committed epoch, or the one that needed no epoch.
+  const OwnershipDecision& GetDecision() const { return decision_; }
+  RefusalReason GetRefusalReason() const { return refusal_reason_; }
+  // Whether the last committed epoch accepts writes.
+  bool MayWrite() const { return session_.own_version.has_value(); }
+  // The following two describe the last DecideFromPromises.
+  bool MayWriteInProposedEpoch() const { return proposal_.may_write; }
+  // Whether another holder, which reads without an epoch, may have been beside the session's.
+  bool MayHaveOtherReaders(bool follows_other_writer) const;
 
-  // Whether a quorum has answered the probe with its record.
-  bool HasProbeQuorum() const;
-  // The decision is provisional, because a record may change until its replica has promised.
-  Result<OwnershipDecision> DecideFromProbes();
+  bool IsVm() const { return session_.holder && session_.holder->vm; }
+  // The next epoch commits `version`, or a random one. A VM has saved `version`.
+  void RequestWrites(std::optional<VolumeVersion> version);
+  // The session writes nothing until the next RequestWrites.
+  void GiveUpVersion();
 
-  // See Writer::CheckWritesAllowed. Requires a committed epoch.
-  Status CheckWritesAllowed();
-
-  // Whether some members that have promised can save a record, but not a quorum of them.
-  bool AreFormatVersionsMixed() const;
-  // Whether the last Propose was for a VM and had no record, and a quorum could now save one.
-  bool CanCreateVmRecord() const;
-  // Requires a quorum of promises of `epoch`. `adopted` is the promise whose log the writer
-  // continues.
-  Result<OwnershipDecision> DecideFromPromises(const AttachReply& adopted, uint64_t epoch);
-  void Propose(const OwnershipDecision& decision, uint64_t epoch);
-  // The start entry of the proposed epoch has committed. Schedules on_attachment_recorded.
-  void OnCommitted();
+  uint64_t GetSessionId() const override { return session_.id; }
+  bool MayForce() const override;
+  Result<Attacher::Plan> DecideFromProbes(bool has_quorum) override;
+  Result<Attacher::Plan> DecideFromPromises(uint64_t last_session_id, uint64_t epoch) override;
+  Status CheckRecord(const OwnershipRecord& record) override;
+  void CompleteFollowRequest(FollowRequest& request) const override;
+  bool MayMembersIgnoreRecord() const override;
+  void OnSkipped() override;
+  void OnCommitted() override;
 
  private:
+  OwnershipResult Decide(OwnershipState state);
+  Result<Attacher::Plan> MakePlan(const OwnershipResult& result, bool is_refusal_final);
   bool HasQuorum(absl::FunctionRef<bool(const MemberSession&)> includes_member) const;
 
-  WriterOptions& options_;
+  EventLoop& loop_;
+  const VolumeLayout& layout_;
   const MemberSessions& members_;
-  SessionState session_;
-  OwnershipRecord record_;
-  OwnershipProof proof_;
-  Timer recorded_timer_;
+  std::move_only_function<bool(const VmIdentity&)> is_vm_gone_;
+  OwnershipSession session_;
+  bool generates_versions_;  // It writes or fences, and has no guest that must save a version.
+  OwnershipRecord probed_record_;
+  OwnershipDecision proposal_;
+  OwnershipProof proof_;  // Of the record that `proposal_` derives from.
+  OwnershipDecision decision_;
+  RefusalReason refusal_reason_ = RefusalReason::kNone;
 };
 
 }  // namespace walbd

@@ -26,16 +26,25 @@ constexpr Duration kIdleMarksDelay = 50ms;
 
 }  // namespace
 
-Replicator::Replicator(StoreClient& client, WriterOptions options)
+Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
     : client_(client),
       loop_(client.GetLoop()),
       options_(std::move(options)),
-      deferral_(loop_, options_.layout, members_, window_, [this] { SendEntries(); }),
-      reads_(loop_, options_.layout, members_, marks_, deferral_),
-      attacher_(loop_, options_, members_, *this),
+      layout_(options_.layout),
+      deferral_(loop_, layout_, members_, window_, [this] { SendEntries(); }),
+      reads_(loop_, layout_, members_, marks_, deferral_),
+      ownership_(loop_, layout_, members_, options_),
+      attacher_(loop_,
+                {.mode = options_.mode,
+                 .owner_name = options_.owner_name,
+                 .ignores_minority_claims = options_.ignores_minority_claims,
+                 // The stop of a LeaveCommand would count as its completion.
+                 .has_clients = options_.mode != AttachMode::kMaintenance &&
+                                !(options_.command && options_.holder)},
+                layout_, members_, ownership_, *this),
       send_timer_(loop_, [this] { OnSendTimer(); }),
       marks_timer_(loop_, [this] { SendStaleMarks(); }) {
-  WALBD_CHECK(options_.layout.Validate().has_value());
+  WALBD_CHECK(layout_.Validate().has_value());
   CreateSessions();
   attacher_.Restart();
 }
@@ -59,9 +68,9 @@ void Replicator::Close() {
 void Replicator::CreateSessions() {
   MemberSessions previous = std::exchange(members_, {});
   const auto kept_count = std::ranges::count_if(previous, [this](const auto& session) {
-    return options_.layout.FindMember(session->GetMember().replica_id) != nullptr;
+    return layout_.FindMember(session->GetMember().replica_id) != nullptr;
   });
-  for (const Member& member : options_.layout.members) {
+  for (const Member& member : layout_.members) {
     const auto kept = std::ranges::find_if(previous, [&member](const auto& session) {
       return session && session->GetMember().replica_id == member.replica_id;
     });
@@ -78,13 +87,13 @@ void Replicator::CreateSessions() {
 }
 
 void Replicator::UpdateLayout(const VolumeLayout& layout) {
-  if (!layout.Supersedes(options_.layout)) return;
+  if (!layout.Supersedes(layout_)) return;
   // Within an epoch, a member that reconnects gets the pending entries without CheckResend.
   const bool keeps_epoch = attacher_.GetPhase() == Phase::kActive &&
-                           layout.ContinuesEpochOf(options_.layout) &&
+                           layout.ContinuesEpochOf(layout_) &&
                            !(IsReadOnly(layout) && window_.HasPendingWrites());
   loop_.CountEvent(keeps_epoch ? "writer.settings_applied" : "writer.layout_changed");
-  options_.layout = layout;
+  layout_ = layout;
   if (keeps_epoch) {
     for (const auto& member : members_) member->SetAttachLayout(layout);
     attacher_.ScheduleEvaluation();  // The layout may have come in a rejection, which ended one.
@@ -96,44 +105,33 @@ void Replicator::UpdateLayout(const VolumeLayout& layout) {
   if (options_.on_layout_changed) options_.on_layout_changed();
 }
 
-void Replicator::AllowWrites() {
-  if (std::exchange(options_.is_read_only, false)) attacher_.Restart();
+void Replicator::AllowWrites(std::optional<VolumeVersion> version) {
+  loop_.CountEvent("writer.version_requested");
+  ownership_.RequestWrites(version);
+  attacher_.Restart();
 }
 
-void Replicator::ReportMigrationStep(MigrationStep step) {
-  if (step != MigrationStep::kBacklog) options_.has_unsynced_log = step == MigrationStep::kPreCopy;
-  if (!options_.vm) return;
-  if (!options_.layout.settings.handover) {
-    // The handover may have ended before or during the pre-copy.
-    const OwnershipRecord& record = GetOwnership();
-    const bool has_mark = record.HasUnsyncedLog(record.outdated_handover_generation);
-    if (has_mark ? options_.has_unsynced_log == false
-                 : step == MigrationStep::kPreCopy && record.destination) {
-      attacher_.Restart();
-    }
-    return;
-  }
-  if (step == MigrationStep::kBacklog && follows_waiting_write_.value_or(false)) {
-    step = MigrationStep::kPreCopy;
-  }
-  // The guest's writes must not commit under a step that hides an uncommitted switchover or resume.
-  const MigrationStep pending = options_.migration_step;
-  if (pending == MigrationStep::kResumed && step == MigrationStep::kPreCopy) {
-    return attacher_.Restart();  // For `has_unsynced_log`.
-  }
-  if ((pending == MigrationStep::kSwitchover && step == MigrationStep::kResumed) ||
-      ((pending == MigrationStep::kResumed || pending == MigrationStep::kPreCopy) &&
-       step == MigrationStep::kBacklog)) {
-    return;
-  }
-  options_.migration_step = step;
-  attacher_.Restart();
+void Replicator::GiveUpVersion() {
+  ownership_.GiveUpVersion();
+  send_timer_.Defer();
+}
+
+void Replicator::OnAttached() {
+  if (options_.on_attached) std::exchange(options_.on_attached, nullptr)();
+}
+
+void Replicator::OnStopped(Error error) {
+  if (options_.on_stopped) std::exchange(options_.on_stopped, nullptr)(std::move(error));
+}
+
+void Replicator::OnLayoutRefreshNeeded() {
+  if (options_.on_layout_doubtful) options_.on_layout_doubtful();
 }
 
 // Different `layout.members` would destroy the calling MemberSession. Only a faulty store sends
 // them.
 void Replicator::OnSettingsChanged(const VolumeLayout& layout) {
-  if (layout.members == options_.layout.members && layout.Validate()) UpdateLayout(layout);
+  if (layout.members == layout_.members && layout.Validate()) UpdateLayout(layout);
 }
 
 std::string Replicator::DescribeState() const {
@@ -178,7 +176,7 @@ bool Replicator::IsReadOnly(const VolumeLayout& layout) {
 
 Error Replicator::MakeReadOnlyError() const {
   return {ErrorCode::kConflict,
-          fmt::format("volume {} became read-only with writes in flight", options_.layout.name)};
+          fmt::format("volume {} became read-only with writes in flight", layout_.name)};
 }
 
 // Resending entries that the adopted log holds could show a handover's destination a version of a
@@ -186,14 +184,18 @@ Error Replicator::MakeReadOnlyError() const {
 // even the first such resend could revert bytes that only one client request has written, unless
 // they are merged.
 Status Replicator::CheckResend(bool follows_other_writer, bool is_adopted_count_known) {
-  if (IsReadOnly(options_.layout) && window_.HasPendingWrites())
+  if (IsReadOnly(layout_) && window_.HasPendingWrites())
     return std::unexpected(MakeReadOnlyError());
+  if (!ownership_.MayWriteInProposedEpoch() && window_.HasNumberedPendingWrites()) {
+    return MakeError(ErrorCode::kConflict,
+                     "volume {} got another holder or version with writes in flight", layout_.name);
+  }
   if (window_.GetCompletedSeq() >= window_.GetLastResentSeq()) is_resend_exposed_ = false;
   if (!is_resend_exposed_ || !follows_other_writer) {
     // A handover may have started and ended since the last epoch.
-    const bool may_have_been_read =
-        options_.layout.settings.handover ||
-        options_.layout.generation != attacher_.GetCommittedGeneration();
+    const bool may_have_been_read = layout_.settings.handover ||
+                                    ownership_.MayHaveOtherReaders(follows_other_writer) ||
+                                    layout_.generation != attacher_.GetCommittedGeneration();
     if (is_adopted_count_known || !may_have_been_read) return {};
     if (window_.MergePendingPatches()) {
       is_resend_exposed_ = window_.HasOverlappingPendingEntries();
@@ -204,7 +206,7 @@ Status Replicator::CheckResend(bool follows_other_writer, bool is_adopted_count_
   return MakeError(ErrorCode::kConflict,
                    "volume {} lost its quorum with several writes of one block in flight, which a "
                    "handover's destination may have read",
-                   options_.layout.name);
+                   layout_.name);
 }
 
 void Replicator::OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) {
@@ -241,8 +243,8 @@ void Replicator::AdvanceCommit() {
   for (const auto& member : members_) {
     marks_.released_seq = std::min(marks_.released_seq, member->GetProgress().stable_seq);
   }
-  const uint64_t quorum_seq = options_.layout.GetQuorumValue(
-      [this](size_t index) { return members_[index]->GetCountedSeq(); });
+  const uint64_t quorum_seq =
+      layout_.GetQuorumValue([this](size_t index) { return members_[index]->GetCountedSeq(); });
   // The window starts at the epoch-start entry, so this also excludes entries of earlier epochs.
   if (quorum_seq <= window_.GetCompletedSeq()) return;
   marks_.commit_seq = quorum_seq;
@@ -253,11 +255,7 @@ void Replicator::AdvanceCommit() {
   }
   if (attacher_.GetPhase() == Phase::kStarting) {
     attacher_.OnStartCommitted();
-    options_.migration_step = MigrationStep::kNone;
-    if (!follows_waiting_write_.has_value()) {
-      const std::optional<HandoverDestination>& destination = GetOwnership().destination;
-      follows_waiting_write_ = destination && destination->awaits_switchover;
-    }
+    if (options_.on_epoch_committed) options_.on_epoch_committed();
     // The adopted entries may fill the members' spill reserves.
     for (const auto& member : members_) member->ExpediteMarks();
   }
@@ -267,12 +265,13 @@ void Replicator::AdvanceCommit() {
 
 // The gateway refuses writes once it knows the setting. These had passed that check before.
 void Replicator::OnSendTimer() {
-  if (IsReadOnly(options_.layout) && attacher_.HasLog() && window_.CountUnnumbered() > 0) {
+  if (IsReadOnly(layout_) && attacher_.HasLog() && window_.CountUnnumbered() > 0) {
     return attacher_.Stop(MakeReadOnlyError());
   }
-  if (attacher_.MustHoldWrites() && attacher_.GetPhase() == Phase::kActive &&
+  if (!ownership_.MayWrite() && attacher_.GetPhase() == Phase::kActive &&
       window_.CountUnnumbered() > 0) {
-    return attacher_.OnWriteHeld();
+    if (!ownership_.IsVm()) return AllowWrites(std::nullopt);
+    options_.on_version_needed();
   }
   SendEntries();
 }
@@ -280,8 +279,7 @@ void Replicator::OnSendTimer() {
 void Replicator::SendEntries() {
   if (!attacher_.HasLog()) return;
   TrimWindow();
-  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(options_.layout) &&
-      !attacher_.MustHoldWrites()) {
+  if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(layout_) && ownership_.MayWrite()) {
     NumberEntries();
   }
   deferral_.Update();
@@ -375,7 +373,7 @@ void Replicator::RecordHold(TimePoint now) {
                                                   peers, now)) {
     loop_.CountEvent("writer.slow_member_ignored");
     spdlog::warn("volume {}: the replica at {} is far slower than its peers and is left behind",
-                 options_.layout.name, holding_member_->GetMember().store.address);
+                 layout_.name, holding_member_->GetMember().store.address);
   }
 }
 

@@ -7,10 +7,11 @@
 #include "io/event_loop.h"
 #include "writer/attacher.h"
 #include "writer/copy_deferral.h"
+#include "writer/direct_writer.h"
 #include "writer/log_window.h"
 #include "writer/member_session.h"
+#include "writer/ownership_proposer.h"
 #include "writer/read_dispatcher.h"
-#include "writer/writer.h"
 
 namespace walbd {
 
@@ -22,19 +23,18 @@ namespace walbd {
 // which. The blocks then pass through older values, so reads wait until the resent entries commit.
 class Replicator : private MemberSession::Handler, private Attacher::Handler {
  public:
-  Replicator(StoreClient& client, WriterOptions options);
+  Replicator(StoreClient& client, DirectWriterOptions options);
   ~Replicator() override { Close(); }
 
   // Releases the replicas for good. Outstanding requests never complete.
   void Close();
-  WriterOptions& GetOptions() { return options_; }
-  const OwnershipRecord& GetOwnership() const { return attacher_.GetOwnership(); }
-  const VolumeLayout& GetLayout() const { return options_.layout; }
-  uint64_t GetCommitSeq() const { return marks_.commit_seq; }
+  const VolumeLayout& GetLayout() const { return layout_; }
   void UpdateLayout(const VolumeLayout& layout);
-  Status CheckWritesAllowed() { return attacher_.CheckWritesAllowed(); }
-  void AllowWrites();
-  void ReportMigrationStep(MigrationStep step);
+  // See DirectWriter for these four.
+  const OwnershipProposer& GetOwnership() const { return ownership_; }
+  bool HasYieldedToClient() const { return attacher_.HasYieldedToClient(); }
+  void AllowWrites(std::optional<VolumeVersion> version);
+  void GiveUpVersion();
   std::string DescribeState() const;
   uint64_t CountLaggingEntries() const;
   void ReportActivity(const VolumeActivity& activity);
@@ -60,6 +60,9 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   Status CheckResend(bool follows_other_writer, bool is_adopted_count_known) override;
   void OnLogAdopted(const EpochHistory& epochs, size_t adopted_count) override;
   void OnNewerLayout(const VolumeLayout& layout) override { UpdateLayout(layout); }
+  void OnAttached() override;
+  void OnStopped(Error error) override;
+  void OnLayoutRefreshNeeded() override;
   const LogMarks& GetMarks() const override { return marks_; }
   const LogWindow& GetWindow() const override { return window_; }
 
@@ -79,20 +82,19 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
 
   StoreClient& client_;
   EventLoop& loop_;
-  WriterOptions options_;
+  DirectWriterOptions options_;  // Only its callbacks are used after the constructor.
+  VolumeLayout layout_;
   LogWindow window_;
   LogMarks marks_;
   // The resent entries overlap, and a maintenance writer may have served reads of them.
   bool is_resend_exposed_ = false;
-  // Whether a destination's write was waiting beside an earlier session of this source. The guest
-  // may have run since. Absent until the first attach commits.
-  std::optional<bool> follows_waiting_write_;
   MemberSession* holding_member_ = nullptr;  // Holds back the next entry.
   TimePoint hold_start_time_;
   TimePoint hold_recorded_time_;
   MemberSessions members_;
   CopyDeferral deferral_;
   ReadDispatcher reads_;
+  OwnershipProposer ownership_;
   Attacher attacher_;
   Timer send_timer_;
   Timer marks_timer_;

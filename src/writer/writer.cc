@@ -6,9 +6,10 @@
 #include <vector>
 
 #include "writer/direct_writer.h"
+#include "writer/handover_writer.h"
+#include "writer/holder_writer.h"
 #include "writer/partial_writer.h"
 #include "writer/replicator.h"
-#include "writer/standby_writer.h"
 #include "writer/write_sequencer.h"
 
 namespace walbd {
@@ -78,27 +79,22 @@ std::vector<AllocationExtent> ConvertToExtents(const BlockList& blocks, uint64_t
 }
 
 // Splits byte requests into the whole-block operations of a Replicator.
-class ByteWriter final : public Writer {
+class ByteWriter final : public DirectWriter {
  public:
-  ByteWriter(StoreClient& client, WriterOptions options)
-      : client_(client), replicator_(client, std::move(options)), partial_writer_(replicator_) {}
+  ByteWriter(StoreClient& client, DirectWriterOptions options)
+      : replicator_(client, std::move(options)), partial_writer_(replicator_) {}
 
   const VolumeLayout& GetLayout() const override { return replicator_.GetLayout(); }
-  void UpdateLayout(const VolumeLayout& layout) override {
-    if (release_writer_) release_writer_->UpdateLayout(layout);
-    replicator_.UpdateLayout(layout);
+  void UpdateLayout(const VolumeLayout& layout) override { replicator_.UpdateLayout(layout); }
+  RefusalReason GetRefusalReason() const override {
+    return replicator_.GetOwnership().GetRefusalReason();
   }
-  void EndAttachment(Callback<> done) override {
-    replicator_.Close();
-    release_writer_ = CreateReleaseWriter(client_, replicator_.GetOptions(), std::move(done));
+  const OwnershipDecision& GetDecision() const override {
+    return replicator_.GetOwnership().GetDecision();
   }
-  uint64_t GetLastWriterSessionId() const override {
-    return replicator_.GetOwnership().last_writer_session_id;
-  }
-  std::optional<uint64_t> GetCommitSeq() const override { return replicator_.GetCommitSeq(); }
-  Status CheckWritesAllowed() override { return replicator_.CheckWritesAllowed(); }
-  void AllowWrites() override { replicator_.AllowWrites(); }
-  void ReportMigrationStep(MigrationStep step) override { replicator_.ReportMigrationStep(step); }
+  bool HasYieldedToClient() const override { return replicator_.HasYieldedToClient(); }
+  void AllowWrites(VolumeVersion version) override { replicator_.AllowWrites(version); }
+  void GiveUpVersion() override { replicator_.GiveUpVersion(); }
   std::string DescribeState() const override { return replicator_.DescribeState(); }
   uint64_t CountLaggingEntries() const override { return replicator_.CountLaggingEntries(); }
   void ReportActivity(const VolumeActivity& activity) override {
@@ -233,64 +229,40 @@ class ByteWriter final : public Writer {
     }
   }
 
-  StoreClient& client_;
   Replicator replicator_;
   PartialWriter partial_writer_;
   WriteSequencer sequencer_;
-  std::unique_ptr<Writer> release_writer_;
 };
 
 }  // namespace
 
-std::unique_ptr<Writer> CreateDirectWriter(StoreClient& client, WriterOptions options) {
+std::unique_ptr<DirectWriter> DirectWriter::Create(StoreClient& client,
+                                                   DirectWriterOptions options) {
   return std::make_unique<ByteWriter>(client, std::move(options));
 }
 
-WriterOptions DeriveOptions(WriterOptions& outer, AttachMode mode, AttachPurpose purpose) {
-  WriterOptions options{.layout = outer.layout,
-                        .mode = mode,
-                        .owner_name = outer.owner_name,
-                        .vm = outer.vm,
-                        .resumes_attachment = outer.resumes_attachment,
-                        .requires_handover = outer.requires_handover,
-                        .excludes_plain_source = outer.excludes_plain_source,
-                        .handover_generation = outer.handover_generation,
-                        .known_writer_session_id = outer.known_writer_session_id,
-                        .has_waiting_write = outer.has_waiting_write,
-                        .source_inactive_seq = outer.source_inactive_seq,
-                        .is_read_only = outer.is_read_only,
-                        .serves_read_only_vms = outer.serves_read_only_vms,
-                        .may_lose_record_extensions = outer.may_lose_record_extensions,
-                        .has_cluster_switched = outer.has_cluster_switched,
-                        .fenced_handover_generation = outer.fenced_handover_generation,
-                        .purpose = purpose};
-  options.is_vm_gone = [&outer](const VmIdentity& vm) {
-    return outer.is_vm_gone && outer.is_vm_gone(vm);
-  };
-  options.on_layout_doubtful = [&outer] {
-    if (outer.on_layout_doubtful) outer.on_layout_doubtful();
-  };
-  return options;
-}
-
-// The release uses a new session, so that no write of the VM is resent after the record has ended.
-std::unique_ptr<Writer> CreateReleaseWriter(StoreClient& client, WriterOptions& outer,
-                                            Callback<> done) {
-  WriterOptions options = DeriveOptions(outer, AttachMode::kClient, AttachPurpose::kRelease);
-  const auto shared_done = std::make_shared<Callback<>>(std::move(done));
-  options.on_attached = [shared_done] { std::exchange(*shared_done, nullptr)(); };
-  options.on_stopped = [shared_done](const Error&) {
-    if (*shared_done) std::exchange(*shared_done, nullptr)();
-  };
-  return CreateDirectWriter(client, std::move(options));
+std::vector<VmIdentity> ListExitedVms(
+    const OwnershipRecord& record, const std::string& gateway_name,
+    std::move_only_function<bool(const VmIdentity&)>& is_vm_gone) {
+  std::vector<VmIdentity> exited_vms;
+  if (!is_vm_gone) return exited_vms;
+  for (const Holder& holder : record.ListHolders()) {
+    if (holder.vm && holder.gateway_name == gateway_name && is_vm_gone(*holder.vm)) {
+      exited_vms.push_back(*holder.vm);
+    }
+  }
+  return exited_vms;
 }
 
 std::unique_ptr<Writer> Writer::Create(StoreClient& client, WriterOptions options) {
-  if (options.mode == AttachMode::kClient &&
-      options.layout.settings.IsHandoverDestination(options.owner_name)) {
-    return CreateStandbyWriter(client, std::move(options));
+  if (!options.command) {
+    if (options.holder) return CreateHolderWriter(client, std::move(options));
+    if (options.mode == AttachMode::kClient &&
+        options.layout.settings.IsHandoverDestination(options.owner_name)) {
+      return CreateHandoverWriter(client, std::move(options));
+    }
   }
-  return CreateDirectWriter(client, std::move(options));
+  return DirectWriter::Create(client, {std::move(options)});
 }
 
 }  // namespace walbd
