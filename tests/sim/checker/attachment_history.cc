@@ -5,90 +5,143 @@
 
 namespace walbd::sim {
 
-AttachmentHistory::VmIndex AttachmentHistory::StartVm(std::string gateway_name) {
-  vms_.push_back({.gateway_name = std::move(gateway_name)});
+AttachmentHistory::VmIndex AttachmentHistory::StartVm(bool is_read_only, bool is_incoming) {
+  vms_.push_back(
+      {.guest = vms_.size(), .is_read_only = is_read_only, .load_time = is_incoming ? kNever : 0});
   return vms_.size() - 1;
 }
 
-bool AttachmentHistory::IsEntitled(VmIndex vm) const {
-  const Vm& state = vms_[vm];
-  return state.is_running &&
-         state.confirmed_time > std::max(revocation_end_time_, state.handover_end_time);
+AttachmentHistory::VmIndex AttachmentHistory::StartSuccessor(VmIndex predecessor,
+                                                             bool is_read_only) {
+  const VmIndex vm = StartVm(is_read_only);
+  vms_[vm].guest = vms_[predecessor].guest;
+  vms_[vm].ancestors[predecessor] = kNever;
+  return vm;
 }
 
-Status AttachmentHistory::RecordAttach(std::optional<VmIndex> vm, LogicalTime begin_time,
-                                       bool may_be_standby) {
-  ++now_;
-  if (!may_be_standby) first_attach_time_ = std::min(first_attach_time_, now_);
-  if (!vm) return {};
-  if (!may_be_standby) {
-    ConfirmUse(vms_[*vm], begin_time);
-  } else if (std::max(first_attach_time_, records_start_time_) < begin_time) {
-    vms_[*vm].standby_time = std::min(vms_[*vm].standby_time, now_);
+AttachmentHistory::VmIndex AttachmentHistory::SaveState(VmIndex vm) {
+  Vm state = vms_[vm];
+  state.is_running = false;
+  state.ancestors[vm] = ++now_;
+  state.confirmed_time = state.last_write_time = 0;
+  vms_.push_back(std::move(state));
+  return vms_.size() - 1;
+}
+
+void AttachmentHistory::LoadState(VmIndex vm, VmIndex state) {
+  const bool is_running = vms_[vm].is_running;
+  vms_[vm] = vms_[state];
+  vms_[vm].is_running = is_running;
+  vms_[vm].load_time = ++now_;
+}
+
+bool AttachmentHistory::IsUnknown(VmIndex vm, const Write& write) const {
+  const Vm& state = vms_[vm];
+  if (write.vm == vm || write.begin_time < state.first_use_time) return false;
+  const auto ancestor = write.vm ? state.ancestors.find(*write.vm) : state.ancestors.end();
+  return ancestor == state.ancestors.end() || write.begin_time > ancestor->second;
+}
+
+bool AttachmentHistory::MayBeOutdated(VmIndex vm, bool counts_other_guests) const {
+  if (vms_[vm].displaced_time != kNever) return true;
+  if (counts_other_guests && IsUnknown(vm, {.begin_time = last_plain_write_time_})) return true;
+  for (VmIndex other = 0; other < vms_.size(); ++other) {
+    const Vm& writer = vms_[other];
+    const bool is_same_guest = writer.guest == vms_[vm].guest;
+    if (other == vm || writer.last_write_time == 0 || writer.displaced_time != kNever) continue;
+    // The write of another process of the guest may have waited since before the first use.
+    const LogicalTime time = is_same_guest && !vms_[vm].ancestors.contains(other)
+                                 ? std::max(writer.last_write_time, vms_[vm].first_use_time)
+                                 : writer.last_write_time;
+    if ((is_same_guest || counts_other_guests) && IsUnknown(vm, {other, time})) return true;
   }
+  return false;
+}
+
+bool AttachmentHistory::IsEntitled(VmIndex vm) const {
+  return vms_[vm].is_running && vms_[vm].confirmed_time > revocation_end_time_ &&
+         !MayBeOutdated(vm, /*counts_other_guests=*/false);
+}
+
+bool AttachmentHistory::MayShareVolume(VmIndex vm) const {
+  const Vm& state = vms_[vm];
+  return state.is_read_only || state.load_time != 0 ||
+         std::ranges::count(vms_, state.guest, &Vm::guest) > 1;
+}
+
+Status AttachmentHistory::RecordAttach(std::optional<VmIndex> vm, LogicalTime begin_time) {
+  ++now_;
+  if (vm) ConfirmUse(vms_[*vm], begin_time);
   return CheckNotDisplaced(vm, begin_time, "attached");
 }
 
-Status AttachmentHistory::RecordRead(std::optional<VmIndex> vm, LogicalTime begin_time) const {
+Status AttachmentHistory::RecordRead(std::optional<VmIndex> vm, LogicalTime begin_time,
+                                     uint64_t write_id) const {
+  const auto write = write_id == 0 ? writes_.end() : writes_.find(write_id);
+  if (vm && begin_time > vms_[*vm].load_time && write != writes_.end() &&
+      IsUnknown(*vm, write->second)) {
+    return MakeError(ErrorCode::kConflict, "P7: VM {} read write {} of another client", *vm,
+                     write_id);
+  }
   return CheckNotDisplaced(vm, begin_time, "read");
 }
 
 LogicalTime AttachmentHistory::BeginWrite(std::optional<VmIndex> vm, uint64_t write_id) {
-  if (vm && vms_[*vm].gateway_name == destination_name_) {
-    for (Vm& other : vms_) {
-      if (&other != &vms_[*vm]) other.handover_end_time = kNever;
-    }
-  }
-  return write_begin_times_[write_id] = ++now_;
+  writes_[write_id] = {vm, ++now_};
+  return (vm ? vms_[*vm].last_write_time : last_plain_write_time_) = now_;
 }
 
 Status AttachmentHistory::AcknowledgeWrite(std::optional<VmIndex> vm, LogicalTime begin_time) {
   ++now_;
   if (Status allowed = CheckNotDisplaced(vm, begin_time, "wrote"); !allowed) return allowed;
   if (vm) ConfirmUse(vms_[*vm], begin_time);
+  std::vector<VmIndex> displaced_vms;
   for (VmIndex other = 0; other < vms_.size(); ++other) {
-    if (other == vm || vms_[other].first_use_time > begin_time) continue;
-    vms_[other].displaced_time = std::min(vms_[other].displaced_time, now_);
+    if (vms_[other].displaced_time != kNever || !IsUnknown(other, {vm, begin_time})) continue;
+    displaced_vms.push_back(other);
     if (!IsEntitled(other)) continue;
     return MakeError(ErrorCode::kConflict, "P7: {} wrote while VM {} had the volume",
                      vm ? fmt::format("VM {}", *vm) : "a plain client", other);
   }
+  for (const VmIndex other : displaced_vms) vms_[other].displaced_time = now_;
   return {};
 }
 
-Status AttachmentHistory::RecordFinalRefusal(VmIndex vm) const {
-  if (!IsEntitled(vm)) return {};
-  return MakeError(ErrorCode::kConflict, "P7: VM {} lost the volume without a command", vm);
+Status AttachmentHistory::RecordFinalRefusal(VmIndex vm, bool is_called_outdated) const {
+  if (IsEntitled(vm)) {
+    return MakeError(ErrorCode::kConflict, "P7: VM {} lost the volume without a command", vm);
+  }
+  if (is_called_outdated && vms_[vm].is_running && vms_[vm].current_time > revocation_end_time_ &&
+      !MayBeOutdated(vm, /*counts_other_guests=*/true)) {
+    return MakeError(ErrorCode::kConflict, "P7: VM {} has missed no write, and was refused", vm);
+  }
+  return {};
+}
+
+void AttachmentHistory::RecordDeletion(VmIndex vm) {
+  vms_[vm].displaced_time = std::min(vms_[vm].displaced_time, ++now_);
 }
 
 void AttachmentHistory::RollBackTo(uint64_t write_id) {
-  const LogicalTime kept_time = write_id == 0 ? 0 : write_begin_times_.at(write_id);
+  const LogicalTime kept_time = write_id == 0 ? 0 : writes_.at(write_id).begin_time;
   for (Vm& vm : vms_) {
-    for (LogicalTime* time : {&vm.standby_time, &vm.first_use_time, &vm.displaced_time}) {
+    for (LogicalTime* time : {&vm.first_use_time, &vm.displaced_time}) {
       if (*time > kept_time) *time = kNever;
     }
   }
 }
 
-// A destination that does not get the volume now has seen it, and must never get it.
-void AttachmentHistory::EndHandover(LogicalTime begin_time) {
-  ++now_;
-  for (Vm& vm : vms_) {
-    vm.handover_end_time = std::min(vm.handover_end_time, now_);
-    if (vm.standby_time < begin_time) vm.first_use_time = std::min(vm.first_use_time, now_);
-  }
-  destination_name_.reset();
-}
-
 void AttachmentHistory::ConfirmUse(Vm& vm, LogicalTime begin_time) {
-  if (begin_time < records_start_time_) return;
+  if (begin_time < vm.load_time) return;
   vm.first_use_time = std::min(vm.first_use_time, now_);
+  if (vm.is_read_only && begin_time < reader_records_time_) return;
   vm.confirmed_time = std::max(vm.confirmed_time, begin_time);
+  vm.current_time = std::max(vm.current_time, begin_time);
 }
 
 Status AttachmentHistory::CheckNotDisplaced(std::optional<VmIndex> vm, LogicalTime begin_time,
                                             std::string_view action) const {
-  if (!vm || begin_time < vms_[*vm].displaced_time) return {};
+  if (!vm || begin_time < std::max(vms_[*vm].displaced_time, vms_[*vm].load_time)) return {};
   return MakeError(ErrorCode::kConflict, "P7: VM {} {} after another client had written", *vm,
                    action);
 }

@@ -21,6 +21,8 @@ class Attachment {
 
   // Valid after on_attached.
   virtual Volume& GetVolume() = 0;
+  // Null unless the attachment has a writer of its own, and has created it.
+  virtual Writer* GetWriter() { return nullptr; }
   virtual std::string DescribeState() const = 0;
   // See Writer::EndAttachment.
   virtual void EndAttachment(Callback<> done) { done(); }

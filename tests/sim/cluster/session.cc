@@ -39,9 +39,9 @@ void Session::Open(
     spdlog::info("{} has attached", name_);
     checker_.Expect(volume_.grants.CheckSuccess(process_.GetHost(), grant_time, "attached"),
                     volume_.name);
-    const bool may_be_standby = volume_.handover_destinations.contains(process_.GetHost());
-    checker_.Expect(volume_.attachments.RecordAttach(vm_, begin_time, may_be_standby),
-                    volume_.name);
+    const bool may_be_standby = vm_ ? volume_.attachments.MayShareVolume(*vm_)
+                                    : volume_.handover_destinations.contains(process_.GetHost());
+    checker_.Expect(volume_.attachments.RecordAttach(vm_, begin_time), volume_.name);
     if (may_be_standby) {
       volume_.history.RecordStandby(session_index_);
     } else {
@@ -55,7 +55,11 @@ void Session::Open(
     simulation_.CountEvent(is_attached_ ? "client.session_lost" : "client.session_refused");
     if (vm_ && error.code == ErrorCode::kPermissionDenied) {
       simulation_.CountEvent("client.vm_refused_for_good");
-      checker_.Expect(volume_.attachments.RecordFinalRefusal(*vm_), volume_.name);
+      const RefusalReason reason = GetWriter()->GetRefusalReason();
+      const bool is_called_outdated =
+          reason == RefusalReason::kOutdated || reason == RefusalReason::kSuperseded;
+      checker_.Expect(volume_.attachments.RecordFinalRefusal(*vm_, is_called_outdated),
+                      volume_.name);
     }
     Close();
   };
@@ -150,7 +154,6 @@ void Session::SubmitRead(uint64_t request_id, const Request& request) {
   }
   auto on_read = [this, request_id, read,
                   begin_time = volume_.attachments.AdvanceTime()](const Result<BufferList>& data) {
-    checker_.Expect(volume_.attachments.RecordRead(vm_, begin_time), volume_.name);
     if (!data) {
       CompleteRequest(request_id, MakeRequestError(data.error()));
       return;
@@ -158,6 +161,8 @@ void Session::SubmitRead(uint64_t request_id, const Request& request) {
     const std::vector<uint8_t> bytes = Concatenate(*data);
     const Status check = volume_.history.CompleteRead(read, bytes);
     if (check) last_read_content_ = GetTaggedWriteId(ReadContentTag(bytes.data()));
+    checker_.Expect(volume_.attachments.RecordRead(vm_, begin_time, check ? last_read_content_ : 0),
+                    volume_.name);
     CompleteRequest(request_id, check);
   };
   attachment_->GetVolume().Read(cells.GetOffset(), cells.GetSize(), on_read);

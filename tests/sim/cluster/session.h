@@ -34,6 +34,7 @@ class Session {
   const std::string& GetName() const { return name_; }
   CheckedVolume& GetVolume() const { return volume_; }
   Process& GetProcess() const { return process_; }
+  Writer* GetWriter() const { return attachment_ ? attachment_->GetWriter() : nullptr; }
   // It has attached and has not ended.
   bool IsAttached() const { return is_attached_; }
   // It was closed, refused or fenced.

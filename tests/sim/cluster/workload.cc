@@ -34,8 +34,13 @@ void Workload::Stop() {
   background_timer_.Stop();
 }
 
+void Workload::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (!session_.HasEnded()) submit_timer_.Defer();
+}
+
 void Workload::SubmitRequests() {
-  while (session_.IsAttached() && remaining_count_ > 0 &&
+  while (session_.IsAttached() && !is_paused_ && remaining_count_ > 0 &&
          session_.GetPendingCount() < options_.queue_depth) {
     --remaining_count_;
     session_.Submit(GenerateRequest(), [this] {

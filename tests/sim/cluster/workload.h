@@ -38,7 +38,11 @@ class Workload {
   void RaiseLoadTo(uint64_t block_count);
   // Submits nothing more until AddRequests is called.
   void Stop();
-  bool IsIdle() const { return remaining_count_ == 0 && session_.GetPendingCount() == 0; }
+  // Submits nothing while `is_paused`, whatever requests are added.
+  void SetPaused(bool is_paused);
+  bool IsIdle() const {
+    return (remaining_count_ == 0 || is_paused_) && session_.GetPendingCount() == 0;
+  }
 
  private:
   void SubmitRequests();
@@ -48,6 +52,7 @@ class Workload {
   WorkloadOptions options_;
   Random random_;
   uint64_t remaining_count_ = 0;
+  bool is_paused_ = false;
   Timer submit_timer_;
   Timer background_timer_;
 };

@@ -23,6 +23,7 @@ class WriterAttachment final : public Attachment {
   }
 
   Volume& GetVolume() override { return *writer_; }
+  Writer* GetWriter() override { return writer_.get(); }
   std::string DescribeState() const override {
     return writer_ ? writer_->DescribeState() : "looking the volume up";
   }

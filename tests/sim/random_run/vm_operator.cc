@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/backoff.h"
 #include "controller/attachment_admin.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/volume_commands.h"
@@ -14,7 +15,7 @@ namespace walbd::sim {
 namespace {
 
 bool HasSwitched(const NodeHost& node) {
-  return node.IsServing() && node.GetReport().record.format_version >= kExtensibleFormatVersion;
+  return node.IsServing() && node.GetReport().record.format_version > kIntegrityFormatVersion;
 }
 
 }  // namespace
@@ -22,7 +23,7 @@ bool HasSwitched(const NodeHost& node) {
 VmOperator::VmOperator(Cluster& cluster)
     : cluster_(cluster), random_(cluster.GetSimulation().GetRandom()) {
   if (HaveStoresSwitched()) return;
-  for (CheckedVolume* volume : cluster_.GetVolumes()) volume->attachments.SuspendRecords();
+  for (CheckedVolume* volume : cluster_.GetVolumes()) volume->attachments.SuspendReaderRecords();
 }
 
 bool VmOperator::HaveStoresSwitched() const {
@@ -31,7 +32,7 @@ bool VmOperator::HaveStoresSwitched() const {
 
 void VmOperator::RunStep() {
   for (CheckedVolume* volume : cluster_.GetVolumes()) {
-    if (HaveStoresSwitched()) volume->attachments.StartRecords();
+    if (HaveStoresSwitched()) volume->attachments.StartReaderRecords();
     if (!ListRunningVms(*volume).empty() || !random_.GenerateBool(0.8)) continue;
     for (Client* client : cluster_.ListClients(volume)) {
       if (!client->session.GetProcess().IsPaused()) client->session.Close();
@@ -39,17 +40,22 @@ void VmOperator::RunStep() {
     actions_.Spawn(StartVmAnywhere(*volume));
   }
   CheckedVolume& volume = *random_.ChooseElement(cluster_.GetVolumes());
-  if (random_.GenerateBool(0.6)) {
-    constexpr std::array kActions = {&VmOperator::StartVmAnywhere, &VmOperator::StopVm,
-                                     &VmOperator::RestartVm, &VmOperator::RestartGateway};
+  for (uint64_t count = random_.GenerateBelow(3); count > 0; --count) {
+    constexpr std::array kActions = {&VmOperator::SaveVm,
+                                     &VmOperator::RestoreVm,
+                                     &VmOperator::MigrateWithoutHandover,
+                                     &VmOperator::MigrateWithoutHandover,
+                                     &VmOperator::LoseGatewayState,
+                                     &VmOperator::StartNamedClient,
+                                     &VmOperator::StartVmAnywhere,
+                                     &VmOperator::StopVm,
+                                     &VmOperator::RestartVm,
+                                     &VmOperator::RestartGateway};
     actions_.Spawn((this->*random_.ChooseElement(kActions))(volume));
   }
   if (commands_.GetTaskCount() == 0 && random_.GenerateBool(0.4)) {
-    constexpr std::array kCommands = {&VmOperator::Migrate,
-                                      &VmOperator::Migrate,
-                                      &VmOperator::TakeOver,
-                                      &VmOperator::DetachByForce,
-                                      &VmOperator::DetachWhileVmStarts,
+    constexpr std::array kCommands = {&VmOperator::MigrateWithHandover, &VmOperator::TakeOver,
+                                      &VmOperator::DetachByForce, &VmOperator::DetachWhileVmStarts,
                                       &VmOperator::DeleteAttachedVolume};
     commands_.Spawn((this->*random_.ChooseElement(kCommands))(volume));
   }
@@ -64,7 +70,7 @@ void VmOperator::CheckAndStopVms() {
   wait_until("a command about a VM does not finish",
              [this] { return commands_.GetTaskCount() + actions_.GetTaskCount() == 0; });
   for (VirtualMachine& vm : vms_) {
-    if (vm.IsEntitled()) CheckEntitledVmWrites(vm);
+    if (vm.IsEntitled()) CheckEntitledVmIsServed(vm);
   }
   for (VirtualMachine& vm : vms_) vm.Exit();
   wait_until("the attachment of a VM that has exited does not end",
@@ -88,17 +94,7 @@ void VmOperator::FinishForcedRecovery() {
   cluster_.RaiseLoadTo(64);
   cluster_.RunFor(GenerateLogUniformDuration(random_, 100ms, 16s));
   CheckAndStopVms();
-  if (std::ranges::none_of(cluster_.GetNodes(), HasSwitched)) return;
-  // A recovered replica may name a VM that has exited since.
   for (CheckedVolume* volume : volumes) {
-    Status status;
-    const auto detach = [&] {
-      status =
-          cluster_.GetSimulation().RunTask(DetachVolumeByForce(cluster_, *volume, std::nullopt));
-      return status.has_value();
-    };
-    cluster_.PollUntil(detach, kConvergenceTimeout);
-    cluster_.GetChecker().Expect(status, "detach --force after a forced recovery");
     if (const std::optional<Handover> handover = cluster_.GetLayout(*volume).settings.handover) {
       reopened_handovers_[volume->name] = *handover;
     }
@@ -126,15 +122,16 @@ void VmOperator::EndReopenedHandover(CheckedVolume& volume) {
   }
 }
 
-void VmOperator::CheckEntitledVmWrites(VirtualMachine& vm) {
-  const auto has_written = std::make_shared<bool>(false);
-  const Client* writing_client = nullptr;
+void VmOperator::CheckEntitledVmIsServed(VirtualMachine& vm) {
+  const auto is_served = std::make_shared<bool>(false);
+  const RequestKind kind = vm.GetOptions().is_read_only ? RequestKind::kRead : RequestKind::kWrite;
+  const Client* used_client = nullptr;
   const auto poll = [&] {
-    if (vm.IsAttached() && std::exchange(writing_client, vm.GetClient()) != vm.GetClient()) {
-      vm.GetClient()->session.Submit({RequestKind::kWrite, CellRange::FromBlocks(0)},
-                                     [has_written] { *has_written = true; });
+    if (vm.IsAttached() && std::exchange(used_client, vm.GetClient()) != vm.GetClient()) {
+      vm.GetClient()->session.Submit({kind, CellRange::FromBlocks(0)},
+                                     [is_served] { *is_served = true; });
     }
-    return *has_written;
+    return *is_served || !vm.IsEntitled();
   };
   cluster_.GetSimulation().CountEvent("client.vm_kept_volume");
   if (cluster_.PollUntil(poll, kConvergenceTimeout)) return;
@@ -146,7 +143,9 @@ void VmOperator::CheckEntitledVmWrites(VirtualMachine& vm) {
 Task<> VmOperator::StartVmAnywhere(CheckedVolume& volume) {
   GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
   if (random_.GenerateBool(0.7)) co_await GrantVolume(cluster_, volume, gateway);
-  StartVm(volume, gateway);
+  const VirtualMachine* other = ChooseVm(volume);
+  const bool has_reader = other != nullptr && other->GetOptions().is_read_only;
+  StartVm(volume, gateway, {.is_read_only = random_.GenerateBool(has_reader ? 0.7 : 0.15)});
 }
 
 Task<> VmOperator::StopVm(CheckedVolume& volume) {
@@ -177,18 +176,94 @@ Task<> VmOperator::RestartGateway(CheckedVolume& /*volume*/) {
   gateway.Start();
 }
 
-Task<> VmOperator::Migrate(CheckedVolume& volume) {
-  GatewayHost& gateway = ChooseDestination(volume);
-  const std::vector<VirtualMachine*> sources = ListRunningVms(volume);
-  co_await OpenHandover(cluster_, volume, gateway.GetName(), /*is_takeover=*/false);
-  VirtualMachine& destination = StartVm(volume, gateway, /*is_destination=*/true);
-  co_await SleepUpTo(8s);
-  const uint64_t outcome = random_.GenerateBelow(3);
-  if (outcome == 0) ExitVm(destination);
-  for (VirtualMachine* source : sources) {
-    if (outcome == 1) ExitVm(*source);
+// The VM stays paused. It fails if the VM is being saved already.
+Task<std::optional<SavedGuest>> VmOperator::PauseAndSave(VirtualMachine& vm) {
+  if (!paused_vms_.insert(&vm).second) co_return std::nullopt;
+  vm.Pause();
+  std::optional<SavedGuest> guest = vm.TrySave();
+  for (Backoff backoff(1ms, 10s); !guest && backoff.GetDelay() < 4s; guest = vm.TrySave()) {
+    co_await Sleep(cluster_.GetAdmin().GetProcess(), backoff.TakeDelay());
   }
+  paused_vms_.erase(&vm);
+  if (guest) saved_guests_[vm.GetVolume().name].push_back(*guest);
+  co_return guest;
+}
+
+Task<> VmOperator::SaveVm(CheckedVolume& volume) {
+  VirtualMachine* vm = ChooseVm(volume);
+  if (vm == nullptr) co_return;
+  const std::optional<SavedGuest> guest = co_await PauseAndSave(*vm);
+  if (guest && random_.GenerateBool(0.7)) ExitVm(*vm);
+  if (!paused_vms_.contains(vm)) vm->Resume();
+  if (guest && random_.GenerateBool()) co_await RestoreVm(volume);
+}
+
+// The state may be outdated, and may run in another process already.
+Task<> VmOperator::RestoreVm(CheckedVolume& volume) {
+  const std::vector<SavedGuest>& guests = saved_guests_[volume.name];
+  if (guests.empty()) co_return;
+  const SavedGuest guest = random_.GenerateBool() ? guests.back() : random_.ChooseElement(guests);
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  co_await GrantVolume(cluster_, volume, gateway);
+  VirtualMachine& vm =
+      StartVm(volume, gateway, {.is_read_only = guest.is_read_only, .is_incoming = true});
+  co_await SleepUpTo(2s);
+  vm.Load(guest);
+}
+
+// Either VM may exit or resume afterwards, so that both may run.
+Task<> VmOperator::Migrate(CheckedVolume& volume, GatewayHost& gateway) {
+  VirtualMachine* source = ChooseVm(volume);
+  if (source == nullptr) co_return;
+  VirtualMachine& destination = StartVm(
+      volume, gateway, {.is_read_only = source->GetOptions().is_read_only, .is_incoming = true});
+  co_await SleepUpTo(2s);
+  const std::optional<SavedGuest> guest = co_await PauseAndSave(*source);
+  const bool resumes_source = !guest || random_.GenerateBool(0.4);
+  const auto resume_source = [&] {
+    if (!paused_vms_.contains(source)) source->Resume();
+  };
+  if (resumes_source && random_.GenerateBool()) resume_source();
+  co_await SleepUpTo(50ms);
+  if (guest) destination.Load(*guest);
+  co_await SleepUpTo(2s);
+  if (!resumes_source) ExitVm(*source);
+  if (!guest || (resumes_source && random_.GenerateBool())) ExitVm(destination);
+  resume_source();
+}
+
+Task<> VmOperator::MigrateWithoutHandover(CheckedVolume& volume) {
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  co_await GrantVolume(cluster_, volume, gateway);
+  co_await Migrate(volume, gateway);
+}
+
+Task<> VmOperator::MigrateWithHandover(CheckedVolume& volume) {
+  GatewayHost& gateway = ChooseDestination(volume);
+  co_await OpenHandover(cluster_, volume, gateway.GetName(), /*is_takeover=*/false);
+  co_await Migrate(volume, gateway);
   co_await CloseHandover(volume);
+}
+
+Task<> VmOperator::LoseGatewayState(CheckedVolume& volume) {
+  VirtualMachine* vm = ChooseVm(volume);
+  if (vm == nullptr) co_return;
+  vm->LoseGatewayState(random_.GenerateBool() ? GuestOrigin::kLost : GuestOrigin::kLostNamedById);
+}
+
+// Without a predecessor, the orchestrator usually stops the volume's VMs first.
+Task<> VmOperator::StartNamedClient(CheckedVolume& volume) {
+  GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
+  co_await GrantVolume(cluster_, volume, gateway);
+  VirtualMachine* predecessor = ChooseVm(volume, /*is_named=*/true);
+  if (predecessor == nullptr && random_.GenerateBool()) {
+    for (VirtualMachine* vm : ListRunningVms(volume)) ExitVm(*vm);
+  }
+  StartVm(
+      volume, gateway,
+      {.is_read_only = random_.GenerateBool(0.15), .is_named = true, .predecessor = predecessor});
+  co_await SleepUpTo(4s);
+  if (predecessor != nullptr && random_.GenerateBool()) ExitVm(*predecessor);
 }
 
 Task<> VmOperator::TakeOver(CheckedVolume& volume) {
@@ -224,13 +299,13 @@ Task<> VmOperator::DetachByForce(CheckedVolume& volume) {
                          [&] { return DetachVolumeByForce(cluster_, volume, gateway_name); });
 }
 
-// A command that has failed may end a grant at any later time, and leave the record of a VM that
-// its gateway can no longer release. So with confined gateways the operator repeats it.
+// A command that has failed may end a grant or fence a VM at any later time, so the operator
+// repeats it.
 Task<> VmOperator::RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command) {
   volume.attachments.BeginRevocation();
   while (true) {
     const Status status = co_await run_command();
-    if (status || !cluster_.GetGateways().front().IsConfined()) break;
+    if (status) break;
     co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
   }
   volume.attachments.EndRevocation();
@@ -252,43 +327,49 @@ Task<> VmOperator::StartVmAfterDelay(CheckedVolume& volume, GatewayHost& gateway
   StartVm(volume, gateway);
 }
 
+VirtualMachine* VmOperator::ChooseVm(const CheckedVolume& volume, bool is_named) {
+  std::vector<VirtualMachine*> vms = ListRunningVms(volume);
+  std::erase_if(vms, [&](VirtualMachine* vm) { return vm->GetOptions().is_named != is_named; });
+  const auto attached = std::ranges::find_if(vms, &VirtualMachine::IsAttached);
+  if (attached != vms.end() && random_.GenerateBool(0.8)) return *attached;
+  return vms.empty() ? nullptr : random_.ChooseElement(vms);
+}
+
 VirtualMachine& VmOperator::StartVm(CheckedVolume& volume, GatewayHost& gateway,
-                                    bool is_destination) {
-  VirtualMachineOptions options{.workload = GenerateWorkloadOptions(random_),
-                                .request_count = random_.GenerateLogUniform(1, 63),
-                                .reports_resumption = random_.GenerateBool(),
-                                .reconnect_delay = GenerateLogUniformDuration(random_, 50ms, 4s)};
-  if (is_destination) options.workload.initial_read_count = random_.GenerateLogUniform(1, 4095) - 1;
-  // kNone stands for a source that has reported its switchover.
-  constexpr std::array kRules = {SwitchoverRule::kNone, SwitchoverRule::kRequiredIfConnected,
-                                 SwitchoverRule::kRequired};
-  options.switchover_rule = kRules.at(options.request_count % kRules.size());
+                                    VirtualMachineOptions options) {
+  options.workload = GenerateWorkloadOptions(random_);
+  if (options.is_incoming || options.predecessor != nullptr) {
+    options.workload.initial_read_count = random_.GenerateLogUniform(1, 255) - 1;
+  }
+  options.request_count = random_.GenerateLogUniform(1, 63);
+  options.reconnect_delay = GenerateLogUniformDuration(random_, 50ms, 4s);
+  options.save_latency = GenerateLogUniformDuration(random_, 100us, 500ms);
   return vms_.emplace_back(cluster_, gateway, volume, options);
 }
 
 void VmOperator::ExitVm(VirtualMachine& vm) {
   if (is_deleting_) return;
-  vm.Exit(random_.GenerateBool(0.7) ? Duration::zero()
-                                    : GenerateLogUniformDuration(random_, 1ms, 16s));
+  vm.Exit(
+      random_.GenerateBool(0.7) ? Duration::zero() : GenerateLogUniformDuration(random_, 1ms, 16s),
+      /*keeps_session=*/vm.GetOptions().is_named && random_.GenerateBool());
 }
 
 GatewayHost& VmOperator::ChooseDestination(CheckedVolume& volume) {
   GatewayHost& gateway = random_.ChooseElement(cluster_.GetGateways());
   volume.handover_destinations.insert(gateway.GetName());
-  volume.attachments.BeginHandover(gateway.GetName());
   return gateway;
 }
 
 Task<> VmOperator::CloseHandover(CheckedVolume& volume) {
   co_await SleepUpTo(4s);
   spdlog::info("ending the handover of {}", volume.name);
-  const LogicalTime begin_time = volume.attachments.AdvanceTime();
   while (true) {
     const Result<VolumeLayout> ended = co_await EndHandover(cluster_.GetAdminAccess(), volume.name);
     if (ended) break;
+    // The command refuses while both gateways have a holder.
+    if (ended.error().code == ErrorCode::kConflict) co_await StopVm(volume);
     co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
   }
-  volume.attachments.EndHandover(begin_time);
 }
 
 Task<> VmOperator::SleepUpTo(Duration maximum) {

@@ -3,6 +3,8 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,7 +12,8 @@
 
 namespace walbd::sim {
 
-// Starts and stops VMs at random, also where that is a mistake, and moves their volumes by command.
+// Starts, stops, saves and restores VMs at random, also where that is a mistake, and moves their
+// volumes by command.
 class VmOperator {
  public:
   explicit VmOperator(Cluster& cluster);
@@ -33,27 +36,39 @@ class VmOperator {
   Task<> StopVm(CheckedVolume& volume);
   Task<> RestartVm(CheckedVolume& volume);
   Task<> RestartGateway(CheckedVolume& volume);
+  Task<> SaveVm(CheckedVolume& volume);
+  Task<> RestoreVm(CheckedVolume& volume);
+  Task<> MigrateWithoutHandover(CheckedVolume& volume);
+  Task<> LoseGatewayState(CheckedVolume& volume);
+  Task<> StartNamedClient(CheckedVolume& volume);
   // One of these runs at a time.
-  Task<> Migrate(CheckedVolume& volume);
+  Task<> MigrateWithHandover(CheckedVolume& volume);
   Task<> TakeOver(CheckedVolume& volume);
   Task<> DetachWhileVmStarts(CheckedVolume& volume);
   Task<> DetachByForce(CheckedVolume& volume);
   Task<> DeleteAttachedVolume(CheckedVolume& volume);
 
   Task<> StartVmAfterDelay(CheckedVolume& volume, GatewayHost& gateway);
-  VirtualMachine& StartVm(CheckedVolume& volume, GatewayHost& gateway, bool is_destination = false);
+  VirtualMachine& StartVm(CheckedVolume& volume, GatewayHost& gateway,
+                          VirtualMachineOptions options = {});
+  // Returns null if the volume has no running VM that is, or is not, a named attachment's client.
+  VirtualMachine* ChooseVm(const CheckedVolume& volume, bool is_named = false);
+  Task<std::optional<SavedGuest>> PauseAndSave(VirtualMachine& vm);
+  Task<> Migrate(CheckedVolume& volume, GatewayHost& gateway);
   void ExitVm(VirtualMachine& vm);
   GatewayHost& ChooseDestination(CheckedVolume& volume);
   Task<> RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command);
   Task<> CloseHandover(CheckedVolume& volume);
   Task<> SleepUpTo(Duration maximum);
   std::vector<VirtualMachine*> ListRunningVms(const CheckedVolume& volume);
-  void CheckEntitledVmWrites(VirtualMachine& vm);
+  void CheckEntitledVmIsServed(VirtualMachine& vm);
   void EndReopenedHandover(CheckedVolume& volume);
 
   Cluster& cluster_;
   Random& random_;
   std::list<VirtualMachine> vms_;
+  std::map<std::string, std::vector<SavedGuest>> saved_guests_;  // By volume name.
+  std::set<const VirtualMachine*> paused_vms_;
   // Those that were open after a forced recovery, by volume name.
   std::map<std::string, Handover> reopened_handovers_;
   bool is_deleting_ = false;  // No VM exits meanwhile, so the deletion must fail.

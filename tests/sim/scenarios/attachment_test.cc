@@ -144,9 +144,9 @@ TEST_P(AttachmentTest, P7ReleaseThatReachedOnlyOneReplicaIsRepeatedDespiteAStale
   ExpectReleaseSurvivesLossOfFirstMember();
 }
 
-TEST_P(AttachmentTest, P7ReleaseThatPromotedTheDestinationOnOnlyOneReplicaIsRepeated) {
+TEST_P(AttachmentTest, P7ReleaseBesideADestinationThatReachedOnlyOneReplicaIsRepeated) {
   OpenHandover(kSecondGateway);
-  StartVm(kSecondGateway).GetGateway().Kill(KillMode::kCrash);
+  Migrate(owner, kSecondGateway).GetGateway().Kill(KillMode::kCrash);
   scenario.GetControllers().front().Kill();
   GetMemberNode(2).Kill(KillMode::kCrash);
   ExitOwnerAndInterruptRelease();
@@ -246,19 +246,18 @@ TEST_P(AttachmentTest, P7NoVmContinuesAfterAForcedRecovery) {
     if (restarts_gateway) vm->GetGateway().Kill(KillMode::kCrash);
     RecoverFromFirstMember();
     vm->GetGateway().Start();
-    ExpectRefusal(*vm, ErrorCode::kPermissionDenied, "may have lost writes");
+    ExpectFenced(*vm);
     StopVm(*vm);
     vm = &StartVm(kSecondGateway);
   }
   Write(*vm);
 }
 
-TEST_P(AttachmentTest, HandoverStartWaitsForTheReleaseOfThePreviousSource) {
+TEST_P(AttachmentTest, HandoverEndWaitsForTheReleaseOfTheSource) {
   OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
-  CloseHandover();
-  ASSERT_TRUE(GetStatus().ownership.destination);
+  VirtualMachine& destination = Migrate(owner, kSecondGateway);
   owner.Exit(/*release_delay=*/1s);
+  CloseHandover();
   OpenHandover(kFirstGateway);
   Write(destination);
   CloseHandover();
@@ -269,7 +268,6 @@ TEST_P(AttachmentTest, RecoveryFromAReplicaThatMissedAnExitAdmitsANewVm) {
   GetMemberNode(0).Kill(KillMode::kCrash);
   StopVm(owner);
   RecoverFromFirstMember();
-  ASSERT_TRUE(GetStatus().ownership.attachment);
   EXPECT_EQ(Read(StartVm(kSecondGateway)), first_write_id);
 }
 
@@ -284,24 +282,20 @@ TEST_P(AttachmentTest, P7FencedVmWithAnOpenSessionDoesNotReturnAfterARecovery) {
   scenario.GetNetwork().Partition(owner_gateway.GetName(), GetMemberNode(0).GetName());
   RecoverFromFirstMember();
   scenario.ClearFaults();
-  ExpectRefusal(owner, ErrorCode::kPermissionDenied, "may have lost writes");
+  ExpectFenced(owner);
 }
 
 TEST_P(AttachmentTest, P7DestinationDoesNotSucceedItsSourceAfterAForcedRecovery) {
-  for (const bool has_lost_registration : {false, true}) {
-    VirtualMachine& source = has_lost_registration ? StartVm(kFirstGateway) : owner;
+  for (const bool has_lost_join : {false, true}) {
+    VirtualMachine& source = has_lost_join ? StartVm(kFirstGateway) : owner;
     CheckHealthBecomesOk(scenario);
-    OpenHandover(kSecondGateway);
-    scenario.RunFor(1s);
-    if (has_lost_registration) GetMemberNode(0).Kill(KillMode::kCrash);
-    VirtualMachine& destination = LaunchVm(kSecondGateway, {.reports_resumption = true});
-    WaitUntilAttached(destination);
+    if (has_lost_join) GetMemberNode(0).Kill(KillMode::kCrash);
+    VirtualMachine& destination = Migrate(source, kSecondGateway);
     scenario.RunFor(1s);
     RecoverFromFirstMember();
     StopVm(source);
-    ExpectRefusal(destination, ErrorCode::kPermissionDenied, "stop the VM");
+    ExpectFenced(destination);
     StopVm(destination);
-    CloseHandover();
   }
 }
 
@@ -309,98 +303,68 @@ TEST_P(AttachmentTest, P7NeitherVmResumesAfterARecoveryFromAReplicaThatMissedATa
   scenario.RunFor(1s);
   GetMemberNode(0).Kill(KillMode::kCrash);
   TakeOver(kSecondGateway);
-  VirtualMachine& successor = LaunchVm(kSecondGateway, {.reports_resumption = true});
+  VirtualMachine& successor = LaunchVm(kSecondGateway);
   WaitUntilAttached(successor);
   successor.GetGateway().Kill(KillMode::kCrash);
   RecoverFromFirstMember();
   successor.GetGateway().Start();
-  ExpectRefusal(owner, ErrorCode::kPermissionDenied, "may have lost writes");
-  ExpectRefusal(successor, ErrorCode::kPermissionDenied, "no longer attached");
+  ExpectFenced(owner);
+  ExpectFenced(successor);
   StopVm(successor);
   TakeOver(kSecondGateway);
   EXPECT_EQ(Read(StartVm(kSecondGateway)), first_write_id);
   CloseHandover();
 }
 
-TEST_P(AttachmentTest, P7RecordMovesWithTheDestinationsFirstWrite) {
-  VirtualMachine* source = &owner;
-  for (const size_t gateway_index : {kFirstGateway, kSecondGateway}) {
-    OpenHandover(gateway_index);
-    VirtualMachine& destination = StartVm(gateway_index);
-    VirtualMachine& third_vm = LaunchVm(gateway_index);
-    owner_gateway.Kill(KillMode::kCrash);
-    owner_gateway.Start();
-    const uint64_t write_id = Write(*source);
-    EXPECT_EQ(Read(destination), write_id);
-    ExpectRefusal(third_vm, ErrorCode::kConflict, "attached by");
-    StopVm(third_vm);
-    Write(destination);
-    EXPECT_LT(destination.GetClient()->session.GetMaxLatency(), kMaxStall);
-    ExpectFenced(*source);
-    CloseHandover();
-    EXPECT_THAT(GetGrants(), ElementsAre(destination.GetGateway().GetName()));
-    source = &destination;
-  }
+TEST_P(AttachmentTest, P7SavedGuestIsNotRestoredAfterAForcedRecovery) {
+  const SavedGuest guest = Save(owner);
+  StopVm(owner);
+  CheckHealthBecomesOk(scenario);
+  RecoverFromFirstMember();
+  ExpectFenced(Restore(guest, kSecondGateway));
 }
 
-TEST_P(AttachmentTest, P7DestinationOfACancelledHandoverIsFenced) {
+TEST_P(AttachmentTest, HandoverMovesTheGrantWithTheDestinationsFirstWrite) {
   OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
-  destination.GetGateway().Kill(KillMode::kCrash);
+  Write(Migrate(owner, kSecondGateway));
   CloseHandover();
-  Write(owner);
-  EXPECT_FALSE(owner.GetLastError());
-  StopVm(owner);
-  destination.GetGateway().Start();
-  ExpectFenced(destination);
+  EXPECT_THAT(GetGrants(), ElementsAre("gateway1"));
 }
 
 TEST_P(AttachmentTest, CancelledHandoverEndsTheGrantThatItAdded) {
   OpenHandover(kSecondGateway);
   EXPECT_THAT(GetGrants(), ElementsAre("gateway1"));
-  StopVm(StartVm(kSecondGateway));
+  StopVm(Migrate(owner, kSecondGateway));
   CloseHandover();
   EXPECT_THAT(GetGrants(), IsEmpty());
 }
 
-TEST_P(AttachmentTest, P7DestinationSucceedsASourceThatExitsAfterTheEnd) {
+TEST_P(AttachmentTest, P7HandoverAdmitsNoOtherGuestAtItsDestination) {
   OpenHandover(kSecondGateway);
-  VirtualMachine& destination = LaunchVm(kSecondGateway, {.reports_resumption = true});
-  EXPECT_EQ(Read(destination), first_write_id);
+  VirtualMachine& other_vm = LaunchVm(kSecondGateway);
+  ExpectRefusal(other_vm, ErrorCode::kConflict, "attached by gateway0 (VM process 0)");
+  StopVm(other_vm);
   CloseHandover();
-  ExpectRefusal(destination, ErrorCode::kConflict, "attached by gateway0 (VM process 0)");
-  StopVm(owner);
-  Write(destination);
 }
 
 TEST_P(AttachmentTest, P7IdleDestinationSucceedsASourceThatExits) {
   OpenHandover(kSecondGateway);
-  StopVm(StartVm(kSecondGateway));  // A failed attempt does not block the next.
-  VirtualMachine& destination = StartVm(kSecondGateway);
+  StopVm(Migrate(owner, kSecondGateway));  // A failed attempt does not block the next.
+  VirtualMachine& destination = Migrate(owner, kSecondGateway);
   VirtualMachine& third_vm = LaunchVm(kFirstGateway);
   owner.Exit(500ms);
   CloseHandover();
   EXPECT_THAT(GetGrants(), ElementsAre("gateway1"));
-  ExpectRefusal(third_vm, ErrorCode::kConflict, "attached by gateway1 (VM process 2)");
+  ExpectRefusal(third_vm, ErrorCode::kConflict, "attached by gateway1");
   Write(destination);
   EXPECT_FALSE(destination.GetLastError());
 }
 
-TEST_P(AttachmentTest, P7OpenHandoverKeepsOtherVmsOutAfterTheSourceHasExited) {
+TEST_P(AttachmentTest, P7TakeoverKeepsTheDestinationOfASourceWhoseGatewayIsDown) {
   OpenHandover(kSecondGateway);
-  StopVm(owner);
-  VirtualMachine& third_vm = LaunchVm(kFirstGateway);
-  ExpectRefusal(third_vm, ErrorCode::kConflict, "is being handed over to gateway1");
-  CloseHandover();
-  Write(third_vm);
-}
-
-TEST_P(AttachmentTest, P7MigrationWhoseSourceGatewayIsDownEndsByATakeover) {
-  OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
+  VirtualMachine& destination = Migrate(owner, kSecondGateway);
   owner_gateway.Kill(KillMode::kCrash);
-  EXPECT_THAT(Run(EndHandover(GetAccess(), volume.name)).error().message,
-              HasSubstr("cannot tell whether the migration"));
+  EXPECT_EQ(Run(EndHandover(GetAccess(), volume.name)).error().code, ErrorCode::kConflict);
   TakeOver(kSecondGateway);
   CloseHandover();
   Write(destination);

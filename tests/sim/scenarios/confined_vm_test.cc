@@ -83,13 +83,13 @@ class ConfinedVmTest : public VmScenarioTest {
     scenario.GetNetwork().SetPathBandwidth(gateway.GetName(), scenario.GetNode(kA).GetName(),
                                            4 * kKiB);
     LaunchVm(kSecondGateway);
-    while (!scenario.FetchReplicaStatus(kC).value().ownership.attachment) scenario.RunFor(1ms);
+    while (!scenario.FetchReplicaStatus(kC).value().ownership.HasHolders()) scenario.RunFor(1ms);
     scenario.Partition(kSecondGateway, {kA});
     gateway.Kill();
     scenario.RunFor(100ms);  // C reports the record before it is durable.
     scenario.GetNode(kC).Kill();
     scenario.RunFor(10s);
-    ASSERT_FALSE(GetStatus().ownership.attachment);
+    ASSERT_FALSE(GetStatus().ownership.HasHolders());
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ConfinedVmTest, ScenarioTest::GetSeeds());
@@ -112,22 +112,36 @@ TEST_P(ConfinedVmTest, SourceReleasesTheReplicaThatMissedATakeover) {
   CloseHandover();
 }
 
-TEST_P(ConfinedVmTest, ReplicaThatMissedAHandoverFollowsARecordWithItsDestination) {
+TEST_P(ConfinedVmTest, ReplicaThatMissedAGrantFollowsARecordWithItsHolder) {
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(kSecondGateway))));
   VirtualMachine& source = StartVm(kFirstGateway);
   Write(source);
   scenario.GetNode(kC).Kill();
-  OpenHandover(kSecondGateway);
-  StartVm(kSecondGateway);
-  CloseHandover();
+  ASSERT_TRUE(Run(GrantVolume(scenario, volume, scenario.GetGateway(kSecondGateway))));
+  Migrate(source, kSecondGateway);
   scenario.StartNodes({kC});
   CheckHealthBecomesOk(scenario);
-  EXPECT_TRUE(scenario.FetchReplicaStatus(kC).value().ownership.destination);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kC).value().ownership.ListHolders().size(), 2);
+}
+
+TEST_P(ConfinedVmTest, P8MigrationNeedsAGrantAndNoHandover) {
+  ASSERT_TRUE(Run(EndGrants(scenario, volume, GetGatewayName(kSecondGateway))));
+  VirtualMachine& source = StartVm(kFirstGateway);
+  const uint64_t write_id = Write(source);
+  VirtualMachine& destination = LaunchVm(kSecondGateway, {.is_incoming = true});
+  destination.Load(Save(source));
+  ExpectRefusal(destination, ErrorCode::kPermissionDenied, "is not granted");
+  ASSERT_TRUE(Run(GrantVolume(scenario, volume, destination.GetGateway())));
+  EXPECT_EQ(Read(destination), write_id);
+  Write(destination);
+  ExpectFenced(source);
 }
 
 TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverNeverEndsTheGrantOfALaterVm) {
   VirtualMachine& source = StartVm(kFirstGateway);
   OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
+  VirtualMachine& destination = Migrate(source, kSecondGateway);
+  StopVm(source);
   TaskGroup command;
   Result<VolumeLayout> ended;
   command.Spawn(AssignResult(EndHandover(GetAccess(), volume.name), ended));
@@ -136,7 +150,6 @@ TEST_P(ConfinedVmTest, P7SlowEndOfAHandoverNeverEndsTheGrantOfALaterVm) {
   scenario.GetNetwork().Partition("admin",
                                   scenario.GetNode(kC).GetName());  // It delays the command.
   scenario.RunFor(200ms);
-  StopVm(source);
   StopVm(destination);
   // The handover has completed, so this VM needs a new grant, which the command must keep.
   VirtualMachine& later_vm = LaunchVm(kFirstGateway);
@@ -177,33 +190,28 @@ TEST_P(ConfinedVmTest, P7CancellationNeverEndsTheGrantOfAVmThatHasTheVolume) {
   EXPECT_EQ(DescribeOwner(GetStatus()), std::nullopt);
 }
 
-TEST_P(ConfinedVmTest, P8HandoverThatCompletesAfterItsEndEndsTheGrantOfTheSource) {
+TEST_P(ConfinedVmTest, P8CompletedHandoverEndsTheGrantOfTheSource) {
   scenario.GetControllers().front().Kill();
   VirtualMachine& source = StartVm(kFirstGateway);
   OpenHandover(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
-  CloseHandover();
+  VirtualMachine& destination = Migrate(source, kSecondGateway);
+  EXPECT_EQ(Run(EndHandover(GetAccess(), volume.name)).error().code, ErrorCode::kConflict);
   ASSERT_EQ(GetGrants().size(), 2);
   StopVm(source);
-  Write(destination);
   StopVm(destination);
   ExpectRefusal(LaunchVm(kFirstGateway), ErrorCode::kPermissionDenied, "is not granted");
-  scenario.GetControllers().front().Start();
-  scenario.WaitUntil("the controller settles the handover",
-                     [&] { return !scenario.GetLayout(volume).settings.unsettled_handover; });
+  CloseHandover();
   EXPECT_THAT(GetGrants(), ElementsAre(GetGatewayName(kSecondGateway)));
   Write(StartVm(kSecondGateway));
 }
 
-TEST_P(ConfinedVmTest, P8HandoverThatFailsAfterItsEndEndsTheGrantThatItAdded) {
+TEST_P(ConfinedVmTest, P8FailedHandoverEndsTheGrantThatItAdded) {
   scenario.GetControllers().front().Kill();
   VirtualMachine& source = StartVm(kFirstGateway);
   OpenHandoverThatAddsGrant(kSecondGateway);
-  VirtualMachine& destination = StartVm(kSecondGateway);
-  CloseHandover();
-  StopVm(destination);
+  Migrate(source, kSecondGateway);
   Write(source);
-  CloseHandover();  // Without a controller, the command settles the handover when it is repeated.
+  CloseHandover();
   EXPECT_THAT(GetGrants(), ElementsAre(GetGatewayName(kFirstGateway)));
   Write(source);
 }
@@ -333,7 +341,7 @@ TEST_P(ConfinedVmTest, ForcedDetachWaitsForTheEpochOfAnAttachInProgress) {
   LaunchVm(kFirstGateway);
   scenario.RunFor(200ms);
   ASSERT_EQ(GetStatus().owner_name, scenario.GetGateway(kFirstGateway).GetName());
-  ASSERT_FALSE(GetStatus().ownership.attachment);
+  ASSERT_FALSE(GetStatus().ownership.HasHolders());
   RunRevocation(DetachVolumeByForce(scenario, volume, detached_name));
   scenario.GetGateway(kFirstGateway).Kill();
   scenario.StartNodes({kC});

@@ -248,13 +248,18 @@ TEST_F(ConfinementTest, GatewayNeitherPosesAsAnotherNorDisplacesIt) {
   scenario_.WriteBlock(owner, 0);
 }
 
+OwnershipRecord MakeRecord(uint64_t epoch, const std::string& gateway_name) {
+  const Holder holder{.attachment_id = 1, .gateway_name = gateway_name, .vm = VmIdentity()};
+  return {.epoch = epoch, .attachments = Attachments{.holders = {holder}}};
+}
+
 TEST_F(ConfinementTest, RecordCannotNameAnotherGateway) {
   const auto session = Open(MakeAttach(kOwn));
   FollowRequest follow = MakeFollow();
-  follow.ownership = {.epoch = kEpoch, .attachment = walbd::Attachment{"another"}};
+  follow.ownership = MakeRecord(kEpoch, "another");
   Send(*session, follow);
   EXPECT_EQ(FetchStatus(kOwn).ownership, OwnershipRecord());
-  follow.ownership.attachment = walbd::Attachment{gateway_.GetName()};
+  follow.ownership = MakeRecord(kEpoch, gateway_.GetName());
   Send(*session, follow);
   EXPECT_EQ(FetchStatus(kOwn).ownership, follow.ownership);
   ASSERT_TRUE(scenario_.GetSimulation().RunTask(
@@ -270,7 +275,7 @@ TEST_F(ConfinementTest, OwnershipProofIsValidOnlyForItsNamesVolumeAndEpoch) {
     request.epoch = epoch;
     const auto session = Open(request);
     const FollowRequest follow{.epochs = {{.epoch = epoch, .first_seq = 1}},
-                               .ownership = {.epoch = epoch, .attachment = walbd::Attachment{name}},
+                               .ownership = MakeRecord(epoch, name),
                                .ownership_proof = proof};
     Send(*session, follow);
     Send(*session, DetachRequest());

@@ -11,7 +11,6 @@
 #include "metadata/keys.h"
 #include "tests/sim/cluster/virtual_machine.h"
 #include "tests/sim/scenarios/scenario.h"
-#include "writer/direct_writer.h"
 #include "writer/quorum_reader.h"
 
 namespace walbd::sim {
@@ -310,13 +309,16 @@ TEST_P(LayoutForkTest, ReleaseUnderAnUndoneResizeIsNotReportedAsDone) {
   lost.size_bytes *= 2;
   lost.signature = ComputeSignature(lost, kLayoutKey);
   scenario.ChangeLayout();
-  const auto attachment = scenario.FetchReplicaStatus(kA).value().ownership.attachment;
-  ASSERT_TRUE(attachment);
-  const auto [gateway_name, identity] = attachment.value_or(walbd::Attachment());
-  WriterOptions options{.layout = lost, .owner_name = gateway_name, .vm = identity};
+  const Holder holder = scenario.FetchReplicaStatus(kA).value().ownership.ListHolders().at(0);
   bool is_released = false;
-  std::unique_ptr<Writer> writer = CreateReleaseWriter(
-      scenario.GetAdmin().GetStoreClient(), options, [&is_released] { is_released = true; });
+  std::unique_ptr<Writer> writer =
+      Writer::Create(scenario.GetAdmin().GetStoreClient(),
+                     {.layout = lost,
+                      .owner_name = holder.gateway_name,
+                      .holder = HolderRequest{.vm = holder.vm},
+                      .command = LeaveCommand(),
+                      .on_attached = [&is_released] { is_released = true; },
+                      .on_stopped = [&is_released](const Error&) { is_released = true; }});
   scenario.RunFor(10s);
   EXPECT_FALSE(is_released);
   writer.reset();

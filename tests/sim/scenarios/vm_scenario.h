@@ -26,6 +26,7 @@ class VmScenarioTest : public ScenarioTest {
   auto Run(auto task) { return scenario.GetSimulation().RunTask(std::move(task)); }
   ClusterAccess GetAccess() { return scenario.GetAdminAccess(); }
   VolumeStatus GetStatus() { return Run(GetVolumeStatus(GetAccess(), volume.name)).value(); }
+  size_t CountHolders() { return GetStatus().ownership.ListHolders().size(); }
   std::vector<std::string> GetGrants() {
     return scenario.GetLayout(volume).settings.granted_gateways;
   }
@@ -33,10 +34,29 @@ class VmScenarioTest : public ScenarioTest {
   VirtualMachine& LaunchVm(size_t gateway_index, const VirtualMachineOptions& options = {}) {
     return vms.emplace_back(scenario, scenario.GetGateway(gateway_index), volume, options);
   }
-  VirtualMachine& StartVm(size_t gateway_index) {
-    VirtualMachine& vm = LaunchVm(gateway_index);
+  VirtualMachine& StartVm(size_t gateway_index, const VirtualMachineOptions& options = {}) {
+    VirtualMachine& vm = LaunchVm(gateway_index, options);
     WaitUntilAttached(vm);
     return vm;
+  }
+  // The VM stays paused.
+  SavedGuest Save(VirtualMachine& vm) {
+    vm.Pause();
+    std::optional<SavedGuest> guest;
+    scenario.WaitUntil("the VM is saved", [&] { return guest || (guest = vm.TrySave()); });
+    return guest.value_or(SavedGuest());
+  }
+  VirtualMachine& Restore(const SavedGuest& guest, size_t gateway_index) {
+    VirtualMachine& vm =
+        StartVm(gateway_index, {.is_read_only = guest.is_read_only, .is_incoming = true});
+    vm.Load(guest);
+    return vm;
+  }
+  // Returns the destination, which has joined and has not written. The source still runs.
+  VirtualMachine& Migrate(VirtualMachine& source, size_t gateway_index) {
+    VirtualMachine& destination = Restore(Save(source), gateway_index);
+    Read(destination);
+    return destination;
   }
   void WaitUntilAttached(VirtualMachine& vm) {
     scenario.WaitUntil("the VM attaches", [&vm] { return vm.IsAttached(); });
@@ -66,23 +86,18 @@ class VmScenarioTest : public ScenarioTest {
     EXPECT_THAT(error.message, testing::HasSubstr(text));
   }
   void ExpectFenced(VirtualMachine& vm) {
-    ExpectRefusal(vm, ErrorCode::kPermissionDenied, "cannot attach it again");
+    ExpectRefusal(vm, ErrorCode::kPermissionDenied, "state is outdated");
   }
 
   const std::string& NameDestination(size_t gateway_index) {
     const std::string& name = scenario.GetGateway(gateway_index).GetName();
     volume.handover_destinations.insert(name);
-    volume.attachments.BeginHandover(name);
     return name;
   }
   void OpenHandover(size_t gateway_index) {
     ASSERT_TRUE(Run(StartHandover(GetAccess(), volume.name, NameDestination(gateway_index))));
   }
-  void CloseHandover() {
-    const LogicalTime begin_time = volume.attachments.AdvanceTime();
-    ASSERT_TRUE(Run(EndHandover(GetAccess(), volume.name)));
-    volume.attachments.EndHandover(begin_time);
-  }
+  void CloseHandover() { ASSERT_TRUE(Run(EndHandover(GetAccess(), volume.name))); }
   void RunRevocation(auto task) {
     volume.attachments.BeginRevocation();
     ASSERT_TRUE(Run(std::move(task)));

@@ -10,52 +10,46 @@ class AttachmentHistoryTest : public ::testing::Test {
  protected:
   AttachmentHistoryTest() { EXPECT_TRUE(Attach(first_vm_) && Write(first_vm_)); }
 
-  Status Attach(size_t vm, bool may_be_standby = false) {
-    return history_.RecordAttach(vm, history_.AdvanceTime(), may_be_standby);
+  Status Attach(size_t vm) { return history_.RecordAttach(vm, history_.AdvanceTime()); }
+  Status Read(size_t vm, uint64_t write_id = 0) {
+    return history_.RecordRead(vm, history_.AdvanceTime(), write_id);
   }
-  Status Write(std::optional<size_t> vm) {
-    return history_.AcknowledgeWrite(vm, history_.BeginWrite(vm));
+  Status Write(std::optional<size_t> vm, uint64_t write_id = 0) {
+    return history_.AcknowledgeWrite(vm, history_.BeginWrite(vm, write_id));
   }
   void Revoke() {
     history_.BeginRevocation();
     history_.EndRevocation();
   }
+  size_t Restore(size_t state) {
+    const size_t vm = history_.StartVm(/*is_read_only=*/false, /*is_incoming=*/true);
+    history_.LoadState(vm, state);
+    return vm;
+  }
 
   AttachmentHistory history_;
-  const size_t first_vm_ = history_.StartVm("gateway0");
-  const size_t second_vm_ = history_.StartVm("gateway1");
+  const size_t first_vm_ = history_.StartVm();
+  const size_t second_vm_ = history_.StartVm();
 };
 
-TEST_F(AttachmentHistoryTest, RejectsTheLossOfAVolumeWithoutACommand) {
-  EXPECT_FALSE(history_.RecordFinalRefusal(first_vm_));
+TEST_F(AttachmentHistoryTest, RejectsAWriteBesideARunningVm) {
   EXPECT_FALSE(Write(second_vm_));
   EXPECT_FALSE(Write(std::nullopt));
 }
 
-TEST_F(AttachmentHistoryTest, AcceptsASuccessorOfAVmThatHasExited) {
+TEST_F(AttachmentHistoryTest, AcceptsANewVmAfterAnExit) {
   history_.StopVm(first_vm_);
-  EXPECT_TRUE(Write(second_vm_));
+  EXPECT_TRUE(Attach(second_vm_) && Write(second_vm_));
 }
 
 TEST_F(AttachmentHistoryTest, RejectsTheReturnOfADisplacedVm) {
   Revoke();
-  EXPECT_TRUE(Write(second_vm_));
-  history_.StopVm(second_vm_);
-  EXPECT_TRUE(history_.RecordFinalRefusal(first_vm_));
-  EXPECT_FALSE(history_.RecordRead(first_vm_, history_.AdvanceTime()));
+  const LogicalTime early_time = history_.AdvanceTime();
+  ASSERT_TRUE(Write(second_vm_));
+  EXPECT_TRUE(history_.RecordRead(first_vm_, early_time));
+  EXPECT_FALSE(Read(first_vm_));
+  EXPECT_FALSE(Attach(first_vm_));
   EXPECT_FALSE(Write(first_vm_));
-  EXPECT_FALSE(Attach(first_vm_));
-}
-
-TEST_F(AttachmentHistoryTest, ForcedRecoveryUndoesOnlyTheDisplacementsThatItLoses) {
-  history_.BeginWrite(first_vm_, /*write_id=*/1);
-  Revoke();
-  EXPECT_TRUE(Write(second_vm_));
-  history_.BeginWrite(second_vm_, /*write_id=*/2);
-  history_.RollBackTo(2);
-  EXPECT_FALSE(Attach(first_vm_));
-  history_.RollBackTo(1);
-  EXPECT_TRUE(Attach(first_vm_));
 }
 
 TEST_F(AttachmentHistoryTest, AcceptsALateAcknowledgementOfAnEarlierWrite) {
@@ -66,25 +60,63 @@ TEST_F(AttachmentHistoryTest, AcceptsALateAcknowledgementOfAnEarlierWrite) {
   EXPECT_TRUE(Write(second_vm_));
 }
 
-TEST_F(AttachmentHistoryTest, CommandThatTheVmHasOutlastedPermitsNothing) {
+TEST_F(AttachmentHistoryTest, RejectsAReadOfAnotherClientsUnacknowledgedWrite) {
   Revoke();
-  EXPECT_TRUE(Write(first_vm_));
-  EXPECT_FALSE(Write(second_vm_));
+  history_.BeginWrite(second_vm_, 7);
+  EXPECT_TRUE(Read(first_vm_));
+  EXPECT_FALSE(Read(first_vm_, 7));
 }
 
-TEST_F(AttachmentHistoryTest, HandoverPermitsOnlyItsDestination) {
-  history_.BeginHandover("gateway1");
-  EXPECT_FALSE(Write(history_.StartVm("gateway0")));
-  EXPECT_TRUE(Write(second_vm_));
+TEST_F(AttachmentHistoryTest, RejectsAFinalRefusalWithoutACommand) {
+  EXPECT_FALSE(history_.RecordFinalRefusal(first_vm_));
+  Revoke();
+  EXPECT_TRUE(history_.RecordFinalRefusal(first_vm_));
+  ASSERT_TRUE(Write(first_vm_));
+  EXPECT_FALSE(history_.RecordFinalRefusal(first_vm_));
 }
 
-TEST_F(AttachmentHistoryTest, RejectsTheDestinationOfACancelledHandover) {
-  history_.BeginHandover("gateway1");
-  EXPECT_TRUE(Attach(second_vm_, /*may_be_standby=*/true));
-  history_.EndHandover(history_.AdvanceTime());
-  EXPECT_TRUE(Write(first_vm_));
+TEST_F(AttachmentHistoryTest, FirstWriterOfSourceAndDestinationDisplacesTheOther) {
+  const size_t destination = Restore(history_.SaveState(first_vm_));
+  ASSERT_TRUE(Attach(destination) && Read(first_vm_));
+  EXPECT_TRUE(history_.IsEntitled(first_vm_) && history_.IsEntitled(destination));
+  ASSERT_TRUE(Write(destination));
+  EXPECT_TRUE(history_.IsEntitled(destination));
+  EXPECT_TRUE(history_.RecordFinalRefusal(first_vm_, /*is_called_outdated=*/true));
+  EXPECT_FALSE(Write(first_vm_));
+}
+
+TEST_F(AttachmentHistoryTest, WriteOfAResumedSourceOutdatesItsSavedState) {
+  const size_t state = history_.SaveState(first_vm_);
+  ASSERT_TRUE(Write(first_vm_));
+  EXPECT_FALSE(Attach(Restore(state)));
+}
+
+TEST_F(AttachmentHistoryTest, RejectsTheRefusalOfACurrentSavedState) {
+  const size_t restored_vm = Restore(history_.SaveState(first_vm_));
   history_.StopVm(first_vm_);
-  EXPECT_FALSE(Write(second_vm_));
+  EXPECT_FALSE(history_.RecordFinalRefusal(restored_vm, /*is_called_outdated=*/true));
+  history_.BeginWrite(std::nullopt);
+  EXPECT_TRUE(history_.RecordFinalRefusal(restored_vm, /*is_called_outdated=*/true));
+}
+
+TEST_F(AttachmentHistoryTest, PredecessorNeverWritesAfterItsSuccessor) {
+  const size_t successor = history_.StartSuccessor(first_vm_);
+  ASSERT_TRUE(Attach(successor) && Write(first_vm_, 7) && Read(successor, 7) && Write(successor));
+  EXPECT_FALSE(Write(first_vm_));
+}
+
+TEST_F(AttachmentHistoryTest, RejectsAWriteAfterTheDeletionOfANamedAttachment) {
+  history_.RecordDeletion(first_vm_);
+  EXPECT_FALSE(Write(first_vm_));
+}
+
+TEST_F(AttachmentHistoryTest, ForcedRecoveryForgetsOnlyTheLostDisplacements) {
+  Revoke();
+  ASSERT_TRUE(Write(second_vm_, 7) && Write(second_vm_, 8));
+  history_.RollBackTo(8);
+  EXPECT_FALSE(Read(first_vm_));
+  history_.RollBackTo(7);
+  EXPECT_TRUE(Read(first_vm_));
 }
 
 }  // namespace

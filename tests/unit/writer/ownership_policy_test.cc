@@ -1,442 +1,285 @@
 #include "writer/ownership_policy.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
 
-#include <set>
+#include "base/codec.h"
 
 namespace walbd {
 namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
-constexpr uint64_t kHandoverGeneration = 7;
+constexpr VolumeVersion kFirstVersion{0, 11};
+constexpr VolumeVersion kSecondVersion{0, 13};
+constexpr uint64_t kAttachmentId = 7;
 
-VmIdentity MakeVm(uint32_t process_id) { return {.process_id = process_id}; }
+OwnershipSession MakeVm(const std::string& gateway_name, uint32_t process_id, GuestState guest,
+                        bool is_read_only = false) {
+  return {.id = 100 + process_id,
+          .gateway_name = gateway_name,
+          .holder = HolderRequest{.vm = VmIdentity{.process_id = process_id},
+                                  .is_read_only = is_read_only,
+                                  .guest = std::move(guest)}};
+}
 
-// VM 1 at the gateway "source" has the volume. Each admitted session commits its decision.
+OwnershipSession MakeCommand(OwnershipCommand command, uint64_t session_id = 900) {
+  return {.id = session_id, .command = std::move(command), .new_version = VolumeVersion{0, 99}};
+}
+
+OwnershipSession WithOrigin(OwnershipSession session, GuestOrigin origin) {
+  if (session.holder) session.holder->origin = origin;
+  return session;
+}
+
+OwnershipSession WithNewVersion(OwnershipSession session, VolumeVersion version) {
+  session.new_version = version;
+  return session;
+}
+
 class OwnershipPolicyTest : public testing::Test {
  protected:
-  OwnershipPolicyTest() { EXPECT_TRUE(Attach(MakeOptions("source", 1))); }
+  // Commits the decision if it needs an epoch. Returns the reason of a refusal, or kNone.
+  RefusalReason Apply(const OwnershipSession& session) {
+    const OwnershipResult result = DecideOwnership(layout_, session, state_);
+    if (!result) {
+      message_ = result.error().error.message;
+      return result.error().reason;
+    }
+    decision_ = *result;
+    if (decision_.needs_epoch) {
+      const uint64_t epoch = state_.record.epoch + 1;
+      EXPECT_TRUE(Decode(Encode(decision_.record), state_.record));
+      state_.record.epoch = epoch;
+      state_.last_session_id = decision_.last_session_id;
+    }
+    return RefusalReason::kNone;
+  }
+  void Commit(const OwnershipSession& session) {
+    ASSERT_EQ(Apply(session), RefusalReason::kNone) << message_;
+  }
+  void Leave(OwnershipSession session) {
+    session.command = LeaveCommand();
+    Commit(session);
+  }
+  void StartSource() { Commit(WithNewVersion(MakeVm("a", 1, {kAttachmentId}), kFirstVersion)); }
+  std::vector<std::string> ListGateways() const { return state_.record.ListGatewayNames(); }
 
-  // Process id 0 is a plain client.
-  WriterOptions MakeOptions(const std::string& gateway_name, uint32_t process_id,
-                            AttachPurpose purpose = AttachPurpose::kServe,
-                            AttachMode mode = AttachMode::kClient) {
-    WriterOptions options{
-        .layout = layout_, .mode = mode, .owner_name = gateway_name, .purpose = purpose};
-    if (process_id != 0) options.vm = MakeVm(process_id);
-    options.is_vm_gone = [this](const VmIdentity& vm) {
-      return exited_ids_.contains(vm.process_id);
-    };
-    return options;
-  }
-  WriterOptions MakeResumingOptions(const std::string& gateway_name, uint32_t process_id) {
-    WriterOptions options = MakeOptions(gateway_name, process_id);
-    options.resumes_attachment = true;
-    return options;
-  }
-
-  Result<OwnershipDecision> Attach(WriterOptions options, bool has_attached = false) {
-    const SessionState session{GenerateSessionId(options, 2 * ++epoch_), has_attached};
-    Result<OwnershipDecision> decision = DecideOwnership(options, session, state_);
-    if (decision) state_ = decision->state;
-    if (decision) AppendEntry();
-    if (decision && state_.record) state_.record->epoch = epoch_;
-    return decision;
-  }
-  std::optional<ErrorCode> GetRefusal(WriterOptions options) {
-    const Result<OwnershipDecision> decision = Attach(std::move(options));
-    return decision ? std::nullopt : std::optional(decision.error().code);
-  }
-
-  void AppendEntry() { state_.last_seq = state_.last_seq.value_or(0) + 1; }
-  void OpenHandover() { layout_.settings.handover = Handover{"destination", kHandoverGeneration}; }
-  Result<OwnershipDecision> Register(uint32_t process_id) {
-    return Attach(MakeOptions("destination", process_id, AttachPurpose::kRegisterDestination));
-  }
-  Result<OwnershipDecision> Release(const std::string& gateway_name, uint32_t process_id) {
-    return Attach(MakeOptions(gateway_name, process_id, AttachPurpose::kRelease));
-  }
-  void Revoke(std::optional<std::string> gateway_name = std::nullopt) {
-    WriterOptions options =
-        MakeOptions("a command", 0, AttachPurpose::kRevoke, AttachMode::kForced);
-    options.revoked_gateway_name = std::move(gateway_name);
-    EXPECT_TRUE(Attach(std::move(options)));
-  }
-
-  OwnershipRecord& GetRecord() { return state_.record.value(); }
-  uint32_t GetOwnerId() { return GetRecord().attachment.value_or(Attachment()).vm.process_id; }
-
-  VolumeLayout layout_{.name = "db0"};
-  OwnershipState state_{.record = OwnershipRecord()};
-  std::set<uint32_t> exited_ids_;
-  uint64_t epoch_ = 0;
+  VolumeLayout layout_{.name = "disk"};
+  OwnershipState state_{.is_format_4 = true};
+  OwnershipDecision decision_;
+  std::string message_;
+  const GuestState guest_{kAttachmentId, {kFirstVersion}};
+  const OwnershipSession source_ = MakeVm("a", 1, guest_);
+  const OwnershipSession destination_ = MakeVm("b", 2, guest_);
+  const OwnershipSession plain_client_{.id = 501, .gateway_name = "c"};
 };
 
-TEST_F(OwnershipPolicyTest, OnlyTheRecordedVmAtItsGatewayAttaches) {
-  EXPECT_THAT(Attach(MakeOptions("source", 2)).error().message,
-              HasSubstr("volume db0 is attached by source (VM process 1)"));
-  EXPECT_EQ(GetRefusal(MakeOptions("source", 0)), ErrorCode::kConflict);
-  EXPECT_EQ(GetRefusal(MakeOptions("other", 1)), ErrorCode::kConflict);
-  EXPECT_EQ(Attach(MakeResumingOptions("source", 1))->contention_rule, ContentionRule::kWait);
+TEST_F(OwnershipPolicyTest, JoinKeepsTheVersionAndPermitsNoWrite) {
+  Commit(MakeVm("a", 1, {kAttachmentId}));
+  EXPECT_TRUE(state_.record.GetVersion().IsUnwritten());
+  EXPECT_TRUE(decision_.keeps_epoch);
+  EXPECT_FALSE(decision_.may_write);
+  EXPECT_EQ(decision_.contention_rule, ContentionRule::kRefuse);
 }
 
-TEST_F(OwnershipPolicyTest, MaintenanceWriterKeepsTheRecordAndTheLastSession) {
-  const OwnershipState previous = state_;
-  ASSERT_TRUE(
-      Attach(MakeOptions("controller", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
-  GetRecord().epoch = previous.record.value().epoch;
-  EXPECT_EQ(state_.record, previous.record);
-  EXPECT_EQ(state_.last_session_id, previous.last_session_id);
+TEST_F(OwnershipPolicyTest, HolderExcludesOtherGuestsAndPlainClients) {
+  StartSource();
+  EXPECT_EQ(Apply(MakeVm("b", 2, {8})), RefusalReason::kInUse);
+  EXPECT_THAT(message_, HasSubstr("a (VM process 1)"));
+  EXPECT_EQ(Apply(MakeVm("b", 2, {8, {kFirstVersion}}, true)), RefusalReason::kInUse);
+  EXPECT_EQ(Apply(plain_client_), RefusalReason::kInUse);
 }
 
-TEST_F(OwnershipPolicyTest, ProofOfExitCountsOnlyAtTheRecordedGateway) {
-  exited_ids_.insert(1);
-  EXPECT_EQ(GetRefusal(MakeOptions("other", 2)), ErrorCode::kConflict);
-  EXPECT_TRUE(Attach(MakeOptions("source", 2)));
-  EXPECT_EQ(GetOwnerId(), 2);
+TEST_F(OwnershipPolicyTest, GuestWithoutAVersionDoesNotJoinBesideItsOwnWriter) {
+  StartSource();
+  EXPECT_EQ(Apply(MakeVm("b", 2, {kAttachmentId})), RefusalReason::kInUse);
 }
 
-TEST_F(OwnershipPolicyTest, ReleaseByAnotherVmNeedsNoAttach) {
-  EXPECT_FALSE(Release("source", 2)->needs_attach);
-  EXPECT_EQ(GetOwnerId(), 1);
+TEST_F(OwnershipPolicyTest, OnlyReadersShareAVolume) {
+  Commit(MakeVm("a", 1, {1}, /*is_read_only=*/true));
+  Commit(MakeVm("b", 2, {2}, /*is_read_only=*/true));
+  EXPECT_THAT(ListGateways(), ElementsAre("a", "b"));
+  EXPECT_EQ(Apply(MakeVm("c", 3, {3})), RefusalReason::kInUse);
 }
 
-TEST_F(OwnershipPolicyTest, ReleasedVmMayAttachAgainButNotResume) {
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_EQ(GetRefusal(MakeResumingOptions("source", 1)), ErrorCode::kPermissionDenied);
-  EXPECT_TRUE(Attach(MakeOptions("source", 1)));
+TEST_F(OwnershipPolicyTest, DestinationJoinsWithoutSupersedingTheSourcesSession) {
+  StartSource();
+  Commit(destination_);
+  EXPECT_EQ(decision_.contention_rule, ContentionRule::kDisplace);
+  EXPECT_FALSE(decision_.keeps_epoch);
+  EXPECT_EQ(state_.last_session_id, source_.id);
+  Commit(destination_);
+  EXPECT_FALSE(decision_.needs_epoch);
+  state_.may_be_uncommitted = true;
+  Commit(destination_);
+  EXPECT_TRUE(decision_.needs_epoch);
 }
 
-TEST_F(OwnershipPolicyTest, ReleasedVmResumesOnlyUntilAnotherWriterAttaches) {
-  for (const bool has_other_writer : {false, true}) {
-    WriterOptions options = MakeResumingOptions("source", 1);
-    options.known_writer_session_id = GetRecord().last_writer_session_id;
-    ASSERT_TRUE(Release("source", 1));
-    WriterOptions plain_options = MakeOptions("other", 0);
-    plain_options.is_read_only = !has_other_writer;
-    ASSERT_TRUE(Attach(std::move(plain_options)));
-    EXPECT_EQ(Attach(std::move(options)).has_value(), !has_other_writer);
+TEST_F(OwnershipPolicyTest, FirstWriterOfAGuestSupersedesTheOther) {
+  StartSource();
+  Commit(destination_);
+  Commit(WithNewVersion(destination_, kSecondVersion));
+  EXPECT_TRUE(decision_.may_write);
+  EXPECT_THAT(ListGateways(), ElementsAre("b"));
+  EXPECT_EQ(Apply(source_), RefusalReason::kSuperseded);
+  Leave(destination_);
+  EXPECT_EQ(Apply(source_), RefusalReason::kOutdated);
+}
+
+TEST_F(OwnershipPolicyTest, OwnVersionPermitsNoWriteBesideAnotherHolder) {
+  StartSource();
+  OwnershipSession writer = source_;
+  writer.has_attached = true;
+  writer.own_version = kFirstVersion;
+  Commit(writer);
+  EXPECT_TRUE(decision_.may_write);
+  Commit(destination_);
+  Commit(writer);
+  EXPECT_TRUE(decision_.keeps_epoch);
+  EXPECT_FALSE(decision_.may_write);
+}
+
+TEST_F(OwnershipPolicyTest, GuestJoinsAtAnyOfItsSavedVersions) {
+  StartSource();
+  Leave(source_);
+  EXPECT_EQ(Apply(MakeVm("b", 2, {kAttachmentId, {kSecondVersion}})), RefusalReason::kOutdated);
+  Commit(MakeVm("b", 2, {kAttachmentId, {kSecondVersion, kFirstVersion}}));
+}
+
+TEST_F(OwnershipPolicyTest, PlainClientOutdatesAGuestOnlyByAWrite) {
+  StartSource();
+  Leave(source_);
+  Commit(plain_client_);
+  Commit(destination_);
+  Leave(destination_);
+  Commit(WithNewVersion(plain_client_, kSecondVersion));
+  EXPECT_EQ(Apply(destination_), RefusalReason::kOutdated);
+}
+
+TEST_F(OwnershipPolicyTest, VmWithoutAKnownStateJoinsOnlyAnUnwrittenVolume) {
+  const OwnershipSession vm = MakeVm("b", 2, {8});
+  EXPECT_EQ(Apply(WithOrigin(vm, GuestOrigin::kLost)), RefusalReason::kUnknownGuest);
+  for (const GuestOrigin origin : {GuestOrigin::kLostNamedById, GuestOrigin::kIncoming}) {
+    Commit(WithOrigin(vm, origin));
+    EXPECT_THAT(ListGateways(), ElementsAre("b"));
+    Leave(vm);
   }
+  StartSource();
+  Commit(WithOrigin(source_, GuestOrigin::kLost));
+  Leave(source_);
+  EXPECT_EQ(Apply(WithOrigin(vm, GuestOrigin::kLostNamedById)), RefusalReason::kUnknownGuest);
+  Commit(WithOrigin(vm, GuestOrigin::kIncoming));
+  EXPECT_FALSE(decision_.needs_epoch);
 }
 
-TEST_F(OwnershipPolicyTest, HandoverAdmitsOnlyADestinationThatConnectedUnderIt) {
-  OpenHandover();
-  for (const uint64_t generation : {uint64_t{0}, kHandoverGeneration - 1, kHandoverGeneration}) {
-    WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-    options.handover_generation = generation;
-    EXPECT_EQ(Attach(std::move(options)).has_value(), generation == kHandoverGeneration);
+TEST_F(OwnershipPolicyTest, ExitedVmIsReplacedWithoutANewVersion) {
+  StartSource();
+  state_.exited_vms = {VmIdentity{.process_id = 1}};
+  Commit(MakeVm("a", 2, {8}));
+  EXPECT_EQ(state_.record.ListHolders().size(), 1);
+  EXPECT_EQ(state_.record.GetVersion(), kFirstVersion);
+}
+
+TEST_F(OwnershipPolicyTest, ForcedDetachFencesOnlyTheNamedGateway) {
+  StartSource();
+  Commit(destination_);
+  Commit(MakeCommand(ForcedDetachCommand{"c"}));
+  EXPECT_EQ(state_.record.GetVersion(), kFirstVersion);
+  Commit(MakeCommand(ForcedDetachCommand{"a"}));
+  EXPECT_EQ(Apply(source_), RefusalReason::kSuperseded);
+  Commit(destination_);
+}
+
+TEST_F(OwnershipPolicyTest, TakeoverReservesTheVolumeAndMayBeRepeated) {
+  StartSource();
+  layout_.settings.handover = Handover{"b", 5};
+  Commit(MakeCommand(TakeoverCommand()));
+  EXPECT_EQ(Apply(source_), RefusalReason::kOutdated);
+  EXPECT_EQ(Apply(MakeVm("a", 3, {8})), RefusalReason::kInUse);
+  Commit(MakeVm("b", 3, {8}));
+  Commit(MakeCommand(TakeoverCommand()));
+  EXPECT_THAT(ListGateways(), ElementsAre("b"));
+}
+
+TEST_F(OwnershipPolicyTest, HandoverCompletesWhenOnlyItsDestinationHolds) {
+  StartSource();
+  layout_.settings.handover = Handover{"b", 5};
+  Commit(destination_);
+  EXPECT_FALSE(state_.record.HasCompletedHandover(layout_.settings));
+  Leave(source_);
+  EXPECT_TRUE(state_.record.HasCompletedHandover(layout_.settings));
+}
+
+TEST_F(OwnershipPolicyTest, NamedAttachmentCommandsAreIdempotent) {
+  Commit(MakeCommand(CreateAttachmentCommand{"one", "a"}, 901));
+  Commit(MakeCommand(CreateAttachmentCommand{"one", "a"}, 903));
+  EXPECT_FALSE(decision_.needs_epoch);
+  EXPECT_EQ(Apply(MakeCommand(CreateAttachmentCommand{"one", "b"})), RefusalReason::kInUse);
+  EXPECT_EQ(Apply(MakeCommand(CreateAttachmentCommand{"two", "b"})), RefusalReason::kInUse);
+  for (int count = 0; count < 2; ++count) Commit(MakeCommand(DeleteAttachmentCommand{"one"}));
+  EXPECT_THAT(ListGateways(), IsEmpty());
+}
+
+TEST_F(OwnershipPolicyTest, SessionDoesNotContinueUnderALaterAttachmentOfItsName) {
+  Commit(MakeCommand(CreateAttachmentCommand{"one", "a"}, 901));
+  const OwnershipSession session{.gateway_name = "a",
+                                 .holder = HolderRequest{.name = "one", .guest = {901}}};
+  Commit(session);
+  Commit(MakeCommand(DeleteAttachmentCommand{"one"}));
+  Commit(MakeCommand(CreateAttachmentCommand{"one", "a"}, 903));
+  EXPECT_EQ(Apply(session), RefusalReason::kUnknownName);
+}
+
+TEST_F(OwnershipPolicyTest, RecordNeverExceedsItsSizeLimit) {
+  RefusalReason reason = RefusalReason::kNone;
+  for (uint64_t id = 1; id < 200 && reason == RefusalReason::kNone; ++id) {
+    reason = Apply(MakeCommand(CreateAttachmentCommand{std::to_string(id), "a", true}, id));
+    EXPECT_LE(GetEncodedSize(state_.record), kMaxEncodedOwnershipSize);
   }
+  EXPECT_THAT(message_, HasSubstr("no room"));
 }
 
-TEST_F(OwnershipPolicyTest, MigratedGuestGetsNoFreeVolumeWithoutAnIncompleteHandover) {
-  const auto attach_guest = [this] {
-    WriterOptions options = MakeOptions("destination", 2);
-    options.requires_handover = true;
-    return Attach(std::move(options));
-  };
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_THAT(attach_guest().error().message,
-              HasSubstr("`walbd volume handover start db0 --to destination`"));
-  OpenHandover();
-  ASSERT_TRUE(Attach(MakeOptions("destination", 0, AttachPurpose::kRevoke, AttachMode::kForced)));
-  EXPECT_FALSE(attach_guest());
-  EXPECT_TRUE(Attach(MakeOptions("destination", 3)));
+TEST_F(OwnershipPolicyTest, RecordHasOnlyFieldsOfVersion3BeforeTheSwitch) {
+  state_.is_format_4 = false;
+  StartSource();
+  EXPECT_FALSE(state_.record.attachments);
+  EXPECT_EQ(state_.record.legacy.attachment, (LegacyAttachment{"a", {.process_id = 1}}));
+  EXPECT_EQ(state_.record.legacy.last_writer_session_id, kFirstVersion.low);
+  EXPECT_EQ(Apply(WithOrigin(destination_, GuestOrigin::kIncoming)), RefusalReason::kFormatTooOld);
+  Leave(source_);
+  EXPECT_EQ(Apply(MakeCommand(CreateAttachmentCommand{"one", "a"})), RefusalReason::kFormatTooOld);
 }
 
-TEST_F(OwnershipPolicyTest, OldestFencedVmIsForgottenAndStillCannotResume) {
-  for (uint32_t process_id = 2; process_id <= kMaxFencedVmCount + 1; ++process_id) {
-    Revoke();
-    EXPECT_EQ(GetRefusal(MakeOptions("source", 1)), ErrorCode::kPermissionDenied);
-    ASSERT_TRUE(Attach(MakeOptions("source", process_id)));
-  }
-  Revoke();
-  EXPECT_EQ(GetRecord().fenced_vms.size(), kMaxFencedVmCount);
-  EXPECT_EQ(GetRecord().fenced_vms.front(), MakeVm(2));
-  EXPECT_EQ(GetRefusal(MakeResumingOptions("source", 1)), ErrorCode::kPermissionDenied);
+TEST_F(OwnershipPolicyTest, ConversionKeepsTheVmOfRelease03AndItsFences) {
+  state_.record = {.epoch = 4,
+                   .legacy = {.attachment = LegacyAttachment{"a", {.process_id = 1}},
+                              .destination = LegacyDestination{{"b", {.process_id = 2}}},
+                              .fenced_vms = {{.process_id = 3}},
+                              .last_writer_session_id = kFirstVersion.low}};
+  Commit(source_);
+  ASSERT_TRUE(state_.record.attachments);
+  EXPECT_EQ(state_.record.GetVersion(), kFirstVersion);
+  EXPECT_THAT(ListGateways(), ElementsAre("a"));
+  Leave(source_);
+  EXPECT_EQ(Apply(destination_), RefusalReason::kOutdated);
+  EXPECT_EQ(Apply(MakeVm("a", 3, guest_)), RefusalReason::kOutdated);
 }
 
-TEST_F(OwnershipPolicyTest, VmResumesIntoTheFirstRecordOnlyOfAVolumeThatHadAClient) {
-  state_ = {.record = OwnershipRecord()};
-  EXPECT_EQ(GetRefusal(MakeResumingOptions("source", 1)), ErrorCode::kPermissionDenied);
+TEST_F(OwnershipPolicyTest, VmFromBeforeAForcedRecoveryOfRelease02IsRefused) {
+  state_.record = {.epoch = 4,
+                   .legacy = {.attachment = LegacyAttachment{"a", {.process_id = 1}},
+                              .last_writer_session_id = kFirstVersion.low,
+                              .may_have_lost_writes = true}};
+  Commit({.is_maintenance = true});
+  EXPECT_EQ(Apply(source_), RefusalReason::kOutdated);
+}
+
+TEST_F(OwnershipPolicyTest, VolumeWithAClientAndNoRecordCountsAsWritten) {
   state_.last_session_id = 5;
-  ASSERT_TRUE(
-      Attach(MakeOptions("controller", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
-  EXPECT_TRUE(Attach(MakeResumingOptions("source", 1)));
-}
-
-TEST_F(OwnershipPolicyTest, WithoutARecordOnlyTheHandoverTagRefuses) {
-  state_ = {};
-  OpenHandover();
-  EXPECT_FALSE(Attach(MakeResumingOptions("other", 2))->state.record);
-  ASSERT_TRUE(Attach(MakeOptions("destination", 3, AttachPurpose::kServe, AttachMode::kForced)));
-  EXPECT_THAT(Attach(MakeOptions("source", 1)).error().message,
-              HasSubstr("was handed over to destination"));
-}
-
-TEST_F(OwnershipPolicyTest, OnlyABootingVmAtTheDestinationSucceedsARecoveredSource) {
-  OpenHandover();
-  GetRecord().ApplyForcedRecovery(kHandoverGeneration + 1);
-  const auto register_migrated_guest = [this] {
-    WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-    options.requires_handover = true;
-    return Attach(std::move(options));
-  };
-  EXPECT_FALSE(register_migrated_guest());
-  EXPECT_FALSE(Attach(MakeOptions("source", 3)));
-  ASSERT_TRUE(Register(4));
-  EXPECT_EQ(GetOwnerId(), 4);
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(1)));
-  ASSERT_TRUE(Release("destination", 4));
-  EXPECT_FALSE(register_migrated_guest());
-}
-
-TEST_F(OwnershipPolicyTest, ReadOnlySessionKeepsTheLastWriter) {
-  const uint64_t writer_id = GetRecord().last_writer_session_id;
-  ASSERT_TRUE(Release("source", 1));
-  WriterOptions options = MakeOptions("source", 0);
-  options.is_read_only = true;
-  ASSERT_TRUE(Attach(std::move(options)));
-  EXPECT_EQ(GetRecord().last_writer_session_id, writer_id);
-  ASSERT_TRUE(Attach(MakeOptions("source", 0)));
-  EXPECT_NE(GetRecord().last_writer_session_id, writer_id);
-}
-
-TEST_F(OwnershipPolicyTest, FirstWriteOfTheDestinationFencesTheSourceAndEndsItsGrant) {
-  OpenHandover();
-  layout_.settings.granted_gateways = {"destination", "source"};
-  const uint64_t source_session_id = state_.last_session_id;
-  EXPECT_EQ(Register(2)->contention_rule, ContentionRule::kDisplace);
-  EXPECT_EQ(state_.last_session_id, source_session_id);
-  EXPECT_FALSE(Register(3));
-  EXPECT_FALSE(Register(0));
-  EXPECT_TRUE(IsGatewayGranted(layout_.settings, GetRecord(), "source"));
-  ASSERT_TRUE(Attach(MakeOptions("destination", 2, AttachPurpose::kServe, AttachMode::kForced)));
-  EXPECT_EQ(GetOwnerId(), 2);
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(1)));
-  EXPECT_FALSE(IsGatewayGranted(layout_.settings, GetRecord(), "source"));
-  EXPECT_TRUE(IsGatewayGranted(layout_.settings, GetRecord(), "destination"));
-}
-
-TEST_F(OwnershipPolicyTest, DestinationThatHasExitedIsReplaced) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  exited_ids_.insert(2);
-  EXPECT_TRUE(Register(3));
-}
-
-TEST_F(OwnershipPolicyTest, HandoverAdmitsAMigratedVmButNoEarlierOwner) {
-  const auto make_options = [this](bool has_been_served) {
-    WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-    (has_been_served ? options.resumes_attachment : options.requires_handover) = true;
-    return options;
-  };
-  EXPECT_EQ(GetRefusal(make_options(false)), ErrorCode::kPermissionDenied);
-  OpenHandover();
-  EXPECT_EQ(GetRefusal(make_options(true)), ErrorCode::kPermissionDenied);
-  EXPECT_TRUE(Attach(make_options(false)));
-  EXPECT_TRUE(Attach(make_options(true)));
-}
-
-TEST_F(OwnershipPolicyTest, DestinationSucceedsASourceThatWritesNothingAfterTheEnd) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  AppendEntry();
-  layout_.settings.handover.reset();
-  for (int count = 0; count < 2; ++count) ASSERT_TRUE(Attach(MakeResumingOptions("source", 1)));
-  EXPECT_EQ(GetRefusal(MakeResumingOptions("destination", 2)), ErrorCode::kConflict);
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_EQ(GetOwnerId(), 2);
-}
-
-TEST_F(OwnershipPolicyTest, DestinationOfAnEndedHandoverCannotUseTheNextOne) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  layout_.settings.handover = Handover{"destination", kHandoverGeneration + 2};
-  EXPECT_EQ(Register(2).error().code, ErrorCode::kConflict);
-  EXPECT_EQ(GetOwnerId(), 1);
-}
-
-TEST_F(OwnershipPolicyTest, SourceThatWritesAfterTheEndHasNoSuccessor) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  layout_.settings.handover.reset();
-  ASSERT_TRUE(Attach(MakeResumingOptions("source", 1)));
-  AppendEntry();
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_EQ(GetRecord().FindHolder(), nullptr);
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
-}
-
-TEST_F(OwnershipPolicyTest, WriteFencesTheDestinationOnlyAfterASwitchover) {
-  const auto report_step = [this](MigrationStep step) {
-    WriterOptions options = MakeResumingOptions("source", 1);
-    options.migration_step = step;
-    ASSERT_TRUE(Attach(std::move(options)));
-  };
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  report_step(MigrationStep::kSwitchover);
-  report_step(MigrationStep::kPreCopy);
-  AppendEntry();
-  report_step(MigrationStep::kSwitchover);
-  ASSERT_TRUE(Register(2));
-  AppendEntry();
-  EXPECT_EQ(GetRefusal(MakeOptions("destination", 2, AttachPurpose::kServe, AttachMode::kForced)),
-            ErrorCode::kPermissionDenied);
-  EXPECT_TRUE(Register(3));
-  EXPECT_EQ(GetOwnerId(), 1);
-}
-
-TEST_F(OwnershipPolicyTest, RevocationFencesTheDestinationOnlyWhileTheLogIsUnsynced) {
-  const auto report_log = [this](std::optional<bool> is_unsynced) {
-    WriterOptions options = MakeResumingOptions("source", 1);
-    options.has_unsynced_log = is_unsynced;
-    ASSERT_TRUE(Attach(std::move(options)));
-  };
-  OpenHandover();
-  report_log(true);
-  report_log(std::nullopt);
-  WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-  options.requires_handover = true;
-  ASSERT_TRUE(Attach(std::move(options)));
-  const OwnershipState unsynced_state = state_;
-  Revoke("source");
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2), MakeVm(1)));
-  state_ = unsynced_state;
-  report_log(false);
-  Revoke("source");
-  EXPECT_EQ(GetOwnerId(), 2);
-}
-
-TEST_F(OwnershipPolicyTest, OnlyTheReleaseOfASourceWithAnUnsyncedLogPromotesTheDestination) {
-  OpenHandover();
-  WriterOptions options = MakeResumingOptions("source", 1);
-  options.has_unsynced_log = true;
-  ASSERT_TRUE(Attach(std::move(options)));
-  ASSERT_TRUE(Register(2));
-  exited_ids_.insert(1);
-  EXPECT_TRUE(Attach(MakeOptions("source", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
-  EXPECT_EQ(GetOwnerId(), 1);
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_EQ(GetOwnerId(), 2);
-}
-
-TEST_F(OwnershipPolicyTest, ReleaseAfterARestartKeepsTheMarkForThePromotedDestination) {
-  OpenHandover();
-  WriterOptions options = MakeResumingOptions("source", 1);
-  options.has_unsynced_log = true;
-  ASSERT_TRUE(Attach(std::move(options)));
-  ASSERT_TRUE(Register(2));
-  options = MakeOptions("source", 1, AttachPurpose::kRelease);
-  options.fenced_handover_generation = kUnverifiedHandoverGeneration;
-  ASSERT_TRUE(Attach(std::move(options)));
-  EXPECT_EQ(GetOwnerId(), 2);
-  EXPECT_EQ(GetRecord().outdated_handover_generation, kHandoverGeneration);
-  EXPECT_FALSE(GetRecord().HasUnsyncedLog(kHandoverGeneration));
-  EXPECT_TRUE(Attach(MakeResumingOptions("destination", 2)));
-}
-
-TEST_F(OwnershipPolicyTest, OnlyTheReleaseOfASourceWithoutASwitchoverPromotesTheDestination) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  exited_ids_.insert(1);
-  EXPECT_TRUE(Attach(MakeOptions("source", 0, AttachPurpose::kServe, AttachMode::kMaintenance)));
-  EXPECT_EQ(GetOwnerId(), 1);
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_EQ(GetOwnerId(), 2);
-}
-
-TEST_F(OwnershipPolicyTest, ReleaseClearsAnUnsyncedLog) {
-  OpenHandover();
-  WriterOptions options = MakeResumingOptions("source", 1);
-  options.has_unsynced_log = true;
-  ASSERT_TRUE(Attach(std::move(options)));
-  ASSERT_TRUE(Release("source", 1));
-  options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-  options.requires_handover = true;
-  EXPECT_TRUE(Attach(std::move(options)));
-}
-
-TEST_F(OwnershipPolicyTest, ForcedAttachRechecksTheSwitchover) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  for (const MigrationStep step :
-       {MigrationStep::kSwitchover, MigrationStep::kPreCopy, MigrationStep::kSwitchover}) {
-    WriterOptions options = MakeResumingOptions("source", 1);
-    options.migration_step = step;
-    ASSERT_TRUE(Attach(std::move(options)));
-    const OwnershipState previous_state = state_;
-    options = MakeOptions("destination", 2, AttachPurpose::kServe, AttachMode::kForced);
-    options.has_waiting_write = true;
-    options.switchover_rule = SwitchoverRule::kRequired;
-    const bool is_admitted = step == MigrationStep::kSwitchover;
-    EXPECT_EQ(Attach(std::move(options)).has_value(), is_admitted);
-    EXPECT_EQ(GetOwnerId(), is_admitted ? 2 : 1);
-    state_ = previous_state;
-  }
-}
-
-TEST_F(OwnershipPolicyTest, WaitingWriteIsNoSwitchoverAndIsFencedByAWriteOfTheSource) {
-  OpenHandover();
-  WriterOptions options = MakeOptions("destination", 2, AttachPurpose::kRegisterDestination);
-  options.has_waiting_write = true;
-  ASSERT_TRUE(Attach(std::move(options)));
-  options = MakeResumingOptions("source", 1);
-  options.migration_step = MigrationStep::kPreCopy;
-  ASSERT_TRUE(Attach(std::move(options)));
-  EXPECT_FALSE(GetRecord().destination.value().HasSwitchedOver());
-  AppendEntry();
-  ASSERT_TRUE(Release("source", 1));
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
-}
-
-TEST_F(OwnershipPolicyTest, PlainReaderNeitherWritesBesideTheDestinationNorFencesIt) {
-  ASSERT_TRUE(Release("source", 1));
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  EXPECT_FALSE(Attach(MakeOptions("source", 0), /*has_attached=*/true));
-  layout_.settings.handover.reset();
-  WriterOptions options = MakeOptions("source", 0);
-  options.is_read_only = true;
-  EXPECT_FALSE(Attach(std::move(options), /*has_attached=*/true));
-  EXPECT_TRUE(Attach(MakeResumingOptions("destination", 2)));
-}
-
-TEST_F(OwnershipPolicyTest, PlainSourceKeepsTheVolumeAfterTheEndOnlyIfItsSessionContinues) {
-  ASSERT_TRUE(Release("source", 1));
-  ASSERT_TRUE(Attach(MakeOptions("source", 0)));
-  OpenHandover();
-  WriterOptions plain_options = MakeOptions("source", 0);
-  ASSERT_TRUE(Attach(MakeOptions("source", 0)));
-  const SessionState plain_session{state_.last_session_id, /*has_attached=*/true};
-  ASSERT_TRUE(Register(2));
-  EXPECT_TRUE(DecideOwnership(plain_options, plain_session, state_));
-  EXPECT_EQ(GetRefusal(MakeOptions("source", 0)), ErrorCode::kConflict);
-  layout_.settings.handover.reset();
-  EXPECT_THAT(Attach(MakeOptions("source", 0)).error().message, HasSubstr("(VM process 2)"));
-  plain_options = MakeOptions("source", 0);
-  state_ = DecideOwnership(plain_options, plain_session, state_).value().state;
-  AppendEntry();
-  EXPECT_TRUE(GetRecord().destination);
-  AppendEntry();  // A write.
-  EXPECT_TRUE(Attach(MakeOptions("source", 0), /*has_attached=*/true));
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2)));
-}
-
-TEST_F(OwnershipPolicyTest, RevocationAtOneGatewaySparesTheOtherVmOfAHandover) {
-  OpenHandover();
-  ASSERT_TRUE(Register(2));
-  const uint64_t source_session_id = state_.last_session_id;
-  Revoke("destination");
-  EXPECT_EQ(GetOwnerId(), 1);
-  EXPECT_EQ(state_.last_session_id, source_session_id);
-  ASSERT_TRUE(Register(3));
-  Revoke("source");
-  EXPECT_EQ(GetOwnerId(), 3);
-  EXPECT_THAT(GetRecord().fenced_vms, ElementsAre(MakeVm(2), MakeVm(1)));
+  Commit({.is_maintenance = true});
+  EXPECT_FALSE(state_.record.GetVersion().IsUnwritten());
 }
 
 }  // namespace
