@@ -19,8 +19,7 @@ VirtualMachine::VirtualMachine(Cluster& cluster, GatewayHost& gateway, CheckedVo
       is_incoming_(options.is_incoming),
       is_paused_(options.is_incoming),
       is_created_(!options.is_named),
-      update_timer_(cluster.GetAdmin().GetProcess(), [this] { Update(); }),
-      save_timer_(cluster.GetAdmin().GetProcess(), [this] { FinishSave(); }) {
+      update_timer_(cluster.GetAdmin().GetProcess(), [this] { Update(); }) {
   spdlog::info("starting {}{}{}VM {} of {} on {}", options.is_read_only ? "read-only " : "",
                options.is_incoming ? "incoming " : "", options.is_named ? "named " : "", index_,
                volume.name, gateway.GetName());
@@ -45,7 +44,8 @@ void VirtualMachine::SetPaused(bool is_paused) {
 }
 
 std::optional<SavedGuest> VirtualMachine::TrySave() {
-  WALBD_CHECK(is_paused_ && !options_.is_named);
+  WALBD_CHECK(!options_.is_named);
+  SetPaused(true);
   if (!IsRunning() || is_incoming_ || !gateway_.IsRunning() || gateway_.IsPaused() ||
       saved_request_.origin != GuestOrigin::kKnown ||
       (client_ != nullptr && client_->session.GetPendingCount() > 0)) {
@@ -176,13 +176,14 @@ void VirtualMachine::BeginSave(GuestState guest, Callback<Status> done) {
   WALBD_CHECK(!on_saved_);
   unsaved_guest_ = std::move(guest);
   on_saved_ = std::move(done);
-  save_timer_.Start(options_.save_latency);
+  save_timer_.emplace(gateway_.GetProcess(), [this] { FinishSave(); });
+  save_timer_->Start(options_.save_latency);
 }
 
 // A save whose session has ended may be lost, as by a crash of the gateway.
 void VirtualMachine::FinishSave() {
   if (!on_saved_) return;
-  save_timer_.Stop();
+  if (save_timer_) save_timer_->Stop();
   Callback<Status> done = std::exchange(on_saved_, nullptr);
   if (client_->session.HasEnded() && cluster_.GetSimulation().GetRandom().GenerateBool()) {
     return cluster_.GetSimulation().CountEvent("client.vm_save_lost");

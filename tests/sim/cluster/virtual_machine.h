@@ -54,11 +54,9 @@ class VirtualMachine {
   // Why its last session stopped, or why its named attachment was not created.
   const std::optional<Error>& GetLastError() const { return last_error_; }
 
-  // The guest submits nothing until Resume.
-  void Pause() { SetPaused(true); }
   void Resume() { SetPaused(is_incoming_); }
-  // Requires Pause. Returns nothing while a request is outstanding, the gateway does not run, or
-  // the gateway does not have the guest's state.
+  // Pauses the guest until Resume. Returns nothing while a request is outstanding, the gateway does
+  // not run, or the gateway does not have the guest's state.
   std::optional<SavedGuest> TrySave();
   // Gives an incoming VM its guest, and resumes it.
   void Load(const SavedGuest& guest);
@@ -94,7 +92,7 @@ class VirtualMachine {
   bool is_released_ = false;
   std::unique_ptr<Attachment> command_;  // Creates or deletes the named attachment.
   Timer update_timer_;
-  Timer save_timer_;
+  std::optional<Timer> save_timer_;  // Of the gateway's process.
 };
 
 }  // namespace walbd::sim

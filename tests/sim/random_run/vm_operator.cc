@@ -176,15 +176,12 @@ Task<> VmOperator::RestartGateway(CheckedVolume& /*volume*/) {
   gateway.Start();
 }
 
-// The VM stays paused. It fails if the VM is being saved already.
+// The VM stays paused.
 Task<std::optional<SavedGuest>> VmOperator::PauseAndSave(VirtualMachine& vm) {
-  if (!paused_vms_.insert(&vm).second) co_return std::nullopt;
-  vm.Pause();
   std::optional<SavedGuest> guest = vm.TrySave();
   for (Backoff backoff(1ms, 10s); !guest && backoff.GetDelay() < 4s; guest = vm.TrySave()) {
     co_await Sleep(cluster_.GetAdmin().GetProcess(), backoff.TakeDelay());
   }
-  paused_vms_.erase(&vm);
   if (guest) saved_guests_[vm.GetVolume().name].push_back(*guest);
   co_return guest;
 }
@@ -194,7 +191,7 @@ Task<> VmOperator::SaveVm(CheckedVolume& volume) {
   if (vm == nullptr) co_return;
   const std::optional<SavedGuest> guest = co_await PauseAndSave(*vm);
   if (guest && random_.GenerateBool(0.7)) ExitVm(*vm);
-  if (!paused_vms_.contains(vm)) vm->Resume();
+  vm->Resume();
   if (guest && random_.GenerateBool()) co_await RestoreVm(volume);
 }
 
@@ -220,16 +217,13 @@ Task<> VmOperator::Migrate(CheckedVolume& volume, GatewayHost& gateway) {
   co_await SleepUpTo(2s);
   const std::optional<SavedGuest> guest = co_await PauseAndSave(*source);
   const bool resumes_source = !guest || random_.GenerateBool(0.4);
-  const auto resume_source = [&] {
-    if (!paused_vms_.contains(source)) source->Resume();
-  };
-  if (resumes_source && random_.GenerateBool()) resume_source();
+  if (resumes_source && random_.GenerateBool()) source->Resume();
   co_await SleepUpTo(50ms);
   if (guest) destination.Load(*guest);
   co_await SleepUpTo(2s);
   if (!resumes_source) ExitVm(*source);
   if (!guest || (resumes_source && random_.GenerateBool())) ExitVm(destination);
-  resume_source();
+  source->Resume();
 }
 
 Task<> VmOperator::MigrateWithoutHandover(CheckedVolume& volume) {

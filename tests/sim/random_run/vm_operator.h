@@ -4,7 +4,6 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -68,7 +67,6 @@ class VmOperator {
   Random& random_;
   std::list<VirtualMachine> vms_;
   std::map<std::string, std::vector<SavedGuest>> saved_guests_;  // By volume name.
-  std::set<const VirtualMachine*> paused_vms_;
   // Those that were open after a forced recovery, by volume name.
   std::map<std::string, Handover> reopened_handovers_;
   bool is_deleting_ = false;  // No VM exits meanwhile, so the deletion must fail.

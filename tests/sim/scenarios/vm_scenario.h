@@ -41,7 +41,6 @@ class VmScenarioTest : public ScenarioTest {
   }
   // The VM stays paused.
   SavedGuest Save(VirtualMachine& vm) {
-    vm.Pause();
     std::optional<SavedGuest> guest;
     scenario.WaitUntil("the VM is saved", [&] { return guest || (guest = vm.TrySave()); });
     return guest.value_or(SavedGuest());
