@@ -13,8 +13,7 @@ namespace walbd {
 
 // A DirectWriter does not call `save_guest`, nor the three callbacks about client connections.
 struct DirectWriterOptions : WriterOptions {
-  bool has_waiting_write = false;            // The first epoch commits a version.
-  std::optional<VolumeVersion> new_version;  // That version for a VM, which has saved it.
+  std::optional<VolumeVersion> new_version;  // For the first epoch of a VM, which has saved it.
   // The next two are optional, and must not destroy the writer.
   // A VM's write waits for AllowWrites. It runs repeatedly.
   std::move_only_function<void()> on_version_needed;

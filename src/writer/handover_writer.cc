@@ -63,7 +63,7 @@ class HandoverWriter final : public StandbyWriter {
     loop_.CountEvent(is_ordinary_client_ ? "writer.attach_after_handover" : "writer.takeover");
     DirectWriterOptions options;
     options.mode = mode;
-    options.has_waiting_write = HasWaitingWrites();
+    options.expects_writes = options_.expects_writes || HasWaitingWrites();
     StartAttach(std::move(options));
   }
 

@@ -169,7 +169,7 @@ class HolderWriter final : public StandbyWriter {
     needs_attach_ = has_session_attached_ = false;
     DirectWriterOptions options;
     options.holder = request_;
-    options.has_waiting_write = HasWaitingWrites();
+    options.expects_writes = HasWaitingWrites();
     options.new_version = std::exchange(new_version_, std::nullopt);
     options.on_version_needed = [this] {
       if (new_version_) return;

@@ -23,7 +23,7 @@ OwnershipProposer::OwnershipProposer(EventLoop& loop, const VolumeLayout& layout
                .holder = options.holder,
                .command = options.command,
                .new_version = options.new_version},
-      generates_versions_(options.command || (options.has_waiting_write && !IsVm())) {
+      generates_versions_(options.command || (options.expects_writes && !IsVm())) {
   const std::optional<Handover>& handover = layout.settings.handover;
   if (options.mode == AttachMode::kForced && handover &&
       handover->destination_name == options.owner_name) {

@@ -27,6 +27,9 @@ struct WriterOptions {
   // If present, the session takes no requests, and on_attached reports that the change has
   // committed. `mode` is kClient: the command displaces other sessions as far as it needs to.
   std::optional<OwnershipCommand> command;
+  // A plain client commits a new version with its attach. That saves its first write an epoch, and
+  // outdates every saved guest even if the client then writes nothing.
+  bool expects_writes = false;
   // A kMaintenance session continues while the members that no client has claimed form a quorum.
   bool ignores_minority_claims = false;
 

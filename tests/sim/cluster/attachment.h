@@ -30,7 +30,8 @@ class Attachment {
 
 // Looks the volume up and creates a Writer for it in the process of `gateway`.
 std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
-                                             AttachMode mode, Attachment::Callbacks callbacks);
+                                             AttachMode mode, Attachment::Callbacks callbacks,
+                                             bool expects_writes = true);
 // `options` lacks the layout and the gateway's name.
 std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
                                              WriterOptions options);

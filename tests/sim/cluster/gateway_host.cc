@@ -46,12 +46,12 @@ GatewayHost::GatewayHost(Simulation& simulation, MemoryKeyValueServer& metadata_
 GatewayHost::~GatewayHost() = default;
 
 Client& GatewayHost::AddWriterClient(CheckedVolume& volume, AttachMode mode,
-                                     const WorkloadOptions& options) {
+                                     const WorkloadOptions& options, bool expects_writes) {
   Client& client = clients_.emplace_back(GetProcess(), checker_, volume, options);
   spdlog::info("opening {}{}", client.session.GetName(),
                mode == AttachMode::kForced ? " by force" : "");
   client.session.Open([&](Attachment::Callbacks callbacks) {
-    return AttachWithWriter(*this, volume.name, mode, std::move(callbacks));
+    return AttachWithWriter(*this, volume.name, mode, std::move(callbacks), expects_writes);
   });
   return client;
 }

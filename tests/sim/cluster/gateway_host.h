@@ -30,8 +30,10 @@ class GatewayHost final : public Host {
 
   bool IsConfined() const { return access_ == GatewayAccess::kConfined; }
 
-  // The host is running. A client lives as long as the host.
-  Client& AddWriterClient(CheckedVolume& volume, AttachMode mode, const WorkloadOptions& options);
+  // The host is running. A client lives as long as the host. With `expects_writes`, its first write
+  // reaches a replica even if the session has lost its quorum (see WriterOptions).
+  Client& AddWriterClient(CheckedVolume& volume, AttachMode mode, const WorkloadOptions& options,
+                          bool expects_writes = true);
   // Closes the host's earlier NBD client of the volume first, as a guest that reconnects does.
   Client& AddNbdClient(CheckedVolume& volume, WorkloadOptions options);
   std::list<Client>& GetClients() { return clients_; }

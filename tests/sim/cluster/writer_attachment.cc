@@ -76,9 +76,11 @@ class WriterAttachment final : public Attachment {
 }  // namespace
 
 std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
-                                             AttachMode mode, Attachment::Callbacks callbacks) {
+                                             AttachMode mode, Attachment::Callbacks callbacks,
+                                             bool expects_writes) {
   return AttachWithWriter(gateway, std::move(volume_name),
                           {.mode = mode,
+                           .expects_writes = expects_writes,
                            .on_attached = std::move(callbacks.on_attached),
                            .on_stopped = std::move(callbacks.on_stopped)});
 }

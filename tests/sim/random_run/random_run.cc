@@ -104,8 +104,9 @@ class RandomRun {
     if (volume.handover_destinations.contains(gateway.GetName())) {
       options.initial_read_count = random_.GenerateLogUniform(1, 255) - 1;
     }
-    Client& client = uses_nbd ? gateway.AddNbdClient(volume, options)
-                              : gateway.AddWriterClient(volume, mode, options);
+    Client& client = uses_nbd
+                         ? gateway.AddNbdClient(volume, options)
+                         : gateway.AddWriterClient(volume, mode, options, random_.GenerateBool());
     client.workload.AddRequests(random_.GenerateLogUniform(1, 63));
     return &client;
   }

@@ -70,7 +70,10 @@ TEST_P(MigrationTest, P7OnlyOneOfTwoConcurrentWritersSucceeds) {
 TEST_P(MigrationTest, P7SavedGuestIsRestoredUnlessAnotherClientHasWritten) {
   const SavedGuest guest = Save(source);
   StopVm(source);
-  Client& inspector = scenario.Attach(kSecondGateway);
+  Client& inspector =
+      scenario.GetGateway(kSecondGateway)
+          .AddWriterClient(volume, AttachMode::kClient, {}, /*expects_writes=*/false);
+  scenario.WaitUntil("it attaches", [&inspector] { return inspector.session.IsAttached(); });
   scenario.ReadBlock(inspector, 0);
   inspector.session.Close();
   VirtualMachine& restored_vm = Restore(guest, kSecondGateway);
