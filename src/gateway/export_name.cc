@@ -23,7 +23,14 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   if (Status valid = ValidateName("volume", name.volume_name); !valid) {
     return std::unexpected(std::move(valid.error()));
   }
-  const std::pair<std::string, std::string> id_and_number = absl::StrSplit(parts.back(), '+');
+  const std::pair<std::string, std::string> disk_and_attachment =
+      absl::StrSplit(parts.back(), absl::MaxSplits(':', 1));
+  const std::pair<std::string, std::string> id_and_number =
+      absl::StrSplit(disk_and_attachment.first, '+');
+  if (ValidateName("attachment", disk_and_attachment.second)) {
+    name.attachment_name = disk_and_attachment.second;
+  }
+  name.is_single = parts.size() > 1 && parts.back() == "single";
   if (parts.size() == 1 || !absl::SimpleHexAtoi(id_and_number.first, &name.volume_id)) {
     name.volume_id = 0;
   }
@@ -37,15 +44,18 @@ Result<ExportName> ExportName::Parse(std::string_view text) {
   }
   return MakeError(ErrorCode::kInvalidArgument,
                    "the export name of volume '{}' has an unknown suffix; expected "
-                   "NAME[@ro|@live][@ID[+N]], with an ID of 16 hexadecimal digits and an N from 1 "
-                   "to 255",
+                   "NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT], with an ID of 16 hexadecimal "
+                   "digits and an N from 1 to 255",
                    name.volume_name);
 }
 
 std::string ExportName::Format() const {
   std::string text = volume_name + kAccessSuffixes.at(std::to_underlying(access));
-  if (volume_id == 0) return text;
+  if (volume_id == 0) return is_single ? text + "@single" : text;
   text += fmt::format("@{:016x}", volume_id);
+  if (!attachment_name.empty() && access != ExportAccess::kLive) {
+    return fmt::format("{}:{}", text, attachment_name);
+  }
   return disk_number == 0 ? text : fmt::format("{}+{}", text, disk_number);
 }
 

@@ -14,14 +14,18 @@ enum class ExportAccess : uint8_t {
   kLive,      // "@live". Read-only, and admitted beside a VM that writes through this gateway.
 };
 
-// An NBD export's name, or a vhost-user socket's without ".sock": NAME[@ro|@live][@ID[+N]].
+// An NBD export's name, or a vhost-user socket's without ".sock":
+//   NAME[@ro|@live][@single|@ID[+N]|@ID:ATTACHMENT]
 struct ExportName {
   std::string volume_name;
   ExportAccess access = ExportAccess::kReadWrite;
-  // A nonzero id marks the client as a VM, and must equal the id of the volume `volume_name`.
+  // A nonzero id must be that of the volume `volume_name`. Without `attachment_name` it marks the
+  // client as a VM.
   uint64_t volume_id = 0;
-  // N, or 0 without it. It distinguishes a new NBD disk from an earlier one of the same VM.
+  // N, or 0 without it. It distinguishes a new disk from an earlier one of the same VM.
   uint8_t disk_number = 0;
+  std::string attachment_name;  // Of `walbd attachment create`. It passes ValidateName.
+  bool is_single = false;       // "@single". A plain client's connection replaces its earlier one.
 
   // `text` is untrusted. Fails with kInvalidArgument.
   static Result<ExportName> Parse(std::string_view text);

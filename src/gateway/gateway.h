@@ -20,7 +20,9 @@ struct GatewayOptions {
   std::vector<std::string> nbd_addresses;
   // An absolute path. It holds the vhost-user sockets. Empty disables vhost-user.
   std::string vhost_user_directory;
-  std::string state_directory = ".";    // Holds the file of gateway/vm_list.h.
+  // Shared with `walbd vmstate-relay` (relay_protocol.h). If it is empty, no VM can migrate.
+  std::string relay_directory;
+  std::string state_directory = ".";    // Holds the files of gateway/process_file.h.
   bool is_confined = false;             // The gateway's certificate permits only granted volumes.
   std::string legacy_certificate_name;  // See GatewayRecord.
   size_t thread_count = 0;  // Threads that serve I/O. Zero derives it from the number of cores.

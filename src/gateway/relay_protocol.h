@@ -1,0 +1,59 @@
+#pragma once
+
+// How `walbd vmstate-relay` and a gateway exchange the token that migrates with a guest. They share
+// one directory, GatewayOptions::relay_directory, which only they may write:
+//
+//   vmstate.sock  The relay's socket for QEMU's dbus-vmstate object.
+//   gateway.sock  The gateway's socket for the relay. It listens before the gateway serves a VM.
+//   PID.lock      The relay holds LOCK_EX on it while process PID is connected. At a new connection
+//                 it first removes PID.token, then takes the lock (blocking, because the gateway
+//                 tests it with LOCK_SH), and only then answers QEMU.
+//   PID.token     The argument of QEMU's `Load`. The relay creates it by a rename before it sends
+//                 "load". The gateway removes it once the process's file has its content.
+//
+// A connection to gateway.sock carries one request line and one reply line:
+//
+//   "save PID"  For `GetAll` of a running guest. The reply is "ok TOKEN" or "error MESSAGE". If the
+//               gateway does not answer, `GetAll` fails. TOKEN is "" while the process is incoming.
+//   "load PID"  For `Load`. The reply is "ok " or "error MESSAGE", within kLoadTimeout. If the
+//               gateway does not answer, `Load` succeeds: the gateway reads PID.token before it
+//               serves that process, and the guest's first request is checked instead.
+//
+// A destination calls `GetAll` too, before `Load`. That call must not fail because of an outage, so
+// the relay answers it by itself if the process has `-incoming` and has not called `Load` yet.
+
+#include <fmt/format.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+
+#include "base/units.h"
+
+namespace walbd::relay {
+
+inline constexpr std::string_view kQemuSocketName = "vmstate.sock";
+inline constexpr std::string_view kGatewaySocketName = "gateway.sock";
+
+inline constexpr std::string_view kSaveRequest = "save ";
+inline constexpr std::string_view kLoadRequest = "load ";
+inline constexpr std::string_view kSuccessReply = "ok ";
+inline constexpr std::string_view kErrorReply = "error ";
+
+// QEMU's limit for the state of one helper. A token is one line of text.
+inline constexpr size_t kMaxTokenSize = size_t{1} << 20;
+// How long the gateway waits for the joins of a "load". QEMU's calls time out after 25 s.
+inline constexpr Duration kLoadTimeout = 5s;
+
+inline std::filesystem::path GetLockPath(const std::filesystem::path& directory,
+                                         uint32_t process_id) {
+  return directory / fmt::format("{}.lock", process_id);
+}
+
+inline std::filesystem::path GetTokenPath(const std::filesystem::path& directory,
+                                          uint32_t process_id) {
+  return directory / fmt::format("{}.token", process_id);
+}
+
+}  // namespace walbd::relay
