@@ -136,6 +136,13 @@ class HolderWriter final : public StandbyWriter {
     if (!IsOwner()) return Attach();
     GetSession()->GiveUpVersion();
     ApplyRecord(GetSession()->GetDecision().record);
+    // The query completes only if no command has fenced the owner since its last request.
+    GetAllocation(
+        0, kBlockSize,
+        [this, on_joined = std::exchange(on_joined_, nullptr)](const auto& /*extents*/) mutable {
+          if (!on_left_) on_joined_ = std::move(on_joined);
+          ScheduleUpdate();
+        });
   }
 
   void PrepareVersion() {

@@ -83,6 +83,16 @@ TEST_P(MigrationTest, P7SavedGuestIsRestoredUnlessAnotherClientHasWritten) {
   ExpectFenced(Restore(guest, kSecondGateway));
 }
 
+TEST_P(MigrationTest, P7PlainClientsFirstWriteOutdatesTheSavedState) {
+  const SavedGuest guest = Save(source);
+  StopVm(source);
+  Client& client = scenario.GetGateway(kSecondGateway).AddNbdClient(volume, {});
+  scenario.WaitUntil("it attaches", [&client] { return client.session.IsAttached(); });
+  scenario.WriteBlock(client, 0);
+  client.session.Close();
+  ExpectFenced(Restore(guest, kFirstGateway));
+}
+
 TEST_P(MigrationTest, DestinationWritesWhileTheSourcesGatewayIsCutOff) {
   const SavedGuest guest = Save(source);
   scenario.GetNetwork().Isolate(source.GetGateway().GetName());
