@@ -1,5 +1,8 @@
 # Handing a volume over between gateways, and telling gateways of changes
 
+Since format version 4, [a guest carries its volume's version](guest-versions.md). That replaces what this entry says about
+recognizing migrations and fencing VMs.
+
 ## Problem
 
 QEMU's destination opens an NBD disk and reads its first sector while the source is still writing.

@@ -1,5 +1,8 @@
 # Where a VM's attachment is recorded
 
+Since format version 4, [a guest carries its volume's version](guest-versions.md). That replaces what this entry says about
+recognizing migrations and fencing VMs.
+
 ## Problem
 
 In 0.1 a volume belonged to whichever session had a live connection to its replicas. A gateway restart or

@@ -1,5 +1,8 @@
 # Telling VMs apart, and knowing when one is gone
 
+Since format version 4, [a guest carries its volume's version](guest-versions.md). That replaces what this entry says about
+recognizing migrations and fencing VMs.
+
 ## Problem
 
 The [record on the replicas](ownership-record.md) names a VM. The gateway must supply that name, give
