@@ -36,6 +36,8 @@ def pytest_addoption(parser):
                      help="the executable under test; nbd_history and power_cut_fs are beside it")
     parser.addoption("--log-directory", type=Path, help="where to copy the logs of failed tests")
     parser.addoption("--fault-count", type=int, default=25, help="faults per randomized test")
+    parser.addoption("--migration-count", type=int, default=8,
+                     help="migrations per randomized test")
     parser.addoption("--soak-seconds", type=int,
                      help="run each test of test_overlapping_faults.py and of "
                           "test_vm_random_operations.py for this long")
@@ -55,7 +57,7 @@ def pytest_runtest_makereport(item):
     if not report.failed or cluster is None:
         return
     log_directory = item.config.getoption("--log-directory")
-    for name in cluster.list_processes()[1:]:
+    for name in cluster.list_processes()[1:] + cluster.list_relays():
         log = cluster.read_log(name)
         report.sections.append((f"log of {name}", "\n".join(log.splitlines()[-LOG_TAIL_LINES:])))
         if log_directory:

@@ -161,7 +161,7 @@ def test_detach_is_refused_while_a_vm_is_recorded(cluster, create_volume):
     assert_fails(cluster.run("volume", "detach", volume.name, check=False), "VM process")
     assert get_grants(cluster, volume.name) == ["gateway0"]
     cluster.run("volume", "detach", volume.name, "--from", "gateway0", "--force")
-    assert not volume.get_info()["attachment"] and get_grants(cluster, volume.name) == []
+    assert not volume.get_info()["holders"] and get_grants(cluster, volume.name) == []
     front_end.close()
 
 

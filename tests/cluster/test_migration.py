@@ -82,10 +82,7 @@ class MigratingGuest:
         """Returns the QEMU process of the source, which is still running."""
         print(self._front_end, "downtime:", self.migrate_until("completed")["downtime"], "ms")
         source, self.current = self.current, self.destination
-        if self._front_end == "nbd":  # It has no switchover, so the writes wait for the source.
-            self._cluster.wait_until(self._volume.is_destination_waiting, "the writes wait")
-        else:
-            self.wait_for_writes()
+        self.wait_for_writes()
         return source
 
     def wait_for_writes(self):
@@ -112,9 +109,8 @@ def start_guest(cluster, volume, directory):
         yield lambda front_end: MigratingGuest(cluster, volume, directory, front_end, stack)
 
 
-@pytest.fixture
-def run_handover(cluster, volume):
-    return lambda action, *options: cluster.run("volume", "handover", action, volume.name, *options)
+def list_holder_gateways(volume):
+    return [holder["gateway"] for holder in volume.get_info()["holders"]]
 
 
 def restart_gateways(cluster):
@@ -124,52 +120,28 @@ def restart_gateways(cluster):
 
 @pytest.mark.parametrize("front_end", ["nbd", "vhost-user"])
 def test_guest_migrates_and_returns_while_gateways_restart(cluster, volume, start_guest,
-                                                           run_handover, front_end, qemu_version):
+                                                           front_end, qemu_version):
     guest = start_guest(front_end)
     # QEMU 7.2 never again notices a disconnect after one that found its vhost-user device stopped.
     for gateway, restarts_before, restarts_after in [("gateway1", True, front_end == "nbd"),
                                                      ("gateway0", False, True)]:
-        run_handover("start", "--to", gateway)
         guest.start_destination(gateway)
         if restarts_before:
             restart_gateways(cluster)
             guest.wait_for_writes()
         source = guest.migrate()
-        if front_end == "nbd":
-            cluster.run("volume", "takeover", volume.name, "--to", gateway, "--yes")
-            guest.wait_for_writes()
         if restarts_after:  # The source's QEMU also reconnects, and must not get the volume.
             restart_gateways(cluster)
             guest.wait_for_writes()
-        assert volume.get_info()["owner"] == gateway
+        assert list_holder_gateways(volume) == [gateway]
         source.close()
-        run_handover("end")
-    guest.check_content()
-
-
-def test_writes_of_a_migrated_nbd_guest_complete_when_the_source_exits(cluster, volume, start_guest,
-                                                                       run_handover, qemu_version):
-    guest = start_guest("nbd")
-    for source_gateway, gateway, restarts_gateways in [("gateway0", "gateway1", False),
-                                                       ("gateway1", "gateway0", True)]:
-        run_handover("start", "--to", gateway)
-        guest.start_destination(gateway)
-        source = guest.migrate()
-        if restarts_gateways:
-            restart_gateways(cluster)
-        assert volume.get_info()["owner"] == source_gateway
-        source.close()
-        guest.wait_for_writes()
-        assert volume.get_info()["owner"] == gateway
-        run_handover("end")
     guest.check_content()
 
 
 @pytest.mark.parametrize("front_end", ["nbd", "vhost-user"])
 def test_source_continues_when_the_destination_dies_at_the_switchover(volume, start_guest,
-                                                                      run_handover, front_end):
+                                                                      front_end):
     guest = start_guest(front_end)
-    run_handover("start", "--to", "gateway1")
     guest.start_destination("gateway1")
     guest.current.execute("migrate-set-capabilities",
                           capabilities=[{"capability": "pause-before-switchover", "state": True}])
@@ -178,30 +150,25 @@ def test_source_continues_when_the_destination_dies_at_the_switchover(volume, st
     guest.current.execute("migrate-continue", state="pre-switchover")
     guest.wait_for_status("failed")
     guest.wait_for_writes()
-    run_handover("end")
-    guest.wait_for_writes()
-    assert volume.get_info()["owner"] == "gateway0"
+    assert list_holder_gateways(volume) == ["gateway0"]
     guest.check_content()
 
 
-def test_paused_vhost_user_guest_migrates_and_sees_growth(cluster, volume, start_guest,
-                                                          run_handover):
+def test_paused_vhost_user_guest_migrates_and_sees_growth(cluster, volume, start_guest):
     guest = start_guest("vhost-user")
     source = guest.current
     source.execute("stop")
     other_uri = cluster.run("volume", "uri", volume.name, "--gateway", "gateway1").stdout.strip()
     assert "attached by gateway0" in run_command("qemu-img", "info", other_uri, check=False).stderr
-    run_handover("start", "--to", "gateway1")
     guest.start_destination("gateway1")
     guest.migrate_until("completed")
     guest.current = guest.destination
     cluster.wait_until(lambda: guest.current.execute("query-status")["status"] == "paused",
                        "the destination has loaded the guest")
     source.close()
-    run_handover("end")
     guest.current.execute("cont")
     guest.wait_for_writes()
-    assert volume.get_info()["owner"] == "gateway1"
+    assert list_holder_gateways(volume) == ["gateway1"]
 
     cluster.run("volume", "resize", volume.name, "--size", 2 * volume.size)
     cluster.wait_until(

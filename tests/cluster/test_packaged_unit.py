@@ -157,7 +157,7 @@ class VmHost:
         self._hypervisor.run("systemctl", action, GATEWAY_UNIT)
 
     def get_attached_process_id(self):
-        return (self._volume.get_info()["attachment"] or {}).get("process_id")
+        return next((holder["process_id"] for holder in self._volume.get_info()["holders"]), None)
 
     def wait_for_attachment(self, process_id):
         self._cluster.wait_until(lambda: self.get_attached_process_id() == process_id,

@@ -20,7 +20,7 @@ FETCH_SECONDS = 0.5
 
 
 def is_connected(volume):
-    return volume.get_info()["attachment"]["connected"]
+    return volume.get_info()["holders"][0]["connected"]
 
 
 @pytest.fixture

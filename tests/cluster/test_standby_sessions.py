@@ -31,17 +31,6 @@ def test_nbd_destination_uses_the_size_after_a_resize(cluster, create_volume):
                 destination.pwrite(b"x", size_mib * MIB)
 
 
-@pytest.mark.parametrize("front_end", ["vhost-user"])
-def test_migrated_guest_uses_the_size_after_a_resize(hosts):
-    source = hosts.start_owner()
-    hosts.run_volume("handover", "start", "--to", "gateway1")
-    destination, uri = hosts.start_destination("gateway1")
-    source.migrate_to(destination, uri)
-    for size_mib in range(2, 6):
-        hosts.run_volume("resize", "--size", f"{size_mib}M")
-        assert destination.read(size_mib * MIB // BLOCK_SIZE - 1) == "\0"
-
-
 def test_export_information_has_the_new_size_without_etcd(cluster, create_volume):
     volume = create_volume(size=MIB)
     uri = volume.get_uri("gateway0")

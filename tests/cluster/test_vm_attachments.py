@@ -1,27 +1,24 @@
 """P7: a running VM keeps its volume, and no other client reaches it."""
 
+import itertools
+import os
 import re
+import resource
 import shutil
 import time
 import uuid
 
-import nbd
 import pytest
 
-from harness.attachments import VmHosts
-from harness.cluster import BLOCK_SIZE, MIB, NODES
+from harness.attachments import IN_USE, VmHosts, on_either_host, on_nbd, on_vhost_user
+from harness.cluster import BLOCK_SIZE, MIB
 from harness.processes import run_command
-from harness.scripted_vm import BLOCKED_SECONDS, ScriptedVm, get_start_error
+from harness.raw_nbd import connect_to_gateway
+from harness.scripted_vm import get_start_error
 from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
-
 with_and_without_id = pytest.mark.parametrize("has_id", [True, False], ids=["id", "name_only"])
-on_either_host = pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
-
-
-def only_on(front_end):
-    return pytest.mark.parametrize("front_end", [front_end])
 
 
 @with_and_without_id
@@ -35,20 +32,18 @@ def test_vm_never_reaches_a_new_volume_of_the_same_name(cluster, hosts, director
     cluster.run("volume", "import", hosts.volume.name, directory / "image")
     cluster.start("gateway0")
     requests = vm.submit_read(0), vm.submit_write(1, "x")
-    cluster.wait_until(lambda: "no longer exists" in cluster.read_log("gateway0"), "the refusal")
-    vm.assert_blocked(*requests)
-    assert f"gateway0 (VM process {vm.pid})" in cluster.get_status()["problems"][0]["description"]
+    cluster.wait_until(lambda: any(
+        f"gateway0 (VM process {vm.pid})" in problem["description"]
+        for problem in cluster.get_status()["problems"]), "status reports the VM")
+    assert "no longer exists" in cluster.read_log("gateway0")
+    assert not any(map(vm.has_succeeded, requests))
     assert hosts.start_vm().read(1) == "n"
 
 
-@only_on("vhost-user")
-def test_link_without_the_id_leads_only_a_new_vm_to_a_new_volume(cluster, hosts, directory,
-                                                                 request):
+@on_vhost_user
+def test_link_without_the_id_leads_only_a_new_vm_to_a_new_volume(cluster, hosts):
     def start_vm():
-        arguments = [re.sub("@[0-9a-f]+", "", word) for word in hosts.get_arguments()]
-        vm = ScriptedVm(directory, arguments)
-        request.addfinalizer(vm.kill)
-        return vm
+        return hosts.start_qemu(re.sub("@[0-9a-f]+", "", word) for word in hosts.get_arguments())
 
     old_vm = start_vm()
     old_vm.write(0, "a")
@@ -57,16 +52,17 @@ def test_link_without_the_id_leads_only_a_new_vm_to_a_new_volume(cluster, hosts,
         hosts.run_volume("create", "--size", "1M")
         hosts.get_arguments()
         hosts.restart_gateway()
-    old_vm.assert_blocked(old_vm.submit_write(0, "x"))
-    assert "no longer exists" in cluster.read_log("gateway0")
+    request = old_vm.submit_write(0, "x")
+    cluster.wait_until(lambda: "no longer exists" in cluster.read_log("gateway0"), "the refusal")
+    assert not old_vm.has_succeeded(request)
     assert start_vm().read(0) == "\0"
 
 
-@only_on("nbd")
+@on_nbd
 @pytest.mark.cluster_options(nbd_tcp=True)
 def test_vm_on_tcp_is_refused(cluster, hosts):
     uri = f"{hosts.get_uri('--tcp')}@{hosts.volume.get_info()['id']}"
-    assert "must connect to a Unix socket" in get_start_error(["-drive", f"file={uri},format=raw"])
+    assert "walbd attachment create" in get_start_error(["-drive", f"file={uri},format=raw"])
     cluster.stop("gateway0")
     with cluster.edit_config("gateway0") as config:
         del config["gateway"]["listen"][0]
@@ -85,20 +81,21 @@ def test_arguments_of_a_deleted_volume_start_no_vm(cluster, hosts):
         "gateway0")
 
 
-@only_on("vhost-user")
+@on_vhost_user
 @on_either_host
 def test_waiting_vm_does_not_take_the_volume_in_a_gateway_restart(cluster, hosts, gateway):
     first = hosts.start_owner()
     second = hosts.start_vm(gateway)
     request = second.submit_read(0)
     assert f"VM process {first.pid}" in hosts.wait_until_waiting(second)
+    assert cluster.run("status", "--check", check=False).returncode != 0
     status = cluster.run("status").stdout
     assert "Health:      ok\n" not in status and "VMs waiting for a volume: 1" in status
     assert f"Waiting:     {gateway} (VM process {second.pid})" in hosts.run_volume("info")
 
     with first.suspend_process():  # The second VM reconnects first.
         hosts.restart_gateway()
-        second.assert_blocked(request)
+        hosts.assert_refused(second, request, reason=IN_USE)
     first.write(0, "b")
     assert not second.list_completions()
     # It has seen no data, so it may start when the owner is gone.
@@ -107,7 +104,7 @@ def test_waiting_vm_does_not_take_the_volume_in_a_gateway_restart(cluster, hosts
     cluster.wait_until(lambda: not cluster.get_status()["problems"], "no VM is waiting")
 
 
-@only_on("nbd")
+@on_nbd
 @with_and_without_id
 def test_second_nbd_vm_with_the_same_arguments_is_refused(hosts, has_id):
     hosts.has_id = has_id
@@ -140,7 +137,7 @@ def test_host_that_was_cut_off_loses_its_volume_only_by_a_takeover(new_cluster, 
     network.heal()
     assert "stop the VM" in hosts.wait_until_waiting(old_vm)
     hosts.restart_gateway()
-    old_vm.assert_blocked(request)
+    hosts.assert_refused(old_vm, request)
     assert hosts.read_block(0) == "b"
 
 
@@ -168,21 +165,23 @@ def test_dropped_connection_ends_no_attachment(hosts, qemu_version):
             vm.execute("stop")
         vm.execute("yank", instances=[instance for instance in vm.execute("query-yank")
                                       if "walbd-" in str(instance)])
-        time.sleep(BLOCKED_SECONDS)
+        hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
         hosts.assert_deletion_is_refused(vm)
 
 
-@only_on("vhost-user")
-def test_paused_vm_that_was_taken_for_unplugged_does_not_return_after_another(hosts):
-    with hosts.start_disconnected_owner() as vm:
-        hosts.start_owner("gateway1").kill()
-        hosts.wait_until_free()
-    hosts.cluster.wait_until(lambda: any(
-        device["label"].startswith("walbd-") and "disconnected" not in device["filename"]
-        for device in vm.execute("query-chardev")), "QEMU has reconnected")
-    vm.execute("cont")
-    vm.assert_blocked(vm.submit_write(0, "x"))
-    assert "stop the VM" in hosts.wait_until_waiting(vm)
+@on_vhost_user
+def test_paused_vm_whose_socket_stays_closed_keeps_its_volume(hosts, directory):
+    arguments = hosts.get_arguments()
+    socket_path = re.search(r",path=([^,]+vhost[^,]+)", " ".join(arguments))[1]
+    link = directory / "link"
+    link.symlink_to(socket_path)
+    vm = hosts.start_qemu(argument.replace(socket_path, str(link)) for argument in arguments)
+    vm.write(0, "a")
+    vm.execute("stop")
+    link.unlink()  # QEMU cannot reconnect.
+    vm.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{hosts.volume.name}"}])
+    time.sleep(4)  # No timeout ends an attachment. Release 0.3 had one of 3 s.
+    hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
 
 
 @pytest.mark.sanitize
@@ -195,59 +194,6 @@ def test_volume_is_free_as_soon_as_its_vm_is_killed(hosts):
     hosts.start_owner().kill()
     hosts.wait_until_free()
     hosts.run_volume("delete", "--yes")
-
-
-def test_unplugging_the_disk_ends_the_attachment(hosts, qemu_version):
-    vm = hosts.start_owner()
-    vm.unplug()
-    hosts.wait_until_free()
-    assert hosts.start_vm("gateway1").read(0) == "a"
-    assert vm.execute("query-status")["running"]
-
-
-@only_on("vhost-user")
-@pytest.mark.parametrize("qemu_version", [10, pytest.param(7, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QEMU reconnects without a back-end channel"))],
-    indirect=True)
-def test_unplug_ends_the_attachment_if_no_queue_has_run_since_a_restart(hosts, qemu_version):
-    vm = hosts.start_owner()
-    vm.reset_device()
-    hosts.restart_gateway()
-    hosts.cluster.wait_until(lambda: hosts.cluster.read_log("gateway0").count(": attached") == 2,
-                             "QEMU has reconnected")
-    vm.unplug()
-    if qemu_version == 7:  # Shorter than the timeout of wait_until_free.
-        time.sleep(2 * BLOCKED_SECONDS)
-        assert hosts.volume.get_info()["owner"] is None
-    hosts.wait_until_free()
-
-
-def test_restarted_gateway_completes_a_pending_unplug(cluster, hosts):
-    vm = hosts.start_owner()
-    cluster.kill(*NODES[:2])
-    vm.unplug()
-    cluster.wait_until(lambda: "has unplugged the disk" in cluster.read_log("gateway0"),
-                       "the release has started")
-    cluster.stop("gateway0")
-    cluster.start(*NODES[:2], "gateway0")
-    hosts.write_from_other_vm("b", "gateway1")
-
-
-@only_on("nbd")
-def test_attachment_ends_only_with_the_last_of_two_disks_of_one_volume(hosts):
-    vm = hosts.start_owner()
-    assert vm.add_nbd_node("second", *hosts.get_nbd_export()) is None
-    hosts.restart_gateway()  # QEMU reconnects a node only for a request.
-    vm.execute("human-monitor-command", **{"command-line": 'qemu-io second "read 0 512"'})
-    hosts.wait_for_attachment("gateway0", vm)
-    vm.delete_node("second")
-    hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
-    vm.write(0, "b")
-
-    assert vm.add_nbd_node("third", *hosts.get_nbd_export()) is None
-    vm.delete_node("third")
-    vm.unplug()
-    hosts.wait_until_free()
 
 
 def test_starting_gateway_ends_only_the_attachments_of_vms_that_have_exited(cluster, hosts):
@@ -266,7 +212,7 @@ def test_starting_gateway_ends_only_the_attachments_of_vms_that_have_exited(clus
 
 
 @pytest.mark.root
-@only_on("nbd")
+@on_nbd
 def test_new_boot_id_ends_an_attachment_only_on_the_same_host(cluster, hosts, directory):
     def restart_with_new_ids(*paths):
         script = "".join(f"mount --bind {directory}/id {path} && " for path in paths) + 'exec "$@"'
@@ -281,23 +227,6 @@ def test_new_boot_id_ends_an_attachment_only_on_the_same_host(cluster, hosts, di
     assert "cannot tell when process" in cluster.read_log("gateway0")
     restart_with_new_ids("/proc/sys/kernel/random/boot_id")
     hosts.wait_until_free()
-
-
-def test_loss_of_the_gateways_list_admits_no_other_vm(cluster, hosts):
-    def restart_without_list():
-        cluster.kill("gateway0")
-        (path,) = (cluster.directory / "gateway0").glob("vms-*.json")
-        path.write_text("{")
-        cluster.start("gateway0")
-
-    vm = hosts.start_owner()
-    restart_without_list()
-    hosts.assert_second_vm_is_refused("gateway0", f"VM process {vm.pid}")
-    vm.write(0, "b")
-    with vm.suspend_process():
-        restart_without_list()
-        vm.kill()
-    assert hosts.start_vm().read(0) == "b"
 
 
 def test_attachment_survives_the_loss_of_etcd(cluster, hosts):
@@ -327,40 +256,129 @@ def test_plain_clients_share_a_volume_with_each_other_but_not_with_a_vm(hosts):
     assert hosts.is_plain_client_refused()
 
 
-@pytest.mark.sanitize
-def test_reading_beside_a_vm_is_an_explicit_choice(cluster, hosts, directory):
-    with connect(hosts.get_uri("--read-only")):  # A copy is running.
-        hosts.assert_second_vm_is_refused("gateway0", "attached by gateway0")
+@on_nbd
+def test_fenced_vm_is_no_plain_client_at_the_open_file_limit(cluster, hosts):
+    hosts.has_id = False
+    fenced_vm = hosts.start_owner()
+    hosts.run_volume("detach", "--force")
+    hosts.write_from_other_vm("b")
+    pid = cluster.get_pid("gateway0")
+    # The gateway accepts no connection into its highest descriptors, so the free one is lower.
+    descriptor_count = len(os.listdir(f"/proc/{pid}/fd"))
+    idle_streams = [connect_to_gateway(cluster) for _ in range(descriptor_count)]
+    assert all(stream.recv(1) for stream in idle_streams)
+    used = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+    first_free = next(number for number in itertools.count() if number not in used)
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (first_free, limits[1]))
+    idle_streams[0].close()
+    request = fenced_vm.submit_write(0, "x")
+    time.sleep(4)  # QEMU reconnects. Without descriptors, the gateway cannot report a refusal.
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+    hosts.assert_refused(fenced_vm, request)
+    assert hosts.read_block(0) == "b"
+
+
+@on_nbd
+def test_fenced_vm_does_not_return_after_32_later_ones(hosts):
     vm = hosts.start_owner()
-    copy = run_command("qemu-img", "convert", hosts.get_uri("--read-only"), directory / "copy",
-                       check=False)
-    assert copy.returncode != 0 and "--live" in copy.stderr
-    handle = nbd.NBD()
-    handle.connect_uri(hosts.get_uri("--live"))
-    vm.write(0, "b")
-    assert handle.is_read_only() and handle.pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
+    hosts.run_volume("detach", "--force")
+    for _ in range(32):
+        later_vm = hosts.start_vm("gateway1")
+        later_vm.write(0, "b")
+        hosts.run_volume("detach", "--force")
+        later_vm.kill()
+    hosts.assert_fenced(vm)
+    assert hosts.read_block(0) == "b"
+
+
+@on_nbd
+def test_fenced_vm_can_pause_but_not_write(hosts, qemu_version):
+    vm = hosts.start_owner()
+    hosts.run_volume("detach", "--force")
+    hosts.restart_gateway()
+    assert "Denied" in vm.add_nbd_node("second", *hosts.get_nbd_export())
+    vm.execute("stop")
+    vm.execute("cont")
+    hosts.assert_refused(vm, vm.submit_write(0, "x"), vm.submit_read(0))
+    assert hosts.read_block(0) == "a"
+
+
+@on_vhost_user
+def test_new_device_fails_without_etcd(cluster, hosts):
+    arguments = hosts.get_arguments()
+    cluster.kill("etcd0")
+    get_start_error(arguments)
+    assert "etcd did not report the volume's size" in cluster.read_log("gateway0")
+
+
+@on_nbd
+@pytest.mark.parametrize("is_limited", [False, True])
+def test_vm_starts_after_the_owner_was_killed(hosts, is_limited):
+    owner = hosts.start_owner()
+    if is_limited:
+        hosts.run_volume("set", "--iops", "1")
+    requests = [owner.submit_write(2 * index, "b") for index in range(16)]
+    owner.wait_for(requests[0])
+    if not is_limited:
+        owner.wait_for(requests[-1])  # A loaded machine could delay the writes like a limit.
+    owner.kill()
+    assert hosts.start_vm().read(0) == "b"
+
+
+@on_nbd
+@pytest.mark.parametrize("is_read_only", [False, True], ids=["live_reader", "read_only"])
+@pytest.mark.parametrize("is_limited", [False, True])
+def test_vm_starts_after_a_killed_one(hosts, is_read_only, is_limited):
+    hosts.write_from_other_vm("a")
+    vm = hosts.start_vm(options=["--read-only"] if is_read_only else [])
+    if not is_read_only:
+        hosts.start_vm(options=["--live"])
+    if is_limited:
+        hosts.run_volume("set", "--iops", "1")
+    # QEMU would merge reads of adjacent blocks.
+    requests = [vm.submit_read(2 * index) for index in range(16)]
+    for request in requests[:1] if is_limited else requests:
+        vm.wait_for(request)
     vm.kill()
-    hosts.wait_until_free()  # The reader does not prolong the attachment.
+    assert hosts.start_vm().read(0) == "a"
 
 
-def test_read_only_vm_does_not_return_after_a_writer(cluster, hosts):
-    hosts.start_owner().kill()
-    readers = [hosts.start_vm(options=["--read-only"]) for _ in range(2)]
-    assert [reader.read(0) for reader in readers] == ["a", "a"]
-    assert hosts.is_plain_client_refused() and hosts.read_block(0, "--read-only") == "a"
-    readers.pop().kill()
-    cluster.kill("gateway0")
-    assert hosts.read_block(0, "--read-only", "--gateway", "gateway1") == "a"
-    cluster.start("gateway0")
-    assert readers[0].read(0) == "a"
+@on_nbd
+def test_queued_writes_do_not_run_after_the_next_vm_has_started(hosts):
+    vm = hosts.start_owner()
+    hosts.start_vm(options=["--live"])
+    hosts.run_volume("set", "--iops", "1")
+    indexes = range(0, 2 * 16, 2)
+    requests = [vm.submit_write(index, "b") for index in indexes]
+    vm.wait_for(requests[0])
+    vm.kill()
+    next_vm = hosts.start_vm()
+    next_vm.write(indexes[-1], "c")
+    hosts.run_volume("set", "--iops", "0")
+    assert next_vm.read(0) == "b"
+    assert next_vm.read(indexes[-1]) == "c"
 
-    cluster.kill("gateway0")
-    # The writer joins a session that began as a reader's.
-    with connect(hosts.get_uri("--read-only", "--gateway", "gateway1")):
-        with connect(hosts.get_uri("--gateway", "gateway1")) as handle:
-            handle.pwrite(b"b" * BLOCK_SIZE, 0)
-    cluster.start("gateway0")
-    request = readers[0].submit_read(0)
-    cluster.wait_until(lambda: "has had a writer" in hosts.wait_until_waiting(readers[0]),
-                       "the VM is refused")
-    readers[0].assert_blocked(request)
+
+@on_vhost_user
+@pytest.mark.parametrize("is_backup_read_only", [False, True])
+def test_vm_writes_after_reconnecting_under_a_restored_record(cluster, hosts, directory,
+                                                              is_backup_read_only):
+    data_directory = cluster.directory / "etcd0" / "data"
+    hosts.run_volume("set", "--read-only" if is_backup_read_only else "--writable")
+    cluster.stop("etcd0")
+    shutil.copytree(data_directory, directory / "backup")
+    cluster.start("etcd0")
+    hosts.run_volume("set", "--writable")
+    vm = hosts.start_owner()
+
+    cluster.kill("etcd0", "controller0")
+    shutil.rmtree(data_directory)
+    shutil.copytree(directory / "backup", data_directory)
+    cluster.start("etcd0")
+    hosts.restart_gateway()
+    assert vm.read(0) == "a"
+    cluster.start("controller0")
+    cluster.wait_until(lambda: "read-only" not in hosts.run_volume("info"),
+                       "the controller has rewritten the record")
+    vm.write(0, "b")

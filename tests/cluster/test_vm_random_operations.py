@@ -30,3 +30,13 @@ def test_only_the_owner_reaches_the_volume(request, hosts, qemu_version):
     deadline = time.monotonic() + (request.config.getoption("--soak-seconds") or DEFAULT_SECONDS)
     while time.monotonic() < deadline:
         operator.run_operation()
+
+
+@pytest.mark.parametrize("qemu_version", [10], indirect=True)
+def test_each_migration_completes_or_leaves_its_source_running(request, hosts, qemu_version):
+    seed = random.randrange(1 << 32)
+    print(f"seed {seed}")
+    operator = RandomVmOperator(hosts, seed, hosts.front_end)
+    for _ in range(request.config.getoption("--migration-count")):
+        operator.run_migration()
+    print(operator.migration_counts)

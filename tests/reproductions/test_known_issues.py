@@ -41,14 +41,10 @@ EXPECTED_FAILURES = [
     ("store/slow_replica_stays_behind", 40, RACY),
     ("stress/read_storm", 20, RACY),
     ("stress/slow_node_delays_writes", 40, RACY),
-    ("vm/full_queue_never_starts_after_migration", 40, STRICT),
     ("vm/lost_list_keeps_attachment", 40, STRICT),
-    ("vm/paused_vm_loses_volume", 40, RACY),
     ("vm/qemu7_cut_reconnect_hangs_disk", 40, STRICT),
     ("vm/qemu7_first_restart_hangs_disk", 40, STRICT),
     ("vm/qemu7_stops_reconnecting", 40, STRICT),
-    ("vm/restart_during_pause_breaks_saved_state", 40, STRICT),
-    ("vm/restore_without_handover_waits", 40, STRICT),
 ]
 FILE_SYSTEMS = Path("/proc/filesystems").read_text().split()
 HAS_KERNEL_SUPPORT = {

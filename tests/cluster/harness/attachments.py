@@ -3,18 +3,33 @@
 import contextlib
 import itertools
 import re
-import time
 from pathlib import Path
-from typing import Callable, Iterable, Iterator
+from typing import Iterable
 
 import nbd
+import pytest
 
-from .cluster import BLOCK_SIZE, Cluster
+from .cluster import BLOCK_SIZE, NODES, Cluster
 from .scripted_vm import ScriptedVm, get_start_error, get_vm_arguments
 from .volume import Volume, connect
 
-# `waiting_vms` also lists a VM briefly before an attach that succeeds.
-REFUSAL_TIMEOUT_SECONDS = 15
+# Parts of the reasons for a refusal.
+OUTDATED = "state is outdated"
+IN_USE = "is attached by"
+LOST_STATE = "has lost its state"
+
+on_nbd = pytest.mark.parametrize("front_end", ["nbd"])
+on_vhost_user = pytest.mark.parametrize("front_end", ["vhost-user"])
+on_either_host = pytest.mark.parametrize("gateway", ["gateway0", "gateway1"])
+# QEMU 7.2 can lose a vhost-user disk that stops or starts while its gateway is down.
+on_qemu_10 = pytest.mark.parametrize("qemu_version", [10], indirect=True)
+
+
+def split_vmstate_object(arguments: list[str]) -> tuple[list[str], dict[str, str]]:
+    """Returns the other arguments, and the object's properties for `object-add`."""
+    index = next(index for index, word in enumerate(arguments) if word.startswith("dbus-vmstate"))
+    properties = dict(item.split("=", 1) for item in f"qom-type={arguments[index]}".split(","))
+    return arguments[:index - 1] + arguments[index + 1:], properties
 
 
 class VmHosts:
@@ -23,7 +38,7 @@ class VmHosts:
         self.has_id = True  # See get_vm_arguments.
         self._directory = directory
         self._vms = contextlib.ExitStack()
-        self._socket_indexes = itertools.count()
+        self._file_indexes = itertools.count()
 
     def close(self) -> None:
         self._vms.close()
@@ -38,11 +53,20 @@ class VmHosts:
         path, export_name = re.findall(r"server.path=(.+),export=([^,]+)", arguments)[0]
         return path, export_name
 
-    def start_vm(self, gateway: str = "gateway0", options: Iterable[str] = (),
-                 arguments: Iterable[str] = ()) -> ScriptedVm:
-        vm = ScriptedVm(self._directory, [*self.get_arguments(gateway, options), *arguments])
+    def get_node_arguments(self, gateway: str) -> tuple[list[str], str]:
+        """Returns the arguments of an NBD block node without a device, and its node name."""
+        arguments = get_vm_arguments(self.cluster, self.volume.name, "nbd", gateway)
+        node = arguments[arguments.index("-blockdev") + 1]
+        return ["-blockdev", node], re.findall("node-name=([^,]+)", node)[0]
+
+    def start_qemu(self, arguments: Iterable[object], starts_driver: bool = True) -> ScriptedVm:
+        vm = ScriptedVm(self._directory, arguments, starts_driver)
         self._vms.callback(vm.kill)
         return vm
+
+    def start_vm(self, gateway: str = "gateway0", options: Iterable[str] = (),
+                 arguments: Iterable[str] = (), starts_driver: bool = True) -> ScriptedVm:
+        return self.start_qemu([*self.get_arguments(gateway, options), *arguments], starts_driver)
 
     def start_owner(self, gateway: str = "gateway0") -> ScriptedVm:
         """Returns a VM that has written "a" to block 0."""
@@ -51,26 +75,11 @@ class VmHosts:
         self.wait_for_attachment(gateway, vm)
         return vm
 
-    @contextlib.contextmanager
-    def start_disconnected_owner(self) -> Iterator[ScriptedVm]:
-        """Yields a paused vhost-user VM that has written block 0, closed its socket and lost its
-        attachment. Its process is suspended until the block ends, and then reconnects."""
-        arguments = self.get_arguments()
-        socket_path = re.findall(r",path=([^,]+)", " ".join(arguments))[0]
-        link = self._directory / "vhost-link"
-        link.symlink_to(socket_path)
-        vm = ScriptedVm(self._directory,
-                        [argument.replace(socket_path, str(link)) for argument in arguments])
-        self._vms.callback(vm.kill)
-        vm.write(0, "a")
-        self.wait_for_attachment("gateway0", vm)
-        vm.execute("stop")
-        link.unlink()  # QEMU cannot reconnect before it is suspended.
-        vm.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{self.volume.name}"}])
-        with vm.suspend_process():
-            self.wait_until_free()
-            link.symlink_to(socket_path)
-            yield vm
+    def start_reader(self, gateway: str = "gateway0") -> ScriptedVm:
+        """Returns a read-only VM that has read "a" from block 0."""
+        vm = self.start_vm(gateway, ["--read-only"])
+        assert vm.read(0) == "a"
+        return vm
 
     def write_from_other_vm(self, character: str, gateway: str = "gateway0") -> None:
         """Waits until the volume is free, and runs a VM that writes block 0 and exits."""
@@ -80,53 +89,73 @@ class VmHosts:
         vm.kill()
         self.wait_until_free()
 
-    def start_destination(self, gateway: str,
-                          arguments: Iterable[str] = ()) -> tuple[ScriptedVm, str]:
-        """Returns a VM, and the URI to migrate to."""
-        uri = f"unix:{self._directory}/migration{next(self._socket_indexes)}"
-        return self.start_vm(gateway, arguments=[*arguments, "-incoming", uri]), uri
+    def create_migration_uri(self) -> str:
+        return f"unix:{self._directory}/migration{next(self._file_indexes)}"
 
-    def start_running_destination(self, source: ScriptedVm, gateway: str) -> ScriptedVm:
-        """Returns a copy of `source`. Both run, and no gateway has seen a switchover."""
-        destination, uri = self.start_destination(gateway)
-        source.execute("stop")
+    def start_destination(self, gateway: str = "gateway1", arguments: Iterable[str] = (),
+                          options: Iterable[str] = ()) -> tuple[ScriptedVm, str]:
+        """Returns a VM, and the URI to migrate to."""
+        uri = self.create_migration_uri()
+        return self.start_vm(gateway, options, [*arguments, "-incoming", uri]), uri
+
+    def migrate_vm(self, source: ScriptedVm, gateway: str = "gateway1",
+                   arguments: Iterable[str] = (), options: Iterable[str] = ()) -> ScriptedVm:
+        """Returns the destination. `source` has stopped, and has not exited."""
+        destination, uri = self.start_destination(gateway, arguments, options)
         source.migrate_to(destination, uri)
-        for vm in (source, destination):
-            vm.execute("cont")
         return destination
 
-    def confirm_nbd_migration(self, gateway: str) -> None:
-        """Lets the destination write while the source lives. vhost-user reports that by itself."""
-        if self.front_end == "nbd":
-            self.run_volume("takeover", "--to", gateway, "--yes")
+    def assert_migration_is_refused(self, source: ScriptedVm, gateway: str = "gateway1",
+                                    reason: str = OUTDATED, options: Iterable[str] = ()) -> None:
+        destination, uri = self.start_destination(gateway, options=options)
+        source.start_migration(uri)
+        source.wait_for_migration("failed")
+        assert reason in destination.wait_for_exit() + source.read_errors()
 
-    def wait_until_completed_or_waiting(self, destination: ScriptedVm, request: int) -> bool:
-        """Returns whether `request`, the first write of `destination`, waits for the source."""
+    def save_vm(self, vm: ScriptedVm) -> Path:
+        """Returns the file with the guest's state. `vm` has stopped, and has not exited."""
+        path = self._directory / f"state{next(self._file_indexes)}"
+        vm.start_migration(f"exec:cat >{path}.new; mv {path}.new {path}")
+        vm.wait_for_migration("completed")
+        self.cluster.wait_until(path.exists, "the state is written", 0.02)
+        return path
+
+    def save_and_kill_vm(self, vm: ScriptedVm) -> Path:
+        path = self.save_vm(vm)
+        vm.kill()
+        self.wait_until_free()
+        return path
+
+    def restore_vm(self, path: Path, gateway: str = "gateway0",
+                   options: Iterable[str] = ()) -> ScriptedVm:
+        vm = self.start_vm(gateway, options, ["-incoming", f"exec:cat {path}"])
+        vm.wait_for_migration("completed")
+        return vm
+
+    def assert_restore_is_refused(self, path: Path, gateway: str = "gateway0",
+                                  reason: str = OUTDATED, options: Iterable[str] = ()) -> None:
+        vm = self.start_vm(gateway, options, ["-incoming", "defer"])
+        vm.execute("migrate-incoming", uri=f"exec:cat {path}")
+        assert reason in vm.wait_for_exit()
+
+    def assert_refused(self, vm: ScriptedVm, *requests: int, reason: str = OUTDATED) -> None:
+        """Waits until `requests` have failed, or the gateway reports `vm` with `reason`."""
         self.cluster.wait_until(
-            lambda: request in destination.list_completions()
-            or self.volume.is_destination_waiting(), "the write completes or waits")
-        return request not in destination.list_completions()
+            lambda: set(requests) <= set(vm.list_completions())
+            or reason in (self.find_waiting_reason(vm) or ""),
+            f"process {vm.pid} is refused with '{reason}'")
+        assert not any(map(vm.has_succeeded, requests))
 
-    def write_after_migration(self, destination: ScriptedVm, block: int, character: str,
-                              stop_source: Callable[[], object]) -> None:
-        """Writes beside a source that ran until the migration. On vhost-user, the write completes
-        by itself. On NBD, which reports no switchover, it must wait for `stop_source`."""
-        request = destination.submit_write(block, character)
-        if self.front_end == "nbd":
-            assert self.wait_until_completed_or_waiting(destination, request)
-            destination.assert_blocked(request)
-            stop_source()
-        destination.wait_for(request)
-        assert destination.read(block) == character
+    def assert_fenced(self, vm: ScriptedVm, reason: str = OUTDATED) -> None:
+        """Checks that the running `vm` can neither write "x" to block 0 nor read block 1."""
+        self.assert_refused(vm, vm.submit_write(0, "x"), vm.submit_read(1), reason=reason)
 
     def assert_second_vm_is_refused(self, gateway: str, expected_reason: str) -> None:
         if self.front_end == "nbd":
             assert expected_reason in get_start_error(self.get_arguments(gateway))
             return
         vm = self.start_vm(gateway)
-        vm.submit_write(0, "x")
-        assert expected_reason in self.wait_until_waiting(vm)
-        assert not vm.list_completions()
+        self.assert_fenced(vm, expected_reason)
         vm.kill()
 
     def run_volume(self, *arguments: str) -> str:
@@ -142,40 +171,43 @@ class VmHosts:
         self.cluster.kill(gateway)
         self.cluster.start(gateway)
 
+    def recover_from_stopped_node2(self, *options: str) -> None:
+        """Loses every write that node2 has missed."""
+        self.cluster.stop("node0", "node1")
+        for node in "node0", "node1":
+            self.cluster.get_store_path(node).unlink()
+        self.cluster.start(*NODES)
+        self.run_volume("force-recover", "--yes", *options)
+
     def wait_for_attachment(self, gateway: str, vm: ScriptedVm, is_connected: bool = True) -> None:
-        expected = {"gateway": gateway, "process_id": vm.pid, "connected": is_connected}
-        self.cluster.wait_until(lambda: self.volume.get_info()["attachment"] == expected,
-                                f"the attachment is {expected}")
+        """Waits until `vm` is the only holder."""
+        expected = [(gateway, vm.pid, is_connected)]
+        self.cluster.wait_until(
+            lambda: [(holder["gateway"], holder["process_id"], holder["connected"])
+                     for holder in self.volume.get_info()["holders"]] == expected,
+            f"the holders are {expected}")
+
+    def wait_for_holders(self, *vms: ScriptedVm) -> None:
+        expected = {vm.pid for vm in vms}
+        self.cluster.wait_until(
+            lambda: {holder["process_id"] for holder in self.volume.get_info()["holders"]}
+            == expected, f"the holders are the processes {expected}")
 
     def wait_until_free(self) -> None:
-        self.cluster.wait_until(lambda: self.volume.get_info()["owner"] is None,
-                                "the volume has no owner")
+        def is_free() -> bool:
+            info = self.volume.get_info()
+            return info["owner"] is None and not info["holders"]
+
+        self.cluster.wait_until(is_free, "the volume has no owner")
+
+    def find_waiting_reason(self, vm: ScriptedVm) -> str | None:
+        return next((entry["reason"] for entry in self.volume.get_info()["waiting_vms"]
+                     if entry["process_id"] == vm.pid), None)
 
     def wait_until_waiting(self, vm: ScriptedVm) -> str:
         """Returns the reason."""
-        def find_reason() -> str | None:
-            return next((entry["reason"] for entry in self.volume.get_info()["waiting_vms"]
-                         if entry["process_id"] == vm.pid), None)
-
-        return self.cluster.wait_until(find_reason, f"process {vm.pid} is waiting")
-
-    def assert_request_completes(self, vm: ScriptedVm, request: int) -> None:
-        """Fails once `waiting_vms` lists `vm` REFUSAL_TIMEOUT_SECONDS after it first did."""
-        deadline: float | None = None
-
-        def has_completed() -> bool:
-            nonlocal deadline
-            poll_time = time.monotonic()
-            entries = [entry for entry in self.volume.get_info()["waiting_vms"]
-                       if entry["process_id"] == vm.pid]
-            if request in vm.list_completions():
-                return True
-            if entries:
-                deadline = deadline or time.monotonic() + REFUSAL_TIMEOUT_SECONDS
-                assert poll_time < deadline, f"request {request} has not completed: {entries}"
-            return False
-
-        self.cluster.wait_until(has_completed, f"request {request} completes")
+        return self.cluster.wait_until(lambda: self.find_waiting_reason(vm),
+                                       f"process {vm.pid} is waiting")
 
     def get_uri(self, *options: str) -> str:
         return self.run_volume("uri", *options).strip()

@@ -86,17 +86,24 @@ class Cluster:
         return self.run("dev", *arguments, "--dir", self.directory, check=check)
 
     def list_processes(self) -> list[str]:
-        """Returns the name of every configured process, etcd first."""
+        """Returns the name of every configured process except the relays, etcd first."""
         return [path.name for prefix in ("etcd", "controller", "node", "gateway")
                 for path in sorted(self.directory.glob(f"{prefix}[0-9]*"))]
 
+    def list_relays(self) -> list[str]:
+        """relayN serves the VMs of gatewayN. An earlier release configures none."""
+        return [path.name for path in sorted(self.directory.glob("relay[0-9]*"))]
+
     def start_all(self) -> None:
         self.run_dev("up")
-        for name in self.list_processes():
+        for name in self.list_processes() + self.list_relays():
             self._track_process(name)
 
     def start(self, *names: str, wait: bool = True) -> None:
-        for name in names:
+        """Also starts the relay of each gateway in `names`, unless it is running."""
+        relays = [relay for relay in self.list_relays() if relay not in (*self._processes, *names)
+                  and relay.replace("relay", "gateway") in names]
+        for name in (*relays, *names):
             self._log_start_offsets[name] = len(self.read_log(name))
             run_command(*self.process_prefixes.get(name, self.command_prefix), self.executable,
                         "dev", "start", name, "--dir", self.directory,
@@ -188,7 +195,7 @@ class Cluster:
             finally:
                 self._send_signal(signal.SIGKILL, tuple(self._processes))
                 self._processes.clear()
-        for name in self.list_processes():
+        for name in self.list_processes() + self.list_relays():
             log = self.read_log(name)
             match = _CRASH_PATTERN.search(log)
             assert not match, f"{name} crashed:\n{log[max(match.start() - 500, 0):][:6000]}"

@@ -147,13 +147,15 @@ class Guest:
         with contextlib.ExitStack() as stack:
             listeners = [stack.enter_context(socket.create_server(
                 str(self._directory / name), family=socket.AF_UNIX)) for name in ("shell", "qmp")]
+            error_file = stack.enter_context((self._directory / "errors").open("wb"))
             self._process = start_child([
                 *command_prefix, "qemu-system-x86_64", "-accel", "tcg", "-smp", 2, "-nodefaults",
                 "-no-reboot", "-display", "none", *boot_arguments,
                 "-serial", f"file:{self._directory}/console",
                 "-serial", f"unix:{self._directory}/shell",
-                "-qmp", f"unix:{self._directory}/qmp", *arguments])
+                "-qmp", f"unix:{self._directory}/qmp", *arguments], stderr=error_file)
             self.pid = self._process.pid
+            self._resources.callback(lambda: print(self.read_errors(), end=""))
             self._resources.callback(self._process.wait)
             self._resources.callback(self._process.kill)
             stack.push(lambda error_type, *_: self.close() if error_type else None)
@@ -194,6 +196,13 @@ class Guest:
     def read_console(self) -> str:
         path = self._directory / "console"
         return path.read_text(errors="replace") if path.exists() else ""
+
+    def read_errors(self) -> str:
+        """Returns QEMU's standard error."""
+        return (self._directory / "errors").read_text(errors="replace")
+
+    def has_exited(self) -> bool:
+        return self._process.poll() is not None
 
     def assert_no_io_errors(self) -> None:
         log = self.run("dmesg")

@@ -34,11 +34,11 @@ def run_command(*arguments: object, check: bool = True) -> subprocess.CompletedP
     return result
 
 
-def start_child(arguments: Iterable[object],
-                stdout: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
+def start_child(arguments: Iterable[object], stdout: IO[bytes] | None = None,
+                stderr: IO[bytes] | None = None) -> subprocess.Popen[bytes]:
     """Starts a process that receives SIGTERM if the test runner dies."""
     command = ["setpriv", "--pdeathsig", "TERM", *(str(argument) for argument in arguments)]
-    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout)
+    return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr)
 
 
 def stop_child(child: subprocess.Popen[bytes]) -> int:

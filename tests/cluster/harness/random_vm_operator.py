@@ -1,13 +1,15 @@
 """An operator who starts, migrates and fences VMs on one volume at random, and checks P7.
 
 The model has one owner, whose requests must complete and return its guest's last write. Every
-other VM has an outstanding write, which must not complete. Each check holds at any speed.
+other VM has an outstanding write, which must not succeed. Each check holds at any speed.
 """
 
 import contextlib
 import itertools
 import random
 import string
+import time
+from collections import Counter
 from dataclasses import dataclass
 from typing import Callable, Iterator
 
@@ -17,7 +19,7 @@ from .scripted_vm import ScriptedVm, get_start_error
 
 GATEWAYS = ("gateway0", "gateway1")
 _MAX_FENCED_VM_COUNT = 3
-_MAX_REQUEST_COUNT = 16  # A ScriptedVm has 32 requests between two reboots.
+_MAX_REQUEST_COUNT = 14  # A ScriptedVm has 32 requests between two reboots.
 
 
 @dataclass
@@ -29,33 +31,43 @@ class TrackedVm:
 
 
 class RandomVmOperator:
-    def __init__(self, hosts: VmHosts, seed: int) -> None:
+    def __init__(self, hosts: VmHosts, seed: int, front_end: str | None = None) -> None:
+        """`front_end` is that of the first VM. By default it is random."""
+        self.migration_counts: Counter[str | None] = Counter()  # By final status.
+        self._migration_seconds = 0.2  # Of the last undisturbed one. It aims the faults.
         self._hosts, self._cluster, self._name = hosts, hosts.cluster, hosts.volume.name
         self._random = random.Random(seed)
         self._characters = itertools.cycle(string.ascii_uppercase)
         self._expected_character = "\0"  # Of block 0.
         self._fenced_vms: list[TrackedVm] = []
         self._waiting_vm: TrackedVm | None = None  # It was started by mistake, on vhost-user.
-        self._owner = self._start_vm(self._choose_gateway())
+        self._owner = self._start_vm(self._choose_gateway(), front_end)
         self._check_model()
 
     def run_operation(self) -> None:
         self._run_one_of(self._write_across_gateway_crash, self._start_second_vm,
-                         self._migrate_owner, self._migrate_owner, self._cancel_migration,
-                         self._stop_owner, self._take_over_volume, self._detach_by_force,
-                         self._replace_volume)
+                         self._migrate_owner, self._migrate_owner, self._stop_owner,
+                         self._take_over_volume, self._detach_by_force, self._replace_volume)
+        self._finish_operation()
+
+    def run_migration(self) -> None:
+        self._migrate_owner()
+        self._finish_operation()
+
+    def _finish_operation(self) -> None:
+        self._check_model()
         while len(self._fenced_vms) > _MAX_FENCED_VM_COUNT:
             self._fenced_vms.pop(0).process.kill()
         if len(self._owner.process.list_completions()) >= _MAX_REQUEST_COUNT:
             self._reboot_owner()
-        self._check_model()
 
     def _check_model(self) -> None:
         assert self._owner.process.read(0) == self._expected_character
         self._expected_character = next(self._characters)
         self._owner.process.write(0, self._expected_character)
         for vm in filter(None, [*self._fenced_vms, self._waiting_vm]):
-            assert vm.blocked_request not in vm.process.list_completions(), vm
+            assert vm.blocked_request is not None
+            assert not vm.process.has_succeeded(vm.blocked_request), vm
 
     # Operations. Each ends with an owner and without a handover.
 
@@ -76,62 +88,69 @@ class RandomVmOperator:
         self._hosts.wait_until_waiting(self._waiting_vm.process)
 
     def _migrate_owner(self) -> None:
+        """The migration completes or leaves the source running, and one VM continues."""
         source = self._owner
-        destination, uri = self._start_destination()
+        gateway, self._hosts.front_end = self._choose_gateway(), source.front_end
+        self._hosts.run_volume("attach", "--to", gateway)
+        process, uri = self._hosts.start_destination(gateway)
+        destination = TrackedVm(process, gateway, source.front_end)
+        print(f"  started destination process {process.pid} on {gateway}")
         self._check_model()
-        is_paused = self._choose_flag("paused")
-        if is_paused:
-            source.process.execute("stop")
-        source.process.migrate_to(destination.process, uri)
-        restarted_name = self._inject_fault()
-        source_exits_first = self._choose_flag("the source exits before the destination writes")
-        if source_exits_first:
-            source.process.kill()
-            self._end_handover()
-            self._inject_fault()
-        destination.process.execute("cont")
-        self._owner = destination
-        is_source_alive = not source_exits_first
-        # A restart of the source's gateway can lose the report of the switchover. A vhost-user
-        # source that a restart has disconnected needs no report.
-        if is_source_alive and (source.front_end == "nbd" or is_paused
-                                or restarted_name == source.gateway):
-            is_source_alive = self._write_without_switchover(
-                source, must_wait=source.front_end == "nbd" or restarted_name is None)
-        self._check_model()
-        if is_source_alive:
-            source.process.execute("cont")
-            self._fenced_vms.append(self._submit_blocked_write(source))
-        if not source_exits_first:
-            self._end_handover()
 
-    def _write_without_switchover(self, source: TrackedVm, must_wait: bool) -> bool:
-        """Completes the destination's first write. Returns whether `source` is still alive."""
-        destination = self._owner.process
-        assert destination.read(0) == self._expected_character
+        source.process.start_migration(uri, bytes_per_second=1000)
+        source.process.wait_for_migration("active")
         self._expected_character = next(self._characters)
-        request = destination.submit_write(0, self._expected_character)
-        source_exits = self._choose_flag("the source exits if the write waits")
-        is_waiting = self._hosts.wait_until_completed_or_waiting(destination, request)
-        print(f"  the write waits: {is_waiting}")
-        assert is_waiting or not must_wait
-        if is_waiting and source_exits:
-            source.process.kill()
-        elif is_waiting:
-            self._hosts.run_volume("takeover", "--to", self._owner.gateway, "--yes")
-        destination.wait_for(request)
-        return not (is_waiting and source_exits)
+        pending_write = source.process.submit_write(0, self._expected_character)
+        disturbance = self._random.choice(
+            ["none", "cancel", "fault_in_pre_copy", "kill_at_switchover", "kill_at_switchover"])
+        print(f"  {disturbance}")
+        if disturbance == "fault_in_pre_copy":
+            self._inject_fault()
+        source.process.set_bandwidth()
+        if disturbance in ("cancel", "kill_at_switchover"):
+            time.sleep(self._random.uniform(0, 2 * self._migration_seconds))
+        if disturbance == "cancel":
+            source.process.execute("migrate_cancel")
+        elif disturbance == "kill_at_switchover":
+            self._hosts.restart_gateway(self._choose_gateway())
+        start_time = time.monotonic()
+        status = source.process.wait_for_migration_end()
+        print(f"  {status}")
+        self.migration_counts[status] += 1
+        if disturbance == "none":
+            assert status == "completed", source.process.read_errors()
+            self._migration_seconds = time.monotonic() - start_time
 
-    def _cancel_migration(self) -> None:
-        destination, uri = self._start_destination()
-        self._owner.process.start_migration(uri, bytes_per_second=1000)
-        self._owner.process.wait_for_migration("active")
-        self._inject_fault()
-        self._owner.process.execute("migrate_cancel")
-        self._owner.process.wait_for_migration("cancelled")
-        destination.process.kill()
-        self._check_model()
-        self._end_handover()
+        if status == "completed":
+            self._choose_survivor(source, destination, pending_write)
+        else:
+            destination.process.kill()
+            self._cluster.wait_until(source.process.is_running, "the source runs")
+            source.process.wait_for(pending_write)
+
+    def _choose_survivor(self, source: TrackedVm, destination: TrackedVm,
+                         pending_write: int) -> None:
+        destination.process.wait_for_migration("completed")
+        assert destination.process.has_succeeded(pending_write)
+        assert destination.process.read(0) == self._expected_character
+        if self._choose_flag("a fault follows the switchover"):
+            self._inject_fault()
+        if self._choose_flag("the source exits"):
+            source.process.kill()
+            self._owner = destination
+            return
+
+        source.process.execute("cont")
+        vms = self._random.sample([source, destination], 2)
+        writes = [(vm, character, vm.process.submit_write(0, character))
+                  for vm, character in zip(vms, self._characters)]
+        self._owner, self._expected_character, _ = self._cluster.wait_until(
+            lambda: next((write for write in writes if write[0].process.has_succeeded(write[2])),
+                         None), "one write succeeds")
+        loser, _, request = next(write for write in writes if write[0] is not self._owner)
+        loser.blocked_request = request
+        print(f"  process {self._owner.process.pid} has written first")
+        self._fenced_vms.append(loser)
 
     def _stop_owner(self) -> None:
         if self._choose_flag("unplug"):
@@ -148,7 +167,7 @@ class RandomVmOperator:
         self._replace_owner(gateway)
         self._check_model()
         self._inject_fault()
-        self._end_handover()
+        self._hosts.run_volume("handover", "end")
 
     def _detach_by_force(self) -> None:
         self._fence_owner("detach", "--force")
@@ -164,23 +183,20 @@ class RandomVmOperator:
 
     # Faults and mistaken commands. None changes who has the volume.
 
-    def _inject_fault(self) -> str | None:
-        """Returns the name of the process that it restarted, if any."""
-        return self._run_one_of(self._restart_gateway, self._restart_gateway, self._restart_server,
-                                self._run_refused_command, self._connect_plain_client)
+    def _inject_fault(self) -> None:
+        self._run_one_of(self._restart_gateway, self._restart_gateway, self._restart_server,
+                         self._run_refused_command, self._connect_plain_client)
 
-    def _restart_gateway(self) -> str:
+    def _restart_gateway(self) -> None:
         gateway = self._choose_gateway()
         self._random.choice([self._cluster.kill, self._cluster.stop])(gateway)
         self._cluster.start(gateway)
-        return gateway
 
-    def _restart_server(self) -> str:
+    def _restart_server(self) -> None:
         self._hosts.volume.wait_until_healthy()
         name = self._random.choice([*NODES, "controller0"])
         self._cluster.stop(name)
         self._cluster.start(name)
-        return name
 
     def _run_refused_command(self) -> None:
         command, *options = self._random.choice(
@@ -204,25 +220,10 @@ class RandomVmOperator:
         print(f"  started process {vm.process.pid} on {gateway}, {front_end}")
         return vm
 
-    def _start_destination(self) -> tuple[TrackedVm, str]:
-        gateway, self._hosts.front_end = self._choose_gateway(), self._owner.front_end
-        self._hosts.run_volume("handover", "start", "--to", gateway)
-        process, uri = self._hosts.start_destination(gateway)
-        print(f"  started destination process {process.pid} on {gateway}")
-        self._cluster.wait_until(lambda: self._hosts.volume.get_info()["destination"],
-                                 "the destination is recorded")
-        self._inject_fault()
-        return TrackedVm(process, gateway, self._owner.front_end), uri
-
     def _reboot_owner(self) -> None:
         self._owner.process.execute("system_reset")
         self._owner.process.execute("query-status")  # The reset precedes the next command.
         self._owner.process.start_driver()
-
-    def _end_handover(self) -> None:
-        self._cluster.wait_until(lambda: not self._hosts.volume.get_info()["destination"],
-                                 "only one VM is recorded")
-        self._hosts.run_volume("handover", "end")
 
     def _fence_owner(self, *arguments: str) -> None:
         with self._interrupt_owner():
@@ -254,10 +255,10 @@ class RandomVmOperator:
         vm.blocked_request = vm.process.submit_write(0, "x")
         return vm
 
-    def _run_one_of(self, *functions: Callable[[], str | None]) -> str | None:
+    def _run_one_of(self, *functions: Callable[[], None]) -> None:
         function = self._random.choice(functions)
         print(function.__name__)
-        return function()
+        function()
 
     def _choose_flag(self, description: str) -> bool:
         is_chosen = self._random.random() < 0.5

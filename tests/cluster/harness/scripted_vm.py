@@ -13,7 +13,6 @@ import socket
 import struct
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
@@ -21,11 +20,8 @@ from .cluster import BLOCK_SIZE, Cluster
 from .guest import Guest, get_attach_arguments
 from .processes import TIMEOUT_SECONDS, wait_until
 
-# Longer than a gateway retries a refused attach, and than QEMU waits before it reconnects.
-BLOCKED_SECONDS = 4.0
-
 # The firmware is one loop of `hlt` at the reset vector.
-_FIRMWARE = bytes(0xfff0) + b"\xf4\xeb\xfd".ljust(16, b"\0")
+FIRMWARE = bytes(0xfff0) + b"\xf4\xeb\xfd".ljust(16, b"\0")
 _PCI_ADDRESS_PORT, _PCI_DATA_PORT, _PCI_EJECT_PORT, _DISK_PORT = 0xcf8, 0xcfc, 0xae08, 0xc000
 _VIRTIO_VENDOR = 0x1af4
 # Registers of the legacy virtio interface.
@@ -36,6 +32,7 @@ _RING_ADDRESS, _SLOTS_ADDRESS = 0x100000, 0x200000
 _SLOT_COUNT = 32
 _FLAG_NEXT, _FLAG_WRITE = 1, 2
 _TYPE_READ, _TYPE_WRITE, _TYPE_FLUSH = 0, 1, 4
+_FINAL_STATUSES = ("completed", "failed", "cancelled")
 
 
 def get_vm_arguments(cluster: Cluster, volume_name: str, front_end: str, gateway: str = "gateway0",
@@ -66,11 +63,12 @@ def get_start_error(arguments: Iterable[str]) -> str:
 class ScriptedVm:
     """Every request is for one block, and every block holds one repeated character."""
 
-    def __init__(self, directory: Path, arguments: Iterable[object]) -> None:
+    def __init__(self, directory: Path, arguments: Iterable[object],
+                 starts_driver: bool = True) -> None:
         """Returns once the driver has started, unless `arguments` has -incoming."""
         arguments = list(arguments)
         directory = Path(tempfile.mkdtemp(prefix="vm-", dir=directory))
-        (directory / "firmware").write_bytes(_FIRMWARE)
+        (directory / "firmware").write_bytes(FIRMWARE)
         with socket.create_server(str(directory / "qtest"), family=socket.AF_UNIX) as listener:
             self._qemu = Guest(directory, None, [
                 "-bios", directory / "firmware", "-action", "reboot=reset",
@@ -79,7 +77,7 @@ class ScriptedVm:
                 connection.settimeout(TIMEOUT_SECONDS)
                 self._qtest = connection.makefile("rw")
         self.pid = self._qemu.pid
-        if "-incoming" not in arguments:
+        if starts_driver and "-incoming" not in arguments:
             self.start_driver()
 
     def kill(self) -> None:
@@ -102,6 +100,28 @@ class ScriptedVm:
 
     def execute(self, command: str, **arguments: object) -> Any:
         return self._qemu.execute(command, **arguments)
+
+    def run_qemu_io(self, target: str, command: str) -> str:
+        """`target` is a block node's name, or `-d` and a device's path. Returns any error."""
+        return str(self.execute("human-monitor-command",
+                                **{"command-line": f'qemu-io {target} "{command}"'}))
+
+    def read_errors(self) -> str:
+        return self._qemu.read_errors()
+
+    def wait_for_exit(self) -> str:
+        """Returns QEMU's standard error."""
+        wait_until(self._qemu.has_exited, "QEMU exits")
+        return self.read_errors()
+
+    def is_running(self) -> bool:
+        return bool(self.execute("query-status")["running"])
+
+    def is_connected(self) -> bool:
+        """Returns whether the socket of each vhost-user disk is open."""
+        return not any(device["filename"].startswith("disconnected:")
+                       for device in self.execute("query-chardev")
+                       if device["label"].startswith("walbd-"))
 
     def start_driver(self) -> None:
         slot = self._find_pci_slot()
@@ -166,13 +186,14 @@ class ScriptedVm:
         return [self._call("readl", used_address + 4 + 8 * index) // 3
                 for index in range(self._call("readw", used_address + 2))]
 
-    def get_used_ring_flags(self) -> int:
-        return self._call("readw", self._get_ring_addresses()[1])
+    def has_succeeded(self, request: int) -> bool:
+        return (request in self.list_completions()
+                and self._call("readb", self._get_slot_address(request) + 16) == 0)
 
     def wait_for(self, request: int) -> str:
         """Returns the character in the buffer of a request that must succeed."""
         wait_until(lambda: request in self.list_completions(), "the request completes", 0.01)
-        assert self._call("readb", self._get_slot_address(request) + 16) == 0
+        assert self.has_succeeded(request)
         return self.get_buffer_character(request)
 
     def get_buffer_character(self, request: int) -> str:
@@ -184,28 +205,46 @@ class ScriptedVm:
     def read(self, block: int) -> str:
         return self.wait_for(self.submit_read(block))
 
-    def assert_blocked(self, *requests: int) -> None:
-        time.sleep(BLOCKED_SECONDS)
-        assert not set(requests) & set(self.list_completions())
-
     def fill_memory(self) -> None:
         """Makes 128 MiB above the requests nonzero, so that a migration's first pass sends them."""
         self._call("memset", 32 << 20, 128 << 20, 0x55)
 
-    def start_migration(self, uri: str, bytes_per_second: int = 1 << 40) -> None:
+    def set_capability(self, name: str, is_enabled: bool = True) -> None:
+        self.execute("migrate-set-capabilities",
+                     capabilities=[{"capability": name, "state": is_enabled}])
+
+    def set_bandwidth(self, bytes_per_second: int = 1 << 40) -> None:
         self.execute("migrate-set-parameters", **{"max-bandwidth": bytes_per_second})
+
+    def start_migration(self, uri: str, bytes_per_second: int = 1 << 40) -> None:
+        """A migration to a socket fails if its destination does, as under libvirt."""
+        self.set_capability("return-path", uri.startswith("unix:"))
+        self.set_bandwidth(bytes_per_second)
         self.execute("migrate", uri=uri)
 
-    def wait_for_migration(self, status: str) -> None:
-        def has_status() -> bool:
-            state = self.execute("query-migrate")
-            assert state.get("status") != "failed", state
-            return bool(state.get("status") == status)
+    def get_migration_status(self) -> str | None:
+        status: str | None = self.execute("query-migrate").get("status")
+        return status
 
-        wait_until(has_status, f"the migration is {status}")
+    def wait_for_migration(self, expected_status: str) -> None:
+        def has_status() -> bool:
+            status = self.get_migration_status()
+            assert status == expected_status or status not in _FINAL_STATUSES, self.read_errors()
+            return status == expected_status
+
+        wait_until(has_status, f"the migration is {expected_status}", 0.02)
+
+    def wait_for_migration_end(self) -> str | None:
+        """Returns the final status."""
+        wait_until(lambda: self.get_migration_status() in _FINAL_STATUSES, "the migration ends")
+        return self.get_migration_status()
 
     def migrate_to(self, destination: "ScriptedVm", uri: str) -> None:
         self.start_migration(uri)
+        self.complete_migration(destination)
+
+    def complete_migration(self, destination: "ScriptedVm") -> None:
+        self.set_bandwidth()
         self.wait_for_migration("completed")
         destination.wait_for_migration("completed")
 

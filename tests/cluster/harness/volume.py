@@ -46,11 +46,6 @@ class Volume:
     def get_info(self) -> Json:
         return json.loads(self._cluster.run("volume", "info", self.name, "--json").stdout)
 
-    def is_destination_waiting(self) -> bool:
-        """Returns whether a write of a handover's destination waits for the source."""
-        return "writes wait until the source" in self._cluster.run(
-            "volume", "info", self.name).stdout
-
     def get_replica(self, node: str) -> Json:
         return next(replica for replica in self.get_info()["replicas"] if replica["node"] == node)
 

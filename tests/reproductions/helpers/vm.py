@@ -277,6 +277,8 @@ class Vm(Qemu):
             for index, volume in enumerate(volumes):
                 words += cluster.get_disk_arguments(volume, gateway, front_end, *disk_options)
                 words[-1] += f",addr={FIRST_PCI_SLOT + index:#x}"
+            if volumes:
+                words += cluster.get_disk_arguments(volumes[0], gateway, front_end, "--vmstate")
             return [*words, *arguments]
 
         super().__init__(cluster, make_arguments, memory, is_incoming)

@@ -1,12 +1,12 @@
-"""An attachment outlives a VM that exits while its gateway is down, if the list of VMs is lost.
+"""An attachment outlives a VM that exits while its gateway is down, if its process file is lost.
 
-Steps: stop the gateway, end the VM, delete the list (not with --control), and start the gateway. A
-VM on another gateway writes.
+Steps: stop the gateway, end the VM, delete the process files (not with --control), and start the
+gateway. A VM on another gateway writes.
 Expected: the write completes.
 Actual: it waits for `detach --force`.
 """
 import glob
-import os
+import shutil
 
 from vm import IS_CONTROL, Vm, VmCluster, run_main
 
@@ -18,9 +18,9 @@ def main():
         vm.disk.write_block(0, "A")
         cluster.stop("gateway0")
         vm.kill()
-        (list_path,) = glob.glob(cluster.path("gateway0", "vms-*.json"))
+        (path,) = glob.glob(cluster.path("gateway0", "processes-*"))
         if not IS_CONTROL:
-            os.unlink(list_path)
+            shutil.rmtree(path)
         assert cluster.start("gateway0")
         vm = Vm(cluster, ["db0"], "gateway1")
         if vm.disk.wait_for_status(vm.disk.submit_write(1, "B"), 20) != 0:

@@ -24,7 +24,6 @@ def main():
         vm.disk.write_block(0, "A")
         source = None
         if "--migration" in sys.argv:
-            cluster.run_command("volume", "handover", "start", "db0", "--to", "gateway1")
             source, vm, gateway = vm, Vm(cluster, ["db0"], "gateway1", is_incoming=True), "gateway1"
         else:
             vm.disk.reset_device()

@@ -1,0 +1,330 @@
+"""Gateways and nodes fail during a migration. The migration completes, or its source runs on."""
+
+import pytest
+
+from harness.attachments import VmHosts, on_either_host, on_nbd, on_qemu_10, on_vhost_user
+from harness.cluster import MIB, NODES
+from harness.processes import wait_until
+
+pytestmark = pytest.mark.cluster_options(gateways=2)
+
+
+def complete_read_in_pre_copy(hosts, gateway="gateway1"):
+    """Returns the source, the destination, and a read of "a" whose page was sent before it."""
+    cluster, source = hosts.cluster, hosts.start_owner()
+    source.fill_memory()
+    destination, uri = hosts.start_destination(gateway)
+    source.write(1, "b")
+    cluster.pause(*NODES)  # Only the gateway writes the request's pages during pre-copy.
+    request = source.submit_read(0)
+    source.start_migration(uri, bytes_per_second=1 << 20)
+    cluster.wait_until(
+        lambda: source.execute("query-migrate").get("ram", {}).get("transferred", 0) > 1 << 20,
+        "the request's pages have been sent")
+    cluster.resume(*NODES)
+    assert source.wait_for(request) == "a"
+    return source, destination, request
+
+
+def kill_gateway(hosts, vm, gateway="gateway0"):
+    hosts.cluster.kill(gateway)
+    if hosts.front_end == "vhost-user":
+        hosts.cluster.wait_until(lambda: not vm.is_connected(), "QEMU has disconnected")
+
+
+def start_gateway(hosts, vm, gateway="gateway0"):
+    hosts.cluster.start(gateway)
+    hosts.cluster.wait_until(vm.is_connected, "QEMU has reconnected")
+
+
+def assert_source_runs_on(source, destination):
+    source.set_bandwidth()
+    source.wait_for_migration("failed")
+    destination.wait_for_exit()
+    wait_until(source.is_running, "the source runs")
+
+
+def test_read_in_pre_copy_reaches_the_destination(hosts, qemu_version):
+    source, destination, read = complete_read_in_pre_copy(hosts)
+    source.complete_migration(destination)
+    assert destination.wait_for(read) == "a"
+    destination.write(2, "c")
+
+
+@on_vhost_user
+@pytest.mark.parametrize("qemu_version, steps", [
+    (7, "start"), (10, "start"), (7, "start reset"), (7, "reset start"), (10, "reset start"),
+    (10, "reset start driver"), (10, "pause start"), (10, "start kill start")],
+    indirect=["qemu_version"])
+def test_migration_with_lost_pages_fails_and_can_be_repeated(hosts, qemu_version, steps):
+    source, destination, read = complete_read_in_pre_copy(hosts)
+    actions = {"kill": lambda: kill_gateway(hosts, source), "reset": source.reset_device,
+               "start": lambda: start_gateway(hosts, source), "driver": source.start_driver,
+               "pause": lambda: source.execute("stop")}
+    for step in ["kill", *steps.split()]:
+        actions[step]()
+    source.set_bandwidth()
+    source.wait_for_migration("failed")
+    destination.wait_for_exit()
+
+    source.execute("cont")
+    if "reset" in steps and "driver" not in steps:
+        source.start_driver()
+    assert source.get_buffer_character(read) == "a"
+    source.write(1, "c")
+    destination = hosts.migrate_vm(source)
+    assert destination.get_buffer_character(read) == "a"
+    destination.write(2, "d")
+    assert [destination.read(0), destination.read(1)] == ["a", "c"]
+
+
+@on_vhost_user
+def test_reconnect_without_a_handshake_hides_no_lost_pages(cluster, hosts):
+    """QEMU 7.2 reconnects without a message if it resets the device before it sees the close."""
+    source, destination, _ = complete_read_in_pre_copy(hosts)
+    with source.reset_device_after_suspension():
+        cluster.kill("gateway0")
+    start_gateway(hosts, source)
+    assert_source_runs_on(source, destination)
+
+
+@on_vhost_user
+@on_qemu_10
+def test_lost_pages_reach_no_nbd_disk(cluster, hosts, create_volume, directory, monkeypatch,
+                                      qemu_version):
+    second = VmHosts(cluster, create_volume("second", MIB), directory, "nbd")
+    get_arguments = hosts.get_arguments
+    monkeypatch.setattr(hosts, "get_arguments", lambda gateway, options: [
+        *get_arguments(gateway, options), *second.get_node_arguments(gateway)[0]])
+    node_name = second.get_node_arguments("gateway0")[1]
+    source, destination, read = complete_read_in_pre_copy(hosts)
+    kill_gateway(hosts, source)
+    source.reset_device()
+    start_gateway(hosts, source)
+    assert_source_runs_on(source, destination)
+
+    destination = hosts.migrate_vm(source)
+    pattern = ord(destination.get_buffer_character(read))
+    assert destination.run_qemu_io(node_name, f"write -q -P {pattern} 0 4k") == ""
+    destination.kill()
+    second.wait_until_free()
+    assert second.read_block(0) == "a"
+
+
+@on_vhost_user
+@on_qemu_10
+@pytest.mark.parametrize("has_driver", [True, False])
+def test_migration_fails_while_the_gateway_of_its_source_is_down(cluster, hosts, qemu_version,
+                                                                 has_driver):
+    source, destination, _ = complete_read_in_pre_copy(hosts)
+    cluster.kill(*NODES)
+    writes = [source.submit_write(1, "c"), source.submit_write(2, "d")]
+    source.wait_for(source.submit_flush())  # It overtakes them.
+    kill_gateway(hosts, source)
+    cluster.start(*NODES)
+    writes.append(source.submit_write(3, "e"))
+    if not has_driver:
+        source.reset_device()
+    assert_source_runs_on(source, destination)
+
+    start_gateway(hosts, source)
+    if has_driver:
+        for request in writes:
+            source.wait_for(request)
+    else:
+        source.start_driver()
+    destination = hosts.migrate_vm(source)
+    assert destination.read(0) == "a"
+    if has_driver:
+        assert [destination.read(block) for block in (1, 2, 3)] == ["c", "d", "e"]
+    completions = destination.list_completions()
+    assert sorted(completions) == list(range(len(completions)))
+
+
+@on_vhost_user
+@pytest.mark.parametrize("is_cancelled_first", [False, True])
+def test_guest_migrates_after_a_restart_in_a_cancelled_migration(hosts, qemu_version,
+                                                                 is_cancelled_first):
+    source, destination, read = complete_read_in_pre_copy(hosts)
+    kill_gateway(hosts, source)
+    if not is_cancelled_first:
+        start_gateway(hosts, source)
+    source.execute("migrate_cancel")
+    source.wait_for_migration("cancelled")
+    destination.kill()
+    if is_cancelled_first:
+        start_gateway(hosts, source)
+    source.write(1, "c")
+    destination = hosts.migrate_vm(source)
+    assert destination.get_buffer_character(read) == "a"
+    destination.write(0, "d")
+
+
+@on_nbd
+def test_nbd_migration_waits_for_the_requests_of_a_gateway_that_is_down(cluster, hosts):
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination("gateway1")
+    cluster.kill("gateway0")
+    request = source.submit_write(0, "b")
+    source.start_migration(uri)
+    cluster.start("gateway0")
+    destination.wait_for_migration("completed")
+    destination.wait_for(request)
+    assert destination.read(0) == "b"
+
+
+@on_qemu_10
+@on_either_host
+@pytest.mark.parametrize("writer", ["source", "destination"])
+@pytest.mark.parametrize("time_of_restart", ["before_migration", "before_write", "after_write"])
+def test_first_writer_wins_across_a_gateway_restart(hosts, qemu_version, gateway, writer,
+                                                    time_of_restart):
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination(arguments=["-S"])
+    winner, loser = (source, destination) if writer == "source" else (destination, source)
+
+    def restart_gateway_at(current_time):
+        if current_time == time_of_restart:
+            vm = source if gateway == "gateway0" else destination
+            kill_gateway(hosts, vm, gateway)
+            start_gateway(hosts, vm, gateway)
+
+    restart_gateway_at("before_migration")
+    source.write(1, "b")
+    source.migrate_to(destination, uri)
+    restart_gateway_at("before_write")
+    winner.execute("cont")
+    winner.write(0, "c")
+    restart_gateway_at("after_write")
+    loser.execute("cont")
+    hosts.assert_fenced(loser)
+    assert [winner.read(0), winner.read(1)] == ["c", "b"]
+
+
+@on_vhost_user
+@on_qemu_10
+def test_switchover_completes_the_available_requests(hosts, qemu_version):
+    """Otherwise a paused destination whose gateway restarts would run them as a writer."""
+    source, destination, _ = complete_read_in_pre_copy(hosts)
+    hosts.run_volume("set", "--iops", "3")
+    requests = [source.submit_write(block, "c", sends_kick=block < 10) for block in range(20)]
+    source.complete_migration(destination)
+    assert all(vm.has_succeeded(request) for vm in (source, destination) for request in requests)
+    destination.execute("stop")
+    kill_gateway(hosts, destination, "gateway1")
+    start_gateway(hosts, destination, "gateway1")
+    source.execute("cont")
+    source.write(1, "d")
+    assert source.read(19) == "c"
+
+
+@on_qemu_10
+@pytest.mark.parametrize("outage", ["quorum", "gateway"])
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_outage_at_the_destination_defers_the_check_to_the_first_request(
+        cluster, hosts, qemu_version, outage, has_other_writer):
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination(arguments=["-S"])
+    if outage == "quorum":
+        cluster.pause(*NODES)
+    else:
+        kill_gateway(hosts, destination, "gateway1")
+    source.migrate_to(destination, uri)
+    if outage == "quorum":
+        kill_gateway(hosts, destination, "gateway1")
+        cluster.resume(*NODES)
+    source.kill()
+    if has_other_writer:
+        hosts.run_volume("detach", "--force")  # The destination's join may have been committed.
+        hosts.write_from_other_vm("b")
+    start_gateway(hosts, destination, "gateway1")
+    destination.execute("cont")
+    if has_other_writer:
+        hosts.assert_fenced(destination)
+        assert hosts.read_block(0) == "b"
+    else:
+        destination.write(1, "c")
+        assert destination.read(0) == "a"
+
+
+def test_takeover_after_the_crash_of_the_source_host_keeps_the_destination(cluster, hosts):
+    source = hosts.start_owner()
+    destination = hosts.migrate_vm(source)
+    cluster.kill("gateway0")
+    source.kill()
+    hosts.run_volume("takeover", "--to", "gateway1", "--yes")
+    assert destination.read(0) == "a"
+    destination.write(0, "b")
+    hosts.wait_for_attachment("gateway1", destination)
+
+
+def test_destination_needs_no_command_after_the_crash_of_the_source_host(cluster, hosts):
+    source = hosts.start_owner()
+    destination = hosts.migrate_vm(source)
+    cluster.kill("gateway0")
+    source.kill()
+    destination.write(0, "b")
+    cluster.start("gateway0")
+    destination.reset_device()
+    destination.start_driver()
+    hosts.restart_gateway("gateway1")
+    assert destination.read(0) == "b"
+
+
+def start_pre_copy_phase(hosts):
+    """Returns the source and the destination of a migration that permits post-copy."""
+    source = hosts.start_owner()
+    source.fill_memory()
+    destination, uri = hosts.start_vm("gateway1", arguments=["-incoming", "defer"]), (
+        hosts.create_migration_uri())
+    try:
+        for vm in source, destination:
+            vm.set_capability("postcopy-ram")
+    except AssertionError as error:
+        pytest.skip(f"post-copy needs userfaultfd: {error}")
+    destination.execute("migrate-incoming", uri=uri)
+    source.execute("migrate-set-parameters", **{"max-postcopy-bandwidth": MIB // 4})
+    source.start_migration(uri, MIB // 4)
+    source.wait_for_migration("active")
+    return source, destination
+
+
+def complete_post_copy(source, destination):
+    source.execute("migrate-set-parameters", **{"max-postcopy-bandwidth": 1 << 40})
+    source.complete_migration(destination)
+
+
+@on_vhost_user
+def test_qemu_refuses_post_copy_with_a_vhost_user_disk(hosts, qemu_version):
+    source = hosts.start_owner()
+    destination = hosts.start_vm("gateway1", arguments=["-incoming", "defer"])
+    with pytest.raises(AssertionError, match="Postcopy is not supported"):
+        destination.set_capability("postcopy-ram")
+    source.write(0, "b")
+
+
+@on_nbd
+def test_destination_writes_during_post_copy(hosts, qemu_version):
+    source, destination = start_pre_copy_phase(hosts)
+    source.write(1, "b")
+    source.execute("migrate-start-postcopy")
+    wait_until(destination.is_running, "the guest runs")
+    destination.write(0, "c")
+    assert destination.read(1) == "b"
+    assert source.get_migration_status() == "postcopy-active"
+    complete_post_copy(source, destination)
+    assert destination.read(0) == "c"
+
+
+@on_nbd
+@pytest.mark.parametrize("names", [["gateway0"], ["gateway1"], NODES], ids=" ".join)
+def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_version, names):
+    source, destination = start_pre_copy_phase(hosts)
+    source.write(1, "b")
+    cluster.kill(*names)
+    source.execute("migrate-start-postcopy")
+    wait_until(destination.is_running, "the guest runs")
+    complete_post_copy(source, destination)
+    cluster.start(*names)
+    destination.write(0, "c")
+    assert destination.read(1) == "b"
