@@ -109,9 +109,9 @@ class CatalogRebuilder {
     volume.owner_name = status.owner_name.value_or("");
     // Only an operator can end a VM's record here, and that needs the volume's record. So the VM
     // counts only if the name's holder has no replica, and deleting that loses nothing.
-    if (status.owner_name || (status.ownership.FindHolder() != nullptr &&
-                              (!taken_names_.contains(volume.layout.name) ||
-                               names_without_replicas_.contains(volume.layout.name)))) {
+    if (status.owner_name ||
+        (status.ownership.HasHolders() && (!taken_names_.contains(volume.layout.name) ||
+                                           names_without_replicas_.contains(volume.layout.name)))) {
       used_volume_ids_.insert(volume.layout.volume_id);
     }
     bool has_absent_store = false;

@@ -164,12 +164,6 @@ bool IsResyncOutOfSpace(const MemberStatus& member, const Survey& survey) {
          !survey.FindReply(member.member.store.store_id)->space_shortage.empty();
 }
 
-// Release 0.1 has no ownership record, and release 0.2 reports no format version.
-bool HasRecordOnOldStore(const MemberStatus& member, const Survey& survey) {
-  return member.replica->ownership.epoch != 0 &&
-         survey.FindReply(member.member.store.store_id)->statistics.format_version == 0;
-}
-
 // With a quorum, a writer attaches and resyncs from the highest log, unless that log is itself
 // being resynced. A resync from a source with damaged blocks waits for the unreachable members.
 bool HasWorkingQuorum(const VolumeStatus& volume, const Survey& survey) {
@@ -441,7 +435,6 @@ Task<Result<RecoveryPlan>> MakePlan(ClusterAccess cluster, std::string name, Sca
   const std::vector<MemberStatus> former_members =
       ListFormerMembers(record->layout, *topology, survey);
   const MemberStatus* survivor = FindSurvivor(volume, former_members);
-  plan.needs_record_update = survivor != nullptr && HasRecordOnOldStore(*survivor, survey);
   // Clients may have written since the interruption, so another choice of a survivor could lose
   // more.
   if (recovers_by_itself &&
@@ -535,16 +528,10 @@ Task<Result<VolumeLayout>> ForceRecovery(ClusterAccess cluster, RecoveryPlan pla
   const Status is_stopped = CheckClientIsStopped(*fresh_plan, options);
   if (!is_stopped) co_return std::unexpected(is_stopped.error());
   Result<VolumeRecord> record = plan.record;
-  const bool needs_record_update = fresh_plan->needs_record_update;
   if (!plan.new_stores.empty()) {
     record = co_await ReplaceMembers(cluster, std::move(*fresh_plan), options.unix_time);
   }
   if (!record) co_return std::unexpected(record.error());
-  // Once the volume is active, a controller of release 0.2 may copy the record to a new epoch.
-  if (needs_record_update) {
-    const Status updated = co_await RecordForcedRecovery(cluster, record->layout);
-    if (!updated) co_return std::unexpected(updated.error());
-  }
   record->state = VolumeState::kActive;
   record = co_await CommitVolumeRecord(cluster, *record);
   if (!record) co_return std::unexpected(record.error());

@@ -17,6 +17,8 @@ void AddGatewayCommands(CommandLine& command_line);
 void AddCatalogCommands(CommandLine& command_line);
 // `walbd completion`, and the hidden commands that complete a word and print the man page.
 void AddHelpCommands(CommandLine& command_line);
+// `walbd attachment create`, `delete` and `list`.
+void AddAttachmentCommands(CommandLine& command_line);
 // `walbd volume ...`.
 void AddVolumeCommands(CommandLine& command_line);
 

@@ -111,7 +111,6 @@ struct RecoveryPlan {
   std::string description;                  // For the operator: what is kept and what may be lost.
   // Why a client may still be using the replicas that are discarded. Empty if none can be.
   std::string unfenced_client_reason;
-  bool needs_record_update = false;  // See RecordForcedRecovery.
 };
 
 struct RecoveryOptions {

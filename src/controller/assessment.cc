@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "controller/read_only_vms.h"
-
 namespace walbd {
 namespace {
 
@@ -486,8 +484,6 @@ Task<Result<VolumeInspection>> InspectRecord(ClusterAccess cluster, VolumeRecord
   Survey survey = co_await SurveyStores(cluster.stores, *topology, std::move(requests));
   co_await ConfirmFollowers(cluster.stores, *topology, survey);
   VolumeStatus status = AssessVolume(record, *topology, survey);
-  const Status read = co_await ReadReadOnlyVms(cluster.metadata, status);
-  if (!read) co_return std::unexpected(read.error());
   co_return VolumeInspection{std::move(*topology), std::move(survey), std::move(status)};
 }
 

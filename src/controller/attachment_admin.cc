@@ -7,10 +7,8 @@
 #include "admin/settings_update.h"
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
-#include "controller/read_only_vms.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
-#include "protocol/recovery_epoch.h"
 #include "writer/writer.h"
 
 namespace walbd {
@@ -41,15 +39,6 @@ Task<Status> CommitEpoch(ClusterAccess cluster, WriterOptions options) {
   co_return co_await result;
 }
 
-Task<Status> FenceOwner(ClusterAccess cluster, VolumeLayout layout, std::string owner_name,
-                        std::optional<std::string> gateway_name) {
-  return CommitEpoch(cluster, {.layout = std::move(layout),
-                               .mode = AttachMode::kForced,
-                               .owner_name = std::move(owner_name),
-                               .purpose = AttachPurpose::kRevoke,
-                               .revoked_gateway_name = std::move(gateway_name)});
-}
-
 // A member with an earlier record may have missed a later client.
 bool HasDisconnectedClient(const VolumeStatus& volume, const std::string& gateway_name) {
   return !volume.owner_name && std::ranges::any_of(volume.members, [&](const MemberStatus& member) {
@@ -58,19 +47,12 @@ bool HasDisconnectedClient(const VolumeStatus& volume, const std::string& gatewa
   });
 }
 
-bool HasDestinationOfEndedHandover(const VolumeStatus& volume) {
-  return volume.ownership.destination && !volume.record.layout.settings.handover;
-}
+enum class HandoverKind : uint8_t { kVerified, kUnverified, kTakeover };
 
-// `read_only_vms` are those of the gateway `destination_name`. A store of release 0.2 drops
-// `has_had_read_only_vm`.
-Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& destination_name,
-                             const std::vector<ReadOnlyVm>& read_only_vms) {
+Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& destination_name) {
   const VolumeLayout& layout = volume.record.layout;
-  const std::optional<Attachment>& attachment = volume.ownership.attachment;
-  if (volume.owner_name == destination_name && !attachment &&
-      !volume.ownership.has_had_read_only_vm &&
-      std::ranges::count(read_only_vms, layout.volume_id, &ReadOnlyVm::volume_id) == 0) {
+  if (volume.owner_name == destination_name && !volume.ownership.HasHolders() &&
+      !volume.ownership.legacy.has_had_read_only_vm) {
     return MakeError(ErrorCode::kConflict, "volume {} is already attached by {}", layout.name,
                      destination_name);
   }
@@ -80,49 +62,63 @@ Status CheckHandoverMayStart(const VolumeStatus& volume, const std::string& dest
     return MakeError(ErrorCode::kConflict, "volume {} has an open handover to {}; end it first",
                      layout.name, handover->destination_name);
   }
-  // That VM would keep the next destination out, and get the volume when the source exits.
-  if (const auto& destination = volume.ownership.destination; destination && !handover) {
-    return MakeError(ErrorCode::kConflict,
-                     "volume {0} still has {1} as the destination of an ended handover; stop that "
-                     "VM or its source, or run `walbd volume detach {0} --from {2} --force`",
-                     layout.name, FormatAttachment(destination->attachment),
-                     destination->attachment.gateway_name);
-  }
   return {};
 }
 
 Task<Result<VolumeLayout>> OpenHandover(ClusterAccess cluster, std::string name,
-                                        std::string destination_name, bool is_takeover) {
+                                        std::string destination_name, HandoverKind kind) {
+  const bool is_takeover = kind == HandoverKind::kTakeover;
+  const bool is_unverified = kind == HandoverKind::kUnverified;
   const Status valid = ValidateName("gateway", destination_name);
   if (!valid) co_return std::unexpected(valid.error());
   Catalog catalog(cluster.metadata);
   const Result<uint32_t> version = co_await catalog.GetFormatVersion();
   if (!version) co_return std::unexpected(version.error());
-  Result<std::vector<ReadOnlyVm>> read_only_vms;
-  if (!is_takeover) read_only_vms = co_await ListReadOnlyVms(cluster.metadata, destination_name);
-  if (!read_only_vms) co_return std::unexpected(read_only_vms.error());
   const SettingsEditor edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
     if (settings.is_importing) {
       return MakeError(ErrorCode::kConflict, "volume {} is being imported", name);
     }
-    Status allowed =
-        is_takeover ? Status() : CheckHandoverMayStart(volume, destination_name, *read_only_vms);
+    Status allowed = is_takeover ? Status() : CheckHandoverMayStart(volume, destination_name);
     if (!allowed) return allowed;
     const bool adds_grant =
         *version >= kExtensibleFormatVersion && AddGrant(settings, destination_name);
     if (is_takeover) RemoveOtherGrants(settings, destination_name);
-    if (settings.IsHandoverDestination(destination_name)) return {};
+    if (settings.handover && settings.handover->destination_name == destination_name) {
+      settings.handover->is_unverified = is_unverified;
+      return {};
+    }
     settings.unsettled_handover.reset();
-    settings.handover = Handover{destination_name, volume.record.layout.generation + 1, adds_grant};
+    settings.handover =
+        Handover{destination_name, volume.record.layout.generation + 1, adds_grant, is_unverified};
     return {};
   };
   co_return co_await UpdateSettings(cluster, name, edit);
 }
 
-// Without a quorum the record is unknown, and the change of the settings reports that.
-bool HasNoPendingMigration(const VolumeStatus& volume) {
-  return !volume.record.layout.settings.handover || !volume.ownership.attachment ||
-         !volume.ownership.destination || !HasQuorum(volume, CanVote);
+// Fails if the handover's destination and another gateway both have a holder.
+Status CheckNoPendingMigration(const VolumeStatus& volume) {
+  const VolumeLayout& layout = volume.record.layout;
+  const std::vector<Holder> holders = volume.ownership.ListHolders();
+  const auto is_at_destination = [&layout](const Holder& holder) {
+    return layout.settings.IsHandoverDestination(holder.gateway_name);
+  };
+  const auto destination = std::ranges::find_if(holders, is_at_destination);
+  const auto source = std::ranges::find_if_not(holders, is_at_destination);
+  // Readers of different guests share the volume, and neither gateway loses its grant.
+  const auto is_same_guest = [&](const Holder& holder) {
+    return !is_at_destination(holder) && holder.attachment_id == destination->attachment_id;
+  };
+  if (destination == holders.end() || source == holders.end() ||
+      (destination->is_read_only && source->is_read_only &&
+       std::ranges::none_of(holders, is_same_guest))) {
+    return {};
+  }
+  return MakeError(
+      ErrorCode::kConflict,
+      "cannot tell whether the migration of volume {0} has completed: {1} and {2} both "
+      "hold it. Stop one of them. If the source's host has failed, run `walbd volume "
+      "takeover {0} --to {3}`. Then end the handover",
+      layout.name, FormatHolder(*source), FormatHolder(*destination), destination->gateway_name);
 }
 
 // Inspects the volume until `predicate` holds or kReleaseTimeout expires. Returns the last status.
@@ -139,58 +135,37 @@ Task<Result<VolumeStatus>> WaitForRelease(ClusterAccess cluster, std::string nam
   }
 }
 
-// A vhost-user guest may already run while its registration as the destination is uncommitted, for
-// example while that waits for a third replica. The end of the handover would refuse it.
-Task<Status> WaitForRegistration(ClusterAccess cluster, std::string name) {
-  const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, name);
-  if (!inspection) co_return std::unexpected(inspection.error());
-  const VolumeStatus& volume = inspection->status;
-  const VolumeSettings& settings = volume.record.layout.settings;
-  const auto is_claimed_by_destination = [&](const MemberStatus& member) {
-    return member.replica && member.replica->has_client_owner &&
-           settings.IsHandoverDestination(member.replica->owner_name);
-  };
-  if (std::ranges::none_of(volume.members, is_claimed_by_destination) ||
-      !HasQuorum(volume, CanVote) || HasStartedPromisedEpoch(volume)) {
-    co_return Status();
-  }
-  co_return co_await CommitOwnershipRecord(cluster, volume.record.layout);
-}
-
-// Fails if the ownership record has both a source and a destination, and the source's gateway is
-// not connected. Ending the handover would then block a migrated VM until that gateway returns.
-Task<Status> WaitForMigrationOutcome(ClusterAccess cluster, std::string name) {
-  const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, HasNoPendingMigration);
-  if (!volume) co_return std::unexpected(volume.error());
-  const Attachment source = volume->ownership.attachment.value_or(Attachment());
-  if (HasNoPendingMigration(*volume) || volume->owner_name == source.gateway_name)
-    co_return Status();
-  co_return MakeError(
-      ErrorCode::kConflict,
-      "cannot tell whether the migration of volume {0} has completed: its source {1} is not "
-      "connected. If it has, run `walbd volume takeover {0} --to {2}`; otherwise stop the "
-      "destination's VM. Then end the handover",
-      name, FormatAttachment(source),
-      volume->record.layout.settings.handover.value_or(Handover()).destination_name);
-}
-
-// Succeeds without the settlement of a handover while the record has a destination.
 Task<Result<VolumeLayout>> CommitSettlement(ClusterAccess cluster, VolumeLayout layout) {
-  bool has_destination = false;
-  const SettingsEditor observe = [&](const VolumeStatus& volume, VolumeSettings& /*settings*/) {
-    has_destination = HasPendingDestination(volume);
-    return Status();
-  };
+  const SettingsEditor keep = [](const VolumeStatus&, VolumeSettings&) { return Status(); };
   // An attach that starts between the two steps postpones the settlement.
   for (int attempt = 0; attempt < kMaxSettlementAttempts; ++attempt) {
     const Status committed = co_await CommitOwnershipRecord(cluster, layout);
     if (!committed) co_return std::unexpected(committed.error());
-    Result<VolumeLayout> settled = co_await UpdateSettingsIfChanged(cluster, layout.name, observe);
+    Result<VolumeLayout> settled = co_await UpdateSettingsIfChanged(cluster, layout.name, keep);
     if (!settled || !settled->settings.HasUnsettledGrants()) co_return settled;
-    if (has_destination && !settled->settings.unsettled_detach) co_return settled;
     layout = std::move(*settled);
   }
   co_return MakeError(ErrorCode::kConflict, "clients of volume {} keep attaching", layout.name);
+}
+
+// Waits briefly for a VM that has just exited, and for an attach that is in progress.
+Task<Result<VolumeLayout>> TryCloseHandover(ClusterAccess cluster, std::string name) {
+  const auto is_decided = [](const VolumeStatus& volume) {
+    return !HasQuorum(volume, CanVote) || CheckNoPendingMigration(volume);
+  };
+  const Result<VolumeStatus> volume = co_await WaitForRelease(cluster, name, is_decided);
+  if (!volume) co_return std::unexpected(volume.error());
+  const VolumeLayout& layout = volume->record.layout;
+  if (volume->ownership.HasCompletedHandover(layout.settings) && HasQuorum(*volume, CanVote) &&
+      !HasStartedPromisedEpoch(*volume)) {
+    const Status committed = co_await CommitOwnershipRecord(cluster, layout);
+    if (!committed) co_return std::unexpected(committed.error());
+  }
+  const SettingsEditor close = [](const VolumeStatus& current, VolumeSettings& settings) {
+    const Status decided = CheckNoPendingMigration(current);
+    return decided ? CloseHandover(current, settings) : decided;
+  };
+  co_return co_await UpdateSettings(cluster, name, close);
 }
 
 // A destination's client that has only read has neither a claim nor a record.
@@ -284,27 +259,22 @@ Task<Result<VolumeLayout>> DetachByForce(ClusterAccess cluster, std::string name
 
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
                                          std::string destination_name) {
-  Result<VolumeLayout> layout =
-      co_await OpenHandover(cluster, name, destination_name, /*is_takeover=*/false);
-  if (layout || layout.error().code != ErrorCode::kConflict) co_return layout;
-  // One VM of an ended handover may just have exited.
-  const Result<VolumeStatus> volume =
-      co_await WaitForRelease(cluster, name, std::not_fn(HasDestinationOfEndedHandover));
-  if (!volume) co_return layout;
-  co_return co_await OpenHandover(cluster, name, destination_name, /*is_takeover=*/false);
+  return OpenHandover(cluster, std::move(name), std::move(destination_name),
+                      HandoverKind::kVerified);
+}
+
+Task<Result<VolumeLayout>> StartUnverifiedHandover(ClusterAccess cluster, std::string name,
+                                                   std::string destination_name) {
+  Catalog catalog(cluster.metadata);
+  const Status supported = co_await catalog.RequireFormatVersion(
+      kIntegrityFormatVersion + 1, "`walbd volume handover start --unverified`");
+  if (!supported) co_return std::unexpected(supported.error());
+  co_return co_await OpenHandover(cluster, name, destination_name, HandoverKind::kUnverified);
 }
 
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) {
-  const Status registered = co_await WaitForRegistration(cluster, name);
-  if (!registered) co_return std::unexpected(registered.error());
-  const Status decided = co_await WaitForMigrationOutcome(cluster, name);
-  if (!decided) co_return std::unexpected(decided.error());
-  const SettingsEditor close = [](const VolumeStatus& volume, VolumeSettings& settings) {
-    CloseHandover(volume, settings);
-    return Status();
-  };
-  Result<VolumeLayout> layout = co_await UpdateSettings(cluster, name, close);
-  if (!layout || !layout->settings.unsettled_handover) co_return layout;
+  Result<VolumeLayout> layout = co_await TryCloseHandover(cluster, name);
+  if (!layout || !layout->settings.HasUnsettledGrants()) co_return layout;
   layout = co_await CommitSettlement(cluster, *layout);
   if (layout) co_return layout;
   co_return MakeError(layout.error().code,
@@ -316,9 +286,9 @@ Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name) 
 Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string name,
                                           std::string destination_name) {
   Result<VolumeLayout> layout =
-      co_await OpenHandover(cluster, name, destination_name, /*is_takeover=*/true);
+      co_await OpenHandover(cluster, name, destination_name, HandoverKind::kTakeover);
   if (!layout) co_return layout;
-  const Status fenced = co_await FenceOwner(cluster, *layout, destination_name, std::nullopt);
+  const Status fenced = co_await RunOwnershipCommand(cluster, *layout, TakeoverCommand());
   if (!fenced) co_return std::unexpected(fenced.error());
   co_return layout;
 }
@@ -341,33 +311,12 @@ Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout) {
                       layout.name, kAttachTimeout / 1s);
 }
 
-// The epoch would commit only after a resync. Until then the survivor is in every quorum that can
-// start an epoch, so its record is adopted.
-Task<Status> RecordForcedRecovery(ClusterAccess cluster, VolumeLayout layout) {
-  const auto has_updated_record = [](const MemberStatus& member) {
-    const auto& replica = member.replica;
-    return replica && HasCompleteCopy(*replica) &&
-           !HasForcedRecoveryBetween(replica->last_position.epoch, replica->promised_epoch);
-  };
-  bool needs_writer = true;
-  std::unique_ptr<Writer> writer;
-  EventLoop& loop = cluster.stores.GetLoop();
-  const TimePoint deadline = loop.GetTime() + kAttachTimeout;
-  for (; loop.GetTime() < deadline; co_await Sleep(loop, kReleasePollInterval)) {
-    // A client's session displaces the writer, and may stop before it has started its own epoch.
-    if (std::exchange(needs_writer, false)) {
-      WriterOptions options{.layout = layout, .mode = AttachMode::kMaintenance};
-      options.on_stopped = [&needs_writer](const Error& /*error*/) { needs_writer = true; };
-      writer = Writer::Create(cluster.stores, std::move(options));
-    }
-    const Result<VolumeInspection> inspection = co_await InspectVolume(cluster, layout.name);
-    if (!inspection) co_return std::unexpected(inspection.error());
-    if (std::ranges::any_of(inspection->status.members, has_updated_record)) co_return Status();
-  }
-  co_return MakeError(ErrorCode::kTimeout,
-                      "the survivor of volume {} did not record the recovery within {} s; run "
-                      "force-recover again",
-                      layout.name, kAttachTimeout / 1s);
+Task<Status> RunOwnershipCommand(ClusterAccess cluster, VolumeLayout layout,
+                                 OwnershipCommand command) {
+  // No gateway can have this name.
+  return CommitEpoch(cluster, {.layout = std::move(layout),
+                               .owner_name = "a walbd command",
+                               .command = std::move(command)});
 }
 
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
@@ -384,12 +333,11 @@ Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
       co_return MakeError(ErrorCode::kUnavailable, "cannot detach volume {}: {}", name,
                           volume.problem);
     }
-    if (!gateway_name || volume.ownership.FindHolder() != nullptr ||
+    if (!gateway_name || !volume.ownership.ListGatewayNames().empty() ||
         volume.owner_name == gateway_name ||
         (has_new_epoch && HasDisconnectedClient(volume, *gateway_name))) {
-      // No gateway can have this name, so the session does not count as a handover's destination.
-      co_return co_await FenceOwner(cluster, volume.record.layout, "volume detach --force",
-                                    std::move(gateway_name));
+      const OwnershipCommand command = ForcedDetachCommand{std::move(gateway_name)};
+      co_return co_await RunOwnershipCommand(cluster, volume.record.layout, command);
     }
     if (has_new_epoch) co_return Status();
     const Status committed = co_await CommitOwnershipRecord(cluster, volume.record.layout);
@@ -416,8 +364,11 @@ Task<Status> WaitForReturningClient(ClusterAccess cluster, std::string name) {
 }
 
 std::optional<std::string> DescribeOwner(const VolumeStatus& volume) {
-  const Attachment* holder = volume.ownership.FindHolder();
-  if (holder != nullptr) return FormatAttachment(*holder);
+  const std::vector<Holder> holders = volume.ownership.ListHolders();
+  if (holders.size() == 1) return FormatHolder(holders.front());
+  if (!holders.empty()) {
+    return fmt::format("{} and {} more", FormatHolder(holders.front()), holders.size() - 1);
+  }
   if (MayHaveReturningClient(volume)) return "a client that may be reconnecting";
   return volume.owner_name;
 }

@@ -7,20 +7,23 @@
 #include <string>
 
 #include "controller/admin.h"
+#include "writer/ownership_request.h"
 
 namespace walbd {
 
-// Grants the volume to the gateway `destination_name`, and permits it to take the volume with its
-// first write. Fails with kConflict if another or a completed handover is open, or if a client of
-// that gateway owns the volume and no record tells it from the destination.
+// Grants the volume to the gateway `destination_name`, and permits a plain client there to take the
+// volume with its first write. Fails with kConflict if another or a completed handover is open, or
+// if a plain client of that gateway owns the volume.
 Task<Result<VolumeLayout>> StartHandover(ClusterAccess cluster, std::string name,
                                          std::string destination_name);
+// Like StartHandover, and also admits one incoming VM there without a check of its guest's version.
+// Requires format version 4.
+Task<Result<VolumeLayout>> StartUnverifiedHandover(ClusterAccess cluster, std::string name,
+                                                   std::string destination_name);
 
-// If the destination has the volume, only its grant remains. If the destination has exited, it
-// loses a grant that the handover added. If both VMs are still recorded, the destination gets the
-// volume if the source exits without another write, and the grants change when the record has no
-// destination (controller/grant_settlement.h). Fails with kConflict if that source is not
-// connected. Succeeds if no handover is open.
+// If the destination has the volume, only its grant remains. Otherwise it loses a grant that the
+// handover added. Fails with kConflict while the destination and another gateway both have a
+// holder. Succeeds if no handover is open.
 Task<Result<VolumeLayout>> EndHandover(ClusterAccess cluster, std::string name);
 
 // Opens a handover, in place of any to another gateway, and completes it at once: it fences the
@@ -33,11 +36,11 @@ Task<Result<VolumeLayout>> TakeOverVolume(ClusterAccess cluster, std::string nam
 // epoch, which adopts or replaces that record, or waits until a connected client has done so.
 Task<Status> CommitOwnershipRecord(ClusterAccess cluster, VolumeLayout layout);
 
-// Applies the forced recovery that created `layout` to the ownership record of its survivor, which
-// release 0.2 does only in part.
-Task<Status> RecordForcedRecovery(ClusterAccess cluster, VolumeLayout layout);
+// Commits `command` to the volume's ownership record.
+Task<Status> RunOwnershipCommand(ClusterAccess cluster, VolumeLayout layout,
+                                 OwnershipCommand command);
 
-// Ends the ownership record, and fences its VMs or a connected plain client. With `gateway_name`,
+// Fences the holders or a connected plain client. With `gateway_name`,
 // it affects only clients of that gateway. Succeeds if there is none.
 Task<Status> RevokeAttachment(ClusterAccess cluster, std::string name,
                               std::optional<std::string> gateway_name);

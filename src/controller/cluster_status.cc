@@ -82,9 +82,6 @@ void AddGatewayReports(const std::vector<Registered<GatewayRecord>>& gateways,
     }
     for (const auto& [name, cause] : gateway.stalled_volumes) {
       for (VolumeStatus& volume : std::ranges::equal_range(volumes, name, {}, get_name)) {
-        // That wait is a problem of the attachment, which is reported by itself.
-        const std::optional<HandoverDestination>& destination = volume.ownership.destination;
-        if (destination && destination->awaits_switchover) continue;
         volume.stall_causes[gateway.name] = cause;
       }
     }

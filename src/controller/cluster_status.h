@@ -70,9 +70,6 @@ struct VolumeStatus {
   std::optional<std::string> owner_name;  // Of the client session, if it is attached.
   OwnershipRecord ownership;              // The newest that a member has. It outlasts that session.
   std::vector<WaitingVm> waiting_vms;     // As their running gateways publish them.
-  // See controller/read_only_vms.h. AssessVolume sets neither.
-  bool has_read_only_destination = false;
-  bool has_read_only_source = false;
   // Each says what a running gateway's requests wait for, by the gateway's name. It is untrusted.
   std::map<std::string, std::string> stall_causes;
   // Sums over the members that are resyncing.

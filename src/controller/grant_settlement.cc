@@ -8,47 +8,10 @@
 namespace walbd {
 namespace {
 
-// Always false below kExtensibleFormatVersion, which has no grants and no `unsettled_handover`.
-bool MayEndGrant(const VolumeStatus& volume, const Handover& handover,
-                 const VolumeSettings& settings) {
-  const bool is_in_use = volume.ownership.FindHolder() != nullptr || volume.owner_name;
-  return std::ranges::any_of(settings.granted_gateways, [&](const std::string& name) {
-    return name != handover.destination_name || (handover.adds_grant && is_in_use);
-  });
-}
-
-bool HasSource(const VolumeStatus& volume, const Handover& handover) {
-  const std::optional<Attachment>& attachment = volume.ownership.attachment;
-  return volume.has_read_only_source ||
-         (attachment && attachment->gateway_name != handover.destination_name) ||
-         volume.owner_name.value_or(handover.destination_name) != handover.destination_name;
-}
-
-// A read-only destination never writes, so it has the volume once it has outlived the source.
-bool IsComplete(const VolumeStatus& volume, const Handover& handover) {
-  return volume.ownership.HasCompleted(handover) ||
-         (volume.has_read_only_destination && !HasSource(volume, handover));
-}
-
-void ApplyCancellation(const VolumeStatus& volume, const Handover& handover,
-                       VolumeSettings& settings) {
-  const std::optional<Attachment>& attachment = volume.ownership.attachment;
-  const std::optional<std::string> owner_name =
-      attachment ? attachment->gateway_name : volume.owner_name;
-  // If nobody has the volume, a client of the destination may be about to attach.
-  if (handover.adds_grant && owner_name && owner_name != handover.destination_name) {
-    std::erase(settings.granted_gateways, handover.destination_name);
-  }
-}
-
 void SettleHandover(const VolumeStatus& volume, VolumeSettings& settings) {
-  if (!settings.unsettled_handover || HasPendingDestination(volume)) return;
-  const Handover handover = std::move(*settings.unsettled_handover);
-  settings.unsettled_handover.reset();
-  if (IsComplete(volume, handover)) {
-    RemoveOtherGrants(settings, handover.destination_name);
-  } else {
-    ApplyCancellation(volume, handover, settings);
+  const std::optional<Handover> handover = std::exchange(settings.unsettled_handover, std::nullopt);
+  if (handover && volume.ownership.HasCompleted(*handover)) {
+    RemoveOtherGrants(settings, handover->destination_name);
   }
 }
 
@@ -74,12 +37,6 @@ bool HasStartedPromisedEpoch(const VolumeStatus& volume) {
   });
 }
 
-bool HasPendingDestination(const VolumeStatus& volume) {
-  const std::optional<Handover>& handover = volume.record.layout.settings.unsettled_handover;
-  return volume.ownership.destination ||
-         (handover && volume.has_read_only_destination && !IsComplete(volume, *handover));
-}
-
 bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name) {
   return volume.owner_name == gateway_name || volume.ownership.NamesGateway(gateway_name);
 }
@@ -89,22 +46,32 @@ void RemoveOtherGrants(VolumeSettings& settings, const std::string& gateway_name
                 [&](const std::string& name) { return name != gateway_name; });
 }
 
-void CloseHandover(const VolumeStatus& volume, VolumeSettings& settings) {
-  std::optional<Handover> handover = std::exchange(settings.handover, std::nullopt);
-  if (!handover || !MayEndGrant(volume, *handover, settings)) return;
-  if (IsComplete(volume, *handover) && HasStartedPromisedEpoch(volume)) {
-    RemoveOtherGrants(settings, handover->destination_name);
-  } else {
-    // The destination can take the volume until a quorum has these settings.
-    settings.unsettled_handover = std::move(handover);
+Status CloseHandover(const VolumeStatus& volume, VolumeSettings& settings) {
+  if (!settings.handover) return {};
+  const Handover handover = *settings.handover;
+  if (volume.ownership.HasCompleted(handover)) {
+    const auto is_other = [&](const std::string& name) {
+      return name != handover.destination_name;
+    };
+    if (std::ranges::any_of(settings.granted_gateways, is_other) &&
+        !HasStartedPromisedEpoch(volume)) {
+      return MakeError(ErrorCode::kUnavailable,
+                       "a client of volume {} is attaching; run the command again",
+                       volume.record.layout.name);
+    }
+    // The replicas have refused the other gateways since the handover completed.
+    RemoveOtherGrants(settings, handover.destination_name);
+  } else if (handover.adds_grant && !settings.unsettled_detach &&
+             (volume.ownership.HasHolders() || volume.owner_name)) {
+    // If nobody has the volume, a client of the destination may be about to attach.
+    settings.unsettled_detach = GrantRemoval{handover.destination_name};
   }
+  settings.handover.reset();
+  return {};
 }
 
 bool CanSettleGrants(const VolumeStatus& volume) {
-  const VolumeSettings& settings = volume.record.layout.settings;
-  return (settings.unsettled_detach ||
-          (settings.unsettled_handover && !HasPendingDestination(volume))) &&
-         HasStartedPromisedEpoch(volume);
+  return volume.record.layout.settings.HasUnsettledGrants() && HasStartedPromisedEpoch(volume);
 }
 
 void SettleGrants(const VolumeStatus& volume, VolumeSettings& settings) {

@@ -1,19 +1,13 @@
 #pragma once
 
-// Changes the grants after a detach without force, or after a handover has ended.
+// Changes the grants after a detach without force, or after a cancelled handover.
 //
-// Which grant ends depends on the ownership record, which the gateways change without etcd. So the
-// command first records its intent in the settings, under which no VM can come to depend on a grant
-// that the settlement removes:
+// Whether a grant is in use depends on the ownership record, which the gateways change without
+// etcd. So the command first records its intent in the settings, as `unsettled_detach`. The grants
+// that it covers then admit no new client.
 //
-// - `unsettled_detach`: the grants that it covers admit no new client.
-// - `unsettled_handover`: once the destination has the volume, the replicas refuse every other
-//   confined gateway. Until then, a grant that the handover added admits no VM but the registered
-//   destination.
-//
-// The outcome is final when the record outranks that of every unfinished attach and, for a
-// handover, has no destination. The next change of the settings then settles the grants, or else
-// the controller does. A detach ends only the grants that are not in use at that point.
+// The outcome is final when the record outranks that of every unfinished attach. The next change of
+// the settings then ends the covered grants that are not in use, or else the controller does.
 
 #include "controller/cluster_status.h"
 
@@ -23,18 +17,17 @@ namespace walbd {
 // of that epoch then outranks that of every other replica.
 bool HasStartedPromisedEpoch(const VolumeStatus& volume);
 
-// Whether a destination's VM, recorded or read-only, still runs beside its source.
-bool HasPendingDestination(const VolumeStatus& volume);
-
-// Whether a client of the gateway is connected to the volume, or one of its VMs is recorded.
+// Whether a client of the gateway is connected to the volume, or the gateway has a holder.
 bool IsUsedByGateway(const VolumeStatus& volume, const std::string& gateway_name);
 
 // The following require that a quorum in `volume` has accepted the record's layout.
 
-// Removes the open handover from `settings`, if it has one.
-void CloseHandover(const VolumeStatus& volume, VolumeSettings& settings);
+// Removes the open handover from `settings`, if it has one. Fails with kUnavailable, and changes
+// nothing, while it is unknown whether the record that completes the handover has committed.
+Status CloseHandover(const VolumeStatus& volume, VolumeSettings& settings);
 
-// Whether the record has an unsettled handover or detach whose outcome is final.
+// Whether the record has an unsettled detach whose outcome is final. Release 0.3 may also have left
+// an `unsettled_handover`.
 bool CanSettleGrants(const VolumeStatus& volume);
 // Does nothing unless CanSettleGrants. `settings` is a copy of the record's.
 void SettleGrants(const VolumeStatus& volume, VolumeSettings& settings);

@@ -176,7 +176,7 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
   DeleteReplicaRequest request{
       .generation = layout.generation,
       .force = options.is_forced,
-      .ownership_epoch = volume.ownership.FindHolder() == nullptr ? volume.ownership.epoch : 0};
+      .ownership_epoch = volume.ownership.HasHolders() ? 0 : volume.ownership.epoch};
   const Result<MemberResults> results =
       co_await ExcludeWriters(cluster, checked.inspection, members, request);
   if (!results) co_return std::unexpected(results.error());

@@ -9,7 +9,6 @@
 #include "controller/layout_conflict.h"
 #include "controller/member_requests.h"
 #include "controller/move_planner.h"
-#include "controller/read_only_vms.h"
 #include "controller/record_check.h"
 #include "controller/volume_resize.h"
 
@@ -88,17 +87,9 @@ Task<Status> VolumeRepair::Run(bool updates_layout_only) {
     });
     const Survey survey = co_await SurveyStores(context_.cluster.stores,
                                                 context_.cache.GetTopology(), std::move(requests));
-    VolumeStatus vm_status{.record = record_};
-    if (record_.layout.settings.unsettled_handover) {
-      const Status read = co_await ReadReadOnlyVms(context_.cluster.metadata, vm_status);
-      // The handover then stays unsettled, and the rest of the repair continues.
-      if (!read) vm_status.has_read_only_destination = vm_status.has_read_only_source = true;
-    }
     // The topology may change at any co_await, and PlanRepair needs the one that was assessed.
     const Topology& topology = context_.cache.GetTopology();
     VolumeStatus volume = AssessVolume(record_, topology, survey);
-    volume.has_read_only_destination = vm_status.has_read_only_destination;
-    volume.has_read_only_source = vm_status.has_read_only_source;
     for (MemberStatus& member : volume.members) {
       if (full_replica_ids_.contains(member.member.replica_id) ||
           member.member == stalled_learner_) {

@@ -77,6 +77,32 @@ void ParseFields(JsonView json, NodeRecord& record) {
   }
 }
 
+void AddVms(const std::vector<WaitingVm>& vms, const char* field_name, Json& json) {
+  for (const WaitingVm& vm : vms) {
+    json[field_name].push_back({{"volume", vm.volume_name},
+                                {"volume_id", FormatId(vm.volume_id)},
+                                {"process_id", vm.process_id},
+                                {"reason", vm.reason}});
+  }
+}
+
+std::vector<WaitingVm> ParseVms(JsonView json, const char* field_name,
+                                const std::string& gateway_name) {
+  std::vector<WaitingVm> vms;
+  const auto field = FindField(json, field_name);
+  if (!field) return vms;
+  for (const JsonView vm : ParseArray(*field)) {
+    WaitingVm& parsed = vms.emplace_back();
+    parsed.volume_name = ParseString(GetField(vm, "volume"));
+    RequireValid(ValidateName("volume", parsed.volume_name));
+    parsed.volume_id = ParseId(GetField(vm, "volume_id"));
+    parsed.process_id = ParseUnsigned(GetField(vm, "process_id"));
+    parsed.reason = ParseString(GetField(vm, "reason"));
+    parsed.gateway_name = gateway_name;
+  }
+  return vms;
+}
+
 Json FormatFields(const GatewayRecord& record) {
   Json json = {{"name", record.name},
                {"nbd_addresses", record.nbd_addresses},
@@ -85,19 +111,11 @@ Json FormatFields(const GatewayRecord& record) {
   if (!record.legacy_certificate_name.empty()) {
     json["legacy_certificate"] = record.legacy_certificate_name;
   }
-  for (const ReadOnlyVm& vm : record.read_only_vms) {
-    json["read_only_vms"].push_back(
-        {{"volume_id", FormatId(vm.volume_id)}, {"handover_generation", vm.handover_generation}});
-  }
   for (const StalledVolume& volume : record.stalled_volumes) {
     json["stalled_volumes"].push_back({{"volume", volume.volume_name}, {"cause", volume.cause}});
   }
-  for (const WaitingVm& vm : record.waiting_vms) {
-    json["waiting_vms"].push_back({{"volume", vm.volume_name},
-                                   {"volume_id", FormatId(vm.volume_id)},
-                                   {"process_id", vm.process_id},
-                                   {"reason", vm.reason}});
-  }
+  AddVms(record.waiting_vms, "waiting_vms", json);
+  AddVms(record.unmigratable_vms, "unmigratable_vms", json);
   return json;
 }
 
@@ -114,29 +132,14 @@ void ParseFields(JsonView json, GatewayRecord& record) {
     record.legacy_certificate_name = ParseString(*name);
     RequireValid(ValidateName("certificate", record.legacy_certificate_name));
   }
-  if (const auto vms = FindField(json, "read_only_vms")) {
-    for (const JsonView vm : ParseArray(*vms)) {
-      record.read_only_vms.push_back(
-          {ParseId(GetField(vm, "volume_id")), ParseUnsigned(GetField(vm, "handover_generation"))});
-    }
-  }
   if (const auto volumes = FindField(json, "stalled_volumes")) {
     for (const JsonView volume : ParseArray(*volumes)) {
       record.stalled_volumes.push_back({std::string(ParseString(GetField(volume, "volume"))),
                                         std::string(ParseString(GetField(volume, "cause")))});
     }
   }
-  const auto waiting_vms = FindField(json, "waiting_vms");
-  if (!waiting_vms) return;
-  for (const JsonView vm : ParseArray(*waiting_vms)) {
-    WaitingVm& parsed = record.waiting_vms.emplace_back();
-    parsed.volume_name = ParseString(GetField(vm, "volume"));
-    RequireValid(ValidateName("volume", parsed.volume_name));
-    parsed.volume_id = ParseId(GetField(vm, "volume_id"));
-    parsed.process_id = ParseUnsigned(GetField(vm, "process_id"));
-    parsed.reason = ParseString(GetField(vm, "reason"));
-    parsed.gateway_name = record.name;
-  }
+  record.waiting_vms = ParseVms(json, "waiting_vms", record.name);
+  record.unmigratable_vms = ParseVms(json, "unmigratable_vms", record.name);
 }
 
 Json FormatFields(const ProgressRecord& record) {

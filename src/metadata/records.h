@@ -84,11 +84,11 @@ struct GatewayRecord {
   std::vector<std::string> nbd_addresses;  // Each is "HOST:PORT" or "unix:PATH".
   std::string vhost_user_directory;        // Empty if it has none.
   std::vector<WaitingVm> waiting_vms;
-  bool is_vm_list_unsaved = false;  // The last write of gateway/vm_list.h's file failed.
+  bool is_vm_list_unsaved = false;  // The last write of a VM's state file failed.
   // The name in its certificate, if that is of release 0.1. Releases 0.1 and 0.2 leave it empty.
   std::string legacy_certificate_name;
   std::vector<StalledVolume> stalled_volumes;
-  std::vector<ReadOnlyVm> read_only_vms;  // Release 0.2 lists none.
+  std::vector<WaitingVm> unmigratable_vms;  // They have lost their connection to the relay.
 
   bool operator==(const GatewayRecord&) const = default;
 };

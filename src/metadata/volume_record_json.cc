@@ -33,6 +33,7 @@ RateLimit ParseLimit(JsonView json) {
 Json FormatHandover(const Handover& handover) {
   Json json = {{"destination", handover.destination_name}, {"generation", handover.generation}};
   if (handover.adds_grant) json["adds_grant"] = true;
+  if (handover.is_unverified) json["unverified"] = true;
   return json;
 }
 
@@ -40,6 +41,7 @@ Handover ParseHandover(JsonView json) {
   Handover handover{std::string(ParseString(GetField(json, "destination"))),
                     ParseUnsigned(GetField(json, "generation"))};
   if (const auto adds = FindField(json, "adds_grant")) handover.adds_grant = adds->get_bool();
+  if (const auto flag = FindField(json, "unverified")) handover.is_unverified = flag->get_bool();
   return handover;
 }
 

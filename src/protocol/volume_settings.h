@@ -56,10 +56,11 @@ struct VolumeSettings {
   bool is_importing = false;  // Its content is incomplete, and gateways do not export it.
   std::optional<Handover> handover;
   std::vector<std::string> granted_gateways;  // The confined ones that may use the volume. Sorted.
-  // A handover that has ended, until its outcome is known and `granted_gateways` reflects it (see
-  // controller/grant_settlement.h). Absent while `handover` is present.
+  // Only release 0.3 sets it: a handover that has ended, until `granted_gateways` reflects its
+  // outcome. Absent while `handover` is present.
   std::optional<Handover> unsettled_handover;
-  // A detach without force, until it is known which of its grants are in use (the same file).
+  // A detach without force, until it is known which of its grants are in use (see
+  // controller/grant_settlement.h).
   std::optional<GrantRemoval> unsettled_detach;
 
   bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }

@@ -22,7 +22,7 @@ std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster);
 
 // Returns the lines of `volume info`, if the volume has any VM.
 std::string FormatAttachmentDetails(const VolumeStatus& volume);
-// Adds "attachment", "destination" and "waiting_vms".
+// Adds "attachment", "destination", "holders" and "waiting_vms".
 void AddAttachmentFields(const VolumeStatus& volume, Json& fields);
 
 }  // namespace walbd

@@ -14,6 +14,7 @@
 #include "controller/attachment_admin.h"
 #include "controller/grant_settlement.h"
 #include "metadata/gateway_certificates.h"
+#include "metadata/keys.h"
 
 namespace walbd {
 namespace {
@@ -96,6 +97,21 @@ Status RunDetach(ClusterClient& client, const GrantArguments& arguments) {
 
 }  // namespace
 
+// A mistyped or revoked destination would lock every real gateway out.
+Status CheckGatewayExists(ClusterClient& client, const std::string& name) {
+  if (Status valid = ValidateName("gateway", name); !valid) return valid;
+  const Result<KeyValue> entry =
+      client.GetLoop().RunTask(client.GetAccess().metadata.Get(keys::kGatewayPrefix + name));
+  if (!entry) return std::unexpected(entry.error());
+  if (entry->revision == 0)
+    return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
+  const Result<GatewayCertificates> certificates =
+      client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
+  if (!certificates) return std::unexpected(certificates.error());
+  if (certificates->GetAccess(name) != GatewayAccess::kRevoked) return {};
+  return MakeError(ErrorCode::kInvalidArgument, "gateway {} is revoked", name);
+}
+
 Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volume_name,
                                  const std::string& gateway_name) {
   const auto edit = [&](const VolumeStatus& volume, VolumeSettings& settings) -> Status {
@@ -107,8 +123,7 @@ Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volum
           volume_name, settings.handover.value_or(Handover()).destination_name);
     }
     // The grant now outlasts a cancellation of the handover.
-    std::optional<Handover>& handover =
-        settings.handover ? settings.handover : settings.unsettled_handover;
+    std::optional<Handover>& handover = settings.handover;
     if (handover && handover->destination_name == gateway_name) handover->adds_grant = false;
     AddGrant(settings, gateway_name);
     return {};

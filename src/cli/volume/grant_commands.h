@@ -17,4 +17,7 @@ void AddGrantCommands(CommandLine& command_line, CLI::App& volume);
 Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volume_name,
                                  const std::string& gateway_name);
 
+// Fails unless the gateway `name` has registered, and is not revoked.
+Status CheckGatewayExists(ClusterClient& client, const std::string& name);
+
 }  // namespace walbd

@@ -7,9 +7,9 @@
 #include "cli/volume/grant_commands.h"
 #include "cli/volume/settings_format.h"
 #include "cli/volume/settings_options.h"
+#include "controller/assessment.h"
 #include "controller/attachment_admin.h"
-#include "metadata/keys.h"
-#include "protocol/attachment_text.h"
+#include "controller/grant_settlement.h"
 
 namespace walbd {
 namespace {
@@ -17,7 +17,9 @@ namespace {
 struct SettingsArguments {
   std::string name;
   std::string gateway_name;
+  std::string source_name;
   SettingsOptions settings;
+  bool is_unverified = false;
   bool prints_json = false;
   bool is_confirmed = false;
 };
@@ -27,21 +29,6 @@ Status PrintLayout(const Result<VolumeLayout>& layout, const SettingsArguments& 
   if (!layout) return std::unexpected(layout.error());
   PrintValue(*layout, arguments.prints_json, [&text](const VolumeLayout&) { return text + "\n"; });
   return {};
-}
-
-// A mistyped or revoked destination would lock every real gateway out.
-Status CheckGatewayExists(ClusterClient& client, const std::string& name) {
-  if (Status valid = ValidateName("gateway", name); !valid) return valid;
-  const Result<KeyValue> entry =
-      client.GetLoop().RunTask(client.GetAccess().metadata.Get(keys::kGatewayPrefix + name));
-  if (!entry) return std::unexpected(entry.error());
-  if (entry->revision == 0)
-    return MakeError(ErrorCode::kNotFound, "gateway {} does not exist", name);
-  const Result<GatewayCertificates> certificates =
-      client.GetLoop().RunTask(ReadGatewayCertificates(client.GetAccess().metadata));
-  if (!certificates) return std::unexpected(certificates.error());
-  if (certificates->GetAccess(name) != GatewayAccess::kRevoked) return {};
-  return MakeError(ErrorCode::kInvalidArgument, "gateway {} is revoked", name);
 }
 
 Status RunSet(ClusterClient& client, const SettingsArguments& arguments) {
@@ -77,9 +64,11 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
   if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
   return PrintLayout(
       RunAudited(client,
-                 fmt::format("start a handover of volume {} to gateway {}", arguments.name,
+                 fmt::format("start {} handover of volume {} to gateway {}",
+                             arguments.is_unverified ? "an unverified" : "a", arguments.name,
                              arguments.gateway_name),
-                 StartHandover, arguments.name, arguments.gateway_name),
+                 arguments.is_unverified ? StartUnverifiedHandover : StartHandover, arguments.name,
+                 arguments.gateway_name),
       arguments,
       fmt::format("{1} may now open volume {0}, and takes it with its first write.\n"
                   "When one of the two VMs has exited, run: walbd volume handover end {0}",
@@ -89,21 +78,73 @@ Status RunStartHandover(ClusterClient& client, const SettingsArguments& argument
 Status RunEndHandover(ClusterClient& client, const SettingsArguments& arguments) {
   const Result<VolumeLayout> layout = RunAudited(
       client, "end the handover of volume " + arguments.name, EndHandover, arguments.name);
-  if (!layout) return std::unexpected(layout.error());
-  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
-  if (volume && volume->ownership.attachment && volume->ownership.destination) {
-    fmt::print(
-        stderr,
-        "note: neither VM has exited. {} keeps the volume, and {} gets it only if that VM exits "
-        "without another write. Both gateways have a grant until one of the VMs is stopped\n",
-        FormatAttachment(*volume->ownership.attachment),
-        FormatAttachment(volume->ownership.destination->attachment));
-  }
   return PrintLayout(layout, arguments,
                      fmt::format("Volume {} has no open handover", arguments.name));
 }
 
+// Fences only the clients of the failed host, because other hosts may share a read-only volume.
+Status EvacuateVolume(ClusterClient& client, const VolumeLayout& layout,
+                      const SettingsArguments& arguments) {
+  const std::string& name = layout.name;
+  Result<VolumeLayout> changed = RunAudited(
+      client, fmt::format("takeover of volume {} from gateway {}", name, arguments.source_name),
+      DetachVolume, name, DetachOptions{arguments.source_name, /*is_forced=*/true});
+  if (changed && layout.settings.IsHandoverDestination(arguments.source_name)) {
+    changed = RunAudited(client, "end the handover of volume " + name, EndHandover, name);
+  }
+  if (changed && !arguments.gateway_name.empty()) {
+    changed = GrantVolume(client, name, arguments.gateway_name);
+  }
+  return changed ? Status() : std::unexpected(changed.error());
+}
+
+Status RunEvacuation(ClusterClient& client, const SettingsArguments& arguments) {
+  const std::string& source_name = arguments.source_name;
+  Status valid = ValidateName("gateway", source_name);
+  if (valid && !arguments.gateway_name.empty()) {
+    valid = CheckGatewayExists(client, arguments.gateway_name);
+  }
+  if (!valid) return valid;
+  Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
+  if (!cluster) return std::unexpected(cluster.error());
+  // The holders of a volume without a quorum are unknown, so its failure is reported.
+  std::erase_if(cluster->volumes, [&](const VolumeStatus& volume) {
+    return !IsUsedByGateway(volume, source_name) && HasQuorum(volume, CanVote) &&
+           !std::ranges::binary_search(volume.record.layout.settings.granted_gateways, source_name);
+  });
+  valid = cluster->volumes.empty()
+              ? CheckGatewayExists(client, source_name)
+              : Confirm(arguments.is_confirmed,
+                        fmt::format("take {} volumes from gateway '{}', and fence its VMs for good",
+                                    cluster->volumes.size(), source_name));
+  if (!valid) return valid;
+  std::vector<std::string> names;
+  for (const VolumeStatus& volume : cluster->volumes) {
+    const VolumeLayout& layout = volume.record.layout;
+    const Status evacuated =
+        HasQuorum(volume, CanVote)
+            ? EvacuateVolume(client, layout, arguments)
+            : MakeError(ErrorCode::kUnavailable, "its clients are unknown: {}", volume.problem);
+    if (evacuated) {
+      names.push_back(layout.name);
+    } else {
+      fmt::print(stderr, "error: volume {}: {}\n", layout.name, evacuated.error().message);
+    }
+  }
+  if (arguments.prints_json) {
+    PrintJson({{"volumes", names}});
+  } else {
+    for (const std::string& name : names) fmt::print("Took volume {} from {}\n", name, source_name);
+    if (cluster->volumes.empty()) fmt::print("Gateway {} has no volume\n", source_name);
+  }
+  if (names.size() == cluster->volumes.size()) return {};
+  return MakeError(ErrorCode::kUnavailable,
+                   "{} of {} volumes were not taken; run the command again",
+                   cluster->volumes.size() - names.size(), cluster->volumes.size());
+}
+
 Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
+  if (!arguments.source_name.empty()) return RunEvacuation(client, arguments);
   if (Status exists = CheckGatewayExists(client, arguments.gateway_name); !exists) return exists;
   const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.name);
   if (!volume) return std::unexpected(volume.error());
@@ -118,11 +159,11 @@ Status RunTakeover(ClusterClient& client, const SettingsArguments& arguments) {
       TakeOverVolume, arguments.name, arguments.gateway_name);
   if (!layout) return std::unexpected(layout.error());
   const Result<VolumeStatus> result = GetVisibleVolumeStatus(client, arguments.name);
-  if (result && result->ownership.attachment && volume->record.layout.settings.handover) {
+  if (result && result->ownership.HasHolders()) {
     fmt::print(stderr,
-               "note: {0} has the volume, as the destination of the open handover. To fence that "
-               "VM, run `walbd volume handover end {1}` and then this command again\n",
-               FormatAttachment(*result->ownership.attachment), arguments.name);
+               "note: {} keeps the volume, because it is at the destination and has missed no "
+               "write\n",
+               DescribeOwner(*result).value_or(""));
   }
   return PrintLayout(
       layout, arguments,
@@ -159,13 +200,26 @@ void AddSettingsCommands(CommandLine& command_line, CLI::App& volume) {
   CLI::App& start = add_command(
       handover, "start", "Let a second gateway open the volume and take it", RunStartHandover);
   add_command(handover, "end", "Finish or cancel a handover or a takeover", RunEndHandover);
+  start.add_option("--to", arguments->gateway_name, "The destination gateway")
+      ->type_name("GATEWAY")
+      ->required();
+  start.add_flag("--unverified", arguments->is_unverified,
+                 "Admit one migrated or restored guest without checking that its state is current");
   CLI::App& takeover =
-      add_command(volume, "takeover", "Fence a hung host and pass its volume on", RunTakeover);
-  for (CLI::App* command : {&start, &takeover}) {
-    command->add_option("--to", arguments->gateway_name, "The destination gateway")
-        ->type_name("GATEWAY")
-        ->required();
-  }
+      add_command(volume, "takeover", "Fence a hung host and pass its volumes on", RunTakeover);
+  takeover.add_option("--to", arguments->gateway_name, "The destination gateway")
+      ->type_name("GATEWAY");
+  takeover
+      .add_option("--from", arguments->source_name,
+                  "Take all volumes of this gateway, instead of NAME")
+      ->type_name("GATEWAY")
+      ->excludes(takeover.get_option("NAME")->required(false));
+  SetUsageCheck(takeover, [arguments] {
+    if (!arguments->source_name.empty()) return Status();
+    if (arguments->name.empty()) throw CLI::RequiredError("NAME or --from");
+    if (arguments->gateway_name.empty()) throw CLI::RequiredError("--to");
+    return Status();
+  });
   takeover.add_flag("-y,--yes", arguments->is_confirmed, "Do not ask for confirmation");
 }
 

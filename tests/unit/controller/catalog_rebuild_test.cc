@@ -97,7 +97,8 @@ TEST_F(CatalogRebuildTest, VolumeOfAVmIsNotRenamedForAnOutdatedRecord) {
   const VolumeLayout layout = Create("vm").value();
   server_.Restore(snapshot);
   for (const Member& member : layout.members) {
-    GetReplica(member).status.ownership = {.epoch = 1, .attachment = Attachment{"gateway0"}};
+    GetReplica(member).status.ownership = {.epoch = 1,
+                                           .legacy = {.attachment = LegacyAttachment{"gateway0"}}};
   }
   EXPECT_THAT(Rebuild({.volume_ids = {layout.volume_id}}), ElementsAre(kNameConflict));
   ASSERT_TRUE(Await(DeleteVolume(cluster_, "vm")));

@@ -1,0 +1,158 @@
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/audit.h"
+#include "cli/cluster_command.h"
+#include "cli/commands.h"
+#include "cli/status/visible_status.h"
+#include "cli/text_table.h"
+#include "cli/volume/grant_commands.h"
+#include "controller/attachment_admin.h"
+#include "gateway/export_name.h"
+
+namespace walbd {
+namespace {
+
+struct AttachmentArguments {
+  std::string volume_name;
+  CreateAttachmentCommand attachment;
+  bool prints_json = false;
+};
+
+std::string FormatNamedExport(const VolumeLayout& layout, const std::string& name,
+                              bool is_read_only) {
+  return ExportName{.volume_name = layout.name,
+                    .access = is_read_only ? ExportAccess::kReadOnly : ExportAccess::kReadWrite,
+                    .volume_id = layout.volume_id,
+                    .attachment_name = name}
+      .Format();
+}
+
+// The grant follows the record, so that a refused attachment adds none.
+Status RunCreateAttachment(ClusterClient& client, const AttachmentArguments& arguments) {
+  const CreateAttachmentCommand& attachment = arguments.attachment;
+  if (Status exists = CheckGatewayExists(client, attachment.gateway_name); !exists) return exists;
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.volume_name);
+  if (!volume) return std::unexpected(volume.error());
+  const VolumeLayout& layout = volume->record.layout;
+  if (layout.settings.is_importing) {
+    return MakeError(ErrorCode::kConflict, "volume {} is being imported", layout.name);
+  }
+  Status created = RunAudited(client,
+                              fmt::format("create attachment {} of volume {} at gateway {}",
+                                          attachment.name, layout.name, attachment.gateway_name),
+                              RunOwnershipCommand, layout, attachment);
+  if (!created) return created;
+  const Result<VolumeLayout> granted = GrantVolume(client, layout.name, attachment.gateway_name);
+  if (!granted) return std::unexpected(granted.error());
+  const std::string export_name =
+      FormatNamedExport(layout, attachment.name, attachment.is_read_only);
+  if (arguments.prints_json) {
+    PrintJson({{"volume", layout.name},
+               {"name", attachment.name},
+               {"gateway", attachment.gateway_name},
+               {"read_only", attachment.is_read_only},
+               {"export_name", export_name}});
+  } else {
+    fmt::print("Attachment {} of volume {} is the export {} of gateway {}\n", attachment.name,
+               layout.name, export_name, attachment.gateway_name);
+  }
+  return {};
+}
+
+Status RunDeleteAttachment(ClusterClient& client, const AttachmentArguments& arguments) {
+  const std::string& name = arguments.attachment.name;
+  const Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, arguments.volume_name);
+  if (!volume) return std::unexpected(volume.error());
+  Status deleted = RunAudited(
+      client, fmt::format("delete attachment {} of volume {}", name, arguments.volume_name),
+      RunOwnershipCommand, volume->record.layout, DeleteAttachmentCommand{name});
+  if (!deleted) return deleted;
+  if (arguments.prints_json) {
+    PrintJson({{"volume", arguments.volume_name}, {"name", name}});
+  } else {
+    fmt::print("Volume {} has no attachment {}\n", arguments.volume_name, name);
+  }
+  return {};
+}
+
+Result<std::vector<VolumeStatus>> ListSelectedVolumes(ClusterClient& client,
+                                                      const std::string& volume_name) {
+  if (volume_name.empty()) {
+    return GetVisibleClusterStatus(client).transform(
+        [](ClusterStatus cluster) { return std::move(cluster.volumes); });
+  }
+  return GetVisibleVolumeStatus(client, volume_name).transform([](VolumeStatus volume) {
+    return std::vector{std::move(volume)};
+  });
+}
+
+Status RunListAttachments(ClusterClient& client, const AttachmentArguments& arguments) {
+  const auto volumes = ListSelectedVolumes(client, arguments.volume_name);
+  if (!volumes) return std::unexpected(volumes.error());
+  Json elements = Json::array();
+  std::vector<TableRow> rows{{"VOLUME", "NAME", "GATEWAY", "ACCESS", "EXPORT"}};
+  for (const VolumeStatus& volume : *volumes) {
+    const VolumeLayout& layout = volume.record.layout;
+    if (volume.health == Health::kUnavailable) {
+      fmt::print(stderr, "note: volume {} is unavailable, so its attachments may be missing\n",
+                 layout.name);
+    }
+    for (const Holder& holder : volume.ownership.ListHolders()) {
+      if (holder.vm) continue;
+      const std::string export_name = FormatNamedExport(layout, holder.name, holder.is_read_only);
+      elements.push_back({{"volume", layout.name},
+                          {"name", holder.name},
+                          {"gateway", holder.gateway_name},
+                          {"read_only", holder.is_read_only},
+                          {"export_name", export_name}});
+      rows.push_back({layout.name, holder.name, holder.gateway_name,
+                      holder.is_read_only ? "read-only" : "writable", export_name});
+    }
+  }
+  arguments.prints_json ? PrintJson(elements) : fmt::print("{}", FormatTable(rows));
+  return {};
+}
+
+CLI::Option* AddNameOption(CLI::App& command, const std::string& option_name, std::string& value,
+                           const std::string& kind, const std::string& description) {
+  return command.add_option(option_name, value, description)
+      ->check([kind](const std::string& name) {
+        const Status valid = ValidateName(kind, name);
+        return valid ? "" : valid.error().message;
+      });
+}
+
+}  // namespace
+
+void AddAttachmentCommands(CommandLine& command_line) {
+  auto arguments = std::make_shared<AttachmentArguments>();
+  CreateAttachmentCommand& attachment = arguments->attachment;
+  CLI::App& parent = *command_line.GetRoot().add_subcommand(
+      "attachment", "Reserve a volume for a client that has no identifiable process");
+  command_line.AddConfigOption(parent);
+  CLI::App& create = *parent.add_subcommand("create", "Reserve a volume under a name");
+  CLI::App& remove = *parent.add_subcommand("delete", "End an attachment, and fence its client");
+  CLI::App& list = *parent.add_subcommand("list", "List the named attachments");
+  SetClusterAction(command_line, create, arguments, RunCreateAttachment);
+  SetClusterAction(command_line, remove, arguments, RunDeleteAttachment);
+  SetClusterAction(command_line, list, arguments, RunListAttachments);
+  for (CLI::App* command : {&create, &remove, &list}) {
+    AddNameOption(*command, "VOLUME", arguments->volume_name, "volume", "Volume name")
+        ->required(command != &list);
+    if (command != &list) {
+      AddNameOption(*command, "NAME", attachment.name, "attachment", "Attachment name")->required();
+    }
+    AddJsonFlag(*command, arguments->prints_json);
+  }
+  create.add_option("--gateway", attachment.gateway_name, "The gateway that serves the client")
+      ->type_name("GATEWAY")
+      ->required();
+  create.add_flag("--read-only", attachment.is_read_only, "Share the volume with other readers");
+  AddNameOption(create, "--predecessor", attachment.predecessor_name, "attachment",
+                "An attachment that keeps the volume until this one writes")
+      ->type_name("NAME");
+}
+
+}  // namespace walbd
