@@ -80,12 +80,13 @@ Status RunDeleteAttachment(ClusterClient& client, const AttachmentArguments& arg
 Result<std::vector<VolumeStatus>> ListSelectedVolumes(ClusterClient& client,
                                                       const std::string& volume_name) {
   if (volume_name.empty()) {
-    return GetVisibleClusterStatus(client).transform(
-        [](ClusterStatus cluster) { return std::move(cluster.volumes); });
+    Result<ClusterStatus> cluster = GetVisibleClusterStatus(client);
+    if (!cluster) return std::unexpected(cluster.error());
+    return std::move(cluster->volumes);
   }
-  return GetVisibleVolumeStatus(client, volume_name).transform([](VolumeStatus volume) {
-    return std::vector{std::move(volume)};
-  });
+  Result<VolumeStatus> volume = GetVisibleVolumeStatus(client, volume_name);
+  if (!volume) return std::unexpected(volume.error());
+  return std::vector{std::move(*volume)};
 }
 
 Status RunListAttachments(ClusterClient& client, const AttachmentArguments& arguments) {

@@ -139,14 +139,14 @@ std::optional<std::string> FormatRoleSections(const IssueOptions& issue, const s
   return std::nullopt;
 }
 
-struct Holder {
+struct CertificateHolder {
   tls::Subject subject;
   std::optional<std::string> sections;
 };
 
-Result<std::vector<Holder>> ParseHolders(const IssueOptions& issue) {
+Result<std::vector<CertificateHolder>> ParseHolders(const IssueOptions& issue) {
   if (Status valid = CheckRoleOptions(issue); !valid) return std::unexpected(valid.error());
-  std::vector<Holder> holders;
+  std::vector<CertificateHolder> holders;
   std::set<std::string> names;
   for (const std::string& text : issue.holders) {
     const std::string name = text.substr(0, text.find('='));
@@ -157,8 +157,8 @@ Result<std::vector<Holder>> ParseHolders(const IssueOptions& issue) {
     }
     const Result<std::optional<Address>> address = ParseHolderAddress(issue.role, text);
     if (!address) return std::unexpected(address.error());
-    Holder& holder = holders.emplace_back(tls::Subject{issue.role, name},
-                                          FormatRoleSections(issue, name, *address));
+    CertificateHolder& holder = holders.emplace_back(tls::Subject{issue.role, name},
+                                                     FormatRoleSections(issue, name, *address));
     holder.subject.gateway_trust = GetGatewayTrust(issue.reaches_all_volumes);
     // A node's certificate names no host, so no other program accepts it from a server.
     if (*address && issue.role != Role::kNode) holder.subject.hosts = {(*address)->host};
@@ -192,7 +192,7 @@ Status CheckNameIsFree(const fs::path& directory, Role role, const CertificateLi
 }
 
 Status WriteHolder(const Issuer& issuer, const ClusterDirectoryOptions& options,
-                   const Holder& holder, const std::string& cluster_section) {
+                   const CertificateHolder& holder, const std::string& cluster_section) {
   const fs::path directory = options.directory / holder.subject.name;
   const Result<bool> is_new = CreatePrivateDirectory(directory);
   if (!is_new) return std::unexpected(is_new.error());
@@ -264,7 +264,7 @@ Status ValidateEtcdMembers(const std::vector<std::string>& etcd_members) {
 }
 
 Status IssueOptions::Validate() const {
-  const Result<std::vector<Holder>> parsed = ParseHolders(*this);
+  const Result<std::vector<CertificateHolder>> parsed = ParseHolders(*this);
   return parsed ? Status() : std::unexpected(parsed.error());
 }
 
@@ -332,14 +332,14 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
   const Result<Issuer> issuer = Issuer::Load(options.directory);
   if (!issuer) return std::unexpected(issuer.error());
   if (!config) return std::unexpected(config.error());
-  const Result<std::vector<Holder>> holders = ParseHolders(issue);
+  const Result<std::vector<CertificateHolder>> holders = ParseHolders(issue);
   if (!holders) return std::unexpected(holders.error());
   const std::unique_ptr<ClusterClient> client = ConnectForEnrollment(*config, issue);
   Result<CertificateList> list =
       client ? CollectCertificatesForIssue(*client) : ReadCertificateFile(options.directory);
   if (!list) return std::unexpected(list.error());
   const auto check_names = [&]() -> Status {
-    for (const Holder& holder : *holders) {
+    for (const CertificateHolder& holder : *holders) {
       Status is_free = CheckNameIsFree(options.directory / holder.subject.name, issue.role, *list);
       if (!is_free) return is_free;
     }
@@ -347,7 +347,7 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
   };
   if (!client && !issue.is_offline && !check_names()) MergeRecordedCertificates(*config, *list);
   if (Status are_free = check_names(); !are_free) return are_free;
-  const bool reuses_name = std::ranges::any_of(*holders, [&](const Holder& holder) {
+  const bool reuses_name = std::ranges::any_of(*holders, [&](const CertificateHolder& holder) {
     return std::ranges::any_of(kRevocableRoles, [&](Role role) {
       return !list->ListIssued(holder.subject.name, role).empty();
     });
@@ -355,7 +355,7 @@ Status IssueCertificates(const ClusterDirectoryOptions& options, const Result<Co
 
   const std::string cluster_section = FormatClusterSection(
       config->cluster_id, config->initial_format_version, config->etcd.endpoints);
-  for (const Holder& holder : *holders) {
+  for (const CertificateHolder& holder : *holders) {
     const fs::path directory = options.directory / holder.subject.name;
     Status status = WriteHolder(*issuer, options, holder, cluster_section);
     if (status && issue.role != Role::kEtcd) status = RecordReplacement(directory, *list);
