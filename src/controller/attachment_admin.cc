@@ -267,7 +267,7 @@ Task<Result<VolumeLayout>> StartUnverifiedHandover(ClusterAccess cluster, std::s
                                                    std::string destination_name) {
   Catalog catalog(cluster.metadata);
   const Status supported = co_await catalog.RequireFormatVersion(
-      kIntegrityFormatVersion + 1, "`walbd volume handover start --unverified`");
+      kFeatureFormatVersion, "`walbd volume handover start --unverified`");
   if (!supported) co_return std::unexpected(supported.error());
   co_return co_await OpenHandover(cluster, name, destination_name, HandoverKind::kUnverified);
 }

@@ -208,12 +208,12 @@ Task<> Replica::RestartWriterAfterUpgrade() {
 }
 
 bool Replica::AcceptsHolders() const {
-  return core_.context.GetStore().GetFormatVersion() > kIntegrityFormatVersion;
+  return core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion;
 }
 
 // The next epoch converts the ownership record, and records the read-only VMs that are running.
 Task<> Replica::RestartReaderAfterSwitch() {
-  co_await core_.context.GetStore().WaitForFormatVersion(kIntegrityFormatVersion + 1);
+  co_await core_.context.GetStore().WaitForFormatVersion(kFeatureFormatVersion);
   if (core_.metadata.ownership.legacy.has_had_read_only_vm) {
     RestartWriter(RejectionReason::kStaleEpoch);
   }

@@ -15,7 +15,7 @@ namespace walbd::sim {
 namespace {
 
 bool HasSwitched(const NodeHost& node) {
-  return node.IsServing() && node.GetReport().record.format_version > kIntegrityFormatVersion;
+  return node.IsServing() && node.GetReport().record.format_version >= kFeatureFormatVersion;
 }
 
 }  // namespace
