@@ -27,6 +27,7 @@ find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
+find_package(pugixml REQUIRED)
 find_package(simdjson REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(spdlog REQUIRED)
@@ -73,10 +74,12 @@ walbd_add_component(config walbd_controller walbd_gateway walbd_node tomlplusplu
 
 walbd_add_component(launcher walbd_config)
 
+walbd_add_component(hypervisor walbd_config PkgConfig::systemd pugixml::pugixml)
+
 walbd_add_component(load_generator walbd_gateway nlohmann_json::nlohmann_json)
 
-walbd_add_component(cli walbd_admin walbd_launcher walbd_load_generator walbd_metrics CLI11::CLI11
-                    PkgConfig::systemd PkgConfig::zstd)
+walbd_add_component(cli walbd_admin walbd_hypervisor walbd_launcher walbd_load_generator
+                    walbd_metrics CLI11::CLI11 PkgConfig::systemd PkgConfig::zstd)
 
 target_compile_definitions(walbd_cli PRIVATE WALBD_VERSION="${WALBD_VERSION}")
 set_source_files_properties(src/metadata/record_codec.cc PROPERTIES

@@ -19,6 +19,8 @@ walbd_install_output(${CMAKE_INSTALL_DATADIR}/zsh/site-functions _walbd completi
 install(CODE "set(bin_directory [[${CMAKE_INSTALL_BINDIR}]])
               set(source_directory [[${CMAKE_CURRENT_SOURCE_DIR}/systemd]])")
 install(SCRIPT systemd/install_units.cmake)
+install(FILES systemd/vmstate-relay.socket DESTINATION lib/systemd/system
+        RENAME walbd-vmstate-relay.socket)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME walbd.conf)
 install(FILES systemd/machine-scope.conf DESTINATION lib/systemd/system/machine-.scope.d
         RENAME walbd.conf)

@@ -20,6 +20,7 @@ build_packages=(
   libnbd-dev
   libnghttp2-dev
   libprotozero-dev
+  libpugixml-dev
   libreaderwriterqueue-dev
   libroaring-dev
   libsimdjson-dev

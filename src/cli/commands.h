@@ -13,6 +13,8 @@ void AddStatusCommands(CommandLine& command_line);
 void AddNodeCommands(CommandLine& command_line);
 // `walbd gateway remove`. It follows AddServerCommands.
 void AddGatewayCommands(CommandLine& command_line);
+// `walbd vmstate-relay` and `walbd domain ...`.
+void AddHypervisorCommands(CommandLine& command_line);
 // `walbd catalog rebuild`.
 void AddCatalogCommands(CommandLine& command_line);
 // `walbd completion`, and the hidden commands that complete a word and print the man page.

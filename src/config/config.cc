@@ -163,6 +163,11 @@ class SectionReader {
     });
     gateway.state_directory = SelectStateDirectory(gateway);
     table.ReadString("state_directory", StorePath(gateway.state_directory));
+    gateway.relay_directory = SelectRelayDirectory(gateway);
+    table.ReadString("relay_directory", [&](const std::string& text) {
+      gateway.relay_directory = directory_ / text;
+      return ValidatePublishedPath(gateway.relay_directory);
+    });
     table.ReadInteger("threads", gateway.thread_count, 1, 256);
     table.ReadBoolean("connection_per_volume", gateway.connection_per_volume);
   }
@@ -175,6 +180,13 @@ class SectionReader {
     const bool is_writable = ::access(directory_.c_str(), W_OK) == 0;
     return is_writable || gateway.vhost_user_directory.empty() ? directory_.native()
                                                                : gateway.vhost_user_directory;
+  }
+
+  static std::string SelectRelayDirectory(const GatewayOptions& gateway) {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+    if (const char* unit_directory = std::getenv("WALBD_RELAY_DIRECTORY")) return unit_directory;
+    const std::string path = fs::path(gateway.state_directory) / kRelayDirectoryName;
+    return ValidatePublishedPath(path) ? path : "";
   }
 
   TomlReader::StringVisitor StorePath(std::string& path) const {

@@ -25,6 +25,8 @@ struct MetricsConfig {
   bool exports_volume_series = false;
 };
 
+// The default `relay_directory`, inside `state_directory`.
+inline constexpr const char* kRelayDirectoryName = "relay";
 inline constexpr uint16_t kDefaultStorePort = 7400;
 inline constexpr const char* kDefaultNbdAddress = "unix:/run/walbd/nbd.sock";
 // The default credentials, beside the configuration file.

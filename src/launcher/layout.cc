@@ -14,6 +14,7 @@
 #include "config/config_text.h"
 #include "config/files.h"
 #include "config/toml_reader.h"
+#include "gateway/relay_protocol.h"
 #include "launcher/nbd_port.h"
 
 namespace walbd {
@@ -31,7 +32,12 @@ uint32_t GetEtcdPortCount(const DevLayout& layout) {
 std::string GetControllerName(uint32_t index) { return fmt::format("controller{}", index); }
 std::string GetNodeName(uint32_t index) { return fmt::format("node{}", index); }
 std::string GetGatewayName(uint32_t index) { return fmt::format("gateway{}", index); }
+std::string GetRelayName(uint32_t index) { return fmt::format("relay{}", index); }
 std::string GetStoreFileName(uint32_t index) { return fmt::format("store{}.img", index); }
+
+bool FitsUnixSocket(const fs::path& path) {
+  return path.native().size() < sizeof(sockaddr_un::sun_path);
+}
 
 std::string GetAddress(const DevLayout& layout, uint32_t port_index) {
   return FormatHostPort(kHost, layout.base_port + port_index);
@@ -134,8 +140,7 @@ uint32_t DevLayout::GetPortCount() const {
 }
 
 bool DevLayout::FitsNbdSocket(uint32_t gateway_index) const {
-  const fs::path path = directory / GetGatewayName(gateway_index) / "nbd.sock";
-  return path.native().size() < sizeof(sockaddr_un::sun_path);
+  return FitsUnixSocket(directory / GetGatewayName(gateway_index) / "nbd.sock");
 }
 
 std::vector<ProcessSpec> DevProcesses::ListAll() const {
@@ -227,6 +232,12 @@ DevProcesses ListDevProcesses(const DevLayout& layout) {
   }
   for (uint32_t index = 0; index < layout.gateway_count; ++index) {
     processes.clients.push_back(make_spec(GetGatewayName(index), "gateway"));
+    const fs::path shared_directory =
+        layout.directory / GetGatewayName(index) / kRelayDirectoryName;
+    if (!FitsUnixSocket(shared_directory / relay::kQemuSocketName)) continue;
+    processes.clients.push_back({GetRelayName(index),
+                                 layout.directory / GetRelayName(index),
+                                 {executable, "vmstate-relay", "--directory", shared_directory}});
   }
   return processes;
 }
@@ -256,6 +267,10 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
     if (fs::exists(config_path)) continue;
     if (Status status = WriteTextFile(config_path, config); !status) return status;
     created_paths.push_back(config_path);
+  }
+  for (uint32_t index = 0; index < layout.gateway_count; ++index) {
+    const fs::path directory = layout.directory / GetRelayName(index);
+    if (fs::create_directory(directory)) created_paths.push_back(directory);
   }
   return has_issued ? UpdateCertificateFiles(layout.directory) : Status();
 }

@@ -51,7 +51,7 @@ struct DevLayout {
 struct DevProcesses {
   std::vector<ProcessSpec> etcd;
   std::vector<ProcessSpec> nodes;
-  std::vector<ProcessSpec> clients;  // The controllers and the gateways.
+  std::vector<ProcessSpec> clients;  // The controllers, the gateways and their relays.
 
   std::vector<ProcessSpec> ListAll() const;
 };

@@ -167,11 +167,11 @@ Result<ProcessSpec> FindProcess(const DevLayout& layout, const std::string& name
   const std::vector<ProcessSpec> specs = ListDevProcesses(layout).ListAll();
   const auto spec = std::ranges::find(specs, name, &ProcessSpec::name);
   if (spec != specs.end()) return *spec;
-  return MakeError(ErrorCode::kNotFound, "'{}' has no process '{}'; it has {}, {}, {} and {}",
-                   layout.directory.string(), name, FormatNames("etcd", layout.etcd_member_count),
-                   FormatNames("controller", layout.controller_count),
-                   FormatNames("node", layout.node_count),
-                   FormatNames("gateway", layout.gateway_count));
+  return MakeError(
+      ErrorCode::kNotFound, "'{}' has no process '{}'; it has {}, {}, {}, {} and {}",
+      layout.directory.string(), name, FormatNames("etcd", layout.etcd_member_count),
+      FormatNames("controller", layout.controller_count), FormatNames("node", layout.node_count),
+      FormatNames("gateway", layout.gateway_count), FormatNames("relay", layout.gateway_count));
 }
 
 }  // namespace

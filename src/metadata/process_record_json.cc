@@ -107,6 +107,7 @@ Json FormatFields(const GatewayRecord& record) {
   Json json = {{"name", record.name},
                {"nbd_addresses", record.nbd_addresses},
                {"vhost_user_directory", record.vhost_user_directory}};
+  if (!record.relay_directory.empty()) json["relay_directory"] = record.relay_directory;
   if (record.is_vm_list_unsaved) json["vm_list_unsaved"] = true;
   if (!record.legacy_certificate_name.empty()) {
     json["legacy_certificate"] = record.legacy_certificate_name;
@@ -125,6 +126,9 @@ void ParseFields(JsonView json, GatewayRecord& record) {
     record.nbd_addresses.emplace_back(ParseString(address));
   }
   record.vhost_user_directory = ParseString(GetField(json, "vhost_user_directory"));
+  if (const auto directory = FindField(json, "relay_directory")) {
+    record.relay_directory = ParseString(*directory);
+  }
   if (const auto unsaved = FindField(json, "vm_list_unsaved")) {
     record.is_vm_list_unsaved = unsaved->get_bool();
   }

@@ -89,6 +89,7 @@ struct GatewayRecord {
   std::string legacy_certificate_name;
   std::vector<StalledVolume> stalled_volumes;
   std::vector<WaitingVm> unmigratable_vms;  // They have lost their connection to the relay.
+  std::string relay_directory;              // Empty if it has none.
 
   bool operator==(const GatewayRecord&) const = default;
 };

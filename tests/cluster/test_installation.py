@@ -13,7 +13,7 @@ from harness.hypervisor import LIBVIRT_ROOT
 from harness.processes import run_command, start_child, stop_child
 
 REPOSITORY = Path(__file__).parents[2]
-ROLES = ("node", "gateway", "controller")
+ROLES = ("node", "gateway", "controller", "vmstate-relay")
 NOBODY_ID = 65534
 
 
@@ -116,7 +116,8 @@ def test_package_adds_the_sockets_to_the_apparmor_profile_of_libvirt(executable,
     for _ in range(2):
         run_script("postinst", "configure")
     assert local_rules.read_text().count("walbd") == 1
-    for path in ("/run/walbd/nbd.sock", "/var/lib/walbd-vhost-user/*.sock", "/srv/other"):
+    for path in ("/run/walbd/nbd.sock", "/run/walbd-relay/vmstate.sock",
+                 "/var/lib/walbd-vhost-user/*.sock", "/srv/other"):
         assert f"({path})" in get_compiled_rules()
     run_script("postrm", "purge")
     assert "walbd" not in get_compiled_rules() and "(/srv/other)" in get_compiled_rules()

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "config/shell_quoting.h"
 #include "gateway/disk_serial.h"
+#include "hypervisor/vmstate_object.h"
 
 namespace walbd {
 namespace {
@@ -84,6 +85,10 @@ std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_byte
   }
   std::ranges::transform(words, words.begin(), QuoteShellWord);
   return fmt::format("{}\n", fmt::join(words, " "));
+}
+
+std::string FormatVmstateArguments(const std::string& relay_address) {
+  return "-object " + QuoteShellWord(FormatVmstateObject(relay_address));
 }
 
 std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device) {

@@ -29,6 +29,9 @@ struct DiskAttachment {
 std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
                                 QemuVersion qemu_version = {});
 
+// Returns the arguments of the dbus-vmstate object, quoted for a POSIX shell.
+std::string FormatVmstateArguments(const std::string& relay_address);
+
 // Returns a <disk> element. `target_device` is its name in the domain, such as "vdb".
 std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device);
 

@@ -12,6 +12,8 @@
 #include "cli/volume/commands.h"
 #include "config/files.h"
 #include "gateway/vhost_user/socket_directory.h"
+#include "hypervisor/domain_xml.h"
+#include "hypervisor/vmstate_object.h"
 #include "io/clock.h"
 
 namespace walbd {
@@ -30,10 +32,11 @@ struct AttachArguments {
   std::string qemu_version;
   uint64_t memory_bytes = 0;
   ExportAccess access = ExportAccess::kReadWrite;
+  bool prints_vmstate = false;
 };
 
-Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
-                                           const std::string& export_name) {
+Result<std::string> CreateExportSocket(const GatewayRecord& gateway,
+                                       const std::string& export_name) {
   if (gateway.vhost_user_directory.empty()) {
     return MakeError(
         ErrorCode::kUnsupported,
@@ -42,25 +45,44 @@ Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
   }
   const auto path = vhost_user::GetSocketPath(gateway.vhost_user_directory, export_name);
   if (!path) return std::unexpected(path.error());
-  if (::mknod(path->c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST) {
-    return MakeFileError("create", *path);
+  return RequestVhostUserSocket(*path, gateway.name).transform([&] { return path->native(); });
+}
+
+// QEMU does not start if the object's socket is missing.
+Result<std::string> FindRelayAddress(const GatewayRecord& gateway) {
+  if (gateway.relay_directory.empty()) {
+    return MakeError(ErrorCode::kUnsupported, "gateway '{}' has no relay_directory; upgrade it",
+                     gateway.name);
   }
-  const TimePoint deadline = ReadClock() + kSocketTimeout;
-  for (std::error_code error; !std::filesystem::is_socket(*path, error);) {
-    if (ReadClock() > deadline) {
-      return MakeError(ErrorCode::kTimeout,
-                       "'{}' has not become a socket within {} s: is gateway '{}' running on this "
-                       "host?",
-                       path->native(), kSocketTimeout / 1s, gateway.name);
-    }
-    std::this_thread::sleep_for(1ms);
+  const auto path = std::filesystem::path(gateway.relay_directory) / relay::kQemuSocketName;
+  if (std::error_code error; std::filesystem::is_socket(path, error)) {
+    return FormatRelayAddress(gateway.relay_directory);
   }
-  return path->native();
+  return MakeError(ErrorCode::kUnavailable,
+                   "no relay has created '{}' on this host; start `walbd vmstate-relay`",
+                   path.native());
+}
+
+Result<std::string> FindRelayAddress(ClusterClient& client, const AttachArguments& arguments) {
+  Catalog catalog(client.GetAccess().metadata);
+  const auto layout = client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
+  if (!layout) return std::unexpected(layout.error());
+  const Result<GatewayRecord> gateway = client.FindGateway(arguments.gateway_name, *layout);
+  if (!gateway) return std::unexpected(gateway.error());
+  return FindRelayAddress(*gateway);
+}
+
+Status PrintVmstateObject(ClusterClient& client, const AttachArguments& arguments) {
+  const Result<std::string> address = FindRelayAddress(client, arguments);
+  if (!address) return std::unexpected(address.error());
+  fmt::print("{}", arguments.format == "libvirt" ? FormatVmstateElement(*address)
+                                                 : FormatVmstateArguments(*address) + "\n");
+  return {};
 }
 
 Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& disk) {
   if (disk.front_end == FrontEnd::kVhostUser) {
-    const Result<std::string> path = RequestVhostUserSocket(gateway, disk.GetExportName());
+    const Result<std::string> path = CreateExportSocket(gateway, disk.GetExportName());
     if (!path) return std::unexpected(path.error());
     return Address{.unix_path = *path};
   }
@@ -90,6 +112,7 @@ QemuVersion ChooseQemuVersion(const AttachArguments& arguments) {
 }
 
 Status RunAttachArguments(ClusterClient& client, const AttachArguments& arguments) {
+  if (arguments.prints_vmstate) return PrintVmstateObject(client, arguments);
   const FrontEnd front_end = arguments.front_end == "nbd" ? FrontEnd::kNbd : FrontEnd::kVhostUser;
   const Result<DiskAttachment> disk = PrepareAttachment(
       client, arguments.name, arguments.gateway_name, front_end, arguments.access);
@@ -101,6 +124,13 @@ Status RunAttachArguments(ClusterClient& client, const AttachArguments& argument
     if (!linked) return linked;
   }
   const bool is_libvirt = arguments.format == "libvirt";
+  if (!is_libvirt && arguments.memory_bytes != 0) {
+    if (const Result<std::string> address = FindRelayAddress(client, arguments)) {
+      fmt::print("{} ", FormatVmstateArguments(*address));
+    } else {
+      fmt::print(stderr, "note: this VM cannot migrate or be saved: {}\n", address.error().message);
+    }
+  }
   fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
                               : FormatQemuArguments(*disk, arguments.memory_bytes,
                                                     ChooseQemuVersion(arguments)));
@@ -135,7 +165,11 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
                      "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(command, arguments->access);
   AddSizeOption(command, "--memory", arguments->memory_bytes,
-                "For qemu: also give the guest this much shared memory, such as 4G");
+                "For qemu: also print this much shared memory, such as 4G, and the vmstate object");
+  command
+      .add_flag("--vmstate", arguments->prints_vmstate,
+                "Print only the object that a VM needs once, to migrate or be saved")
+      ->excludes("--memory");
   SetUsageCheck(command, [arguments]() -> Status {
     if (arguments->memory_bytes == 0 || arguments->memory_bytes >= kMinMemoryBytes) return {};
     return MakeError(ErrorCode::kInvalidArgument,
@@ -150,6 +184,23 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
       });
   command.add_option("--target", arguments->target_device, "For libvirt: the disk's device name")
       ->capture_default_str();
+}
+
+Status RequestVhostUserSocket(const std::filesystem::path& path, const std::string& gateway_name) {
+  if (::mknod(path.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST) {
+    return MakeFileError("create", path);
+  }
+  const TimePoint deadline = ReadClock() + kSocketTimeout;
+  for (std::error_code error; !std::filesystem::is_socket(path, error);) {
+    if (ReadClock() > deadline) {
+      return MakeError(ErrorCode::kTimeout,
+                       "'{}' has not become a socket within {} s: is gateway '{}' running on this "
+                       "host?",
+                       path.native(), kSocketTimeout / 1s, gateway_name);
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return {};
 }
 
 void AddAccessFlags(CLI::App& command, ExportAccess& access) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "base/result.h"
@@ -20,5 +21,8 @@ void AddAccessFlags(CLI::App& command, ExportAccess& access);
 Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::string& volume_name,
                                          const std::string& gateway_name, FrontEnd front_end,
                                          ExportAccess access = ExportAccess::kReadWrite);
+
+// Asks the gateway `gateway_name` of this host for the vhost-user socket `path`, and waits for it.
+Status RequestVhostUserSocket(const std::filesystem::path& path, const std::string& gateway_name);
 
 }  // namespace walbd
