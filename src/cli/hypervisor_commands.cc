@@ -46,8 +46,17 @@ Status RunLibvirtHook(const CommandLine& command_line, std::string_view operatio
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
   if (operation == "prepare") return CreateDomainSockets(command_line, xml);
   if (operation != "migrate" && operation != "restore") return {};
-  return AddMarkedVmstateObject(xml).transform(
-      [](const std::string& edited_xml) { fmt::print("{}", edited_xml); });
+  const Result<std::string> edited_xml = AddMarkedVmstateObject(xml);
+  if (!edited_xml) return std::unexpected(edited_xml.error());
+  fmt::print("{}", *edited_xml);
+  return {};
+}
+
+Status RunEnableVmstate(const HypervisorArguments& arguments) {
+  Status enabled = EnableVmstate(arguments.connection_uri, arguments.domain,
+                                 std::filesystem::absolute(arguments.relay_directory));
+  if (enabled) fmt::print("Domain {} can migrate and be saved\n", arguments.domain);
+  return enabled;
 }
 
 }  // namespace
@@ -70,11 +79,7 @@ void AddHypervisorCommands(CommandLine& command_line) {
   enable.add_option("--connect", arguments->connection_uri, "libvirt's URI (default: virsh's)");
   enable.add_option("--relay-directory", arguments->relay_directory, "The relay's directory")
       ->capture_default_str();
-  command_line.SetAction(enable, [arguments] {
-    return EnableVmstate(arguments->connection_uri, arguments->domain,
-                         std::filesystem::absolute(arguments->relay_directory))
-        .transform([&] { fmt::print("Domain {} can migrate and be saved\n", arguments->domain); });
-  });
+  command_line.SetAction(enable, [arguments] { return RunEnableVmstate(*arguments); });
 
   CLI::App& hook = *domain.add_subcommand(
       "hook", "Handle an event of libvirt's QEMU hook, with the domain's XML on stdin");

@@ -39,7 +39,9 @@ class Virsh {
   }
 
   Result<bool> IsListed(const std::string& uuid, const std::vector<std::string>& command) const {
-    return Run(command).transform([&](const std::string& list) { return list.contains(uuid); });
+    const Result<std::string> list = Run(command);
+    if (!list) return std::unexpected(list.error());
+    return list->contains(uuid);
   }
 
   Status ExecuteQmp(const std::string& uuid, const char* name, nlohmann::json arguments) const {
@@ -75,9 +77,8 @@ Status ConnectRunningDomain(const Virsh& virsh, const std::string& uuid,
 
 Status EditPersistentDomain(const Virsh& virsh, const std::string& uuid,
                             const std::string& address) {
-  const Result<std::string> xml =
-      virsh.Run({"dumpxml", uuid, "--inactive", "--security-info"})
-          .and_then([&](const std::string& text) { return AddVmstateObject(text, address); });
+  Result<std::string> xml = virsh.Run({"dumpxml", uuid, "--inactive", "--security-info"});
+  if (xml) xml = AddVmstateObject(*xml, address);
   if (!xml) return std::unexpected(xml.error());
   if (xml->empty()) return {};
   const FileDescriptor file(::memfd_create("domain.xml", 0));  // virsh inherits it.

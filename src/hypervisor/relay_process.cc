@@ -11,6 +11,7 @@
 #include <csignal>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -97,6 +98,15 @@ Result<Result<std::string>> CallGateway(const fs::path& directory, std::string_v
   return Result<std::string>(MakeError(ErrorCode::kConflict, "{}", reply->substr(offset)));
 }
 
+// Returns the gateway's copy of the token, if the gateway is still absent after it has been read.
+// An arrived token that the gateway has not read yet is newer than that copy.
+std::optional<std::string> ReadSavedToken(const fs::path& directory, uint32_t process_id) {
+  if (::access(GetTokenPath(directory, process_id).c_str(), F_OK) == 0) return std::nullopt;
+  Result<std::string> token = ReadTextFile(GetSavedTokenPath(directory, process_id));
+  if (!token || !IsListenerAbsent(directory / kGatewaySocketName)) return std::nullopt;
+  return std::move(*token);
+}
+
 }  // namespace
 
 Result<std::shared_ptr<RelayProcess>> RelayProcess::Open(const fs::path& directory,
@@ -147,6 +157,9 @@ Result<std::string> RelayProcess::FetchToken() const {
   while (true) {
     const auto reply = CallGateway(directory_, kSaveRequest, process_id_, deadline);
     if (reply) return *reply;
+    if (reply.error().code == ErrorCode::kNotFound) {
+      if (std::optional<std::string> token = ReadSavedToken(directory_, process_id_)) return *token;
+    }
     if (ReadClock() + kReconnectInterval >= deadline) {
       return MakeError(ErrorCode::kUnavailable, "the gateway has not answered within {} s: {}",
                        kSaveReplyTimeout / 1s, reply.error().message);

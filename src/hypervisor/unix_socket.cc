@@ -23,7 +23,10 @@ Result<FileDescriptor> OpenUnixSocket(const std::filesystem::path& path, int fla
   // Linux gives the file that bind creates this mode.
   if (!socket.IsValid() || ::fchmod(socket.Get(), S_IRUSR | S_IWUSR) != 0 ||
       attach(socket.Get(), endpoints->front().GetAddress(), endpoints->front().size) != 0) {
-    return MakeFileError(action, path);
+    const bool is_refused = errno == ECONNREFUSED;
+    std::unexpected<Error> error = MakeFileError(action, path);
+    if (is_refused) error.error().code = ErrorCode::kNotFound;
+    return error;
   }
   return socket;
 }
@@ -32,7 +35,7 @@ Result<FileDescriptor> OpenUnixSocket(const std::filesystem::path& path, int fla
 
 Result<FileDescriptor> ListenOnUnixSocket(const std::filesystem::path& path) {
   if (std::error_code error; std::filesystem::is_socket(path, error)) {
-    if (ConnectToUnixSocket(path)) {
+    if (!IsListenerAbsent(path)) {
       return MakeError(ErrorCode::kConflict, "another process listens on '{}'", path.native());
     }
     ::unlink(path.c_str());
@@ -44,6 +47,11 @@ Result<FileDescriptor> ListenOnUnixSocket(const std::filesystem::path& path) {
 
 Result<FileDescriptor> ConnectToUnixSocket(const std::filesystem::path& path) {
   return OpenUnixSocket(path, SOCK_NONBLOCK, ::connect, "connect to");
+}
+
+bool IsListenerAbsent(const std::filesystem::path& path) {
+  const Result<FileDescriptor> socket = ConnectToUnixSocket(path);
+  return !socket && socket.error().code == ErrorCode::kNotFound;
 }
 
 Result<std::string> ExchangeLine(const std::filesystem::path& path, std::string_view request,

@@ -19,6 +19,9 @@ Result<FileDescriptor> ListenOnUnixSocket(const std::filesystem::path& path);
 // Returns a non-blocking socket. Fails at once if the listener is absent or its backlog is full.
 Result<FileDescriptor> ConnectToUnixSocket(const std::filesystem::path& path);
 
+// Whether no process listens on `path`. It is false for a listener that is paused or overloaded.
+bool IsListenerAbsent(const std::filesystem::path& path);
+
 // Sends one line on a new connection, and returns the reply's line. Neither has its newline.
 Result<std::string> ExchangeLine(const std::filesystem::path& path, std::string_view request,
                                  size_t max_reply_size, TimePoint deadline);

@@ -58,7 +58,7 @@ class BugShown(Exception):
     """The script ran to its verdict, which is that the bug exists."""
 
 
-def run_script(name, walbd_path):
+def run_script(name, walbd_path, *arguments):
     environment = dict(
         os.environ,
         PYTHONPATH=str(DIRECTORY / "helpers"),
@@ -71,7 +71,7 @@ def run_script(name, walbd_path):
     command = ["unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit $?']
     command += ["init", "timeout", str(TIMEOUT_SECONDS), sys.executable, "-B"]
     return subprocess.run(
-        [*command, DIRECTORY / f"{name}.py"],
+        [*command, DIRECTORY / f"{name}.py", *arguments],
         env=environment,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,

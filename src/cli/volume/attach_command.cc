@@ -45,7 +45,9 @@ Result<std::string> CreateExportSocket(const GatewayRecord& gateway,
   }
   const auto path = vhost_user::GetSocketPath(gateway.vhost_user_directory, export_name);
   if (!path) return std::unexpected(path.error());
-  return RequestVhostUserSocket(*path, gateway.name).transform([&] { return path->native(); });
+  const Status created = RequestVhostUserSocket(*path, gateway.name);
+  if (!created) return std::unexpected(created.error());
+  return path->native();
 }
 
 // QEMU does not start if the object's socket is missing.
