@@ -10,17 +10,20 @@
 //                 tests it with LOCK_SH), and only then answers QEMU.
 //   PID.token     The argument of QEMU's `Load`. The relay creates it by a rename before it sends
 //                 "load". The gateway removes it once the process's file has its content.
+//   PID.saved     The gateway's copy of the current token, absent while the process has a
+//                 vhost-user device. It answers `GetAll` only while gateway.sock refuses
+//                 connections, because a running gateway must give up the token's version.
 //
 // A connection to gateway.sock carries one request line and one reply line:
 //
-//   "save PID"  For `GetAll` of a running guest. The reply is "ok TOKEN" or "error MESSAGE". If the
-//               gateway does not answer, `GetAll` fails. TOKEN is "" while the process is incoming.
+//   "save PID"  For `GetAll`. The reply is "ok TOKEN" or "error MESSAGE". If the gateway does not
+//               answer, `GetAll` fails.
 //   "load PID"  For `Load`. The reply is "ok " or "error MESSAGE", within kLoadTimeout. If the
 //               gateway does not answer, `Load` succeeds: the gateway reads PID.token before it
 //               serves that process, and the guest's first request is checked instead.
 //
 // A destination calls `GetAll` too, before `Load`. That call must not fail because of an outage, so
-// the relay answers it by itself if the process has `-incoming` and has not called `Load` yet.
+// it succeeds without the gateway if the process has `-incoming` and has not called `Load` yet.
 
 #include <fmt/format.h>
 
@@ -54,6 +57,11 @@ inline std::filesystem::path GetLockPath(const std::filesystem::path& directory,
 inline std::filesystem::path GetTokenPath(const std::filesystem::path& directory,
                                           uint32_t process_id) {
   return directory / fmt::format("{}.token", process_id);
+}
+
+inline std::filesystem::path GetSavedTokenPath(const std::filesystem::path& directory,
+                                               uint32_t process_id) {
+  return directory / fmt::format("{}.saved", process_id);
 }
 
 }  // namespace walbd::relay
