@@ -8,10 +8,11 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kRefusedWriterPollInterval = 50ms;
 constexpr Duration kCatchUpPollInterval = 1ms;
 constexpr Duration kCatchUpProgressTimeout = 50ms;
 constexpr Duration kCatchUpTimeout = Export::kAttachRetryTimeout / 4;
+
+bool IsExclusiveWriter(ClientAccess access) { return access.is_exclusive && !access.is_read_only; }
 
 }  // namespace
 
@@ -21,9 +22,11 @@ Export::Views::Views(Export& volume_export)
                  owner.rate_limits_->LoadBuckets(owner.layout_.volume_id)),
       read_only(owner.loop_, restricted),
       announced_size_bytes(owner.writer_->GetSize()) {
-  restricted.SetWriteCondition([&conditions = owner.vm_conditions_](TimePoint now) {
-    return !conditions.may_write || conditions.may_write(now);
-  });
+  // The relay lets the guest run if the gateway is too slow to answer its `Load`.
+  if (owner.is_awaiting_token_) {
+    restricted.SetHoldCondition(
+        [this] { return owner.is_awaiting_token_ && owner.guest_->HasTokenArrived(); });
+  }
   read_only.ApplySettings({.is_read_only = true});
 }
 
@@ -64,7 +67,32 @@ void Export::EndAttachment(Callback<Status> done) {
   update_timer_.Defer();
 }
 
-void Export::AddHandle(uint64_t handle_id, bool is_read_only, bool is_observer,
+void Export::LoadGuest(Callback<Status> done) {
+  FinishLoad({});
+  if (!writer_ || on_attachment_ended_) return done({});
+  on_guest_loaded_ = std::move(done);
+  is_awaiting_token_ = false;
+  HolderRequest request = guest_->GetRequest();
+  if (request.origin == GuestOrigin::kKnown) {
+    writer_->LoadGuest(std::move(request.guest), [this] { FinishLoad({}); });
+  } else if (request.origin == GuestOrigin::kIncoming) {
+    FinishLoad({});  // The session of a vhost-user disk, which has no connection.
+  } else {
+    Abort({ErrorCode::kPermissionDenied,
+           fmt::format("the migrated or restored guest has no record of using volume {}",
+                       layout_.name)});
+  }
+}
+
+void Export::FinishLoad(Status status) {
+  if (on_guest_loaded_) std::exchange(on_guest_loaded_, nullptr)(std::move(status));
+}
+
+std::optional<GuestState> Export::SaveGuest() {
+  return writer_ ? std::optional(writer_->SaveGuest()) : std::nullopt;
+}
+
+void Export::AddHandle(uint64_t handle_id, ClientAccess access,
                        Callback<Result<ExportInfo>> on_attached) {
   if (CountClients() >= kMaxConnectionCount) {
     loop_.CountEvent("gateway.connection_limit");
@@ -73,18 +101,12 @@ void Export::AddHandle(uint64_t handle_id, bool is_read_only, bool is_observer,
                           kMaxConnectionCount));
     return;
   }
-  // Update applies the volume's setting, because the attach may bring a newer one than etcd's.
-  if (!views_ && !is_read_only && !layout_.settings.is_read_only) AllowWrites();
-  handles_.emplace(handle_id, Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout,
-                                     is_read_only, is_observer});
+  handles_.emplace(handle_id,
+                   Handle{std::move(on_attached), loop_.GetTime() + kAttachRetryTimeout, access});
   if (!writer_) CreateWriter();
   drain_timer_.Stop();
   catch_up_.reset();
   update_timer_.Defer();
-}
-
-void Export::AllowWrites() {
-  if (!std::exchange(has_had_writable_handle_, true) && writer_) writer_->AllowWrites();
 }
 
 void Export::RemoveHandle(uint64_t handle_id) {
@@ -98,15 +120,19 @@ void Export::AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
   const auto handle = handles_.extract(handle_id);
   if (!handle) return;
   WALBD_CHECK(views_.has_value());
-  const bool is_read_only = handle.mapped().is_read_only;
-  const bool is_observer = handle.mapped().is_observer;
+  const ClientAccess access = handle.mapped().access;
   auto volume = std::make_unique<RestrictedVolume::ClientView>(
-      views_->restricted, is_read_only ? views_->read_only : views_->restricted, is_observer);
-  for (const Connection& existing : connections_) existing.connection->OnConnectionAdded();
+      views_->restricted, access.is_read_only ? views_->read_only : views_->restricted);
+  for (const Connection& existing : connections_) {
+    if (IsExclusiveWriter(access) && IsExclusiveWriter(existing.access)) {
+      existing.connection->Close();
+    }
+    existing.connection->OnConnectionAdded();
+  }
   std::unique_ptr<ExportConnection> connection =
       create_connection({loop_, *volume, *this, meter_, memory_}, std::move(stream));
   volume->SetRevocationCheck(std::bind_front(&ExportConnection::IsRevoked, connection.get()));
-  connections_.push_back({std::move(connection), is_read_only, std::move(volume), is_observer});
+  connections_.push_back({std::move(connection), access, std::move(volume)});
   connections_.back().connection->SetCloseNotifier(std::move(notifier));
   for (const Connection& entry : connections_) entry.connection->CloseIfPeerClosed();
   update_timer_.Defer();
@@ -131,7 +157,8 @@ void Export::Abort(const Error& error) {
   attach_timer_.Stop();
   connections_.clear();
   FailHandles(error, TimePoint::max());
-  is_attachment_recorded_ = is_ending_record_ = false;
+  FinishLoad(std::unexpected(error));
+  is_ending_record_ = false;
   if (on_attachment_ended_) std::exchange(on_attachment_ended_, nullptr)(std::unexpected(error));
   update_timer_.Defer();
 }
@@ -165,13 +192,6 @@ size_t Export::CountClients() const {
   return handles_.size() + std::ranges::count_if(connections_, is_open);
 }
 
-size_t Export::CountWritableConnections() const {
-  return std::ranges::count_if(connections_, [](const Connection& entry) {
-    return !entry.is_read_only && !entry.connection->IsClosed() &&
-           !entry.connection->HasPeerClosed();
-  });
-}
-
 void Export::ReportActivity(VolumeActivity& activity) {
   if (!writer_) return;
   const ExportSample sample = GetSample();
@@ -193,41 +213,28 @@ void Export::CreateWriter() {
   attach_timer_.Stop();
   WriterOptions options;
   options.layout = layout_;
-  options.vm = clients_.vm;
-  options.is_read_only = !has_had_writable_handle_ && !clients_.vm;
-  options.serves_read_only_vms = clients_.is_read_only;
-  options.resumes_attachment = vm_conditions_.resumes_attachment;
-  options.requires_handover = vm_conditions_.requires_handover;
-  options.excludes_plain_source = vm_conditions_.excludes_plain_source;
-  options.handover_generation = vm_conditions_.handover_generation;
-  options.known_writer_session_id = vm_conditions_.known_writer_session_id;
-  options.switchover_rule = vm_conditions_.switchover_rule;
-  options.may_lose_record_extensions = vm_conditions_.may_lose_record_extensions;
-  options.has_cluster_switched = vm_conditions_.has_cluster_switched;
-  options.fenced_handover_generation = vm_conditions_.fenced_handover_generation;
-  options.on_attachment_recorded = [this] {
-    is_attachment_recorded_ = true;
-    callbacks_.on_attachment_recorded();
-  };
+  if (clients_.vm) {
+    options.holder = guest_->GetRequest();
+    is_awaiting_token_ = options.holder->origin == GuestOrigin::kIncoming;
+    options.save_guest = [this](GuestState guest, Callback<Status> done) {
+      is_awaiting_token_ = false;  // The VM has joined.
+      done(guest_->SaveGuest(std::move(guest)));
+    };
+  } else if (clients_.HasHolder()) {
+    options.holder = HolderRequest{.name = clients_.attachment_name};
+  }
   options.on_attached = [this] {
     spdlog::info("volume {}: attached", layout_.name);
     views_.emplace(*this);
     update_timer_.Defer();
   };
-  options.on_stopped = [this](const Error& error) {
-    if (views_) {
-      loop_.CountEvent("gateway.session_lost");
-      Abort(Error(error));
-    } else {
-      OnAttachRefused(Error(error));
-    }
-  };
+  options.on_stopped = [this](const Error& error) { OnWriterStopped(Error(error)); };
   options.on_layout_doubtful = [this] { callbacks_.on_layout_doubtful(); };
   options.on_layout_changed = [this] { UpdateLayout(writer_->GetLayout()); };
   options.has_abandoned_request = [this] {
     return std::ranges::any_of(connections_, [](const Connection& entry) {
       // After NBD_CMD_DISC, a connection stays open although its client has closed it.
-      return !entry.is_read_only && entry.connection->HasOutstandingWrite() &&
+      return !entry.access.is_read_only && entry.connection->HasOutstandingWrite() &&
              (entry.connection->IsClosed() || entry.connection->HasPeerClosed());
     });
   };
@@ -242,10 +249,18 @@ void Export::CreateWriter() {
   writer_ = create_writer_(std::move(options));
 }
 
-void Export::OnAttachRefused(const Error& error) {
+void Export::OnWriterStopped(const Error& error) {
+  const RefusalReason reason = writer_->GetRefusalReason();
+  if (guest_) guest_->RecordRefusal(reason);
+  if (views_) {
+    loop_.CountEvent("gateway.session_lost");
+    return Abort(error);
+  }
   loop_.CountEvent("gateway.attach_refused");
   writer_.reset();
-  FailHandles(error, loop_.GetTime());
+  const bool is_final = reason != RefusalReason::kNone && error.code != ErrorCode::kConflict;
+  FailHandles(error, is_final ? TimePoint::max() : loop_.GetTime());
+  FinishLoad(std::unexpected(error));
   // The random part separates gateways that compete for the volume.
   const Duration delay = attach_backoff_.TakeDelay();
   if (!on_attachment_ended_) {
@@ -263,33 +278,14 @@ void Export::FailHandles(const Error& error, TimePoint deadline) {
 }
 
 void Export::CompleteHandles() {
-  for (auto position = handles_.begin(); position != handles_.end();) {
-    Handle& handle = position->second;
-    if (!handle.on_attached) {
-      ++position;
-      continue;
-    }
-    ExportInfo info = DescribeExport(layout_, handle.is_read_only);
-    const bool is_first_writer = !info.is_read_only && !has_had_writable_handle_ && !clients_.vm;
-    if (Status allowed = is_first_writer ? writer_->CheckWritesAllowed() : Status(); !allowed) {
-      if (loop_.GetTime() < handle.retry_deadline) {
-        update_timer_.StartOrKeepEarlier(kRefusedWriterPollInterval);
-        ++position;
-      } else {
-        Callback<Result<ExportInfo>> on_attached = std::move(handle.on_attached);
-        position = handles_.erase(position);
-        on_attached(std::unexpected(std::move(allowed.error())));
-      }
-      continue;
-    }
-    info.is_attachment_recorded = is_attachment_recorded_;
-    info.last_writer_session_id = writer_->GetLastWriterSessionId();
-    if (clients_.vm) info.writable_connection_count = CountWritableConnections();
+  for (auto& [handle_id, handle] : handles_) {
+    if (!handle.on_attached) continue;
+    ExportInfo info = DescribeExport(layout_, {});
     // A connection that was advertised as read-only stays so if the volume becomes writable.
-    handle.is_read_only = info.is_read_only;
-    if (!handle.is_read_only) AllowWrites();
+    info.is_read_only |= handle.access.is_read_only || writer_->IsReadOnlyHolder();
+    info.has_single_connection = handle.access.is_exclusive;
+    handle.access.is_read_only = info.is_read_only;
     std::exchange(handle.on_attached, nullptr)(info);
-    ++position;
   }
 }
 
@@ -303,25 +299,9 @@ void Export::ApplyLayout() {
   }
 }
 
-void Export::CloseObserversIfAlone() {
-  const auto is_observer = [](const auto& entry) { return entry.second.is_observer; };
-  const auto is_observer_or_closed = [](const Connection& entry) {
-    return entry.is_observer || entry.connection->IsClosed();
-  };
-  if (!clients_.is_read_only || CountClients() == 0 ||
-      !std::ranges::all_of(handles_, is_observer) ||
-      !std::ranges::all_of(connections_, is_observer_or_closed)) {
-    return;
-  }
-  CloseConnections();
-  FailHandles({ErrorCode::kConflict,
-               fmt::format("the last read-only VM has closed volume {}", layout_.name)},
-              TimePoint::max());
-}
-
 void Export::CancelAbandonedRequests() {
   for (const Connection& entry : connections_) {
-    if (entry.connection->IsClosed() && (clients_.vm || entry.is_read_only)) {
+    if (entry.connection->IsClosed() && (clients_.vm || entry.access.is_read_only)) {
       entry.volume->CancelQueuedRequests();
     }
   }
@@ -333,7 +313,6 @@ void Export::Update() {
     views_->restricted.SetLimitsSuspended(std::ranges::any_of(
         connections_, &ExportConnection::IsInSwitchover, &Connection::connection));
   }
-  CloseObserversIfAlone();
   CancelAbandonedRequests();
   if (views_) CompleteHandles();
   std::erase_if(connections_, [](const Connection& entry) {
@@ -350,6 +329,7 @@ void Export::Update() {
     update_timer_.Start(kCatchUpPollInterval);
     return;
   }
+  FinishLoad({});
   if (views_) spdlog::info("volume {}: detached", layout_.name);
   on_attachment_ended_ ? EndRecord() : std::exchange(callbacks_.on_finished, nullptr)();
 }
@@ -357,12 +337,11 @@ void Export::Update() {
 void Export::EndRecord() {
   is_ending_record_ = true;
   views_.reset();
-  if (vm_conditions_.fenced_handover_generation != 0) writer_.reset();  // Its options lack that.
   if (!writer_) CreateWriter();
   writer_->EndAttachment([this] {
     writer_.reset();
     drain_timer_.Stop();
-    is_attachment_recorded_ = is_ending_record_ = false;
+    is_ending_record_ = false;
     std::exchange(on_attachment_ended_, nullptr)({});
     update_timer_.Defer();
   });

@@ -12,6 +12,7 @@
 #include "base/backoff.h"
 #include "gateway/export_connection.h"
 #include "gateway/export_provider.h"
+#include "gateway/guest_record.h"
 #include "gateway/restricted_volume.h"
 #include "writer/writer.h"
 
@@ -22,24 +23,22 @@ using WriterFactory = std::function<std::unique_ptr<Writer>(WriterOptions)>;
 
 // The clients that share a session. By default they are all the plain clients of the volume.
 struct SessionClients {
-  std::optional<VmIdentity> vm;  // The one VM that may write.
-  bool is_read_only = false;     // Read-only VMs, which must not share with a client that writes.
+  // The next three identify a VM's disk.
+  std::optional<VmIdentity> vm;
+  uint8_t disk_number = 0;
+  bool is_read_only = false;
+  std::string attachment_name;
 
+  bool HasHolder() const { return vm || !attachment_name.empty(); }
   auto operator<=>(const SessionClients&) const = default;
 };
 
-// See WriterOptions.
-struct VmConditions {
-  bool resumes_attachment = false;
-  bool requires_handover = false;
-  bool excludes_plain_source = false;
-  std::optional<uint64_t> handover_generation;
-  std::optional<uint64_t> known_writer_session_id;
-  SwitchoverRule switchover_rule = SwitchoverRule::kNone;
-  bool may_lose_record_extensions = false;
-  bool has_cluster_switched = false;
-  uint64_t fenced_handover_generation = 0;
-  WriteCondition may_write;  // Optional. See RestrictedVolume::SetWriteCondition.
+// How one client uses a session.
+struct ClientAccess {
+  bool is_read_only = false;
+  bool is_observer = false;  // It reads beside the session's holder, and is not that holder.
+  // Its connection closes the earlier ones that have this flag, unless either is read-only.
+  bool is_exclusive = false;
 };
 
 struct ExportSample {
@@ -64,8 +63,6 @@ class Export : private ExportConnection::Owner {
     Callback<> on_finished;
     // See WriterOptions::on_layout_doubtful.
     std::move_only_function<void()> on_layout_doubtful;
-    // See WriterOptions::on_attachment_recorded. Runs once for each writer of the export.
-    std::move_only_function<void()> on_attachment_recorded;
   };
 
   // How long a refused attach is retried: the previous owner's release may still be in transit.
@@ -82,8 +79,13 @@ class Export : private ExportConnection::Owner {
          std::shared_ptr<RateLimitCache> rate_limits, VolumeLayout layout, SessionClients clients,
          Callbacks callbacks);
 
-  // `conditions` applies to the writers that the export creates from now on.
-  void SetVmConditions(VmConditions conditions) { vm_conditions_ = std::move(conditions); }
+  // A VM's session needs it before any other call.
+  void SetGuestRecord(std::shared_ptr<GuestRecord> guest) { guest_ = std::move(guest); }
+  // Passes the state that a token has left in the GuestRecord to the writer, if there is one.
+  // `done` runs when the VM has joined or is refused, possibly inside this call.
+  void LoadGuest(Callback<Status> done);
+  // See Writer::SaveGuest. Returns nothing if there is no writer.
+  std::optional<GuestState> SaveGuest();
   // Whether the writer is attached, and will serve a new connection.
   bool IsServing() const { return views_ && !on_attachment_ended_; }
   // Closes every connection, ends the VM's record and then the session. No handle may be added.
@@ -91,10 +93,8 @@ class Export : private ExportConnection::Owner {
   void EndAttachment(Callback<Status> done);
 
   // `on_attached` runs from the event loop. If it reports an error, the handle has been removed.
-  // At kMaxConnectionCount it runs inside this call, with kConflict. A client with
-  // `is_observer` does not prolong a session of read-only VMs.
-  void AddHandle(uint64_t handle_id, bool is_read_only, bool is_observer,
-                 Callback<Result<ExportInfo>> on_attached);
+  // At kMaxConnectionCount it runs inside this call, with kConflict.
+  void AddHandle(uint64_t handle_id, ClientAccess access, Callback<Result<ExportInfo>> on_attached);
   // Both ignore an unknown `handle_id`. AddConnection also removes the handle.
   void RemoveHandle(uint64_t handle_id);
   void AddConnection(uint64_t handle_id, std::unique_ptr<Stream> stream,
@@ -114,8 +114,7 @@ class Export : private ExportConnection::Owner {
   struct Handle {
     Callback<Result<ExportInfo>> on_attached;  // Null once it has run.
     TimePoint retry_deadline;
-    bool is_read_only = false;
-    bool is_observer = false;
+    ClientAccess access;
   };
 
   // The writer, as the connections see it.
@@ -131,9 +130,8 @@ class Export : private ExportConnection::Owner {
 
   struct Connection {
     std::unique_ptr<ExportConnection> connection;
-    bool is_read_only = false;
+    ClientAccess access;
     std::unique_ptr<RestrictedVolume::ClientView> volume;
-    bool is_observer = false;
     bool is_started = false;
   };
 
@@ -145,27 +143,21 @@ class Export : private ExportConnection::Owner {
   };
 
   void OnConnectionStateChanged() override { update_timer_.Defer(); }
-  bool IsAttachmentRecorded() const override { return is_attachment_recorded_; }
-  bool HasOpenHandover() const override { return layout_.settings.handover.has_value(); }
   void OnSlowRequest(const std::string& description) override;
 
   // Returns the number of handles and open connections.
   size_t CountClients() const;
-  size_t CountWritableConnections() const;
   // A wait for the rate limit is no stall.
   bool IsStalled() const;
   void ReportActivity(VolumeActivity& activity);
-  void AllowWrites();
   void CreateWriter();
-  void OnAttachRefused(const Error& error);
+  void OnWriterStopped(const Error& error);
+  void FinishLoad(Status status);
   // Removes the handles whose retry deadline is at most `deadline`.
   void FailHandles(const Error& error, TimePoint deadline);
-  // Runs the `on_attached` of the waiting handles. Requires `views_`. A writable handle that would
-  // end a read-only session waits until its retry deadline, and then fails alone.
+  // Runs the `on_attached` of the waiting handles. Requires `views_`.
   void CompleteHandles();
   void ApplyLayout();
-  // Closes the observers of a session of read-only VMs that has no other client.
-  void CloseObserversIfAlone();
   // Drops the queued requests of closed connections, which would keep the volume attached. Those of
   // a plain writer still run, because it may close its connection right after NBD_CMD_DISC.
   void CancelAbandonedRequests();
@@ -181,9 +173,9 @@ class Export : private ExportConnection::Owner {
   VolumeLayout layout_;
   const SessionClients clients_;
   Callbacks callbacks_;
-  bool has_had_writable_handle_ = false;
-  VmConditions vm_conditions_;
-  bool is_attachment_recorded_ = false;
+  std::shared_ptr<GuestRecord> guest_;  // Null unless the session is a VM's.
+  bool is_awaiting_token_ = false;      // The writer serves the reads of an incoming VM unchecked.
+  Callback<Status> on_guest_loaded_;    // Set while LoadGuest runs.
   Callback<Status> on_attachment_ended_;  // Set while EndAttachment runs.
   bool is_ending_record_ = false;
   absl::btree_map<uint64_t, Handle> handles_;

@@ -18,10 +18,6 @@ namespace walbd {
 // Whether a closed connection means that the VM has removed its disk.
 enum class Disconnection : uint8_t {
   kInterrupted,  // The VM still has the disk, and may reconnect at any time.
-  // Like kInterrupted. The guest was resumed under an open handover, has written, has begun no
-  // pre-copy since, and runs. So no destination has its state.
-  kInterruptedAfterResume,
-  kUnpluggedUnlessReconnected,
   kUnplugged,
 };
 
@@ -45,9 +41,6 @@ class ExportConnection {
     // The connection has closed, the last request of a closed or draining connection has completed,
     // or IsInSwitchover has changed.
     virtual void OnConnectionStateChanged() = 0;
-    // Whether the replicas' record names the connection's VM by now.
-    virtual bool IsAttachmentRecorded() const = 0;
-    virtual bool HasOpenHandover() const = 0;
     virtual void OnSlowRequest(const std::string& description) = 0;
   };
 

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/task.h"
+#include "gateway/device_record.h"
 #include "gateway/export_connection.h"
 #include "gateway/export_name.h"
 #include "protocol/layout.h"
@@ -19,28 +20,32 @@ struct ExportInfo {
   uint64_t size_bytes = 0;
   // For the front end to advertise. The volume itself fails writes with kReadOnly.
   bool is_read_only = false;
-  bool has_open_handover = false;
-  // Only ExportHandle::GetInfo sets the fields below.
-  bool is_attachment_recorded = false;   // The replicas' record names the client's VM.
-  uint64_t last_writer_session_id = 0;   // See Writer::GetLastWriterSessionId.
-  size_t writable_connection_count = 0;  // Connections that the client's VM already has open.
+  bool has_single_connection = false;  // A new connection of the client closes the previous one.
+  uint64_t volume_id = 0;
+  std::string unverified_destination_name;  // Of an open handover with `is_unverified`.
+};
+
+// What a VM that has lost its volume gets instead. See nbd::FencedResponder.
+struct FencedExport {
+  ExportInfo info;
+  bool fails_requests = false;
 };
 
 struct ExportClient {
   std::string export_name;  // Untrusted. See ExportName.
   uint32_t process_id = 0;  // See Stream::GetPeerProcessId.
   bool is_vhost_user = false;
-  bool has_completed_requests = false;  // Some back end has served its guest before.
-  bool has_started_queues = false;      // If false, `has_completed_requests` is unknown.
-  bool has_lost_pages = false;          // See vhost_user::Device::HasLostPages.
-  // The volume of that name which a running read-only VM has read through this gateway, or 0.
-  uint64_t read_only_vm_volume_id = 0;
+  bool has_completed_requests = false;  // Some back end has served its guest's device before.
 };
 
-inline ExportInfo DescribeExport(const VolumeLayout& layout, bool has_read_only_suffix) {
+inline ExportInfo DescribeExport(const VolumeLayout& layout, const ExportName& name) {
+  const Handover handover = layout.settings.handover.value_or(Handover());
   return {.size_bytes = layout.size_bytes,
-          .is_read_only = has_read_only_suffix || layout.settings.is_read_only,
-          .has_open_handover = layout.settings.handover.has_value()};
+          .is_read_only = name.IsReadOnly() || layout.settings.is_read_only,
+          .has_single_connection =
+              name.is_single || (name.volume_id != 0 && name.access != ExportAccess::kLive),
+          .volume_id = layout.volume_id,
+          .unverified_destination_name = handover.is_unverified ? handover.destination_name : ""};
 }
 
 // Whether `error` of ExportProvider::Open is a denial of access or an ownership conflict.
@@ -76,12 +81,22 @@ class ExportProvider {
   // kConflict if another client has it, and with kPermissionDenied if this one may not.
   virtual Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) = 0;
   // Follows a failed Open of an NBD client. If that is the reconnect of a VM that has lost the
-  // volume, returns what to advertise on a connection that serves only flushes.
-  virtual std::optional<ExportInfo> AdmitForFlushes(const ExportClient& /*client*/) { return {}; }
-  // Whether `client` is a VM that the volume stays attached to, even while its queues are stopped.
-  virtual bool HasAttachment(const ExportClient& /*client*/) const { return false; }
-  // Whether an earlier client of `process_id` had ExportClient::has_lost_pages.
-  virtual bool HasLostPages(uint32_t /*process_id*/) const { return false; }
+  // volume, returns what to serve instead.
+  virtual std::optional<FencedExport> AdmitFencedVm(const ExportClient& /*client*/) { return {}; }
+
+  // The remaining functions are for vhost-user clients, whose export names are valid.
+
+  // Precedes the connection's first message. The record may be null.
+  virtual Result<std::unique_ptr<DeviceRecord>> OpenDeviceRecord(const ExportClient& /*client*/) {
+    return nullptr;
+  }
+  // Reports that a device has begun its handshake. `info` is from GetInfo. An error refuses it.
+  virtual Status AddDevice(const ExportClient& /*client*/, const ExportInfo& /*info*/) { return {}; }
+  // Whether the device should have a session although none of its queues has started.
+  virtual bool AttachesWhileStopped(const ExportClient& /*client*/,
+                                    const ExportInfo& /*info*/) const {
+    return false;
+  }
   // Reports a connection of `client` that has closed before ExportHandle::Serve.
   virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}
 };

@@ -78,7 +78,7 @@ class ExportRouter::Handle final : public ExportHandle {
     });
   }
 
-  void SetInfo(ExportInfo info) { info_ = info; }
+  void SetInfo(ExportInfo info) { info_ = std::move(info); }
   ExportInfo GetInfo() const override { return info_; }
 
   void SetCloseHandler(std::function<void(Disconnection)> on_closed) override {
@@ -144,7 +144,7 @@ Task<Result<ExportInfo>> ExportRouter::GetInfo(ExportClient client) {
   if (!name) co_return std::unexpected(name.error());
   Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
-  co_return DescribeExport(*layout, name->IsReadOnly());
+  co_return DescribeExport(*layout, *name);
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient client) {
@@ -152,26 +152,28 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   if (!name) co_return std::unexpected(name.error());
   Result<VolumeLayout> layout = co_await LookUpLayout(*name);
   if (!layout) co_return std::unexpected(std::move(layout.error()));
-  SessionClients session = SelectSession(*layout, name->access);
-  const bool is_beside_vm = SelectSession(*layout, ExportAccess::kLive).vm.has_value();
+  if (!name->attachment_name.empty()) {
+    OpenRequest request{.layout = std::move(*layout),
+                        .session = {.attachment_name = name->attachment_name},
+                        .access = {.is_read_only = name->IsReadOnly(), .is_exclusive = true}};
+    co_return co_await OpenSession(std::move(request));
+  }
+  const SessionClients session = SelectSession(*layout, name->access);
+  const bool is_beside_vm = SelectSession(*layout, ExportAccess::kLive).HasHolder();
   // QEMU reconnects by itself, and would own the volume when the observed VM starts again.
   const bool is_live_disk =
       name->access == ExportAccess::kLive && (client.is_vhost_user || name->volume_id != 0);
-  if (is_live_disk && !is_beside_vm && !session.is_read_only) {
+  if (is_live_disk && !is_beside_vm) {
     co_return MakeError(
         ErrorCode::kConflict,
         "a --live disk needs a VM that has volume {} on this gateway; use --read-only without one",
         name->volume_name);
   }
-  // A disconnected read-only VM could not join a new plain session.
-  if (client.read_only_vm_volume_id == layout->volume_id && !HasAttachedSession(*layout) &&
-      (name->IsReadOnly() || layout->settings.is_read_only)) {
-    session.is_read_only = true;
-  }
   OpenRequest request{.layout = std::move(*layout),
                       .session = session,
-                      .is_read_only = name->IsReadOnly() || session.is_read_only,
-                      .is_observer = session.vm.has_value() || is_live_disk};
+                      .access = {.is_read_only = name->IsReadOnly() || session.HasHolder(),
+                                 .is_observer = session.HasHolder(),
+                                 .is_exclusive = name->is_single}};
   Result<std::unique_ptr<ExportHandle>> handle = co_await OpenSession(std::move(request));
   if (!handle && name->access == ExportAccess::kReadOnly && is_beside_vm) {
     handle.error().message += fmt::format(
@@ -204,19 +206,15 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
   ExportWorker& worker = *workers_[route.worker_index];
   const uint64_t handle_id = route.last_request_id;
 
-  request.vm_conditions.may_lose_record_extensions = has_integrity_format_ == false;
-  request.vm_conditions.has_cluster_switched = has_integrity_format_ == true;
   Future<OpenResult> attached;
-  auto add_handle = [name = key.first, handle_id, is_read_only = request.is_read_only,
-                     is_observer = request.is_observer, conditions = request.vm_conditions,
+  auto add_handle = [name = key.first, handle_id, access = request.access,
                      done = MakeWorkerCallback(worker, attached)](Export& volume_export) mutable {
-    if (!is_observer) volume_export.SetVmConditions(conditions);
-    if (is_observer && !volume_export.IsServing()) {
+    if (access.is_observer && !volume_export.IsServing()) {
       done({MakeError(ErrorCode::kConflict, "the VM of volume {} is not connected", name)});
       volume_export.RemoveHandle(handle_id);  // An export that was just created ends.
     } else {
       volume_export.AddHandle(
-          handle_id, is_read_only, is_observer,
+          handle_id, access,
           [&volume_export, done = std::move(done)](Result<ExportInfo> info) mutable {
             done({std::move(info), volume_export.IsServing()});
           });
@@ -236,41 +234,54 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenReques
   co_return std::move(handle);
 }
 
-Task<Status> ExportRouter::EndAttachment(ExportName name, VmIdentity vm,
-                                         std::optional<VolumeLayout> known_layout,
-                                         VmConditions conditions) {
+Task<Status> ExportRouter::EndAttachment(std::string volume_name, SessionKey session,
+                                         std::shared_ptr<GuestRecord> guest,
+                                         std::optional<VolumeLayout> known_layout) {
   // The replicas decide on the grant, because a restored record may lack it.
-  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name, std::move(known_layout));
-  if (Status same = layout ? CheckVolumeId(*layout, name.volume_id) : Status(); !same) {
+  Result<VolumeLayout> layout = co_await LookUpName(volume_name, std::move(known_layout));
+  if (Status same = layout ? CheckVolumeId(*layout, session.volume_id) : Status(); !same) {
     layout = std::unexpected(std::move(same.error()));
   }
   if (!layout) {
-    const Result<bool> is_deleted = co_await catalog_.HasTombstone(name.volume_id);
+    const Result<bool> is_deleted = co_await catalog_.HasTombstone(session.volume_id);
     co_return is_deleted.value_or(false) ? Status() : std::unexpected(std::move(layout.error()));
   }
   AttachLimiter::Permit permit(attach_limiter_);
   co_await permit.WaitUntilAdmitted();
-  OpenRequest request{.layout = std::move(*layout), .session = {.vm = vm}};
-  Route& route = AddRoute({name.volume_name, {name.volume_id, request.session}}, request.layout);
+  OpenRequest request{
+      .layout = std::move(*layout), .session = session.clients, .guest = std::move(guest)};
+  Route& route = AddRoute({volume_name, session}, request.layout);
   route.has_attached = false;
   Future<Status> ended;
   PostToRoute(route, std::move(request),
-              [conditions = std::move(conditions),
-               done = MakeWorkerCallback(*workers_[route.worker_index], ended)](
-                  Export& volume_export) mutable {
-                if (conditions.fenced_handover_generation != 0)
-                  volume_export.SetVmConditions(conditions);
-                volume_export.EndAttachment(std::move(done));
-              });
+              [done = MakeWorkerCallback(*workers_[route.worker_index], ended)](
+                  Export& volume_export) mutable { volume_export.EndAttachment(std::move(done)); });
   co_return co_await ended;
 }
 
-void ExportRouter::AbortSession(const ExportName& name, const VmIdentity& vm, Error error) {
-  const SessionKey session{name.volume_id, {.vm = vm}};
-  const auto route = routes_.find(RouteKey(name.volume_name, session));
-  if (route == routes_.end()) return;
-  PostToExport(*workers_[route->second.worker_index], session,
-               [error = std::move(error)](Export& volume_export) { volume_export.Abort(error); });
+template <typename T>
+Task<T> ExportRouter::CallExport(RouteKey key, Callback<Export&, Callback<T>> function) {
+  const auto route = routes_.find(key);
+  if (route == routes_.end()) co_return T();
+  ExportWorker& worker = *workers_[route->second.worker_index];
+  Future<T> result;
+  worker.Post([session = key.second, function = std::move(function),
+               done = MakeWorkerCallback(worker, result)](ExportTable& table) mutable {
+    Export* volume_export = table.FindExport(session);
+    volume_export != nullptr ? function(*volume_export, std::move(done)) : done(T());
+  });
+  co_return co_await result;
+}
+
+Task<Status> ExportRouter::LoadGuest(std::string volume_name, SessionKey session) {
+  return CallExport<Status>({std::move(volume_name), std::move(session)}, &Export::LoadGuest);
+}
+
+Task<std::optional<GuestState>> ExportRouter::SaveGuest(std::string volume_name,
+                                                        SessionKey session) {
+  return CallExport<std::optional<GuestState>>(
+      {std::move(volume_name), std::move(session)},
+      [](Export& volume_export, auto done) { done(volume_export.SaveGuest()); });
 }
 
 Task<> ExportRouter::CloseExports() {
@@ -349,7 +360,7 @@ SessionClients ExportRouter::SelectSession(const VolumeLayout& layout, ExportAcc
     const auto& [volume_id, clients] = key.second;
     if (volume_id != layout.volume_id || !route.has_attached) continue;
     const bool is_reader = access == ExportAccess::kReadOnly || layout.settings.is_read_only;
-    if (access == ExportAccess::kLive || (is_reader && !clients.vm)) return clients;
+    if (access == ExportAccess::kLive || (is_reader && (!clients.HasHolder() || clients.is_read_only))) return clients;
   }
   return {};
 }
@@ -371,16 +382,12 @@ void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
   ExportWorker& worker = *workers_[route.worker_index];
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
   ExportTable::OpenRequest table_request{
-      .layout = std::move(request.layout), .clients = request.session, .rate_limits = rate_limits_};
+      .layout = std::move(request.layout), .clients = request.session, .rate_limits = rate_limits_, .guest = std::move(request.guest)};
   table_request.on_removed = BindToRouter(worker, [this, key, request_id = route.last_request_id] {
     OnExportRemoved(key, request_id);
   });
   table_request.on_layout_doubtful =
       BindToRouter(worker, [this, &worker, key] { tasks_.Spawn(RefreshLayout(worker, key)); });
-  if (request.on_attachment_recorded) {
-    table_request.on_attachment_recorded =
-        BindToRouter(worker, std::move(request.on_attachment_recorded));
-  }
   worker.Post([table_request = std::move(table_request), function = std::move(function)](
                   ExportTable& table) mutable { function(table.Open(std::move(table_request))); });
 }

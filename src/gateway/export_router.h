@@ -26,7 +26,7 @@ Status CheckVolumeId(const VolumeLayout& layout, uint64_t expected_id);
 // A session stays with its worker while it has an export there. Only that worker's thread touches
 // the export, and only the router's thread touches the router.
 //
-// Its ExportProvider functions serve clients that are not VMs. VmTracker serves VMs.
+// Its ExportProvider functions serve clients that are not VMs. VmRegistry serves VMs.
 class ExportRouter final : public ExportProvider {
  public:
   // How long a lookup of an attached volume waits for the catalog before it uses the known layout.
@@ -35,10 +35,8 @@ class ExportRouter final : public ExportProvider {
   struct OpenRequest {
     VolumeLayout layout;
     SessionClients session;
-    bool is_read_only = false;  // Of this handle.
-    bool is_observer = false;   // The open fails unless `session` is serving a VM.
-    VmConditions vm_conditions;
-    std::function<void()> on_attachment_recorded;  // Runs on the router's thread.
+    ClientAccess access;  // An observer's open fails unless `session` is serving its holder.
+    std::shared_ptr<GuestRecord> guest;  // Of a VM's own client.
   };
 
   // `store` and `workers` outlive the router. If `confined_name` is not empty, the router offers
@@ -56,16 +54,15 @@ class ExportRouter final : public ExportProvider {
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name, bool may_be_cached = true);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   bool HasAttachedSession(const VolumeLayout& layout) const;
-  // Makes one attempt to end the record of `vm`, which has no handle and opens none meanwhile.
-  // `name.volume_id` is nonzero. Returns success if the volume has been deleted, or if its replicas
-  // do not grant it to this gateway. `known_layout` is used while the catalog is unreachable.
-  Task<Status> EndAttachment(ExportName name, VmIdentity vm,
-                             std::optional<VolumeLayout> known_layout,
-                             VmConditions conditions = {});
-  // Ends the session of `vm`, if there is one, and drops its requests. The attachment stays.
-  void AbortSession(const ExportName& name, const VmIdentity& vm, Error error);
-  // Sets whether the cluster has kIntegrityFormatVersion, for the sessions that start from now on.
-  void SetHasIntegrityFormat(bool has_format) { has_integrity_format_ = has_format; }
+  // Makes one attempt to remove the holder of `session`, a VM that has no handle and opens none
+  // meanwhile. Returns success if the volume has been deleted, or if its replicas do not grant it
+  // to this gateway. `known_layout` is used while the catalog is unreachable.
+  Task<Status> EndAttachment(std::string volume_name, SessionKey session,
+                             std::shared_ptr<GuestRecord> guest,
+                             std::optional<VolumeLayout> known_layout);
+  // Both call the function of the session's Export, and do nothing if there is none.
+  Task<Status> LoadGuest(std::string volume_name, SessionKey session);
+  Task<std::optional<GuestState>> SaveGuest(std::string volume_name, SessionKey session);
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.
@@ -94,6 +91,9 @@ class ExportRouter final : public ExportProvider {
   Task<VolumeLayout> FindNewestSessionLayout(VolumeLayout layout);
   // Selects the session that a client which is no VM joins.
   SessionClients SelectSession(const VolumeLayout& layout, ExportAccess access) const;
+  // Returns what `function` passes to its callback on the worker's thread, or T() without an export.
+  template <typename T>
+  Task<T> CallExport(RouteKey key, Callback<Export&, Callback<T>> function);
   Route& AddRoute(const RouteKey& key, const VolumeLayout& layout);
   // Runs `function` on the worker's thread, with an export that is created if there is none.
   void PostToRoute(const Route& route, OpenRequest request, Callback<Export&> function);
@@ -116,7 +116,6 @@ class ExportRouter final : public ExportProvider {
   // Shared with the exports, which may outlive the router.
   std::shared_ptr<RateLimitCache> rate_limits_ = std::make_shared<RateLimitCache>();
   uint64_t last_request_id_ = 0;
-  std::optional<bool> has_integrity_format_;  // Absent until SetHasIntegrityFormat.
   Condition route_removed_;
   std::shared_ptr<const bool> lifetime_token_ = std::make_shared<bool>();
   TaskGroup tasks_;

@@ -12,20 +12,17 @@ Export& ExportTable::Open(OpenRequest request) {
   Entry& entry = entries_[key];
   entry.on_removed = std::move(request.on_removed);
   entry.on_layout_doubtful = std::move(request.on_layout_doubtful);
-  if (request.on_attachment_recorded) {
-    entry.on_attachment_recorded = std::move(request.on_attachment_recorded);
-  }
   if (entry.volume_export) {
     entry.volume_export->UpdateLayout(request.layout);
   } else {
     Export::Callbacks callbacks{
         .on_finished = [this, key] { RemoveExport(key); },
-        .on_layout_doubtful = [this, key] { entries_.at(key).on_layout_doubtful(); },
-        .on_attachment_recorded = [this, key] { entries_.at(key).on_attachment_recorded(); }};
+        .on_layout_doubtful = [this, key] { entries_.at(key).on_layout_doubtful(); }};
     entry.volume_export = std::make_unique<Export>(
         loop_, create_writer_, memory_budget_, std::move(request.rate_limits),
         std::move(request.layout), key.clients, std::move(callbacks));
   }
+  if (request.guest) entry.volume_export->SetGuestRecord(std::move(request.guest));
   return *entry.volume_export;
 }
 

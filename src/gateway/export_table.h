@@ -25,10 +25,10 @@ class ExportTable {
     VolumeLayout layout;
     SessionClients clients;
     std::shared_ptr<RateLimitCache> rate_limits;  // Not null.
-    // These three replace the callbacks of earlier requests for the same export.
+    std::shared_ptr<GuestRecord> guest;           // Of a VM. Null keeps the earlier one.
+    // These two replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_doubtful;
-    std::move_only_function<void()> on_attachment_recorded;  // Null keeps the earlier one.
   };
 
   // `memory_budget` outlives the table.
@@ -49,7 +49,6 @@ class ExportTable {
     std::unique_ptr<Export> volume_export;
     Callback<> on_removed;
     std::move_only_function<void()> on_layout_doubtful;
-    std::move_only_function<void()> on_attachment_recorded = [] {};
   };
 
   void RemoveExport(const SessionKey& key);

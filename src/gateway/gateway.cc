@@ -12,10 +12,12 @@
 #include "gateway/export_router.h"
 #include "gateway/loop_worker.h"
 #include "gateway/nbd/server.h"
+#include "gateway/relay_protocol.h"
+#include "gateway/relay_server.h"
 #include "gateway/stall_monitor.h"
 #include "gateway/vhost_user/server.h"
 #include "gateway/vhost_user/socket_directory.h"
-#include "gateway/vm_tracker.h"
+#include "gateway/vm_registry.h"
 #include "io/address.h"
 #include "io/loop_pool.h"
 #include "io/system_error.h"
@@ -24,14 +26,12 @@
 #include "metadata/catalog.h"
 #include "metadata/gateway_name.h"
 #include "metadata/registration.h"
-#include "protocol/format_version.h"
-#include "writer/quorum_reader.h"
 
 namespace walbd {
 namespace {
 
 constexpr size_t kMaxThreadCount = 256;
-constexpr Duration kFormatPollInterval = 2s;
+constexpr Duration kVmReportInterval = 500ms;
 constexpr Duration kClusterIdRetryDelay = 200ms;
 constexpr Duration kDenialRetryDelay = 500ms;
 
@@ -90,19 +90,6 @@ std::invoke_result_t<Operation> RetryWhileDenied(EventLoop& loop, Operation oper
   }
 }
 
-// Returns false if etcd does not answer.
-Task<bool> HasIntegrityFormat(KeyValueStore& store) {
-  Catalog catalog(store);
-  const Result<bool> has_format = co_await catalog.HasFormatVersion(kIntegrityFormatVersion);
-  co_return has_format.value_or(false);
-}
-
-Task<std::optional<OwnershipRecord>> ReadOwnership(StoreClient& client, VolumeLayout layout) {
-  QuorumSample sample = co_await SampleQuorum(client, std::move(layout));
-  if (sample.newer_layout) co_return co_await ReadOwnership(client, *sample.newer_layout);
-  co_return std::move(sample.ownership);
-}
-
 // A directory under /run is gone after each boot. The socket's own mode restricts access.
 Status CreateSocketDirectory(const std::string& nbd_address) {
   const Result<Address> address = ParseAddress(nbd_address);
@@ -135,37 +122,36 @@ class ThreadedGateway final : public Gateway {
     const auto claim_name = [&] { return ClaimGatewayName(store, record_, own_process); };
     const Status claimed = co_await RetryWhileDenied(loop, claim_name);
     if (!claimed) co_return claimed;
-    const bool has_integrity_format = co_await HasIntegrityFormat(store);
-    if (Status started = StartTracker(loop, options, *cluster_id, has_integrity_format); !started) {
-      co_return started;
-    }
+    if (Status started = StartRegistry(loop, options, *cluster_id); !started) co_return started;
 
-    nbd_server_.emplace(loop, *tracker_);
+    nbd_server_.emplace(loop, *registry_);
     for (const std::string& address : options.nbd_addresses) {
       if (Status listening = nbd_server_->Listen(address); !listening) co_return listening;
       spdlog::info("gateway {}: serving NBD on {}", options.name, address);
     }
     if (Status started = StartVhostUser(loop, options); !started) co_return started;
-    SetHasIntegrityFormat(has_integrity_format);
-    if (!has_integrity_format) format_task_.Spawn(FollowFormatSwitch(loop, store));
     registration_.emplace(loop, store, record_, own_process);
     stall_monitor_.emplace(loop, std::move(workers), [this](std::vector<StalledVolume> volumes) {
-      record_.stalled_volumes = std::move(volumes);
-      registration_->UpdateRecord(record_);
+      stalled_sessions_ = std::move(volumes);
+      PublishRecord();
     });
+    report_task_.Spawn(ReportVms(loop));
     co_await registration_->WaitUntilRegistered();
     co_return Status();
   }
 
   Task<> Stop() override {
     stall_monitor_.reset();
-    format_task_.CancelAll();
+    report_task_.CancelAll();
+    relay_listener_.reset();
+    relay_server_.reset();
     nbd_server_.reset();
     vhost_user_sockets_.reset();
     vhost_user_server_.reset();
+    registry_->ReleaseHandles();
     co_await router_->CloseExports();
     // When a host shuts down, its VMs exit just before the gateway.
-    co_await tracker_->WaitForEndingAttachments(Export::kAttachRetryTimeout);
+    co_await registry_->WaitForLeavingDisks(Export::kAttachRetryTimeout);
     if (const Status stopped = co_await registration_->Stop(); !stopped) {
       spdlog::warn("cannot revoke the gateway's lease: {}", stopped.error().message);
     }
@@ -174,42 +160,50 @@ class ThreadedGateway final : public Gateway {
   const std::vector<std::unique_ptr<LoopWorker>>& GetWorkers() const override { return workers_; }
 
  private:
-  Status StartTracker(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id,
-                      bool has_integrity_format) {
+  Status StartRegistry(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
     if (::mkdir(options.state_directory.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
       return MakeSystemError(
           errno, fmt::format("cannot create state_directory '{}'", options.state_directory));
     }
-    VmTracker::Options tracker_options{
-        .list_path = std::filesystem::path(options.state_directory) /
-                     fmt::format("vms-{:016x}-{}.json", cluster_id, options.name),
-        .gateway_name = options.name,
-        .creates_list = has_integrity_format};
-    tracker_options.on_waiting_changed = [this](std::vector<WaitingVm> waiting_vms) {
-      record_.waiting_vms = std::move(waiting_vms);
-      if (registration_) registration_->UpdateRecord(record_);
-    };
-    tracker_options.on_read_only_vms_listed = [this](std::vector<ReadOnlyVm> vms) {
-      if (vms == record_.read_only_vms) return;
-      record_.read_only_vms = std::move(vms);
-      if (registration_) registration_->UpdateRecord(record_);
-    };
-    tracker_options.on_save_state_changed = [this](bool is_failing) {
-      record_.is_vm_list_unsaved = is_failing;
-      if (registration_) registration_->UpdateRecord(record_);
-    };
-    tracker_options.read_ownership =
-        std::bind_front(ReadOwnership, std::ref(store_client_.emplace(loop, cluster_id)));
-    tracker_options.get_log_group = [this](uint32_t process_id) {
-      return vhost_user_server_ ? vhost_user_server_->GetLogGroup(process_id) : nullptr;
-    };
-    tracker_.emplace(loop, *router_, *processes_, std::move(tracker_options));
+    const std::filesystem::path state_directory = options.state_directory;
+    const std::string suffix = fmt::format("{:016x}-{}", cluster_id, options.name);
+    VmRegistry::Options registry_options{.directory = state_directory / ("processes-" + suffix),
+                                         .gateway_name = options.name};
+    Result<ProcessDirectory> content = OpenProcessDirectory(
+        loop, registry_options.directory, state_directory / fmt::format("vms-{}.json", suffix),
+        processes_->GetGatewayStart());
+    if (!content) return std::unexpected(std::move(content.error()));
+    if (ListenForRelay(loop, options)) registry_options.relay_directory = options.relay_directory;
+    registry_.emplace(loop, *router_, *processes_, std::move(registry_options), std::move(*content));
+    relay_server_.emplace(loop, *registry_);
     return {};
+  }
+
+  // A gateway without a relay still serves the VMs that boot on its host.
+  bool ListenForRelay(UringLoop& loop, const GatewayOptions& options) {
+    if (options.relay_directory.empty()) return false;
+    const std::string address =
+        fmt::format("unix:{}/{}", options.relay_directory, relay::kGatewaySocketName);
+    Result<std::unique_ptr<Listener>> listener;
+    if (const Status created = CreateSocketDirectory(address); !created) {
+      listener = std::unexpected(created.error());
+    } else {
+      listener = loop.Listen(address, [this](std::unique_ptr<Stream> stream) {
+        relay_server_->Accept(std::move(stream));
+      });
+    }
+    if (!listener) {
+      spdlog::warn("no VM can migrate to or from gateway {}, which cannot use relay_directory: {}",
+                   options.name, listener.error().message);
+      return false;
+    }
+    relay_listener_ = std::move(*listener);
+    return true;
   }
 
   Status StartVhostUser(UringLoop& loop, const GatewayOptions& options) {
     if (options.vhost_user_directory.empty()) return {};
-    vhost_user_server_.emplace(loop, *tracker_);
+    vhost_user_server_.emplace(loop, *registry_);
     auto sockets = vhost_user::SocketDirectory::Open(
         loop, options.vhost_user_directory,
         std::bind_front(&vhost_user::Server::AddFrontEnd, &*vhost_user_server_));
@@ -220,18 +214,27 @@ class ThreadedGateway final : public Gateway {
     return {};
   }
 
-  // Until the switch, a gateway of release 0.2 may follow this one.
-  Task<> FollowFormatSwitch(EventLoop& loop, KeyValueStore& store) {
-    for (bool has_format = false; !has_format;) {
-      co_await Sleep(loop, kFormatPollInterval);
-      has_format = co_await HasIntegrityFormat(store);
+  // Nothing notifies the gateway of a relay's exit.
+  Task<> ReportVms(EventLoop& loop) {
+    while (true) {
+      PublishRecord();
+      co_await Sleep(loop, kVmReportInterval);
     }
-    SetHasIntegrityFormat(true);
   }
 
-  void SetHasIntegrityFormat(bool has_format) {
-    router_->SetHasIntegrityFormat(has_format);
-    if (vhost_user_server_) vhost_user_server_->SetMayMarkRings(has_format);
+  void PublishRecord() {
+    VmRegistry::Report report = registry_->CollectReport();
+    GatewayRecord record = record_;
+    record.stalled_volumes = stalled_sessions_;
+    for (const WaitingVm& vm : report.waiting_vms) {
+      std::vector<StalledVolume>& volumes = record.stalled_volumes;
+      if (std::ranges::count(volumes, vm.volume_name, &StalledVolume::volume_name) > 0) continue;
+      volumes.push_back({vm.volume_name, fmt::format("VM process {} waits for it", vm.process_id)});
+    }
+    record.waiting_vms = std::move(report.waiting_vms);
+    record.unmigratable_vms = std::move(report.unmigratable_vms);
+    record.is_vm_list_unsaved = report.has_failed_save;
+    if (std::exchange(record_, record) != record) registration_->UpdateRecord(record_);
   }
 
   Status StartWorkers(UringLoop& loop, const GatewayOptions& options, uint64_t cluster_id) {
@@ -260,14 +263,16 @@ class ThreadedGateway final : public Gateway {
   std::vector<std::unique_ptr<LoopWorker>> workers_;
   std::unique_ptr<LoopPool> pool_;
   std::optional<ExportRouter> router_;
-  std::optional<StoreClient> store_client_;
-  std::optional<VmTracker> tracker_;
+  std::optional<VmRegistry> registry_;
+  std::optional<relay::Server> relay_server_;
+  std::unique_ptr<Listener> relay_listener_;
   std::optional<nbd::Server> nbd_server_;
   std::optional<vhost_user::Server> vhost_user_server_;
   std::unique_ptr<vhost_user::SocketDirectory> vhost_user_sockets_;
   std::optional<Registration> registration_;
   std::optional<StallMonitor> stall_monitor_;
-  TaskGroup format_task_;
+  std::vector<StalledVolume> stalled_sessions_;
+  TaskGroup report_task_;
 };
 
 }  // namespace

@@ -1,20 +1,16 @@
 #include "gateway/process_monitor.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/vfs.h>
 
-#include <algorithm>
 #include <cerrno>
-#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "io/host_identity.h"
 #include "io/system_error.h"
@@ -54,79 +50,6 @@ uint64_t ReadToken(const FileDescriptor& process, uint32_t process_id) {
   return ReadStartTicks(process_id);
 }
 
-// Returns the command line of a QEMU system emulator, and nothing for another or a hidden process.
-Result<std::vector<std::string>> ReadEmulatorArguments(uint32_t process_id) {
-  std::ifstream file(fmt::format("/proc/{}/cmdline", process_id));
-  if (!file) {
-    std::unexpected<Error> error = MakeProcessError(process_id);
-    if (error.error().code == ErrorCode::kUnavailable) return error;
-  }
-  std::vector<std::string> arguments;
-  for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
-  if (arguments.empty()) return {};
-  const std::string program = std::filesystem::path(arguments.front()).filename();
-  const bool is_emulator =
-      program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
-  return is_emulator ? arguments : std::vector<std::string>();
-}
-
-// Whether an NBD export name follows `prefix`: as an option, a JSON member or the path of a URI.
-bool PrecedesExportName(std::string_view prefix) {
-  const std::string_view key = prefix.substr(0, prefix.find_last_not_of(" \t\n\"':=") + 1);
-  if (key.size() < prefix.size() && (key.ends_with("export") || key.ends_with("exportname"))) {
-    return true;
-  }
-  const size_t scheme_end = prefix.rfind("://");
-  return scheme_end != std::string_view::npos && prefix.ends_with('/') &&
-         prefix.find_first_of("/?,", scheme_end + 3) == prefix.size() - 1;
-}
-
-// Whether `option` and `argument` define a character device that connects to a socket.
-bool IsClientSocket(std::string_view option, const std::string& argument) {
-  const std::string options = argument + ",";
-  return (option == "-chardev" || option == "--chardev") && !options.contains(",server,") &&
-         !options.contains(",server=on,");
-}
-
-// Whether `argument`, which follows `option`, is an NBD disk or a vhost-user socket of the volume.
-bool NamesVolume(std::string_view option, const std::string& argument,
-                 std::string_view volume_name) {
-  const auto is_name_character = [](char character) {
-    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
-  };
-  const bool is_nbd = argument.contains("nbd");
-  const bool is_socket = IsClientSocket(option, argument);
-  for (size_t index = argument.find(volume_name); index != std::string::npos;
-       index = argument.find(volume_name, index + 1)) {
-    const std::string_view prefix = std::string_view(argument).substr(0, index);
-    const std::string_view rest = std::string_view(argument).substr(index + volume_name.size());
-    if (is_nbd && (rest.empty() || !is_name_character(rest.front())) &&
-        PrecedesExportName(prefix)) {
-      return true;
-    }
-    if (is_socket && !prefix.empty() && !is_name_character(prefix.back()) &&
-        (rest.starts_with(".sock") || rest.starts_with('@'))) {
-      return true;
-    }
-  }
-  return false;
-}
-
-// A URI may escape the plus sign.
-bool HasDiskNumber(std::string_view argument, uint32_t disk_number) {
-  return argument.contains(fmt::format("+{}", disk_number)) ||
-         absl::AsciiStrToLower(std::string(argument)).contains(fmt::format("%2b{}", disk_number));
-}
-
-bool IsLibvirtMonitor(std::string_view argument) { return argument.contains("charmonitor"); }
-
-bool IsInDeferredSetup(uint32_t process_id) {
-  timespec now{};
-  ::clock_gettime(CLOCK_BOOTTIME, &now);
-  const uint64_t start_seconds = ReadStartTicks(process_id) / ::sysconf(_SC_CLK_TCK);
-  return std::cmp_less(now.tv_sec, start_seconds + kDeferredSetupSeconds);
-}
-
 struct ExitWatch final : Watch {
   FileDescriptor process;
   std::unique_ptr<Watch> watch;
@@ -147,51 +70,26 @@ class LinuxProcessMonitor final : public ProcessMonitor {
   Result<VmIdentity> Identify(uint32_t process_id) const override {
     if (process_id == 0) {
       return MakeError(ErrorCode::kPermissionDenied,
-                       "the VM's process cannot be identified: it must connect to a Unix socket, "
-                       "and the gateway must run in its PID namespace or in an enclosing one");
+                       "it is not connected to a Unix socket, or runs outside the gateway's PID "
+                       "namespace");
     }
     const FileDescriptor process = OpenProcess(process_id);
     if (!process.IsValid()) return MakeProcessError(process_id);
     return MakeIdentity(process, process_id);
   }
 
-  Result<bool> IsEmulator(uint32_t process_id) const override {
-    const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
-    if (!arguments) return std::unexpected(arguments.error());
-    return !arguments->empty();
-  }
-
-  // `-incoming` stays for the life of the process, so it does not cover a disk that is added later.
-  Result<DiskOrigin> GetDiskOrigin(uint32_t process_id, std::string_view volume_name,
-                                   uint32_t disk_number) const override {
-    const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
-    if (!arguments) return std::unexpected(arguments.error());
-    if (arguments->empty()) return DiskOrigin::kUnknown;
-    const auto incoming = std::ranges::find_if(*arguments, [](const std::string& argument) {
-      return argument == "-incoming" || argument == "--incoming";
-    });
-    if (incoming == arguments->end() || incoming + 1 == arguments->end()) return DiskOrigin::kNew;
-    bool names_other_disk = false;
-    for (auto option = arguments->begin(); option + 1 != arguments->end(); ++option) {
-      if (option == incoming || !NamesVolume(*option, option[1], volume_name)) continue;
-      if (disk_number == 0 || HasDiskNumber(option[1], disk_number)) return DiskOrigin::kIncoming;
-      names_other_disk = true;
+  Result<CommandLine> ReadCommandLine(uint32_t process_id) const override {
+    std::ifstream file(fmt::format("/proc/{}/cmdline", process_id));
+    if (!file) return MakeProcessError(process_id);
+    std::string argument;
+    std::getline(file, argument, '\0');
+    const std::string program = std::filesystem::path(argument).filename();
+    CommandLine command_line{.is_emulator = program.starts_with("qemu-system-") ||
+                                            program == "qemu-kvm" || program == "kvm"};
+    while (std::getline(file, argument, '\0')) {
+      command_line.is_incoming |= argument == "-incoming" || argument == "--incoming";
     }
-    if (incoming[1] != "defer" || !IsInDeferredSetup(process_id)) return DiskOrigin::kNew;
-    // libvirt always defers, and puts every disk of the incoming guest in the command line.
-    return names_other_disk || std::ranges::any_of(*arguments, IsLibvirtMonitor)
-               ? DiskOrigin::kUnknown
-               : DiskOrigin::kIncoming;
-  }
-
-  Result<bool> HasStartedWithVolume(uint32_t process_id,
-                                    std::string_view volume_name) const override {
-    const Result<std::vector<std::string>> arguments = ReadEmulatorArguments(process_id);
-    if (!arguments) return std::unexpected(arguments.error());
-    const auto is_disk = [&](const std::string& option, const std::string& value) {
-      return NamesVolume(option, value, volume_name);
-    };
-    return std::ranges::adjacent_find(*arguments, is_disk) != arguments->end();
+    return command_line;
   }
 
   ProcessStart GetGatewayStart() const override { return {boot_id_, gateway_start_ticks_}; }

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <string_view>
 
 #include "base/result.h"
 #include "io/uring_loop.h"
@@ -11,14 +10,9 @@
 
 namespace walbd {
 
-// How long after its start a QEMU with `-incoming defer` may add its guest's disks by the monitor.
-inline constexpr uint64_t kDeferredSetupSeconds = 60;
-
-// What a process's command line shows about one of its disks.
-enum class DiskOrigin : uint8_t {
-  kNew,       // A QEMU that has booted with the disk or has hot-plugged it.
-  kIncoming,  // A QEMU with `-incoming`, whose guest arrives with the disk.
-  kUnknown,
+struct CommandLine {
+  bool is_emulator = false;  // The program is a QEMU system emulator.
+  bool is_incoming = false;  // `-incoming` is an argument.
 };
 
 struct ProcessStart {
@@ -35,21 +29,13 @@ class ProcessMonitor {
   virtual ~ProcessMonitor() = default;
 
   // `process_id` is a Unix socket's peer. The token is 0 if the kernel does not reveal one. This
-  // and the next three fail with kUnavailable if the gateway lacks the descriptors or the memory to
-  // tell.
+  // and the next fail with kUnavailable if the gateway lacks the descriptors or the memory to tell.
   virtual Result<VmIdentity> Identify(uint32_t process_id) const = 0;
-  // Whether the process is known to be a QEMU system emulator.
-  virtual Result<bool> IsEmulator(uint32_t process_id) const = 0;
-  // `disk_number` is the `+N` of an NBD disk's export name, or 0.
-  virtual Result<DiskOrigin> GetDiskOrigin(uint32_t process_id, std::string_view volume_name,
-                                           uint32_t disk_number) const = 0;
-  // Whether the process is a QEMU that is known to have started with a disk of the volume.
-  virtual Result<bool> HasStartedWithVolume(uint32_t process_id,
-                                            std::string_view volume_name) const = 0;
+  // Fails if /proc hides the process.
+  virtual Result<CommandLine> ReadCommandLine(uint32_t process_id) const = 0;
   virtual ProcessStart GetGatewayStart() const = 0;
   // Whether `vm`, which Identify returned, is known to have started before `start`.
   virtual bool IsOlderThan(const VmIdentity& vm, ProcessStart start) const = 0;
-  bool IsOlderThanGateway(const VmIdentity& vm) const { return IsOlderThan(vm, GetGatewayStart()); }
   // Thread-safe. True only with proof: the process is gone, or its host has rebooted. There is none
   // for a process of another host or PID namespace.
   virtual bool HasExited(const VmIdentity& vm) const = 0;

@@ -8,7 +8,7 @@ namespace {
 
 // At a high rate, one wakeup admits several requests.
 constexpr Duration kMinTimerDelay = 200us;
-constexpr Duration kWriteConditionPollInterval = 2ms;
+constexpr Duration kHoldPollInterval = 2ms;
 
 bool IsCancelled(const RestrictedVolume::ClientView* client) {
   return client != nullptr && client->IsCancelled();
@@ -62,7 +62,7 @@ void RestrictedVolume::Write(uint64_t offset, Buffer data, Callback<Status> done
 
 void RestrictedVolume::WriteForClient(const ClientView* client, uint64_t offset, Buffer data,
                                       Callback<Status> done) {
-  if (!MustQueue() && MayWrite()) return volume_.Write(offset, std::move(data), std::move(done));
+  if (!MustQueue()) return volume_.Write(offset, std::move(data), std::move(done));
   const uint64_t size = data.size();
   Enqueue(
       size,
@@ -79,7 +79,7 @@ void RestrictedVolume::WriteZeroes(uint64_t offset, uint64_t size, Callback<Stat
 
 void RestrictedVolume::WriteZeroesForClient(const ClientView* client, uint64_t offset,
                                             uint64_t size, Callback<Status> done) {
-  if (!MustQueue() && MayWrite()) return volume_.WriteZeroes(offset, size, std::move(done));
+  if (!MustQueue()) return volume_.WriteZeroes(offset, size, std::move(done));
   Enqueue(
       0,
       [this, client, offset, size, done = std::move(done)]() mutable {
@@ -122,6 +122,7 @@ void RestrictedVolume::CancelRequests(const ClientView& client) {
 }
 
 void RestrictedVolume::SubmitAdmittedRequests() {
+  if (IsHeld()) return submit_timer_.Start(kHoldPollInterval);
   const TimePoint now = loop_.GetTime();
   // The callback of a rejected write may queue another request, which waits for the next run.
   for (size_t remaining_count = queue_.size(); !queue_.empty(); --remaining_count) {
@@ -131,9 +132,6 @@ void RestrictedVolume::SubmitAdmittedRequests() {
     if (delay > Duration::zero() || remaining_count == 0) {
       submit_timer_.Start(std::max(delay, kMinTimerDelay));
       return;
-    }
-    if (queue_.front().is_write && !MayWrite()) {
-      return submit_timer_.Start(kWriteConditionPollInterval);
     }
     QueuedRequest request = std::move(queue_.front());
     queue_.pop_front();

@@ -13,8 +13,6 @@
 
 namespace walbd {
 
-using WriteCondition = std::function<bool(TimePoint now)>;
-
 // Applies a volume's rate limits and read-only setting to the requests of all its connections.
 // Requests wait in one queue, in order of arrival, which the callers bound. Without a restriction
 // they pass straight through. Writes to a read-only volume fail with kReadOnly.
@@ -24,9 +22,8 @@ class RestrictedVolume final : public Volume {
   class ClientView final : public Volume {
    public:
     // `write_volume` takes the writes: `volume` itself, or a read-only one that fails them.
-    // With `is_observer`, migration steps are dropped: the writer would record them as its VM's.
-    ClientView(RestrictedVolume& volume, RestrictedVolume& write_volume, bool is_observer)
-        : volume_(volume), write_volume_(write_volume), is_observer_(is_observer) {}
+    ClientView(RestrictedVolume& volume, RestrictedVolume& write_volume)
+        : volume_(volume), write_volume_(write_volume) {}
 
     // A queued write fails with kPermissionDenied if `is_revoked` is true when it leaves the queue.
     void SetRevocationCheck(std::function<bool()> is_revoked) {
@@ -55,14 +52,10 @@ class RestrictedVolume final : public Volume {
                        Callback<std::vector<AllocationExtent>> done) override {
       volume_.GetAllocationForClient(this, offset, size, std::move(done));
     }
-    void ReportMigrationStep(MigrationStep step) override {
-      if (!is_observer_) volume_.ReportMigrationStep(step);
-    }
 
    private:
     RestrictedVolume& volume_;
     RestrictedVolume& write_volume_;
-    const bool is_observer_;
     std::function<bool()> is_revoked_;
     bool is_cancelled_ = false;
   };
@@ -72,8 +65,8 @@ class RestrictedVolume final : public Volume {
 
   // Also applies to the queued requests.
   void ApplySettings(const VolumeSettings& settings);
-  // A write stays in the queue, ahead of all later requests, until `may_write` returns true.
-  void SetWriteCondition(WriteCondition may_write) { may_write_ = std::move(may_write); }
+  // Requests stay in the queue while `is_held` returns true. It may be null.
+  void SetHoldCondition(std::function<bool()> is_held) { is_held_ = std::move(is_held); }
   // While `is_suspended`, no request waits for a rate limit. Their cost delays later requests.
   void SetLimitsSuspended(bool is_suspended);
   size_t GetQueuedCount() const { return queue_.size(); }
@@ -86,7 +79,6 @@ class RestrictedVolume final : public Volume {
   void WriteZeroes(uint64_t offset, uint64_t size, Callback<Status> done) override;
   void GetAllocation(uint64_t offset, uint64_t size,
                      Callback<std::vector<AllocationExtent>> done) override;
-  void ReportMigrationStep(MigrationStep step) override { volume_.ReportMigrationStep(step); }
 
  private:
   struct QueuedRequest {
@@ -96,8 +88,8 @@ class RestrictedVolume final : public Volume {
     bool is_write = false;
   };
 
-  bool MustQueue() const { return is_restricted_ || !queue_.empty(); }
-  bool MayWrite() const { return !may_write_ || may_write_(loop_.GetTime()); }
+  bool IsHeld() const { return is_held_ && is_held_(); }
+  bool MustQueue() const { return is_restricted_ || !queue_.empty() || IsHeld(); }
   // `client` may be null in all of these.
   void ReadForClient(const ClientView* client, uint64_t offset, uint64_t size,
                      Callback<Result<BufferList>> done);
@@ -117,7 +109,7 @@ class RestrictedVolume final : public Volume {
 
   EventLoop& loop_;
   Volume& volume_;
-  WriteCondition may_write_;
+  std::function<bool()> is_held_;
   bool is_read_only_ = false;
   bool is_restricted_ = false;
   bool are_limits_suspended_ = false;

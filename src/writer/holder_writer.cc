@@ -28,6 +28,7 @@ class HolderWriter final : public StandbyWriter {
   }
 
   bool IsHolder() const override { return own_.has_value(); }
+  bool IsReadOnlyHolder() const override { return own_ && own_->is_read_only; }
 
   void LoadGuest(GuestState guest, Callback<> on_joined) override {
     on_joined_ = std::move(on_joined);

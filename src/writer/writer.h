@@ -81,6 +81,9 @@ class Writer : public Volume {
   // The reason for the error that on_stopped has reported.
   virtual RefusalReason GetRefusalReason() const = 0;
 
+  // Whether the record names the session's holder as read-only. Valid after on_attached.
+  virtual bool IsReadOnlyHolder() const { return false; }
+
   // The next four functions require `holder.vm`, and may be called in any state.
 
   // Whether the last record that the session has seen names its VM.

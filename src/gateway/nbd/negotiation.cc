@@ -254,12 +254,12 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
   const ExportClient client{name, process_id_};
   Result<std::unique_ptr<ExportHandle>> handle = co_await provider_.Open(client);
   if (!handle) {
-    const std::optional<ExportInfo> info = provider_.AdmitForFlushes(client);
-    if (!info) co_return std::unexpected(std::move(handle.error()));
+    const std::optional<FencedExport> fenced = provider_.AdmitFencedVm(client);
+    if (!fenced) co_return std::unexpected(std::move(handle.error()));
     state_ = State::kFinished;
     timeout_timer_.Stop();
-    flush_responder_.emplace(*stream_, [this] { ScheduleFinish(); });
-    co_return *info;
+    fenced_responder_.emplace(*stream_, features_, fenced->fails_requests, [this] { ScheduleFinish(); });
+    co_return fenced->info;
   }
   features_.has_allocation_context = allocation_context_export_name_ == name;
   handle_ = std::move(*handle);
@@ -268,7 +268,8 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
 
 uint16_t Negotiation::GetTransmissionFlags(const ExportInfo& info) const {
   return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
-         kExportSendWriteZeroes | kExportCanMultiConn | kExportSendCache | kExportSendFastZero |
+         kExportSendWriteZeroes | kExportSendCache | kExportSendFastZero |
+(info.has_single_connection ? 0 : kExportCanMultiConn) |
          (info.is_read_only ? kExportReadOnly : 0) |
          (features_.has_structured_replies ? kExportSendDontFragment : 0);
 }

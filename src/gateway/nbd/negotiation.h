@@ -8,7 +8,7 @@
 
 #include "base/task.h"
 #include "gateway/export_provider.h"
-#include "gateway/nbd/flush_responder.h"
+#include "gateway/nbd/fenced_responder.h"
 #include "gateway/nbd/protocol.h"
 #include "io/event_loop.h"
 
@@ -77,7 +77,7 @@ class Negotiation : private StreamHandler {
   Features features_;
   std::optional<std::string> allocation_context_export_name_;
   std::unique_ptr<ExportHandle> handle_;
-  std::optional<FlushResponder> flush_responder_;  // Handles the stream in place of an export.
+  std::optional<FencedResponder> fenced_responder_;  // Handles the stream in place of an export.
   Timer timeout_timer_;
   Timer finish_timer_;
   TaskGroup tasks_;

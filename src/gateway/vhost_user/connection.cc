@@ -16,8 +16,6 @@ using Operation = BlockRequest::Operation;
 constexpr size_t kMaxBatchSize = 64;
 // A guest must not be able to fill the log.
 constexpr Duration kRefusalLogInterval = 10s;
-// After a failed handshake, QEMU closes its socket right after the back-end channel.
-constexpr Duration kUnplugDelay = 3s;
 
 bool CanFetch(const Device::Queue& queue) { return queue.ring && queue.ring->CanFetch(); }
 
@@ -47,7 +45,6 @@ void Connection::Start() {
   GetDevice().SetServed(true);
   OnSizeChanged();
   StartPolling();
-  UpdateMigrationStep();
 }
 
 void Connection::CloseIfPeerClosed() {
@@ -59,18 +56,11 @@ void Connection::OnSizeChanged() { GetDevice().UpdateSize(GetVolume().GetSize())
 void Connection::CloseTransport() {
   message_timer_.Stop();
   publish_timer_.Stop();
-  unplug_timer_.Stop();
   watches_.clear();
   if (!lease_) return;
-  SetDisconnection(is_unplugged_ ? Disconnection::kUnplugged : GetDevice().ClassifyDisconnection());
-  if (run_state_ == RunState::kWritten && HasPeerClosed() && GetDevice().NeedsVolume()) {
-    SetDisconnection(Disconnection::kInterruptedAfterResume);
-  }
-  const bool can_wait = GetDevice().HasLostPages() && GetOutstandingCount() == 0 &&
-                        std::ranges::none_of(GetDevice().GetQueues(), HasCompletions);
   const bool needs_volume = GetDevice().NeedsVolume();
   GetDevice().SetServed(false);
-  if (has_failed_ || (needs_volume && !can_wait)) lease_->device.reset();
+  if (has_failed_ || needs_volume) lease_->device.reset();
   lease_.reset();
 }
 
@@ -81,7 +71,6 @@ bool Connection::HasWork() const {
 
 // Takes one request from each queue in turn.
 void Connection::DoWork() {
-  if (lease_ && GetDevice().HasLostPages()) return Close();
   const std::span<Device::Queue> queues = GetDevice().GetQueues();
   size_t fetched_count = 0;
   size_t empty_count = 0;
@@ -123,10 +112,10 @@ bool Connection::FailIfMemoryFaulted() {
 void Connection::HandleMessages() {
   watches_.clear();  // A message may close a descriptor.
   Status status = GetDevice().HandleMessages();
-  is_unplugged_ = status && GetDevice().PollUnplug();
-  if (is_unplugged_ || (status && GetDevice().HasLostPages())) return Close();
-  GetDevice().MayBeUnplugged() ? unplug_timer_.StartOrKeepEarlier(kUnplugDelay)
-                               : unplug_timer_.Stop();
+  if (status && GetDevice().PollUnplug()) {
+    SetDisconnection(Disconnection::kUnplugged);
+    return Close();
+  }
   if (status) status = WatchDescriptors();
   if (!status) {
     Fail(status.error());
@@ -135,12 +124,7 @@ void Connection::HandleMessages() {
   // The queues may have changed, and with them their request for kicks.
   SetNotificationsEnabled(false);
   StartPolling();
-  UpdateMigrationStep();
-}
-
-void Connection::CloseIfUnplugged() {
-  is_unplugged_ = GetDevice().MayBeUnplugged();
-  if (is_unplugged_) Close();
+  UpdateSwitchover();
 }
 
 Status Connection::WatchDescriptors() {
@@ -167,66 +151,16 @@ Status Connection::WatchDescriptors() {
   return status;
 }
 
-// QEMU keeps the dirty log on if the guest resumes during pre-copy, but not after a migration. It
-// also starts the queues of a migrated source when it reconnects, so only a new request shows
-// pre-copy.
-void Connection::UpdateMigrationStep() {
-  const bool is_logging = GetDevice().GetMemory().IsLoggingEnabled();
-  const bool is_running = GetDevice().NeedsVolume();
-  UpdateRunState(is_running, is_logging);
-  const bool is_in_switchover = is_logging && GetDevice().HasWaitingMessage();
+void Connection::UpdateSwitchover() {
+  const bool is_in_switchover =
+      GetDevice().GetMemory().IsLoggingEnabled() && GetDevice().HasWaitingMessage();
   if (std::exchange(is_in_switchover_, is_in_switchover) != is_in_switchover) {
     GetOwner().OnConnectionStateChanged();
-  }
-  const bool was_in_pre_copy =
-      std::exchange(is_in_pre_copy_, is_started_ && is_logging && is_running);
-  if (is_started_ && is_running && !is_logging) ReportMigrationStep(MigrationStep::kResumed);
-  // Requests from before the pre-copy also store to guest memory.
-  if (is_in_pre_copy_ && !was_in_pre_copy && GetOutstandingCount() > 0) {
-    ReportMigrationStep(MigrationStep::kPreCopy);
-  }
-  if (!is_logging || is_running) return;
-  if (was_in_pre_copy) ReportMigrationStep(MigrationStep::kSwitchover);
-  // Without a record, a handover is optional, and the destination needs the volume to be free.
-  if (!GetOwner().IsAttachmentRecorded()) Close();
-}
-
-// A paused migration sends no message, so it may have preceded any start of the queues.
-void Connection::UpdateRunState(bool is_running, bool is_logging) {
-  if (!is_running) return;
-  // One call of Device::HandleMessages may handle both a stop and the next start.
-  const uint64_t stop_count = GetDevice().GetQueueStopCount();
-  const bool follows_stop = std::exchange(queue_stop_count_, stop_count) != stop_count;
-  // A migrated source keeps its dirty log on until it resumes.
-  const bool is_first_start = !is_logging && !std::exchange(has_run_without_log_, true);
-  if (is_logging || !GetOwner().HasOpenHandover()) {
-    run_state_ = RunState::kRunning;
-  } else if (follows_stop) {
-    run_state_ = std::max(run_state_, RunState::kResumed);
-  } else if (is_first_start && GetOwner().IsAttachmentRecorded()) {
-    run_state_ = RunState::kReconnected;
-  }
-}
-
-void Connection::ReportMigrationStep(MigrationStep step) {
-  // A switchover is repeated, because the last one may have been a pause under another handover.
-  if (std::exchange(reported_step_, step) != step || step == MigrationStep::kSwitchover) {
-    GetVolume().ReportMigrationStep(step);
   }
 }
 
 void Connection::FetchRequest(size_t queue_index) {
   const Device::Queue& queue = GetDevice().GetQueues()[queue_index];
-  if (is_in_pre_copy_) {
-    using enum MigrationStep;
-    const bool has_guest_run = reported_step_ != kNone && reported_step_ != kBacklog;
-    ReportMigrationStep(!has_guest_run && queue.ring->HasBacklog() ? kBacklog : kPreCopy);
-  }
-  GetDevice().StartMemoryCheck();
-  // A destination has the backlog too.
-  if (run_state_ == RunState::kReconnected && !queue.ring->HasBacklog()) {
-    run_state_ = RunState::kResumed;
-  }
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();
   const Status status = queue.ring->Fetch(fetched.chain);
@@ -300,7 +234,6 @@ void Connection::SubmitNextPart(FetchedRequest&& fetched) {
   }
   if (FailIfMemoryFaulted()) return;
   const auto make_write_callback = [&](RequestKind kind) {
-    if (run_state_ == RunState::kResumed) run_state_ = RunState::kWritten;
     return [this, index = TrackPart(kind, part, std::move(fetched))](const Status& status) {
       OnPartDone(index, status.has_value());
     };
@@ -385,15 +318,9 @@ void Connection::PublishCompletions() {
   // The guest's next request often follows at once, and the limits may have room again.
   StartPolling();
   for (const Device::Queue& queue : GetDevice().GetQueues()) {
-    if (!HasCompletions(queue)) continue;
-    GetDevice().MarkLogUnsynced();
-    if (queue.ring->Publish()) SignalEvent(queue.call);
+    if (HasCompletions(queue) && queue.ring->Publish()) SignalEvent(queue.call);
   }
-  if (GetDevice().HasWaitingMessage()) {
-    message_timer_.Defer();
-  } else {
-    UpdateMigrationStep();
-  }
+  if (GetDevice().HasWaitingMessage()) message_timer_.Defer();
 }
 
 }  // namespace walbd::vhost_user

@@ -22,9 +22,8 @@ struct DeviceLease {
 };
 
 // Serves a device's queues from a volume, until the device is unplugged or must release the
-// volume. When it closes, it returns a device whose queues are stopped or whose guest has lost
-// pages, and destroys any other: the front end reconnects, and the in-flight tables name the
-// requests to submit again.
+// volume. When it closes, it returns a device whose queues are stopped, and destroys any other: the
+// front end reconnects, and the in-flight tables name the requests to submit again.
 //
 // A write's data is copied once, before anything reads it. Checksums and all replicas use that
 // copy, so a guest that changes the buffer in flight gets some mix of its versions, the same
@@ -43,14 +42,6 @@ class Connection final : public ExportConnection, private PolledSource {
   void OnSizeChanged() override;
 
  private:
-  // Under an open handover it only advances, until the dirty log starts.
-  enum class RunState : uint8_t {
-    kRunning,
-    kReconnected,  // The guest may be paused, because QEMU starts its queues at a reconnect too.
-    kResumed,      // The guest runs, and a paused migration may have preceded that.
-    kWritten,
-  };
-
   // A large request goes to the volume one part at a time, which bounds its memory.
   struct FetchedRequest {
     size_t queue_index = 0;
@@ -72,11 +63,7 @@ class Connection final : public ExportConnection, private PolledSource {
   bool FailIfMemoryFaulted();
   void HandleMessages();
   Status WatchDescriptors();
-  // It must run between a start of the queues and their first request.
-  void CloseIfUnplugged();
-  void UpdateMigrationStep();
-  void ReportMigrationStep(MigrationStep step);
-  void UpdateRunState(bool is_running, bool is_logging);
+  void UpdateSwitchover();
 
   bool MayFetchRequests() const {
     return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0;
@@ -104,18 +91,11 @@ class Connection final : public ExportConnection, private PolledSource {
   size_t split_request_count_ = 0;
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
-  bool is_in_pre_copy_ = false;
   bool is_in_switchover_ = false;
-  MigrationStep reported_step_ = MigrationStep::kNone;
-  RunState run_state_ = RunState::kRunning;
-  uint64_t queue_stop_count_ = GetDevice().GetQueueStopCount();  // As of the last start.
-  bool has_run_without_log_ = false;
   bool is_started_ = false;
   bool has_failed_ = false;
-  bool is_unplugged_ = false;
   std::vector<std::pair<FetchedRequest, TimePoint>> requests_awaiting_size_;
   Timer size_timer_{GetLoop(), [this] { RestartRequestsAwaitingSize(); }};
-  Timer unplug_timer_{GetLoop(), [this] { CloseIfUnplugged(); }};
   Timer message_timer_;
   Timer publish_timer_;
 };

@@ -44,40 +44,13 @@ Status CheckFeatures(uint64_t features, uint64_t offered_features) {
 }  // namespace
 
 Device::Device(FileDescriptor socket, const ExportName& export_name,
-               std::shared_ptr<DirtyLogGroup> log_group)
+               std::unique_ptr<DeviceRecord> record)
     : socket_(std::move(socket)),
       volume_name_(export_name.volume_name),
       info_{.is_read_only = export_name.IsReadOnly()},
-      log_group_(std::move(log_group)) {
-  const std::unique_lock lock = log_group_->AcquireLock();
-  log_group_->SetMember(this, UpdateLogMember());
-}
-
-Device::~Device() {
-  const std::unique_lock lock = log_group_->AcquireLock();
-  log_group_->RemoveMember(this);
-}
+      record_(std::move(record)) {}
 
 Status Device::HandleMessages() {
-  const std::unique_lock lock = log_group_->AcquireLock();
-  Status status = ReceiveMessages();
-  // After an error, the rings may be unmapped.
-  log_group_->SetMember(this, status ? UpdateLogMember() : DirtyLogGroup::Member());
-  return status;
-}
-
-DirtyLogGroup::Member Device::UpdateLogMember() {
-  DirtyLogGroup::Member member;
-  if (IsSuspended() && !has_stopped_queue_) member.unstarted_socket = &socket_;
-  for (const Queue& queue : queues_) {
-    if (!queue.ring) continue;
-    if (log_group_->MaySetFlag()) queue.ring->AllowUnsyncedLogFlag();
-    if (uint16_t* flags = queue.ring->GetLoggedFlags()) member.logged_flags.push_back(flags);
-  }
-  return member;
-}
-
-Status Device::ReceiveMessages() {
   Status status = HandleQueuedMessages();
   for (size_t count = 0; status && count < kMaxMessageCount; ++count) {
     Result<std::optional<Message>> message = socket_.Receive();
@@ -109,18 +82,11 @@ bool Device::HasCompletedRequests() const {
 bool Device::PollUnplug() {
   if (!backend_channel_ || backend_channel_->Receive()) return false;
   const bool has_peer_closed = std::exchange(backend_channel_, std::nullopt)->HasPeerClosed();
-  has_closed_channel_ = has_peer_closed;
-  return has_stopped_queue_ && MayBeUnplugged();
-}
-
-bool Device::MayBeUnplugged() const {
-  return has_closed_channel_ && IsSuspended() && !socket_.HasPeerClosed();
-}
-
-// QEMU stops the queues before it removes a device, but also when the guest pauses.
-Disconnection Device::ClassifyDisconnection() const {
-  return IsSuspended() && socket_.HasPeerClosed() ? Disconnection::kUnpluggedUnlessReconnected
-                                                  : Disconnection::kInterrupted;
+  if (!has_peer_closed || !has_completed_handshake_ || !IsSuspended() || socket_.HasPeerClosed()) {
+    return false;
+  }
+  has_started_handshake_ = has_completed_handshake_ = false;
+  return true;
 }
 
 void Device::UpdateSize(uint64_t size_bytes) {
@@ -166,7 +132,7 @@ void Device::BeginStop(Queue& queue) {
 }
 
 bool Device::MustFetchBacklog(const Queue& queue) const {
-  return queue.is_stopping && is_served_ && memory_.IsLoggingEnabled() && !memory_.IsLogMissing() &&
+  return queue.is_stopping && is_served_ && !memory_.IsLogMissing() &&
          queue.ring->HasBacklog() && !HasRecoveredRequests();
 }
 
@@ -190,9 +156,7 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kGetFeatures:
       has_started_handshake_ = true;
       has_read_only_feature_ = IsReadOnly();
-      // Without kFeatureLogAll, QEMU refuses to migrate or save the guest.
-      return SendReply(message, GetBytes((kFeatures & ~(HasLostPages() ? kFeatureLogAll : 0)) |
-                                         (IsReadOnly() ? kFeatureReadOnly : 0)));
+      return SendReply(message, GetBytes(GetOfferedFeatures()));
     case RequestType::kSetFeatures:
       return SetFeatures(message.GetPayload<uint64_t>());
     case RequestType::kGetProtocolFeatures:
@@ -206,7 +170,6 @@ Status Device::HandleDeviceMessage(Message& message) {
     case RequestType::kSetLogBase:
       return SetLog(message);
     case RequestType::kSetBackendChannel:
-      has_closed_channel_ = false;
       backend_channel_.emplace(std::move(message.descriptors.front()));
       return {};
     case RequestType::kGetConfig:
@@ -248,11 +211,7 @@ Status Device::HandleQueueMessage(Message& message) {
       queue.base = value;
       return {};
     case RequestType::kGetQueueBase:
-      has_stopped_queue_ |= queue.ring != nullptr;
-      if (queue.ring) ++queue_stop_count_;
-      if (queue.ring) log_group_->RecordQueueStop();
-      queue.is_stopping = false;
-      if (queue.ring) queue.base = std::exchange(queue.ring, nullptr)->Stop();
+      if (Status stopped = StopQueue(queue); !stopped) return stopped;
       return SendReply(message, GetBytes(vhost_vring_state{index, queue.base}));
     case RequestType::kSetQueueAddresses:
       queue.addresses = message.GetPayload<vhost_vring_addr>();
@@ -268,8 +227,7 @@ Status Device::HandleQueueMessage(Message& message) {
     }
     case RequestType::kSetQueueCall: {
       const Status status = TakeEvent(message, queue.call);
-      // QEMU's handshake ends with this message. SET_FEATURES follows at once if a driver runs.
-      if (has_started_handshake_ && features_ == 0) log_group_->SetIdleAfterHandshake(true);
+      has_completed_handshake_ = true;  // QEMU's handshake ends with this message.
       // An interrupt may have gone to the previous descriptor.
       if (status && queue.ring) SignalEvent(queue.call);
       return status;
@@ -284,24 +242,26 @@ Status Device::SendReply(const Message& request, ByteSpan payload,
   return socket_.Send({request.header.type, kVersion | kFlagReply}, payload, descriptors);
 }
 
+// Without kFeatureLogAll, QEMU refuses to migrate or save the guest.
+uint64_t Device::GetOfferedFeatures() const {
+  const bool may_migrate = !record_ || record_->MayMigrate();
+  return (kFeatures & ~(may_migrate ? 0 : kFeatureLogAll)) | (IsReadOnly() ? kFeatureReadOnly : 0);
+}
+
 Status Device::SetFeatures(uint64_t features) {
   features_ = features;
-  log_group_->SetIdleAfterHandshake(false);
   are_queues_always_enabled_ = (features & kFeatureProtocolFeatures) == 0;
   memory_.SetLoggingEnabled((features & kFeatureLogAll) != 0);
-  for (const Queue& queue : queues_) {
-    if (queue.ring && !memory_.IsLoggingEnabled()) queue.ring->ClearUnsyncedLogFlag();
-  }
   // A guest keeps the features of an earlier connection, whatever this one has offered.
   has_read_only_feature_ = (features & kFeatureReadOnly) != 0;
-  return CheckFeatures(features, kFeatures | kFeatureReadOnly);
+  const Status status = CheckFeatures(features, kFeatures | kFeatureReadOnly);
+  return status && record_ ? record_->SetDirtyLogEnabled(memory_.IsLoggingEnabled()) : status;
 }
 
 Status Device::SetLog(const Message& message) {
   const auto description = message.GetPayload<LogDescription>();
   Status status = memory_.SetLog(message.descriptors.front(), description);
   if (!status) return status;
-  if (std::exchange(may_have_lost_log_, false)) memory_.MarkAllDirty();
   // QEMU ignores the reply's payload, and rust-vmm's front end expects the description.
   return SendReply(message, GetBytes(description));
 }
@@ -367,8 +327,7 @@ Status Device::StartQueue(size_t index) {
   Virtqueue::Options options{.size = queue.size,
                              .addresses = *queue.addresses,
                              .has_event_index = (features_ & kFeatureEventIndex) != 0,
-                             .base = queue.base,
-                             .has_lost_pages = HasLostPages()};
+                             .base = queue.base};
   if (inflight_region_) {
     Result<InflightTable> table = inflight_region_->GetTable(index, queue.size);
     if (!table) return std::unexpected(std::move(table.error()));
@@ -376,25 +335,25 @@ Status Device::StartQueue(size_t index) {
   }
   Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
-  log_group_->RecordQueueStart((*ring)->HasLostPages());
-  // A ring that arrives with completed requests has not been reset since the last of them.
-  if (!has_stopped_queue_ && !HasLostPages() && (*ring)->GetUsedIndex() != 0) {
-    log_group_->MarkMemoryVerified();
-  }
+  if (Status saved = record_ ? record_->SetQueuesRunning(true) : Status(); !saved) return saved;
   // A migrated or restored guest has the size that another process has read.
   const bool has_guest_arrived = reported_size_bytes_ && !has_stopped_queue_ &&
                                  !HasCompletedRequests() && (*ring)->GetUsedIndex() != 0;
   is_size_change_pending_ |= has_guest_arrived;
   if (IsSuspended() || has_guest_arrived) AnnounceSizeChange();
   queue.ring = std::move(*ring);
-  // QEMU has reconnected during a migration, and has discarded the previous log without reading it.
-  if (memory_.IsLoggingEnabled() && !has_stopped_queue_) {
-    may_have_lost_log_ = memory_.IsLogMissing();
-    if (!may_have_lost_log_) memory_.MarkAllDirty();
-  }
   // A previous back end may have been killed between a completion and its interrupt.
   SignalEvent(queue.call);
   return {};
+}
+
+Status Device::StopQueue(Queue& queue) {
+  queue.is_stopping = false;
+  if (!queue.ring) return {};
+  has_stopped_queue_ = true;
+  queue.base = std::exchange(queue.ring, nullptr)->Stop();
+  const bool is_last = IsSuspended() && !HasRecoveredRequests();
+  return record_ && is_last ? record_->SetQueuesRunning(false) : Status();
 }
 
 bool Device::HasRecoveredRequests() const {

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "gateway/export_provider.h"
-#include "gateway/vhost_user/dirty_log_group.h"
 #include "gateway/vhost_user/guest_memory.h"
 #include "gateway/vhost_user/inflight_region.h"
 #include "gateway/vhost_user/message_socket.h"
@@ -35,18 +34,17 @@ class Device {
     std::unique_ptr<Virtqueue> ring;  // Null while the queue is stopped.
   };
 
-  // `log_group` is that of the front end's other devices.
-  Device(FileDescriptor socket, const ExportName& export_name,
-         std::shared_ptr<DirtyLogGroup> log_group);
+  // `record` may be null.
+  Device(FileDescriptor socket, const ExportName& export_name, std::unique_ptr<DeviceRecord> record);
   Device(const Device&) = delete;
   Device& operator=(const Device&) = delete;
-  ~Device();
 
   // Until the first call, only the export's name says whether it is read-only.
-  void SetInfo(ExportInfo info) { info_ = info; }
+  void SetInfo(ExportInfo info) { info_ = std::move(info); }
+  const ExportInfo& GetInfo() const { return info_; }
 
-  // While a device is served, a queue that stops under the dirty log first completes its available
-  // requests. A paused destination would run them if its gateway restarted, and take the volume.
+  // While a device is served, a queue that stops first completes its available requests. The guest
+  // may migrate next, and a paused destination would run them if its gateway restarted.
   void SetServed(bool is_served) { is_served_ = is_served; }
 
   // Handles messages that have arrived. It may replace any queue's ring and descriptors, but not
@@ -64,24 +62,11 @@ class Device {
   bool HasStartedHandshake() const { return has_started_handshake_; }
   // Whether this or another back end has completed a request of a started queue.
   bool HasCompletedRequests() const;
-  uint64_t GetQueueStopCount() const { return queue_stop_count_; }
-  // Whether the guest was migrated or saved without pages that a back end had written. No request
-  // may be fetched then, because the guest could write their old content to the volume.
-  bool HasLostPages() const { return log_group_->HasLostPages(); }
-  // Requests may be fetched meanwhile, because the check holds only writes.
-  void StartMemoryCheck() { log_group_->PollMemoryCheck(); }
-  // Must precede the publication of completions.
-  void MarkLogUnsynced() {
-    if (memory_.IsLoggingEnabled()) log_group_->MarkLogUnsynced();
-  }
 
   // Reads the back-end channel. Returns true, once, if the front end has removed the device, which
-  // means that the front end has stopped the queues and closed the channel, and keeps the socket.
+  // means that it has closed the channel after a complete handshake, with no queue started, and
+  // keeps the socket.
   bool PollUnplug();
-  // Like PollUnplug, but also if no queue has run. A failed handshake briefly looks the same.
-  bool MayBeUnplugged() const;
-  // Returns the Disconnection to report if the connection closes in the present state.
-  Disconnection ClassifyDisconnection() const;
 
   // Sets the fetch mode of each queue. No queue fetches a new request while any queue has a
   // recovered request, which could overwrite the new data. The caller calls this after it has
@@ -100,8 +85,6 @@ class Device {
   std::span<Queue> GetQueues() { return queues_; }
 
  private:
-  Status ReceiveMessages();
-  DirtyLogGroup::Member UpdateLogMember();
   // Handles messages in order, up to one that must wait.
   Status HandleQueuedMessages();
   bool MustWait(const Message& message);
@@ -113,6 +96,7 @@ class Device {
   Status HandleQueueMessage(Message& message);
   Status SendReply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
 
+  uint64_t GetOfferedFeatures() const;
   Status SetFeatures(uint64_t features);
   Status SetLog(const Message& message);
   Status SetMemoryTable(const Message& message);
@@ -121,6 +105,7 @@ class Device {
   Status CreateInflightRegion(const Message& message);
   Status SetInflightRegion(const Message& message);
   Status StartQueue(size_t index);
+  Status StopQueue(Queue& queue);
   // Whether any queue, started or not, has a request that a previous back end left unfinished and
   // that has not been fetched again.
   bool HasRecoveredRequests() const;
@@ -139,15 +124,13 @@ class Device {
   bool has_read_only_feature_ = false;  // As negotiated, or until then as offered.
   uint8_t cache_mode_ = 0;  // As the guest set it. Every completed write is durable in either mode.
   bool has_started_handshake_ = false;
+  bool has_completed_handshake_ = false;
   bool has_stopped_queue_ = false;
-  uint64_t queue_stop_count_ = 0;
-  bool has_closed_channel_ = false;  // By the front end.
   bool is_served_ = false;
-  bool may_have_lost_log_ = false;  // That of an earlier connection, until the next one is set.
   uint64_t features_ = 0;
   bool are_queues_always_enabled_ = false;
 
-  const std::shared_ptr<DirtyLogGroup> log_group_;
+  const std::unique_ptr<DeviceRecord> record_;
   GuestMemory memory_;
   std::optional<InflightRegion> inflight_region_;
   std::vector<Queue> queues_;

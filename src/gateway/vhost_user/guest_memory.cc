@@ -98,18 +98,6 @@ void GuestMemory::SetLoggingEnabled(bool is_enabled) {
 }
 
 // The front end only clears bits, so a plain store of a whole byte loses none.
-void GuestMemory::MarkAllDirty() {
-  constexpr uint64_t kBytesPerLogByte = 8 * kLogPageSize;
-  const std::span<uint8_t> log = log_->GetBytes();
-  for (const Region& region : regions_) {
-    const uint64_t last_address = region.description.guest_address + region.description.size - 1;
-    if (last_address / kBytesPerLogByte >= log.size()) has_faulted_ = true;
-    const uint64_t end = std::min<uint64_t>((last_address / kBytesPerLogByte) + 1, log.size());
-    const uint64_t begin = std::min(region.description.guest_address / kBytesPerLogByte, end);
-    std::ranges::fill(log.subspan(begin, end - begin), UINT8_MAX);
-  }
-}
-
 void GuestMemory::SetLogBits(uint64_t address, uint64_t size) {
   const std::span<uint8_t> log = log_->GetBytes();
   const uint64_t logged_size = log.size() * 8 * kLogPageSize;

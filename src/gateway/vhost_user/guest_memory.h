@@ -44,9 +44,6 @@ class GuestMemory {
     if (is_logging_enabled_ && log_) SetLogBits(address, size);
   }
 
-  // Records that every page may have been written. Requires a log.
-  void MarkAllDirty();
-
   // True if an earlier access read zeros, or was lost, or could not be logged.
   bool HasFaulted() const { return has_faulted_; }
 

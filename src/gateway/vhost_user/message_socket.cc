@@ -15,16 +15,12 @@ struct alignas(cmsghdr) ControlBuffer {
   std::array<uint8_t, CMSG_SPACE(kMaxRegionCount * sizeof(int))> bytes{};
 };
 
-bool HasEvent(const FileDescriptor& socket, int16_t event) {
-  pollfd request{.fd = socket.Get(), .events = event};
-  return TEMP_FAILURE_RETRY(::poll(&request, 1, 0)) > 0;
-}
-
 }  // namespace
 
-bool MessageSocket::HasPeerClosed() const { return HasEvent(socket_, POLLRDHUP); }
-
-bool MessageSocket::IsReadable() const { return HasEvent(socket_, POLLIN); }
+bool MessageSocket::HasPeerClosed() const {
+  pollfd request{.fd = socket_.Get(), .events = POLLRDHUP};
+  return TEMP_FAILURE_RETRY(::poll(&request, 1, 0)) > 0;
+}
 
 Result<std::optional<Message>> MessageSocket::Receive() {
   const MessageHeader& header = message_.header;

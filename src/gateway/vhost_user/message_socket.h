@@ -40,7 +40,6 @@ class MessageSocket {
 
   int GetDescriptor() const { return socket_.Get(); }
   bool HasPeerClosed() const;
-  bool IsReadable() const;
 
   // Returns nothing until a whole message has arrived. Fails with kUnavailable once the peer has
   // closed the socket.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <utility>
+#include <vector>
 
 #include "base/backoff.h"
 #include "gateway/vhost_user/connection.h"
@@ -21,8 +22,6 @@ constexpr Duration kSizeTimeout = 3s;
 constexpr Duration kLookupInterval = 1s;
 constexpr Backoff kRetryBackoff(2ms, 250ms);
 constexpr Duration kWarningInterval = 10s;
-// After this time without a message, the front end is not in the middle of starting its queues.
-constexpr Duration kRenegotiationDelay = 1s;
 
 }  // namespace
 
@@ -33,21 +32,21 @@ constexpr Duration kRenegotiationDelay = 1s;
 // closes during the handshake (journal/vhost-user.md).
 class Server::Session {
  public:
-  Session(Server& server, uint64_t id, std::string export_name, FileDescriptor socket)
+  Session(Server& server, uint64_t id, ExportClient client, FileDescriptor socket,
+          std::unique_ptr<DeviceRecord> record)
       : server_(server),
-        name_(ExportName::Parse(export_name).value()),
-        client_{std::move(export_name), GetPeerProcessId(socket), /*is_vhost_user=*/true},
-        attaches_while_stopped_(server.provider_.HasAttachment(client_)),
-        device_(std::make_unique<Device>(std::move(socket), name_,
-                                         server.GetLogGroup(client_.process_id))),
-        handshake_timer_(server.loop_, [this] { WatchSocket(); }),
+        name_(ExportName::Parse(client.export_name).value()),
+        client_(std::move(client)),
+        attaches_while_stopped_(server.provider_.AttachesWhileStopped(client_, {})),
+        device_(std::make_unique<Device>(std::move(socket), name_, std::move(record))),
+        handshake_timer_(server.loop_, [this] { HandleMessages(); }),
         removal_timer_(server.loop_, [&server, id] { server.sessions_.erase(id); }) {
     handshake_timer_.Start(kLookupTimeout);
     lookup_task_.Spawn(LookUpVolume());
   }
 
  private:
-  // Polls the export's size, access and handover state until LendDevice first runs.
+  // Polls the export's size and access until LendDevice first runs.
   Task<> LookUpVolume() {
     for (Backoff backoff = kRetryBackoff;; co_await Sleep(server_.loop_, backoff.TakeDelay())) {
       const Result<ExportInfo> info = co_await server_.provider_.GetInfo(client_);
@@ -55,7 +54,6 @@ class Server::Session {
       // The timer also handles a message that has waited for the size.
       handshake_timer_.Start(Duration::zero());
       if (info) {
-        may_be_destination_ = info->has_open_handover;
         device_->SetInfo(*info);
         co_await Sleep(server_.loop_, kLookupInterval);
       } else if (!PrepareRetry(info.error())) {
@@ -69,17 +67,12 @@ class Server::Session {
       Result<std::unique_ptr<ExportHandle>> handle;
       if (!device_) co_return;
       client_.has_completed_requests = device_->HasCompletedRequests();
-      client_.has_started_queues = device_->NeedsVolume();
-      client_.has_lost_pages = device_->HasLostPages();
       if (!IsUsedByOtherDevice()) handle = co_await server_.provider_.Open(client_);
       if (!device_) co_return;
       if (handle && *handle) device_->SetInfo((*handle)->GetInfo());
       if (IsUsedByOtherDevice()) {
         handle =
-            MakeError(ErrorCode::kConflict, "another vhost-user device of the process uses it");
-      }
-      if (handle && device_->HasLostPages()) {
-        handle = MakeError(ErrorCode::kPermissionDenied, "its guest memory may be incomplete");
+            MakeError(ErrorCode::kConflict, "another vhost-user device of the same process or named attachment uses it");
       }
       if (handle) co_return LendDevice(**handle);
       if (!PrepareRetry(handle.error())) co_return;
@@ -96,7 +89,6 @@ class Server::Session {
       Fail(error);
       return false;
     }
-    renegotiation_timer_.StartOrKeepEarlier(kRenegotiationDelay);
     const TimePoint now = server_.loop_.GetTime();
     if (std::exchange(last_error_message_, error.message) != error.message ||
         now >= next_warning_time_) {
@@ -108,33 +100,50 @@ class Server::Session {
     return true;
   }
 
-  void WatchSocket() {
-    watch_.reset();
-    auto watch = server_.loop_.WatchReadable(device_->GetSocket().GetDescriptor(),
-                                             [this] { HandleMessages(); });
-    if (!watch) {
-      Fail(watch.error());
-      return;
-    }
-    watch_ = std::move(*watch);
-    HandleMessages();
+  void StopWatchingSockets() {
+    handshake_timer_.Stop();
+    message_timer_.Stop();
+    watches_.clear();
   }
 
-  void StopWatchingSocket() {
-    handshake_timer_.Stop();
-    watch_.reset();
+  Status WatchSocket(const MessageSocket& socket) {
+    auto watch =
+        server_.loop_.WatchReadable(socket.GetDescriptor(), [this] { message_timer_.Defer(); });
+    if (!watch) return std::unexpected(std::move(watch.error()));
+    watches_.push_back(std::move(*watch));
+    return {};
   }
 
   void HandleMessages() {
-    renegotiation_timer_.Start(kRenegotiationDelay);
-    const Status status = device_->HandleMessages();
+    watches_.clear();  // A message may close the back-end channel.
+    Status status = device_->HandleMessages();
+    if (status && device_->PollUnplug()) {
+      attach_task_.CancelAll();
+      attaches_while_stopped_ = false;
+      server_.provider_.OnDisconnected(client_, Disconnection::kUnplugged);
+    }
+    if (status) status = AddDeviceAtHandshake();
+    if (status) status = WatchSocket(device_->GetSocket());
+    if (const auto& channel = device_->GetBackendChannel(); status && channel) {
+      status = WatchSocket(*channel);
+    }
     if (device_->IsWaitingForSize()) size_timer_.StartOrKeepEarlier(kSizeTimeout);
-    if (!status || !ShouldAttach()) {
+    if (!status || !(device_->NeedsVolume() || attaches_while_stopped_)) {
       attach_task_.CancelAll();
       if (!status) Fail(status.error());
     } else if (attach_task_.GetTaskCount() == 0) {
       attach_task_.Spawn(Attach());
     }
+  }
+
+  // A socket may be connected while no device of the front end uses it.
+  Status AddDeviceAtHandshake() {
+    const ExportInfo& info = device_->GetInfo();
+    const bool has_device = device_->HasStartedHandshake() && info.size_bytes != 0;
+    if (std::exchange(has_device_, has_device) || !has_device) return {};
+    Status status = server_.provider_.AddDevice(client_, info);
+    attaches_while_stopped_ = server_.provider_.AttachesWhileStopped(client_, info);
+    return status;
   }
 
   void FailIfWaitingForSize() {
@@ -143,32 +152,20 @@ class Server::Session {
           fmt::format("etcd did not report the volume's size within {} s", kSizeTimeout / 1s)});
   }
 
-  // A reset would discard the ring's mark, so a guest with lost pages must not migrate. Only a new
-  // handshake can withdraw that feature.
-  void RenegotiateIfPagesWereLost() {
-    if (!device_ || had_lost_pages_ || !server_.provider_.HasLostPages(client_.process_id)) return;
-    Fail(
-        {ErrorCode::kPermissionDenied, "its guest memory may be incomplete, and must not migrate"});
-  }
-
-  bool ShouldAttach() const {
-    return device_->NeedsVolume() || attaches_while_stopped_ ||
-           (may_be_destination_ && device_->HasStartedHandshake());
-  }
-
   bool IsUsedByOtherDevice() const {
     return device_ && !device_->IsReadOnly() && server_.writable_disks_.contains(GetDisk());
   }
 
   std::pair<uint32_t, std::string> GetDisk() const {
-    return {client_.process_id, name_.volume_name};
+    if (name_.attachment_name.empty()) return {client_.process_id, name_.volume_name};
+    return {0, name_.Format()};
   }
 
   void LendDevice(ExportHandle& handle) {
-    StopWatchingSocket();
+    StopWatchingSockets();
     lookup_task_.CancelAll();
     last_error_message_.clear();
-    attaches_while_stopped_ = may_be_destination_ = false;
+    attaches_while_stopped_ = false;
     is_writable_ = !device_->IsReadOnly();
     if (is_writable_) server_.writable_disks_.insert(GetDisk());
     auto lease = std::make_unique<DeviceLease>();
@@ -188,13 +185,13 @@ class Server::Session {
   void OnDeviceReturned(std::unique_ptr<Device> device) {
     if (is_writable_) server_.writable_disks_.erase(GetDisk());
     device_ = std::move(device);
-    device_ ? WatchSocket() : removal_timer_.Defer();
+    device_ ? HandleMessages() : removal_timer_.Defer();
   }
 
   void Fail(const Error& error) {
     LogDisconnection(name_.volume_name, error);
-    server_.provider_.OnDisconnected(client_, device_->ClassifyDisconnection());
-    StopWatchingSocket();
+    server_.provider_.OnDisconnected(client_, Disconnection::kInterrupted);
+    StopWatchingSockets();
     device_.reset();
     removal_timer_.Defer();
   }
@@ -204,18 +201,16 @@ class Server::Session {
   ExportClient client_;
   // A VM that has the volume is served again as soon as it reconnects, even if it is paused.
   bool attaches_while_stopped_;
-  // A migration's destination must be recorded before the source exits, and may start paused.
-  bool may_be_destination_ = false;
+  bool has_device_ = false;  // The provider knows of the current handshake.
   bool is_writable_ = false;        // As of the last LendDevice.
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
-  const bool had_lost_pages_ = device_->HasLostPages();  // Before the handshake.
-  std::unique_ptr<Watch> watch_;
+  std::vector<std::unique_ptr<Watch>> watches_;
   std::string last_error_message_;
   TimePoint next_warning_time_;
   Timer handshake_timer_;
   Timer removal_timer_;
   Timer size_timer_{server_.loop_, [this] { FailIfWaitingForSize(); }};
-  Timer renegotiation_timer_{server_.loop_, [this] { RenegotiateIfPagesWereLost(); }};
+  Timer message_timer_{server_.loop_, [this] { HandleMessages(); }};
   Lifetime lifetime_;
   TaskGroup lookup_task_;
   TaskGroup attach_task_;
@@ -225,18 +220,13 @@ Server::Server(UringLoop& loop, ExportProvider& provider) : loop_(loop), provide
 
 Server::~Server() = default;
 
-std::shared_ptr<DirtyLogGroup> Server::GetLogGroup(uint32_t process_id) {
-  absl::erase_if(log_groups_, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<DirtyLogGroup> group = log_groups_[process_id].lock();
-  if (!group) group = std::make_shared<DirtyLogGroup>(may_mark_rings_);
-  if (provider_.HasLostPages(process_id)) group->MarkLostPages();
-  log_groups_[process_id] = group;
-  return group;
-}
-
 void Server::AddFrontEnd(const std::string& export_name, FileDescriptor socket) {
+  const ExportClient client{export_name, GetPeerProcessId(socket), /*is_vhost_user=*/true};
+  Result<std::unique_ptr<DeviceRecord>> record = provider_.OpenDeviceRecord(client);
+  if (!record) return LogDisconnection(export_name, record.error());
   const uint64_t id = next_session_id_++;
-  sessions_.emplace(id, std::make_unique<Session>(*this, id, export_name, std::move(socket)));
+  sessions_.emplace(
+      id, std::make_unique<Session>(*this, id, client, std::move(socket), std::move(*record)));
 }
 
 }  // namespace walbd::vhost_user

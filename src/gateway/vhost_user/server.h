@@ -3,14 +3,12 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <utility>
 
 #include "gateway/export_provider.h"
-#include "gateway/vhost_user/dirty_log_group.h"
 #include "io/file_descriptor.h"
 #include "io/uring_loop.h"
 
@@ -20,7 +18,7 @@ namespace walbd::vhost_user {
 // destination of a live migration can connect while the source still uses the volume.
 //
 // A device whose volume is in use waits, with its requests in the rings. That includes use by
-// another device of the same process, unless the volume is read-only.
+// another device of the same process or the same named attachment, unless the volume is read-only.
 class Server {
  public:
   // `provider` outlives the server. Destroying the server closes the devices that are not attached.
@@ -31,9 +29,6 @@ class Server {
 
   // `socket` is a front end's connection. It is limited to `export_name`, which is valid.
   void AddFrontEnd(const std::string& export_name, FileDescriptor socket);
-  // The default is true. See DirtyLogGroup.
-  void SetMayMarkRings(bool may_mark_rings) { *may_mark_rings_ = may_mark_rings; }
-  std::shared_ptr<DirtyLogGroup> GetLogGroup(uint32_t process_id);
 
  private:
   class Session;
@@ -41,10 +36,8 @@ class Server {
   UringLoop& loop_;
   ExportProvider& provider_;
   uint64_t next_session_id_ = 0;
-  std::shared_ptr<std::atomic<bool>> may_mark_rings_ = std::make_shared<std::atomic<bool>>(true);
-  // The process id and the volume's name of each attached device that may write.
+  // The process id, or 0 for a named attachment, and the volume of each attached writable device.
   absl::btree_set<std::pair<uint32_t, std::string>> writable_disks_;
-  absl::btree_map<uint32_t, std::weak_ptr<DirtyLogGroup>> log_groups_;  // By process id.
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
 };
 

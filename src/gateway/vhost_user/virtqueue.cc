@@ -3,13 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/vhost_user/dirty_log_group.h"
-
 namespace walbd::vhost_user {
 namespace {
-
-constexpr int kReorderedCountShift = 1;  // Above VRING_USED_F_NO_NOTIFY.
-constexpr uint16_t kMaxReorderedCount = (kUsedFlagUnsyncedLog - 1) >> kReorderedCountShift;
 
 // Returns null unless the range is in one region and aligned.
 template <typename T>
@@ -28,7 +23,7 @@ Virtqueue::Virtqueue(GuestMemory& memory, const Options& options)
       inflight_(options.inflight),
       next_available_index_(options.base),
       known_available_index_(options.base),
-      fetch_numbers_(options.size) {}
+      is_in_flight_(options.size) {}
 
 Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const Options& options) {
   WALBD_CHECK(std::has_single_bit(options.size));
@@ -37,12 +32,9 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
     return std::unexpected(std::move(mapped.error()));
   }
   queue->published_index_ = LoadShared(queue->used_->idx);
-  if (options.has_lost_pages) {
-    queue->MarkLostPages();
-  } else if (queue->inflight_) {
+  if (queue->inflight_) {
     if (Status status = queue->RecoverRequests(); !status) return std::unexpected(status.error());
   }
-  queue->MarkBacklog();
   return queue;
 }
 
@@ -51,56 +43,13 @@ void Virtqueue::MarkBacklog() {
   backlog_count_ = recovered_heads_.size() + std::min(available_count, size_);
 }
 
-void Virtqueue::MarkLostPages() {
-  StoreUsed(used_->flags, LoadShared(used_->flags) | kUsedFlagUnsyncedLog);
-  inflight_.reset();
-  has_lost_pages_ = has_failed_ = true;
-}
-
 Status Virtqueue::RecoverRequests() {
-  const uint16_t flags = LoadShared(used_->flags);
-  flags_ = flags & ~kUsedFlagUnsyncedLog;
-  reordered_count_ = flags_ >> kReorderedCountShift;
-  if (flags != flags_ && !inflight_->IsInitialized()) {
-    MarkLostPages();
-    return {};
-  }
-  if (!memory_.IsLoggingEnabled()) ClearUnsyncedLogFlag();
   Result<std::vector<uint16_t>> heads = inflight_->Recover(published_index_);
-  if (heads && heads->empty() && reordered_count_ != 0) {
-    heads = FindUnfinishedHeads();
-    for (const uint16_t head : heads.value_or(std::vector<uint16_t>()))
-      inflight_->RecordFetch(head);
-  }
   if (!heads) return std::unexpected(std::move(heads.error()));
   recovered_heads_.assign(heads->begin(), heads->end());
-  highest_completed_number_ = heads->size();  // Later requests may have completed before them.
   // Requests are fetched in order, and each is either published or in the table.
   known_available_index_ = next_available_index_ = published_index_ + heads->size();
   return {};
-}
-
-Result<std::vector<uint16_t>> Virtqueue::FindUnfinishedHeads() const {
-  const auto error = MakeError(
-      ErrorCode::kCorruption,
-      "the VM was migrated or saved while its gateway was down, and the requests that were in "
-      "flight cannot be determined; reset the guest");
-  // Before `first_index`, the available ring and the used ring contain the same requests.
-  const uint16_t first_index = published_index_ - reordered_count_;
-  const uint16_t available_count = LoadShared(available_->idx) - first_index;
-  if (available_count >= size_ || available_count < reordered_count_) return error;
-  std::vector<uint16_t> heads(available_count);
-  for (uint16_t offset = 0; offset < available_count; ++offset) {
-    heads[offset] = LoadShared(available_->ring[(first_index + offset) & (size_ - 1)]);
-    if (heads[offset] >= size_) return error;
-  }
-  for (uint16_t offset = 0; offset < reordered_count_; ++offset) {
-    const uint32_t head = LoadShared(used_->ring[(first_index + offset) & (size_ - 1)].id);
-    const auto oldest_request = std::ranges::find(heads, head);
-    if (oldest_request == heads.end()) return error;
-    heads.erase(oldest_request);
-  }
-  return heads;
 }
 
 uint16_t Virtqueue::Stop() {
@@ -108,13 +57,9 @@ uint16_t Virtqueue::Stop() {
   // A previous back end may have been killed between storing the index and logging it.
   StoreUsed(used_->idx, published_index_);
   SetKicksEnabled(true);
-  ClearUnsyncedLogFlag();
+  StoreUsed(used_->flags, 0);  // Release 0.3 kept its own state in the unused bits.
   if (inflight_) inflight_->Clear();
   return next_available_index_;
-}
-
-void Virtqueue::ClearUnsyncedLogFlag() {
-  if (inflight_) StoreUsed(used_->flags, flags_);
 }
 
 Status Virtqueue::MapRings(const vhost_vring_addr& addresses) {
@@ -147,7 +92,7 @@ Status Virtqueue::Fetch(DescriptorChain& chain) {
     has_failed_ = true;
     return status;
   }
-  fetch_numbers_[chain.head] = ++last_fetch_number_;
+  is_in_flight_[chain.head] = true;
   ++fetched_count_;
   if (backlog_count_ > 0) --backlog_count_;
   if (!recovered_heads_.empty()) {
@@ -175,7 +120,7 @@ Status Virtqueue::FetchChain(DescriptorChain& chain) {
   if (Status status = ReadDescriptorChain(memory_, {descriptors_, size_}, head, chain); !status) {
     return status;
   }
-  if (fetch_numbers_[head] != 0) {
+  if (is_in_flight_[head]) {
     return MakeError(ErrorCode::kInvalidArgument, "descriptor {} is already in flight", head);
   }
   if (chain.writable.GetSize() == 0) {
@@ -194,11 +139,7 @@ void Virtqueue::StoreUsed(T& field, std::type_identity_t<T> value) {
 }
 
 void Virtqueue::Complete(uint16_t head, uint32_t written_size) {
-  WALBD_CHECK(fetch_numbers_[head] != 0);
-  highest_completed_number_ = std::max(highest_completed_number_, fetch_numbers_[head]);
-  reordered_count_ = highest_completed_number_ == ++completed_count_
-                         ? 0
-                         : std::min<uint16_t>(reordered_count_ + 1, kMaxReorderedCount);
+  WALBD_CHECK(is_in_flight_[head]);
   vring_used_elem& element =
       used_->ring[(published_index_ + completed_heads_.size()) & (size_ - 1)];
   StoreUsed(element.id, head);
@@ -210,12 +151,9 @@ bool Virtqueue::Publish() {
   const uint16_t old_index = published_index_;
   published_index_ += completed_heads_.size();
   if (inflight_) inflight_->BeginPublish(completed_heads_);
-  flags_ = (flags_ & VRING_USED_F_NO_NOTIFY) | (reordered_count_ << kReorderedCountShift);
-  // The flags and the index change in one store.
-  const uint16_t flags = flags_ | (GetLoggedFlags() != nullptr ? kUsedFlagUnsyncedLog : 0);
-  StoreUsed(*reinterpret_cast<uint32_t*>(used_), flags | (uint32_t{published_index_} << 16));
+  StoreUsed(used_->idx, published_index_);
   if (inflight_) inflight_->EndPublish(completed_heads_, published_index_);
-  for (const uint16_t head : completed_heads_) fetch_numbers_[head] = 0;
+  for (const uint16_t head : completed_heads_) is_in_flight_[head] = false;
   fetched_count_ -= completed_heads_.size();
   completed_heads_.clear();
 
@@ -227,9 +165,7 @@ bool Virtqueue::Publish() {
 
 void Virtqueue::SetKicksEnabled(bool is_enabled) {
   if (!has_event_index_) {
-    flags_ = (flags_ & ~VRING_USED_F_NO_NOTIFY) | (is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
-    // Only the low byte: another thread may set kUsedFlagUnsyncedLog.
-    StoreUsed(*reinterpret_cast<uint8_t*>(&used_->flags), static_cast<uint8_t>(flags_));
+    StoreUsed(used_->flags, is_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
   } else {
     // The guest kicks when its index passes the event index, so one that it has passed disables.
     StoreUsed(GetAvailableEvent(*used_, size_), next_available_index_ - (is_enabled ? 0 : 1));

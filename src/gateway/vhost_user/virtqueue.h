@@ -18,12 +18,6 @@ namespace walbd::vhost_user {
 // The indexes that govern memory accesses are private copies, so nothing that the guest stores in
 // the rings moves an access outside them. A guest that violates the specification makes the queue
 // fail: it then fetches nothing, and still publishes the requests that it has fetched.
-//
-// The in-flight table does not migrate. So the unused bits of the used ring's flags hold
-// `reordered_count_`. With that count, the rings in guest memory determine the unfinished requests
-// (journal/vhost-user.md). The highest bit is kUsedFlagUnsyncedLog. It is set with each completion
-// under the dirty log, and cleared when the queue stops or the log ends. A queue that starts with
-// it and an unused in-flight table has been migrated without that log, and fetches nothing.
 class Virtqueue {
  public:
   struct Options {
@@ -32,7 +26,6 @@ class Virtqueue {
     bool has_event_index = false;
     uint16_t base = 0;  // The next available index. With `inflight`, the used ring determines it.
     std::optional<InflightTable> inflight;
-    bool has_lost_pages = false;  // Sets kUsedFlagUnsyncedLog, which a driver's reset has cleared.
   };
 
   enum class FetchMode : uint8_t {
@@ -58,7 +51,7 @@ class Virtqueue {
     if (fetch_mode_ == FetchMode::kBacklog) return HasBacklog();
     return fetch_mode_ == FetchMode::kAll ? HasUnfetchedRequests() : !recovered_heads_.empty();
   }
-  // The backlog is the unfetched requests as of Start, or of the last MarkBacklog.
+  // The backlog is the unfetched requests as of the last MarkBacklog.
   void MarkBacklog();
   bool HasBacklog() const { return backlog_count_ > 0 && !has_failed_ && HasUnfetchedRequests(); }
   // True while Fetch has yet to return a request that a previous back end left unfinished.
@@ -73,15 +66,6 @@ class Virtqueue {
   // True if every request that this or a previous back end fetched has been published.
   bool IsDrained() const { return fetched_count_ == 0 && !HasRecoveredRequests(); }
 
-  bool HasLostPages() const { return has_lost_pages_; }
-  // Returns the used ring's flags if a completion would set kUsedFlagUnsyncedLog, or else null.
-  uint16_t* GetLoggedFlags() const {
-    return may_set_log_flag_ && inflight_ && memory_.IsLoggingEnabled() ? &used_->flags : nullptr;
-  }
-  void AllowUnsyncedLogFlag() { may_set_log_flag_ = true; }
-  // The front end has read the dirty log or no longer needs it. Does nothing if HasLostPages.
-  void ClearUnsyncedLogFlag();
-
   // After enabling, check CanFetch: the guest may have added a request without a kick.
   void SetKicksEnabled(bool is_enabled);
 
@@ -91,11 +75,7 @@ class Virtqueue {
   bool HasUnfetchedRequests() const {
     return !recovered_heads_.empty() || LoadShared(available_->idx) != next_available_index_;
   }
-  // Fails the queue, and leaves the flag set and the table unused for the next back end.
-  void MarkLostPages();
   Status RecoverRequests();
-  // Returns the heads that are available and not used, oldest first.
-  Result<std::vector<uint16_t>> FindUnfinishedHeads() const;
   Status FetchChain(DescriptorChain& chain);
   // Stores to a field of the used ring, and logs that.
   template <typename T>
@@ -116,19 +96,11 @@ class Virtqueue {
   uint16_t published_index_ = 0;
   FetchMode fetch_mode_ = FetchMode::kNone;
   bool has_failed_ = false;
-  bool has_lost_pages_ = false;
-  bool may_set_log_flag_ = false;
   std::deque<uint16_t> recovered_heads_;
   size_t backlog_count_ = 0;  // Includes recovered_heads_.
   std::vector<uint16_t> completed_heads_;
-  std::vector<uint64_t> fetch_numbers_;  // By head: its fetch order from 1, or 0 if published.
-  size_t fetched_count_ = 0;             // Includes completed_heads_.
-  uint64_t last_fetch_number_ = 0;
-  uint64_t completed_count_ = 0;
-  uint64_t highest_completed_number_ = 0;
-  // Completions since the completed requests last formed a prefix of the fetch order. Saturates.
-  uint16_t reordered_count_ = 0;
-  uint16_t flags_ = 0;  // Of the used ring, without kUsedFlagUnsyncedLog.
+  std::vector<bool> is_in_flight_;  // By head: it is fetched and not published.
+  size_t fetched_count_ = 0;        // Includes completed_heads_.
 };
 
 }  // namespace walbd::vhost_user

@@ -1,0 +1,111 @@
+#include "gateway/guest_token.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace walbd {
+namespace {
+
+// An unplugged disk of the token counts if it is the one that the process has opened.
+const DiskState* FindSourceDisk(const ProcessState& token, const ExportName& name) {
+  if (const DiskState* disk = FindDisk(token, name)) return disk;
+  const auto disk = std::ranges::find_if(token.disks, [&](const DiskState& candidate) {
+    return candidate.name.volume_id == name.volume_id && candidate.plug_state == PlugState::kPlugged;
+  });
+  return disk != token.disks.end() ? &*disk : nullptr;
+}
+
+Error DescribeMissingDisk(const DiskState& disk) {
+  return {ErrorCode::kPermissionDenied,
+          fmt::format("the migrated or restored guest has no record of using volume {}, so the "
+                      "gateway cannot check that its state is current; if you know that it is, run "
+                      "`walbd volume handover start {} --unverified` first",
+                      disk.name.volume_name, disk.name.volume_name)};
+}
+
+// `disk` is a holder of a process that has booted, and now loads a snapshot. QEMU reverts a
+// writable NBD disk with the guest, or refuses the snapshot.
+Status ApplyToBootedHolder(DiskState& disk, const DiskState* source) {
+  if (!disk.is_read_only && !disk.is_vhost_user) return {};
+  if (source != nullptr &&
+      (!source->HasUsedVolume() ||
+       std::ranges::find_first_of(disk.guest.versions, source->guest.versions) !=
+           disk.guest.versions.end())) {
+    return {};
+  }
+  disk.plug_state = PlugState::kLeaving;
+  disk.origin = GuestOrigin::kLost;
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "volume {} has been written or added since the guest's state was saved",
+                   disk.name.volume_name);
+}
+
+Status ApplyToDisk(DiskState& disk, const DiskState* source, bool is_incoming) {
+  if (disk.origin == GuestOrigin::kKnown && disk.HasUsedVolume()) {
+    if (!is_incoming) return ApplyToBootedHolder(disk, source);
+    // The disk has joined an unwritten volume, or under an unverified handover.
+    if (source != nullptr && source->HasUsedVolume()) disk.guest = source->guest;
+    return {};
+  }
+  if (source != nullptr) {
+    disk.guest = source->guest;
+    disk.origin = GuestOrigin::kKnown;
+    return {};
+  }
+  // A vhost-user disk has not tried to join yet, and is not served while it is incoming.
+  if (disk.is_vhost_user && disk.origin == GuestOrigin::kIncoming) return {};
+  disk.origin = GuestOrigin::kLost;
+  return std::unexpected(DescribeMissingDisk(disk));
+}
+
+}  // namespace
+
+Status CheckGuestIsComplete(const ProcessState& state) {
+  for (const auto& [name, device] : state.devices) {
+    if (device.has_lost_dirty_log) {
+      return MakeError(ErrorCode::kConflict,
+                       "the vhost-user disk {} was disconnected during this migration, so QEMU has "
+                       "lost track of guest memory that it changed; repeat the migration",
+                       name);
+    }
+    if (device.has_running_queues) {
+      return MakeError(ErrorCode::kConflict,
+                       "QEMU has not stopped the queues of the vhost-user disk {} at the gateway, "
+                       "so the guest's memory may be incomplete; resume the VM and try again. If "
+                       "the disk was removed while the gateway was down, add and remove it again",
+                       name);
+    }
+  }
+  for (const DiskState& disk : state.disks) {
+    if (disk.plug_state != PlugState::kPlugged || disk.origin == GuestOrigin::kKnown ||
+        disk.origin == GuestOrigin::kIncoming) {
+      continue;
+    }
+    return MakeError(ErrorCode::kConflict,
+                     "the gateway does not know which version of volume {} the guest has used; try "
+                     "again after the guest's next request to that disk",
+                     disk.name.volume_name);
+  }
+  return {};
+}
+
+std::string MakeToken(const ProcessState& state) {
+  ProcessState token{.disks = state.disks};
+  std::erase_if(token.disks,
+                [](const DiskState& disk) { return disk.origin != GuestOrigin::kKnown; });
+  return EncodeProcessState(token);
+}
+
+Status ApplyToken(ProcessState& state, std::string_view token) {
+  const ProcessState source = DecodeProcessState(token).value_or(ProcessState());
+  Status status;
+  for (DiskState& disk : state.disks) {
+    if (disk.plug_state != PlugState::kPlugged) continue;
+    Status applied = ApplyToDisk(disk, FindSourceDisk(source, disk.name), state.is_incoming);
+    if (status) status = std::move(applied);
+  }
+  state.is_incoming = false;
+  return status;
+}
+
+}  // namespace walbd
