@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "gateway/guest_token.h"
 #include "io/file_descriptor.h"
 #include "io/system_error.h"
 
@@ -65,6 +66,12 @@ Result<std::string> ReadStateFile(const std::filesystem::path& path) {
   return std::move(text).str();
 }
 
+ProcessFile::ProcessFile(std::filesystem::path path, std::filesystem::path token_copy_path,
+                         ProcessState state)
+    : path_(std::move(path)), token_copy_path_(std::move(token_copy_path)), state_(std::move(state)) {
+  UpdateTokenCopy(state_);
+}
+
 ProcessState ProcessFile::GetState() const {
   const std::scoped_lock lock(mutex_);
   return state_;
@@ -90,11 +97,26 @@ void ProcessFile::Remove() {
   is_removed_ = true;
   ::unlink(GetSparePath(path_).c_str());
   ::unlink(path_.c_str());
+  ::unlink(token_copy_path_.c_str());
+}
+
+// Without the copy, a migration only needs a running gateway.
+void ProcessFile::UpdateTokenCopy(const ProcessState& state) const {
+  if (token_copy_path_.empty()) return;
+  if (state.has_used_relay && state.devices.empty() && CheckGuestIsComplete(state) &&
+      std::ranges::none_of(state.disks, &DiskState::is_vhost_user)) {
+    const std::string new_path = token_copy_path_.native() + ".new";
+    std::ofstream file(new_path);
+    file << MakeToken(state) << std::flush;
+    if (file && ::rename(new_path.c_str(), token_copy_path_.c_str()) == 0) return;
+  }
+  ::unlink(token_copy_path_.c_str());
 }
 
 Status ProcessFile::Save(const ProcessState& state, bool is_durable) {
   if (is_removed_) return {};
   Status status = ReplaceStateFile(path_, EncodeProcessState(state), is_durable);
+  if (status) UpdateTokenCopy(state);
   if (!std::exchange(has_failed_save_, !status) && !status) {
     spdlog::warn("the state of VM process {} is not saved: {}", state.vm.process_id,
                  status.error().message);

@@ -23,9 +23,10 @@ enum class SaveMode : uint8_t {
 // A ProcessState and its file. Thread-safe.
 class ProcessFile {
  public:
-  // The file at `path` has `state`, or the first Update creates it.
-  ProcessFile(std::filesystem::path path, ProcessState state)
-      : path_(std::move(path)), state_(std::move(state)) {}
+  // The file at `path` has `state`, or the first Update creates it. `token_copy_path` is the
+  // PID.saved of relay_protocol.h, or empty.
+  ProcessFile(std::filesystem::path path, std::filesystem::path token_copy_path,
+              ProcessState state);
 
   ProcessState GetState() const;
   // Returns when the file has the result of `change`. It writes nothing if the state is unchanged
@@ -38,8 +39,10 @@ class ProcessFile {
 
  private:
   Status Save(const ProcessState& state, bool is_durable);
+  void UpdateTokenCopy(const ProcessState& state) const;
 
   const std::filesystem::path path_;
+  const std::filesystem::path token_copy_path_;
   mutable std::mutex mutex_;
   ProcessState state_;
   bool has_failed_save_ = false;

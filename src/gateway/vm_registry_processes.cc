@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "gateway/relay_protocol.h"
 #include "gateway/vm_registry.h"
 
 namespace walbd {
@@ -65,7 +66,10 @@ Result<VmRegistry::ProcessPointer> VmRegistry::OpenProcess(uint32_t process_id) 
 
 VmRegistry::ProcessPointer VmRegistry::AddProcess(ProcessState state) {
   const VmIdentity vm = state.vm;
-  auto file = std::make_shared<ProcessFile>(GetProcessFilePath(options_.directory, vm), state);
+  const bool has_token_copy = !options_.relay_directory.empty() && !monitor_.HasExited(vm);
+  auto file = std::make_shared<ProcessFile>(
+      GetProcessFilePath(options_.directory, vm),
+      has_token_copy ? relay::GetSavedTokenPath(options_.relay_directory, vm.process_id) : "", state);
   VmProcess& process = *processes_.emplace_back(std::make_shared<VmProcess>(vm, std::move(file)));
   process.exit_watch = monitor_.WatchExit(vm, [this, &process] {
     process.has_exited = true;
