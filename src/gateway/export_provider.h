@@ -91,7 +91,9 @@ class ExportProvider {
     return nullptr;
   }
   // Reports that a device has begun its handshake. `info` is from GetInfo. An error refuses it.
-  virtual Status AddDevice(const ExportClient& /*client*/, const ExportInfo& /*info*/) { return {}; }
+  virtual Status AddDevice(const ExportClient& /*client*/, const ExportInfo& /*info*/) {
+    return {};
+  }
   // Whether the device should have a session although none of its queues has started.
   virtual bool AttachesWhileStopped(const ExportClient& /*client*/,
                                     const ExportInfo& /*info*/) const {

@@ -360,7 +360,9 @@ SessionClients ExportRouter::SelectSession(const VolumeLayout& layout, ExportAcc
     const auto& [volume_id, clients] = key.second;
     if (volume_id != layout.volume_id || !route.has_attached) continue;
     const bool is_reader = access == ExportAccess::kReadOnly || layout.settings.is_read_only;
-    if (access == ExportAccess::kLive || (is_reader && (!clients.HasHolder() || clients.is_read_only))) return clients;
+    if (access == ExportAccess::kLive ||
+        (is_reader && (!clients.HasHolder() || clients.is_read_only)))
+      return clients;
   }
   return {};
 }
@@ -381,8 +383,10 @@ void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
                                Callback<Export&> function) {
   ExportWorker& worker = *workers_[route.worker_index];
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};
-  ExportTable::OpenRequest table_request{
-      .layout = std::move(request.layout), .clients = request.session, .rate_limits = rate_limits_, .guest = std::move(request.guest)};
+  ExportTable::OpenRequest table_request{.layout = std::move(request.layout),
+                                         .clients = request.session,
+                                         .rate_limits = rate_limits_,
+                                         .guest = std::move(request.guest)};
   table_request.on_removed = BindToRouter(worker, [this, key, request_id = route.last_request_id] {
     OnExportRemoved(key, request_id);
   });

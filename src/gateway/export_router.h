@@ -91,7 +91,8 @@ class ExportRouter final : public ExportProvider {
   Task<VolumeLayout> FindNewestSessionLayout(VolumeLayout layout);
   // Selects the session that a client which is no VM joins.
   SessionClients SelectSession(const VolumeLayout& layout, ExportAccess access) const;
-  // Returns what `function` passes to its callback on the worker's thread, or T() without an export.
+  // Returns what `function` passes to its callback on the worker's thread, or T() without an
+  // export.
   template <typename T>
   Task<T> CallExport(RouteKey key, Callback<Export&, Callback<T>> function);
   Route& AddRoute(const RouteKey& key, const VolumeLayout& layout);

@@ -143,7 +143,6 @@ class ThreadedGateway final : public Gateway {
   Task<> Stop() override {
     stall_monitor_.reset();
     report_task_.CancelAll();
-    relay_listener_.reset();
     relay_server_.reset();
     nbd_server_.reset();
     vhost_user_sockets_.reset();
@@ -173,8 +172,15 @@ class ThreadedGateway final : public Gateway {
         loop, registry_options.directory, state_directory / fmt::format("vms-{}.json", suffix),
         processes_->GetGatewayStart());
     if (!content) return std::unexpected(std::move(content.error()));
-    if (ListenForRelay(loop, options)) registry_options.relay_directory = options.relay_directory;
-    registry_.emplace(loop, *router_, *processes_, std::move(registry_options), std::move(*content));
+    if (ListenForRelay(loop, options)) {
+      registry_options.relay_directory = options.relay_directory;
+    } else if (!options.relay_directory.empty()) {
+      for (const ProcessState& process : content->processes) {
+        ::unlink(relay::GetSavedTokenPath(options.relay_directory, process.vm.process_id).c_str());
+      }
+    }
+    registry_.emplace(loop, *router_, *processes_, std::move(registry_options),
+                      std::move(*content));
     relay_server_.emplace(loop, *registry_);
     return {};
   }
@@ -189,7 +195,8 @@ class ThreadedGateway final : public Gateway {
       listener = std::unexpected(created.error());
     } else {
       listener = loop.Listen(address, [this](std::unique_ptr<Stream> stream) {
-        relay_server_->Accept(std::move(stream));
+        // The socket outlasts the sessions, because its absence tells the relay that none runs.
+        if (relay_server_) relay_server_->Accept(std::move(stream));
       });
     }
     if (!listener) {
@@ -258,6 +265,7 @@ class ThreadedGateway final : public Gateway {
   }
 
   GatewayRecord record_;
+  std::unique_ptr<Listener> relay_listener_;
   std::unique_ptr<ProcessMonitor> processes_;
   MemoryBudget memory_budget_;
   std::vector<std::unique_ptr<LoopWorker>> workers_;
@@ -265,7 +273,6 @@ class ThreadedGateway final : public Gateway {
   std::optional<ExportRouter> router_;
   std::optional<VmRegistry> registry_;
   std::optional<relay::Server> relay_server_;
-  std::unique_ptr<Listener> relay_listener_;
   std::optional<nbd::Server> nbd_server_;
   std::optional<vhost_user::Server> vhost_user_server_;
   std::unique_ptr<vhost_user::SocketDirectory> vhost_user_sockets_;

@@ -10,7 +10,8 @@ namespace {
 const DiskState* FindSourceDisk(const ProcessState& token, const ExportName& name) {
   if (const DiskState* disk = FindDisk(token, name)) return disk;
   const auto disk = std::ranges::find_if(token.disks, [&](const DiskState& candidate) {
-    return candidate.name.volume_id == name.volume_id && candidate.plug_state == PlugState::kPlugged;
+    return candidate.name.volume_id == name.volume_id &&
+           candidate.plug_state == PlugState::kPlugged;
   });
   return disk != token.disks.end() ? &*disk : nullptr;
 }

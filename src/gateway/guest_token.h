@@ -10,7 +10,8 @@
 
 namespace walbd {
 
-// Fails if the guest's memory may lack the data of a completed request, or a disk's version is lost.
+// Fails if the guest's memory may lack the data of a completed request, or a disk's version is
+// lost.
 Status CheckGuestIsComplete(const ProcessState& state);
 
 // The token omits the disks whose GuestState is unknown.

@@ -56,7 +56,8 @@ Status ConvertListToFiles(EventLoop& loop, const std::filesystem::path& director
 
 std::filesystem::path GetProcessFilePath(const std::filesystem::path& directory,
                                          const VmIdentity& vm) {
-  return directory / fmt::format("{}-{:x}-{:016x}.json", vm.process_id, vm.process_token, vm.boot_id);
+  return directory /
+         fmt::format("{}-{:x}-{:016x}.json", vm.process_id, vm.process_token, vm.boot_id);
 }
 
 Result<ProcessDirectory> OpenProcessDirectory(EventLoop& loop,

@@ -29,7 +29,7 @@ bool WriteAndExchange(const std::filesystem::path& path, std::string text, bool 
   const std::string spare_path = GetSparePath(path);
   const FileDescriptor file(
       ::open(spare_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
-  struct stat spare{};
+  struct stat spare {};
   if (!file.IsValid() || ::fstat(file.Get(), &spare) != 0) return false;
   text.resize(std::max<size_t>(text.size(), spare.st_size), ' ');
   errno = ENOSPC;  // A short write sets no error.
@@ -68,7 +68,9 @@ Result<std::string> ReadStateFile(const std::filesystem::path& path) {
 
 ProcessFile::ProcessFile(std::filesystem::path path, std::filesystem::path token_copy_path,
                          ProcessState state)
-    : path_(std::move(path)), token_copy_path_(std::move(token_copy_path)), state_(std::move(state)) {
+    : path_(std::move(path)),
+      token_copy_path_(std::move(token_copy_path)),
+      state_(std::move(state)) {
   UpdateTokenCopy(state_);
 }
 

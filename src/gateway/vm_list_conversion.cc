@@ -19,8 +19,9 @@ std::set<uint8_t> ListDiskNumbers(const nlohmann::json& entry, const char* key) 
 
 // In a record of format version 3, the volume's version is its last writer's session id.
 DiskState ConvertListEntry(const nlohmann::json& entry, uint64_t attachment_id) {
-  DiskState disk{.name = {.volume_name = entry.at("volume_name"), .volume_id = entry.at("volume_id")},
-                 .guest = {.attachment_id = attachment_id}};
+  DiskState disk{
+      .name = {.volume_name = entry.at("volume_name"), .volume_id = entry.at("volume_id")},
+      .guest = {.attachment_id = attachment_id}};
   if (entry.at("read_only")) disk.name.access = ExportAccess::kReadOnly;
   disk.is_read_only = disk.name.IsReadOnly() || entry.contains("last_writer_session_id");
   disk.is_vhost_user = !entry.contains("export_names");

@@ -18,7 +18,8 @@ class SavedDevice final : public DeviceRecord {
   }
 
   Status SetQueuesRunning(bool are_running) override {
-    return Update(are_running, [&](DeviceState& device) { device.has_running_queues = are_running; });
+    return Update(are_running,
+                  [&](DeviceState& device) { device.has_running_queues = are_running; });
   }
 
   Status SetDirtyLogEnabled(bool is_enabled) override {

@@ -89,7 +89,8 @@ std::optional<FencedExport> VmRegistry::AdmitFencedVm(const ExportClient& client
 Result<std::unique_ptr<DeviceRecord>> VmRegistry::OpenDeviceRecord(const ExportClient& client) {
   const ExportName name = ExportName::Parse(client.export_name).value();
   const Result<ProcessPointer> process = OpenProcess(client.process_id);
-  if (!process && (process.error().code == ErrorCode::kUnavailable || FindProcess(client.process_id))) {
+  if (!process &&
+      (process.error().code == ErrorCode::kUnavailable || FindProcess(client.process_id))) {
     return std::unexpected(process.error());
   }
   return CreateDeviceRecord(process ? (*process)->file : nullptr, GetDeviceKey(name),
@@ -105,7 +106,8 @@ Status VmRegistry::AddDevice(const ExportClient& client, const ExportInfo& info)
   // Open handles a disk that exists, and waits for one that conflicts.
   if (FindVmDisk(**process, name)) return {};
   const Result<DiskPointer> disk = PlugDisk(**process, client, name, info);
-  return disk || disk.error().code == ErrorCode::kConflict ? Status() : std::unexpected(disk.error());
+  return disk || disk.error().code == ErrorCode::kConflict ? Status()
+                                                           : std::unexpected(disk.error());
 }
 
 bool VmRegistry::AttachesWhileStopped(const ExportClient& client, const ExportInfo& info) const {
@@ -266,11 +268,11 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Attach(DiskPointer disk,
                                                                VolumeLayout layout,
                                                                bool is_exclusive) {
   const SessionClients session = disk->saved->GetSessionKey().clients;
-  ExportRouter::OpenRequest request{.layout = layout,
-                                    .session = session,
-                                    .access = {.is_read_only = session.is_read_only,
-                                               .is_exclusive = is_exclusive},
-                                    .guest = disk->saved};
+  ExportRouter::OpenRequest request{
+      .layout = layout,
+      .session = session,
+      .access = {.is_read_only = session.is_read_only, .is_exclusive = is_exclusive},
+      .guest = disk->saved};
   Result<std::unique_ptr<ExportHandle>> handle = co_await router_.OpenSession(std::move(request));
   disk->has_lost_volume = !handle && IsVolumeLost(handle.error());
   if (!handle) co_return handle;
@@ -281,7 +283,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Attach(DiskPointer disk,
     co_return MakeError(
         ErrorCode::kConflict,
         "the guest was migrated or restored without a record of using volume {0}, so the gateway "
-        "cannot check that its state is current; if you know that it is, run `walbd volume handover "
+        "cannot check that its state is current; if you know that it is, run `walbd volume "
+        "handover "
         "start {0} --to {1} --unverified`",
         state.name.volume_name, options_.gateway_name);
   }

@@ -15,8 +15,8 @@ namespace walbd {
 
 // Recognizes the clients that are virtual machines, opens their volumes with their guests' saved
 // versions, and makes them leave. Other clients pass through to the router. vm_registry.cc has the
-// front ends' side, vm_registry_migration.cc the relay's, and vm_registry_processes.cc the start and
-// the end of a process.
+// front ends' side, vm_registry_migration.cc the relay's, and vm_registry_processes.cc the start
+// and the end of a process.
 //
 // Invariants (P7):
 //   - A disk is in its process's file before its first attach.

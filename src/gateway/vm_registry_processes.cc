@@ -32,7 +32,8 @@ VmRegistry::VmRegistry(EventLoop& loop, ExportRouter& router, ProcessMonitor& mo
       creator_start_(content.creator_start) {
   for (const ProcessState& state : content.processes) {
     const ProcessPointer process = AddProcess(state);
-    for (const DiskState& disk : state.disks) AddVmDisk(*process, disk.name)->was_interrupted = true;
+    for (const DiskState& disk : state.disks)
+      AddVmDisk(*process, disk.name)->was_interrupted = true;
   }
 }
 
@@ -69,7 +70,8 @@ VmRegistry::ProcessPointer VmRegistry::AddProcess(ProcessState state) {
   const bool has_token_copy = !options_.relay_directory.empty() && !monitor_.HasExited(vm);
   auto file = std::make_shared<ProcessFile>(
       GetProcessFilePath(options_.directory, vm),
-      has_token_copy ? relay::GetSavedTokenPath(options_.relay_directory, vm.process_id) : "", state);
+      has_token_copy ? relay::GetSavedTokenPath(options_.relay_directory, vm.process_id) : "",
+      state);
   VmProcess& process = *processes_.emplace_back(std::make_shared<VmProcess>(vm, std::move(file)));
   process.exit_watch = monitor_.WatchExit(vm, [this, &process] {
     process.has_exited = true;
@@ -129,8 +131,8 @@ Task<> VmRegistry::Leave(ProcessPointer process, DiskPointer disk) {
   }
   const DiskState left_disk = disk->saved->GetState();
   const bool may_reconnect =
-      !process->has_exited &&
-      (left_disk.origin == GuestOrigin::kLost || (disk->was_interrupted && left_disk.HasUsedVolume()));
+      !process->has_exited && (left_disk.origin == GuestOrigin::kLost ||
+                               (disk->was_interrupted && left_disk.HasUsedVolume()));
   std::ignore = process->file->Update(SaveMode::kBestEffort, [&](ProcessState& state) {
     FindDisk(state, name)->plug_state = PlugState::kUnplugged;
     if (left_disk.is_vhost_user) state.devices.erase(GetDeviceKey(name));
@@ -172,7 +174,8 @@ VmRegistry::Report VmRegistry::CollectReport() {
   for (const ProcessPointer& process : processes_) {
     if (process->has_exited) continue;
     report.has_failed_save |= !process->file->RetryFailedSave();
-    const bool has_lost_relay = !UpdateRelayState(*process) && process->file->GetState().has_used_relay;
+    const bool has_lost_relay =
+        !UpdateRelayState(*process) && process->file->GetState().has_used_relay;
     for (const DiskPointer& disk : process->disks) {
       if (!disk->refusal.empty()) add_vm(report.waiting_vms, *process, *disk, disk->refusal);
       if (!has_lost_relay || disk->saved->GetState().plug_state != PlugState::kPlugged) continue;

@@ -12,8 +12,12 @@ constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 }  // namespace
 
-FencedResponder::FencedResponder(Stream& stream, Features features, bool fails_requests, Callback<> on_finished)
-    : stream_(stream), features_(features), fails_requests_(fails_requests), on_finished_(std::move(on_finished)) {
+FencedResponder::FencedResponder(Stream& stream, Features features, bool fails_requests,
+                                 Callback<> on_finished)
+    : stream_(stream),
+      features_(features),
+      fails_requests_(fails_requests),
+      on_finished_(std::move(on_finished)) {
   stream_.SetHandler(this);
   stream_.SetReceivePaused(false);
 }

@@ -258,7 +258,8 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
     if (!fenced) co_return std::unexpected(std::move(handle.error()));
     state_ = State::kFinished;
     timeout_timer_.Stop();
-    fenced_responder_.emplace(*stream_, features_, fenced->fails_requests, [this] { ScheduleFinish(); });
+    fenced_responder_.emplace(*stream_, features_, fenced->fails_requests,
+                              [this] { ScheduleFinish(); });
     co_return fenced->info;
   }
   features_.has_allocation_context = allocation_context_export_name_ == name;
@@ -269,7 +270,7 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
 uint16_t Negotiation::GetTransmissionFlags(const ExportInfo& info) const {
   return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
          kExportSendWriteZeroes | kExportSendCache | kExportSendFastZero |
-(info.has_single_connection ? 0 : kExportCanMultiConn) |
+         (info.has_single_connection ? 0 : kExportCanMultiConn) |
          (info.is_read_only ? kExportReadOnly : 0) |
          (features_.has_structured_replies ? kExportSendDontFragment : 0);
 }

@@ -132,8 +132,8 @@ void Device::BeginStop(Queue& queue) {
 }
 
 bool Device::MustFetchBacklog(const Queue& queue) const {
-  return queue.is_stopping && is_served_ && !memory_.IsLogMissing() &&
-         queue.ring->HasBacklog() && !HasRecoveredRequests();
+  return queue.is_stopping && is_served_ && !memory_.IsLogMissing() && queue.ring->HasBacklog() &&
+         !HasRecoveredRequests();
 }
 
 Status Device::HandleMessage(Message& message) {

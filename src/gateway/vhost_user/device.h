@@ -35,7 +35,8 @@ class Device {
   };
 
   // `record` may be null.
-  Device(FileDescriptor socket, const ExportName& export_name, std::unique_ptr<DeviceRecord> record);
+  Device(FileDescriptor socket, const ExportName& export_name,
+         std::unique_ptr<DeviceRecord> record);
   Device(const Device&) = delete;
   Device& operator=(const Device&) = delete;
 

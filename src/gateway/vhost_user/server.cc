@@ -72,7 +72,8 @@ class Server::Session {
       if (handle && *handle) device_->SetInfo((*handle)->GetInfo());
       if (IsUsedByOtherDevice()) {
         handle =
-            MakeError(ErrorCode::kConflict, "another vhost-user device of the same process or named attachment uses it");
+            MakeError(ErrorCode::kConflict,
+                      "another vhost-user device of the same process or named attachment uses it");
       }
       if (handle) co_return LendDevice(**handle);
       if (!PrepareRetry(handle.error())) co_return;
@@ -201,7 +202,7 @@ class Server::Session {
   ExportClient client_;
   // A VM that has the volume is served again as soon as it reconnects, even if it is paused.
   bool attaches_while_stopped_;
-  bool has_device_ = false;  // The provider knows of the current handshake.
+  bool has_device_ = false;         // The provider knows of the current handshake.
   bool is_writable_ = false;        // As of the last LendDevice.
   std::unique_ptr<Device> device_;  // Null while it is lent, and after a failure.
   std::vector<std::unique_ptr<Watch>> watches_;
