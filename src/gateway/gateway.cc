@@ -118,6 +118,7 @@ class ThreadedGateway final : public Gateway {
                .nbd_addresses = options.nbd_addresses,
                .vhost_user_directory = options.vhost_user_directory,
                .legacy_certificate_name = options.legacy_certificate_name};
+    record_.relay_directory = options.relay_directory;
     const std::string own_process = DescribeOwnProcess();
     const auto claim_name = [&] { return ClaimGatewayName(store, record_, own_process); };
     const Status claimed = co_await RetryWhileDenied(loop, claim_name);

@@ -30,7 +30,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
   while (true) {
     WriterOptions options{.layout = layout,
                           .owner_name = identity.IsNamedGateway() ? identity.name : owner_name,
-                          .is_read_only = is_read_only};
+                          .expects_writes = !is_read_only};
     options.on_attached = [this] {
       is_attached_ = true;
       changed_.NotifyAll();
