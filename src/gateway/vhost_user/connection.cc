@@ -164,7 +164,7 @@ void Connection::FetchRequest(size_t queue_index) {
   FetchedRequest fetched{.queue_index = queue_index};
   const bool is_recovered = queue.ring->HasRecoveredRequests();
   const Status status = queue.ring->Fetch(fetched.chain);
-  if (is_recovered && !queue.ring->HasRecoveredRequests()) GetDevice().UpdateQueues();
+  if (is_recovered) GetDevice().UpdateQueues();
   if (!status) {
     if (FailIfMemoryFaulted()) return;
     GetLoop().CountEvent("vhost_user.queue_failed");
@@ -182,13 +182,24 @@ void Connection::StartRequest(FetchedRequest&& fetched, std::optional<TimePoint>
       GetDevice().GetMemory(), fetched.chain, GetVolume().GetSize(), GetDevice().IsReadOnly());
   if (request) {
     fetched.request = *request;
-    return SubmitNextPart(std::move(fetched));
+    if (request->operation == Operation::kWrite || request->operation == Operation::kZero) {
+      fetched.write_id = unpublished_writes_.Add(request->offset, request->size);
+    }
+    return SubmitOrHold(std::move(fetched));
   }
   if (FailIfMemoryFaulted()) return;
   const TimePoint time = fetch_time.value_or(GetLoop().GetTime());
   if (GetVolume().PollSize(time)) return RefuseRequest(fetched, request.error());
   requests_awaiting_size_.emplace_back(std::move(fetched), time);
   size_timer_.StartOrKeepEarlier(kSizePollInterval);
+}
+
+void Connection::SubmitOrHold(FetchedRequest&& fetched) {
+  if (fetched.write_id != 0 && unpublished_writes_.OverlapsEarlierWrite(fetched.write_id)) {
+    held_writes_.push_back(std::move(fetched));
+  } else {
+    SubmitNextPart(std::move(fetched));
+  }
 }
 
 void Connection::RestartRequestsAwaitingSize() {
@@ -302,6 +313,7 @@ bool Connection::ReturnData(FetchedRequest& fetched, const BufferList& data) {
 
 void Connection::CompleteRequest(const FetchedRequest& fetched, uint8_t status) {
   if (status != VIRTIO_BLK_S_OK) GetLoop().CountEvent("vhost_user.error_reply");
+  if (fetched.write_id != 0) unpublished_writes_.MarkCompleted(fetched.write_id);
   if (fetched.is_split) --split_request_count_;
   const SegmentList& writable = fetched.chain.writable;
   const uint64_t status_offset = writable.GetSize() - 1;
@@ -321,6 +333,10 @@ void Connection::PublishCompletions() {
     if (HasCompletions(queue) && queue.ring->Publish()) SignalEvent(queue.call);
   }
   if (GetDevice().HasWaitingMessage()) message_timer_.Defer();
+  unpublished_writes_.RemoveCompleted();
+  for (FetchedRequest& held : std::exchange(held_writes_, {})) {
+    if (!IsClosed()) SubmitOrHold(std::move(held));
+  }
 }
 
 }  // namespace walbd::vhost_user

@@ -7,6 +7,7 @@
 #include "gateway/export_connection.h"
 #include "gateway/vhost_user/block_request.h"
 #include "gateway/vhost_user/device.h"
+#include "gateway/vhost_user/unpublished_writes.h"
 #include "io/polled_source.h"
 #include "io/uring_loop.h"
 
@@ -49,6 +50,7 @@ class Connection final : public ExportConnection, private PolledSource {
     BlockRequest request;
     uint32_t completed_size = 0;  // Of the parts that the volume has completed.
     uint32_t returned_size = 0;   // Of the data that has been copied to the guest.
+    uint64_t write_id = 0;        // In `unpublished_writes_`, or 0.
     bool is_split = false;        // The memory budget has reduced the size of a part.
   };
 
@@ -66,11 +68,14 @@ class Connection final : public ExportConnection, private PolledSource {
   void UpdateSwitchover();
 
   bool MayFetchRequests() const {
-    return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0;
+    return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0 &&
+           unpublished_writes_.GetCount() < kMaxOutstandingCount;
   }
   void FetchRequest(size_t queue_index);
   // An invalid request waits for Volume::PollSize. `fetch_time` is absent at the first attempt.
   void StartRequest(FetchedRequest&& fetched, std::optional<TimePoint> fetch_time = {});
+  // Holds a write until the earlier writes that it overlaps are published.
+  void SubmitOrHold(FetchedRequest&& fetched);
   void RestartRequestsAwaitingSize();
   void RefuseRequest(const FetchedRequest& fetched, const Error& error);
   // Shortens `part` to the memory that it has reserved. Returns false if `fetched` must wait.
@@ -89,6 +94,8 @@ class Connection final : public ExportConnection, private PolledSource {
   // Either of these delays new requests, which would otherwise overtake resubmitted ones.
   std::vector<FetchedRequest> waiting_requests_;  // For memory that an outstanding request holds.
   size_t split_request_count_ = 0;
+  UnpublishedWrites unpublished_writes_;
+  std::vector<FetchedRequest> held_writes_;
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
   bool is_in_switchover_ = false;

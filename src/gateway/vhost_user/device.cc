@@ -133,7 +133,7 @@ void Device::BeginStop(Queue& queue) {
 
 bool Device::MustFetchBacklog(const Queue& queue) const {
   return queue.is_stopping && is_served_ && !memory_.IsLogMissing() && queue.ring->HasBacklog() &&
-         !HasRecoveredRequests();
+         !HasUnstartedQueueWithRequests();
 }
 
 Status Device::HandleMessage(Message& message) {
@@ -333,7 +333,7 @@ Status Device::StartQueue(size_t index) {
     if (!table) return std::unexpected(std::move(table.error()));
     options.inflight = *table;
   }
-  Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, options);
+  Result<std::unique_ptr<Virtqueue>> ring = Virtqueue::Start(memory_, next_fetch_counter_, options);
   if (!ring) return std::unexpected(std::move(ring.error()));
   if (Status saved = record_ ? record_->SetQueuesRunning(true) : Status(); !saved) return saved;
   // A migrated or restored guest has the size that another process has read.
@@ -357,29 +357,44 @@ Status Device::StopQueue(Queue& queue) {
 }
 
 bool Device::HasRecoveredRequests() const {
+  return FindOldestRecoveredQueue() != nullptr || HasUnstartedQueueWithRequests();
+}
+
+bool Device::HasUnstartedQueueWithRequests() const {
   for (size_t index = 0; inflight_region_ && index < inflight_region_->GetQueueCount(); ++index) {
-    const Virtqueue* ring = index < queues_.size() ? queues_[index].ring.get() : nullptr;
-    if (ring != nullptr ? ring->HasRecoveredRequests() : inflight_region_->HasInflightMark(index)) {
-      return true;
-    }
+    const bool is_started = index < queues_.size() && queues_[index].ring;
+    if (!is_started && inflight_region_->HasInflightMark(index)) return true;
   }
   return false;
 }
 
+const Virtqueue* Device::FindOldestRecoveredQueue() const {
+  const Virtqueue* oldest = nullptr;
+  for (const Queue& queue : queues_) {
+    if (!queue.ring || !queue.ring->HasRecoveredRequests()) continue;
+    if (oldest == nullptr || queue.ring->GetRecoveredCounter() < oldest->GetRecoveredCounter()) {
+      oldest = queue.ring.get();
+    }
+  }
+  return oldest;
+}
+
 void Device::UpdateQueues() {
   using enum Virtqueue::FetchMode;
-  const bool is_recovering = HasRecoveredRequests();
+  const Virtqueue* oldest = FindOldestRecoveredQueue();
+  const bool awaits_queue = HasUnstartedQueueWithRequests();
+  // A queue that stops must drain. Otherwise, a store to guest memory must be able to migrate.
+  const bool may_resubmit = HasWaitingMessage() || (!awaits_queue && !memory_.IsLogMissing());
   for (const Queue& queue : queues_) {
     if (!queue.ring) continue;
-    if (MustFetchBacklog(queue)) {
+    if (oldest != nullptr || awaits_queue) {
+      queue.ring->SetFetchMode(queue.ring.get() == oldest && may_resubmit ? kRecovered : kNone);
+    } else if (MustFetchBacklog(queue)) {
       queue.ring->SetFetchMode(kBacklog);
-    } else if (HasWaitingMessage()) {
-      queue.ring->SetFetchMode(kRecovered);  // The queue must drain.
-    } else if (memory_.IsLogMissing()) {
-      queue.ring->SetFetchMode(kNone);  // A store to guest memory would not migrate.
     } else {
       const bool is_enabled = queue.is_enabled || are_queues_always_enabled_;
-      queue.ring->SetFetchMode(is_enabled && !is_recovering ? kAll : kRecovered);
+      const bool may_fetch = is_enabled && !HasWaitingMessage() && !memory_.IsLogMissing();
+      queue.ring->SetFetchMode(may_fetch ? kAll : kNone);
     }
   }
 }

@@ -69,9 +69,9 @@ class Device {
   // keeps the socket.
   bool PollUnplug();
 
-  // Sets the fetch mode of each queue. No queue fetches a new request while any queue has a
-  // recovered request, which could overwrite the new data. The caller calls this after it has
-  // fetched the last recovered request of a queue.
+  // Sets the fetch mode of each queue. Recovered requests are fetched in their original order
+  // across all queues, and before any new request, whose data they could overwrite. The caller
+  // calls this after it has fetched a recovered request.
   void UpdateQueues();
 
   // Tells the front end of a size that it has not read yet, now or when a queue next starts.
@@ -110,6 +110,9 @@ class Device {
   // Whether any queue, started or not, has a request that a previous back end left unfinished and
   // that has not been fetched again.
   bool HasRecoveredRequests() const;
+  bool HasUnstartedQueueWithRequests() const;
+  // Returns the started queue that has the oldest recovered request, or null.
+  const Virtqueue* FindOldestRecoveredQueue() const;
   // True while all queues are stopped. The device then sends nothing but replies.
   bool IsSuspended() const;
   void AnnounceSizeChange();
@@ -133,6 +136,7 @@ class Device {
 
   const std::unique_ptr<DeviceRecord> record_;
   GuestMemory memory_;
+  uint64_t next_fetch_counter_ = 0;
   std::optional<InflightRegion> inflight_region_;
   std::vector<Queue> queues_;
 };

@@ -37,7 +37,7 @@ InflightTable::InflightTable(std::span<uint8_t> bytes, uint16_t queue_size)
     : header_(reinterpret_cast<Header*>(bytes.data())),
       entries_(reinterpret_cast<Entry*>(header_ + 1), queue_size) {}
 
-Result<std::vector<uint16_t>> InflightTable::Recover(uint16_t used_index) {
+Result<std::vector<InflightTable::Request>> InflightTable::Recover(uint16_t used_index) {
   const uint16_t version = LoadShared(header_->version);
   if (version == 0) {
     std::ranges::fill(entries_, Entry{});
@@ -64,16 +64,13 @@ Result<std::vector<uint16_t>> InflightTable::Recover(uint16_t used_index) {
   }
   StoreShared(header_->used_index, used_index);
 
-  std::vector<std::pair<uint64_t, uint16_t>> requests;
+  std::vector<Request> requests;
   for (head = 0; head < entry_count; ++head) {
     Entry& entry = entries_[head];
-    if (LoadShared(entry.is_in_flight) != 0) requests.emplace_back(LoadShared(entry.counter), head);
+    if (LoadShared(entry.is_in_flight) != 0) requests.push_back({LoadShared(entry.counter), head});
   }
   std::ranges::sort(requests);
-  if (!requests.empty()) next_counter_ = requests.back().first + 1;
-  std::vector<uint16_t> heads(requests.size());
-  std::ranges::transform(requests, heads.begin(), &std::pair<uint64_t, uint16_t>::second);
-  return heads;
+  return requests;
 }
 
 bool InflightTable::IsInitialized() const { return LoadShared(header_->version) != 0; }
@@ -85,9 +82,9 @@ bool InflightTable::HasInflightMark() const {
                              [](Entry& entry) { return LoadShared(entry.is_in_flight) != 0; });
 }
 
-void InflightTable::RecordFetch(uint16_t head) {
-  StoreShared(entries_[head].counter, next_counter_++);
-  StoreShared(entries_[head].is_in_flight, 1);
+void InflightTable::RecordFetch(Request request) {
+  StoreShared(entries_[request.head].counter, request.counter);
+  StoreShared(entries_[request.head].is_in_flight, 1);
 }
 
 void InflightTable::BeginPublish(std::span<const uint16_t> heads) {

@@ -16,6 +16,13 @@ namespace walbd::vhost_user {
 // HasInflightMark read the memory.
 class InflightTable {
  public:
+  struct Request {
+    uint64_t counter = 0;  // Orders the fetches of all queues of the device.
+    uint16_t head = 0;
+
+    auto operator<=>(const Request&) const = default;
+  };
+
   static size_t GetSize(uint16_t queue_size);
 
   // `bytes` has GetSize(queue_size) bytes, is aligned to 8 and outlives the table.
@@ -24,15 +31,15 @@ class InflightTable {
   // False until Recover and after Clear, and so in the new region of a migration's destination.
   bool IsInitialized() const;
 
-  // Comes first. Returns the heads that the previous back end left unfinished, in the order in
+  // Comes first. Returns the requests that the previous back end left unfinished, in the order in
   // which it fetched them. `used_index` is that of the used ring.
-  Result<std::vector<uint16_t>> Recover(uint16_t used_index);
+  Result<std::vector<Request>> Recover(uint16_t used_index);
 
   // Whether any entry is marked as in flight. It may be called before Recover, and then also counts
   // the marks of published requests that Recover would clear.
   bool HasInflightMark() const;
 
-  void RecordFetch(uint16_t head);
+  void RecordFetch(Request request);
   // These two go before and after the store to the used ring's index that publishes `heads`.
   void BeginPublish(std::span<const uint16_t> heads);
   void EndPublish(std::span<const uint16_t> heads, uint16_t used_index);
@@ -45,7 +52,6 @@ class InflightTable {
 
   Header* header_;
   std::span<Entry> entries_;
-  uint64_t next_counter_ = 0;
 };
 
 }  // namespace walbd::vhost_user

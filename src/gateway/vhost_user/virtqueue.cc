@@ -16,8 +16,9 @@ T* FindRing(const GuestMemory& memory, uint64_t user_address, size_t size, size_
 
 }  // namespace
 
-Virtqueue::Virtqueue(GuestMemory& memory, const Options& options)
+Virtqueue::Virtqueue(GuestMemory& memory, uint64_t& next_fetch_counter, const Options& options)
     : memory_(memory),
+      next_fetch_counter_(next_fetch_counter),
       size_(options.size),
       has_event_index_(options.has_event_index),
       inflight_(options.inflight),
@@ -25,9 +26,11 @@ Virtqueue::Virtqueue(GuestMemory& memory, const Options& options)
       known_available_index_(options.base),
       is_in_flight_(options.size) {}
 
-Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const Options& options) {
+Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory,
+                                                    uint64_t& next_fetch_counter,
+                                                    const Options& options) {
   WALBD_CHECK(std::has_single_bit(options.size));
-  std::unique_ptr<Virtqueue> queue(new Virtqueue(memory, options));
+  std::unique_ptr<Virtqueue> queue(new Virtqueue(memory, next_fetch_counter, options));
   if (Status mapped = queue->MapRings(options.addresses); !mapped) {
     return std::unexpected(std::move(mapped.error()));
   }
@@ -40,15 +43,18 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory, const O
 
 void Virtqueue::MarkBacklog() {
   const uint16_t available_count = LoadShared(available_->idx) - next_available_index_;
-  backlog_count_ = recovered_heads_.size() + std::min(available_count, size_);
+  backlog_count_ = recovered_requests_.size() + std::min(available_count, size_);
 }
 
 Status Virtqueue::RecoverRequests() {
-  Result<std::vector<uint16_t>> heads = inflight_->Recover(published_index_);
-  if (!heads) return std::unexpected(std::move(heads.error()));
-  recovered_heads_.assign(heads->begin(), heads->end());
+  Result<std::vector<InflightTable::Request>> requests = inflight_->Recover(published_index_);
+  if (!requests) return std::unexpected(std::move(requests.error()));
+  recovered_requests_.assign(requests->begin(), requests->end());
+  if (!requests->empty()) {
+    next_fetch_counter_ = std::max(next_fetch_counter_, requests->back().counter + 1);
+  }
   // Requests are fetched in order, and each is either published or in the table.
-  known_available_index_ = next_available_index_ = published_index_ + heads->size();
+  known_available_index_ = next_available_index_ = published_index_ + requests->size();
   return {};
 }
 
@@ -95,17 +101,17 @@ Status Virtqueue::Fetch(DescriptorChain& chain) {
   is_in_flight_[chain.head] = true;
   ++fetched_count_;
   if (backlog_count_ > 0) --backlog_count_;
-  if (!recovered_heads_.empty()) {
-    recovered_heads_.pop_front();
+  if (!recovered_requests_.empty()) {
+    recovered_requests_.pop_front();
     return {};
   }
   ++next_available_index_;
-  if (inflight_) inflight_->RecordFetch(chain.head);
+  if (inflight_) inflight_->RecordFetch({next_fetch_counter_++, chain.head});
   return {};
 }
 
 Status Virtqueue::FetchChain(DescriptorChain& chain) {
-  if (recovered_heads_.empty() && known_available_index_ == next_available_index_) {
+  if (recovered_requests_.empty() && known_available_index_ == next_available_index_) {
     known_available_index_ = LoadShared(available_->idx);
     const auto count = static_cast<uint16_t>(known_available_index_ - next_available_index_);
     if (count == 0 || count > size_) {
@@ -114,9 +120,9 @@ Status Virtqueue::FetchChain(DescriptorChain& chain) {
                        next_available_index_, known_available_index_, size_);
     }
   }
-  const uint16_t head = recovered_heads_.empty()
+  const uint16_t head = recovered_requests_.empty()
                             ? LoadShared(available_->ring[next_available_index_ & (size_ - 1)])
-                            : recovered_heads_.front();
+                            : recovered_requests_.front().head;
   if (Status status = ReadDescriptorChain(memory_, {descriptors_, size_}, head, chain); !status) {
     return status;
   }

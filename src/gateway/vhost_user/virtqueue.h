@@ -35,8 +35,9 @@ class Virtqueue {
     kAll,
   };
 
-  // `memory` outlives the queue.
-  static Result<std::unique_ptr<Virtqueue>> Start(GuestMemory& memory, const Options& options);
+  // `memory` and `next_fetch_counter` outlive the queue. The queues of a device share the counter.
+  static Result<std::unique_ptr<Virtqueue>> Start(GuestMemory& memory, uint64_t& next_fetch_counter,
+                                                  const Options& options);
   // Requires IsDrained. Returns the next available index. The queue can only be destroyed
   // afterwards.
   uint16_t Stop();
@@ -49,13 +50,15 @@ class Virtqueue {
   bool CanFetch() const {
     if (has_failed_ || fetch_mode_ == FetchMode::kNone) return false;
     if (fetch_mode_ == FetchMode::kBacklog) return HasBacklog();
-    return fetch_mode_ == FetchMode::kAll ? HasUnfetchedRequests() : !recovered_heads_.empty();
+    return fetch_mode_ == FetchMode::kAll ? HasUnfetchedRequests() : !recovered_requests_.empty();
   }
   // The backlog is the unfetched requests as of the last MarkBacklog.
   void MarkBacklog();
   bool HasBacklog() const { return backlog_count_ > 0 && !has_failed_ && HasUnfetchedRequests(); }
   // True while Fetch has yet to return a request that a previous back end left unfinished.
-  bool HasRecoveredRequests() const { return !recovered_heads_.empty() && !has_failed_; }
+  bool HasRecoveredRequests() const { return !recovered_requests_.empty() && !has_failed_; }
+  // Requires HasRecoveredRequests. Returns the counter of the one that Fetch returns next.
+  uint64_t GetRecoveredCounter() const { return recovered_requests_.front().counter; }
   // Requires CanFetch. The chain has a writable byte. An error makes the queue fail.
   Status Fetch(DescriptorChain& chain);
   void Complete(uint16_t head, uint32_t written_size);
@@ -70,10 +73,10 @@ class Virtqueue {
   void SetKicksEnabled(bool is_enabled);
 
  private:
-  Virtqueue(GuestMemory& memory, const Options& options);
+  Virtqueue(GuestMemory& memory, uint64_t& next_fetch_counter, const Options& options);
 
   bool HasUnfetchedRequests() const {
-    return !recovered_heads_.empty() || LoadShared(available_->idx) != next_available_index_;
+    return !recovered_requests_.empty() || LoadShared(available_->idx) != next_available_index_;
   }
   Status RecoverRequests();
   Status FetchChain(DescriptorChain& chain);
@@ -82,6 +85,7 @@ class Virtqueue {
   void StoreUsed(T& field, std::type_identity_t<T> value);
 
   GuestMemory& memory_;
+  uint64_t& next_fetch_counter_;
   const uint16_t size_;
   const bool has_event_index_;
   std::optional<InflightTable> inflight_;
@@ -96,8 +100,8 @@ class Virtqueue {
   uint16_t published_index_ = 0;
   FetchMode fetch_mode_ = FetchMode::kNone;
   bool has_failed_ = false;
-  std::deque<uint16_t> recovered_heads_;
-  size_t backlog_count_ = 0;  // Includes recovered_heads_.
+  std::deque<InflightTable::Request> recovered_requests_;
+  size_t backlog_count_ = 0;  // Includes recovered_requests_.
   std::vector<uint16_t> completed_heads_;
   std::vector<bool> is_in_flight_;  // By head: it is fetched and not published.
   size_t fetched_count_ = 0;        // Includes completed_heads_.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <array>
 
 namespace walbd::vhost_user {
@@ -13,14 +14,21 @@ class InflightTableTest : public testing::Test {
  protected:
   InflightTableTest() {
     EXPECT_TRUE(table.Recover(UINT16_MAX).value().empty());
-    for (const uint16_t head : {5, 2, 7, 0}) table.RecordFetch(head);
+    uint64_t counter = 0;
+    for (const uint16_t head : {5, 2, 7, 0}) table.RecordFetch({counter++, head});
   }
 
   std::span<uint8_t> GetTableBytes() {
     return {reinterpret_cast<uint8_t*>(words.data()), sizeof(words)};
   }
   Result<std::vector<uint16_t>> Recover(uint16_t used_index) {
-    return InflightTable(GetTableBytes(), 8).Recover(used_index);
+    return InflightTable(GetTableBytes(), 8)
+        .Recover(used_index)
+        .transform([](const auto& requests) {
+          std::vector<uint16_t> heads(requests.size());
+          std::ranges::transform(requests, heads.begin(), &InflightTable::Request::head);
+          return heads;
+        });
   }
 
   std::array<uint64_t, 24> words{};
@@ -37,8 +45,7 @@ TEST_F(InflightTableTest, UsedIndexDecidesWhetherAnInterruptedBatchWasPublished)
 
 TEST_F(InflightTableTest, OrderSurvivesSeveralRestarts) {
   InflightTable second_table(GetTableBytes(), 8);
-  ASSERT_TRUE(second_table.Recover(UINT16_MAX));
-  second_table.RecordFetch(1);
+  second_table.RecordFetch({second_table.Recover(UINT16_MAX).value().back().counter + 1, 1});
   EXPECT_THAT(Recover(UINT16_MAX).value(), ElementsAre(5, 2, 7, 0, 1));
 }
 

@@ -11,7 +11,7 @@ MemoryWriter::MemoryWriter(EventLoop& loop, MemoryVolume& volume, WriterOptions 
       options_(std::move(options)),
       timer_(loop, [this] { RunPending(); }) {
   // Only different clients may have sessions of one volume at the same time.
-  WALBD_CHECK(volume_.writer == nullptr || volume_.writer->options_.vm != options_.vm);
+  WALBD_CHECK(volume_.writer == nullptr || options_.holder || volume_.writer->options_.holder);
   if (volume_.writer == nullptr) volume_.writer = this;
   ++volume_.created_writer_count;
   volume_.bytes.resize(GetSize());
@@ -25,6 +25,18 @@ MemoryWriter::~MemoryWriter() {
 void MemoryWriter::EndAttachment(Callback<> done) {
   on_attachment_ended_ = std::move(done);
   timer_.Defer();
+}
+
+void MemoryWriter::LoadGuest(GuestState guest, Callback<> on_joined) {
+  holder_.guest = std::move(guest);
+  holder_.origin = GuestOrigin::kKnown;
+  on_joined_ = std::move(on_joined);
+  timer_.Defer();
+}
+
+GuestState MemoryWriter::SaveGuest() {
+  ++volume_.saved_guest_count;
+  return holder_.guest;
 }
 
 void MemoryWriter::Read(uint64_t offset, uint64_t size, Callback<Result<BufferList>> done) {
@@ -83,22 +95,38 @@ void MemoryWriter::Submit(uint64_t offset, uint64_t size, Callback<> operation) 
   timer_.Defer();
 }
 
+Status MemoryWriter::Join() {
+  if (volume_.attach_error) return std::unexpected(*volume_.attach_error);
+  const auto conflict = MakeError(ErrorCode::kConflict, "another client has the volume");
+  if (!holder_.vm) return volume_.writer == this && volume_.holders.empty() ? Status() : conflict;
+  GuestState& guest = holder_.guest;
+  if (!volume_.holders.contains(holder_.vm->process_id)) {
+    if (holder_.origin == GuestOrigin::kIncoming) return {};
+    if (holder_.origin != GuestOrigin::kKnown ||
+        (!guest.versions.empty() && guest.versions.back() != volume_.version)) {
+      return MakeError(ErrorCode::kPermissionDenied, "the guest is outdated");
+    }
+    for (const auto& [process_id, attachment_id] : volume_.holders) {
+      if (attachment_id != guest.attachment_id) return conflict;
+    }
+  }
+  volume_.holders[holder_.vm->process_id] = guest.attachment_id;
+  guest.versions = {volume_.version};
+  Status saved;
+  options_.save_guest(guest, [&saved](Status status) { saved = std::move(status); });
+  return saved;
+}
+
 void MemoryWriter::RunPending() {
   if (!volume_.has_quorum) return timer_.Start(1ms);
   if (on_attachment_ended_) {
-    if (volume_.recorded_vm == options_.vm) volume_.recorded_vm.reset();
+    volume_.holders.erase(holder_.vm.value_or(VmIdentity()).process_id);
     return std::exchange(on_attachment_ended_, nullptr)();
   }
-  if (options_.on_attached) {
-    if (volume_.attach_error) return Stop(*volume_.attach_error);
-    const bool is_held =
-        volume_.recorded_vm || options_.resumes_attachment || options_.requires_handover;
-    if (volume_.writer != this || (is_held && volume_.recorded_vm != options_.vm)) {
-      return Stop({ErrorCode::kConflict, "another client has the volume"});
-    }
-    volume_.recorded_vm = options_.vm;
-    if (options_.vm) options_.on_attachment_recorded();
-    return std::exchange(options_.on_attached, nullptr)();
+  if (options_.on_attached || on_joined_) {
+    if (const Status joined = Join(); !joined) return Stop(joined.error());
+    if (on_joined_) std::exchange(on_joined_, nullptr)();
+    if (options_.on_attached) return std::exchange(options_.on_attached, nullptr)();
   }
   std::deque<Callback<>> operations = std::exchange(pending_, {});
   if (volume_.is_newest_first) std::ranges::reverse(operations);

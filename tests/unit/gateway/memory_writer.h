@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -20,8 +21,11 @@ struct MemoryVolume {
   std::optional<Error> attach_error;  // Refuses new sessions.
   std::optional<Error> io_error;      // Fails reads and writes.
   uint64_t lag_entry_count = 0;
-  MemoryWriter* writer = nullptr;  // Other writers are refused while it exists.
-  std::optional<VmIdentity> recorded_vm;
+  MemoryWriter* writer = nullptr;        // Plain writers are refused while another exists.
+  std::map<uint32_t, uint64_t> holders;  // The attachment ids of VMs, by process id.
+  VolumeVersion version{1, 1};           // Only the test changes it.
+  RefusalReason refusal_reason = RefusalReason::kNone;  // Of every writer that stops.
+  int saved_guest_count = 0;                            // Calls of SaveGuest.
   int created_writer_count = 0;
   std::vector<VolumeActivity> reports;
 };
@@ -41,8 +45,9 @@ class MemoryWriter final : public Writer {
   const VolumeLayout& GetLayout() const override { return options_.layout; }
   void UpdateLayout(const VolumeLayout& layout) override;
   void EndAttachment(Callback<> done) override;
-  void AllowWrites() override { options_.is_read_only = false; }
-  uint64_t GetLastWriterSessionId() const override { return 0; }
+  RefusalReason GetRefusalReason() const override { return volume_.refusal_reason; }
+  void LoadGuest(GuestState guest, Callback<> on_joined) override;
+  GuestState SaveGuest() override;
   std::string DescribeState() const override { return "no quorum"; }
   uint64_t CountLaggingEntries() const override { return volume_.lag_entry_count; }
   void ReportActivity(const VolumeActivity& activity) override {
@@ -58,12 +63,15 @@ class MemoryWriter final : public Writer {
 
  private:
   void Submit(uint64_t offset, uint64_t size, Callback<> operation);
+  Status Join();
   void RunPending();
 
   EventLoop& loop_;
   MemoryVolume& volume_;
   WriterOptions options_;
   std::deque<Callback<>> pending_;
+  HolderRequest holder_ = options_.holder.value_or(HolderRequest());
+  Callback<> on_joined_;
   Callback<> on_attachment_ended_;
   Timer timer_;
 };

@@ -48,71 +48,29 @@ TEST_F(ProcessMonitorTest, OtherBootProvesAnExitOnlyOnThisHost) {
 }
 
 TEST_F(ProcessMonitorTest, AgeDoesNotDependOnTheToken) {
-  EXPECT_FALSE(monitor->IsOlderThanGateway({.process_id = self.process_id, .process_token = 1}));
-  EXPECT_TRUE(monitor->IsOlderThanGateway({.process_id = 1, .process_token = UINT64_MAX}));
-  EXPECT_FALSE(monitor->IsOlderThanGateway({.process_id = 0}));
+  const ProcessStart start = monitor->GetGatewayStart();
+  EXPECT_FALSE(monitor->IsOlderThan({.process_id = self.process_id, .process_token = 1}, start));
+  EXPECT_TRUE(monitor->IsOlderThan({.process_id = 1, .process_token = UINT64_MAX}, start));
+  EXPECT_FALSE(monitor->IsOlderThan({.process_id = 0}, start));
 }
 
 TEST_F(ProcessMonitorTest, PeerWithoutAProcessIdIsNotIdentified) {
   EXPECT_EQ(monitor->Identify(0).error().code, ErrorCode::kPermissionDenied);
-  EXPECT_FALSE(monitor->IsEmulator(0).value());
+  EXPECT_FALSE(monitor->ReadCommandLine(0));
 }
 
-class DiskOriginTest : public ProcessMonitorTest {
- protected:
-  // Runs a shell with the command line of a QEMU that has `-incoming`, `option` and `value`.
-  DiskOrigin GetOrigin(std::string_view volume_name, const char* option, const char* value) {
-    const std::array<const char*, 9> arguments{"qemu-system-x86_64",
-                                               "-c",
-                                               "kill -STOP $$; :",
-                                               "sh",
-                                               "-incoming",
-                                               "tcp:0:4444",
-                                               option,
-                                               value,
-                                               nullptr};
-    const pid_t child = ::fork();
-    if (child == 0) ::_exit(::execv("/bin/sh", const_cast<char* const*>(arguments.data())));
-    EXPECT_EQ(::waitpid(child, nullptr, WUNTRACED), child);
-    const DiskOrigin origin = monitor->GetDiskOrigin(child, volume_name, 0).value();
-    ::kill(child, SIGKILL);
-    EXPECT_EQ(::waitpid(child, nullptr, 0), child);
-    return origin;
-  }
-};
-
-TEST_F(DiskOriginTest, EachSyntaxOfADiskIsIncoming) {
-  for (const char* disk :
-       {"driver=nbd,server.type=unix,server.path=/run/nbd.sock,export=db@0123456789abcdef,x=y",
-        "driver=raw,file.driver=nbd,file.server.path=/run/s,file.export=db",
-        R"({"driver":"nbd","server":{"type":"unix","path":"/run/s"},"export":"db@ro"})",
-        R"(file=json:{"driver": "nbd",, "export" : "db"})", R"({'driver':'nbd','export':'db'})",
-        "file=nbd+unix:///db?socket=/run/s,format=raw", "nbd://host:10809/db",
-        "nbd+unix:///db%400123456789abcdef?socket=/run/s", "file=nbd:unix:/run/s:exportname=db",
-        "socket,id=c,path=/vhost/db@0123456789abcdef.sock,reconnect=1",
-        "socket,id=c,path=db.sock,server=off"}) {
-    const char* option = std::string_view(disk).starts_with("socket") ? "-chardev" : "-drive";
-    EXPECT_EQ(GetOrigin("db", option, disk), DiskOrigin::kIncoming) << disk;
-  }
-}
-
-TEST_F(DiskOriginTest, NameInAnotherDisksOptionsIsNotIncoming) {
-  for (const char* name : {"nbd", "unix", "run", "walbd", "unmap", "db", "export", "driver"}) {
-    EXPECT_EQ(GetOrigin(name, "-blockdev",
-                        "driver=nbd,node-name=db,server.type=unix,server.path=/run/walbd/nbd.sock,"
-                        "export=other@0123456789abcdef,discard=unmap"),
-              DiskOrigin::kNew)
-        << name;
-  }
-  EXPECT_EQ(GetOrigin("db", "-drive", "file=nbd+unix:///other?socket=/db/db.sock"),
-            DiskOrigin::kNew);
-}
-
-TEST_F(DiskOriginTest, NameOfAnotherSocketIsNotIncoming) {
-  EXPECT_EQ(GetOrigin("db", "-qmp", "unix:/run/db.sock"), DiskOrigin::kNew);
-  EXPECT_EQ(GetOrigin("db", "-chardev", "socket,id=c,path=/run/db.sock,server=on"),
-            DiskOrigin::kNew);
-  EXPECT_EQ(GetOrigin("db", "-chardev", "socket,id=db,path=/run/db/agent.sock"), DiskOrigin::kNew);
+TEST_F(ProcessMonitorTest, CommandLineShowsAnIncomingEmulator) {
+  const std::array<const char*, 7> arguments{
+      "/usr/bin/qemu-system-x86_64", "-c", "kill -STOP $$; :", "sh", "-incoming", "defer", nullptr};
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::execv("/bin/sh", const_cast<char* const*>(arguments.data())));
+  ASSERT_EQ(::waitpid(child, nullptr, WUNTRACED), child);
+  const CommandLine command_line = monitor->ReadCommandLine(child).value();
+  ::kill(child, SIGKILL);
+  ASSERT_EQ(::waitpid(child, nullptr, 0), child);
+  EXPECT_TRUE(command_line.is_emulator && command_line.is_incoming);
+  const CommandLine own_command_line = monitor->ReadCommandLine(self.process_id).value();
+  EXPECT_FALSE(own_command_line.is_emulator || own_command_line.is_incoming);
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace {
 using testing::ElementsAre;
 using VhostUserDeviceTest = VhostUserDeviceFixture;
 
-TEST_F(VhostUserDeviceTest, VolumeIsAttachedFromTheFirstStartUntilASwitchover) {
+TEST_F(VhostUserDeviceTest, VolumeIsAttachedFromTheFirstStartAcrossASwitchover) {
   ASSERT_TRUE(front_end.Connect(OpenSocket()));
   EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
   RunIterations();
@@ -21,8 +21,8 @@ TEST_F(VhostUserDeviceTest, VolumeIsAttachedFromTheFirstStartUntilASwitchover) {
     StartLogging(front_end);
     RequestStop();
     EXPECT_EQ(ReceiveBase(), expected_base);
-    RunUntil([&] { return disk.writer == nullptr; });
   }
+  EXPECT_EQ(disk.created_writer_count, 1);
 }
 
 TEST_F(VhostUserDeviceTest, UnknownVolumeClosesTheConnectionOnlyAfterTheHandshake) {
@@ -43,7 +43,7 @@ TEST_F(VhostUserDeviceTest, ReconnectNeedsNoCatalog) {
   EXPECT_EQ(uint64_t{front_end.GetConfig()->capacity}, kVolumeSize / kSectorSize);
 }
 
-TEST_F(VhostUserDeviceTest, StopWaitsForFetchedRequestsAndFetchesNoMore) {
+TEST_F(VhostUserDeviceTest, StopWaitsForAvailableRequestsAndFetchesNoLaterOne) {
   Attach(*guest);
   ExpectWorkingDisk(*guest);
   disk.has_quorum = false;
@@ -154,6 +154,38 @@ TEST_F(VhostUserDeviceTest, RestartSubmitsUnfinishedRequestsOnceAndInOrder) {
   EXPECT_THAT(read.data, testing::Each('b'));
 }
 
+TEST_F(VhostUserDeviceTest, WriteWaitsUntilTheEarlierWritesThatItOverlapsArePublished) {
+  const auto client = StartGuest({.queue_count = 2});
+  ExpectWorkingDisk(*client);
+  disk.has_quorum = false;
+  disk.is_newest_first = true;
+  client->Submit(client->Build(VIRTIO_BLK_T_OUT, 0, MakeSector('a') + MakeSector('a'), 1));
+  RunIterations();
+  client->Submit(client->Build(VIRTIO_BLK_T_OUT, 1, MakeSector('b'), 0));
+  client->Submit(client->Build(VIRTIO_BLK_T_OUT, 2, MakeSector('c'), 0));
+  RunIterations();
+  EXPECT_EQ(disk.writer->GetPendingCount(), 2);
+  disk.has_quorum = true;
+  RunUntil([&] { return client->GetCompletions(0).size() == 4; });
+  EXPECT_EQ(ReadVolume(0, 3 * kSectorSize), MakeSector('a') + MakeSector('b') + MakeSector('c'));
+}
+
+TEST_F(VhostUserDeviceTest, RestartKeepsTheOrderOfWritesAcrossQueues) {
+  const auto client = StartGuest({.queue_count = 2});
+  ExpectWorkingDisk(*client);
+  disk.has_quorum = false;
+  for (const auto& [queue_index, value] : {std::pair(1, 'a'), {1, 'b'}, {0, 'c'}}) {
+    client->Submit(client->Build(VIRTIO_BLK_T_OUT, 0, MakeSector(value), queue_index));
+    RunIterations();
+  }
+  RestartGateway();
+  disk.has_quorum = true;
+  Attach(*client);
+  RunUntil(
+      [&] { return client->GetCompletions(0).size() + client->GetCompletions(1).size() == 5; });
+  EXPECT_EQ(ReadVolume(0, kSectorSize), MakeSector('c'));
+}
+
 TEST_F(VhostUserDeviceTest, StopAfterARestartWaitsForUnfinishedRequests) {
   Attach(*guest);
   ExpectWorkingDisk(*guest);
@@ -206,7 +238,7 @@ TEST_F(VhostUserDeviceTest, GrowthIsAnnouncedWhileQueuesRunOrWhenTheyStart) {
   StartLogging(front_end);
   RequestStop();
   ReceiveBase();
-  RunUntil([&] { return disk.writer == nullptr; });
+  disk.writer->Stop({ErrorCode::kConflict, "fenced"});
   ResizeVolume(4 * kVolumeSize);
   ASSERT_TRUE(front_end.StartQueues());
   RunUntil([&] { return HasMessage(channel); });

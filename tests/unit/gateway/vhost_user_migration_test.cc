@@ -1,119 +1,114 @@
-// A guest that arrives without its in-flight table, because its gateway was down when it migrated.
+// What a device saves for the check of a migration, and how it notices an unplug.
 
 #include <gmock/gmock.h>
 
+#include "gateway/vhost_user/device.h"
 #include "tests/unit/gateway/vhost_user_device_fixture.h"
 
 namespace walbd::vhost_user {
 namespace {
 
-class VhostUserMigrationTest : public VhostUserDeviceFixture {
- protected:
-  // Leaves one write in flight, behind `flush_count` later requests that have completed.
-  TestRequest MigrateWithOvertakenWrite(size_t flush_count) {
-    Attach(*guest);
-    ExpectWorkingDisk(*guest);
-    disk.has_quorum = false;
-    const TestRequest write = guest->Submit(guest->Build(VIRTIO_BLK_T_OUT, 0, MakeSector('a')));
-    const TestRequest flush = guest->Build(VIRTIO_BLK_T_FLUSH, 0, "");
-    for (size_t index = 0; index < flush_count; ++index) Execute(*guest, flush);
-    RestartGateway();
-    front_end.DropInflightRegion();
-    EXPECT_TRUE(front_end.Connect(OpenSocket()));
-    return write;
-  }
-
-  // Starts the queues of `migrated_guest` as its destination does, and submits a write.
-  void ExpectRefusalAtDestination(TestGuest& migrated_guest, const std::string& export_name) {
-    const size_t completion_count = migrated_guest.GetCompletions().size();
-    migrated_guest.GetFrontEnd().DropInflightRegion();
-    Attach(migrated_guest, export_name);
-    migrated_guest.Submit(migrated_guest.Build(VIRTIO_BLK_T_FLUSH, 0, ""));
-    loop->RunTask(Sleep(*loop, 50ms));
-    RunIterations();
-    EXPECT_EQ(migrated_guest.GetCompletions().size(), completion_count);
-  }
-  void ExpectWorkingDiskAtDestination() {
-    RestartGateway();
-    front_end.DropInflightRegion();
-    Attach(*guest);
-    ExpectWorkingDisk(*guest);
-  }
-  void CompleteRequestsInPreCopy() {
-    Attach(*guest);
-    StartLogging(front_end);
-    ExpectWorkingDisk(*guest);
-  }
+struct RecordedFlags {
+  bool are_queues_running = false;
+  bool is_dirty_log_enabled = false;
+  bool may_migrate = true;
+  Status save_status;
 };
 
-TEST_F(VhostUserMigrationTest, OvertakenRequestIsFoundInTheRingsAndSurvivesAnotherRestart) {
-  const TestRequest write = MigrateWithOvertakenWrite(3);
-  ASSERT_TRUE(front_end.StartQueues());
-  RestartGateway();
-  Attach(*guest);
-  disk.has_quorum = true;
-  RunUntil([&] { return guest->GetCompletions().size() >= 6; });
-  RunIterations();
-  ASSERT_EQ(guest->GetCompletions().size(), 6);
-  EXPECT_EQ(guest->GetCompletions().back().id, write.head);
-  EXPECT_EQ(ReadVolume(0, kSectorSize), MakeSector('a'));
-  EXPECT_EQ(front_end.GetQueue(0).used.flags & ~VRING_USED_F_NO_NOTIFY, 0);
+class FakeDeviceRecord final : public DeviceRecord {
+ public:
+  explicit FakeDeviceRecord(RecordedFlags& flags) : flags_(flags) {}
+
+  Status SetQueuesRunning(bool are_running) override {
+    flags_.are_queues_running = are_running;
+    return flags_.save_status;
+  }
+  Status SetDirtyLogEnabled(bool is_enabled) override {
+    flags_.is_dirty_log_enabled = is_enabled;
+    return flags_.save_status;
+  }
+  bool MayMigrate() const override { return flags_.may_migrate; }
+
+ private:
+  RecordedFlags& flags_;
+};
+
+// A Device without a server or a volume, and its front end with two queues.
+class VhostUserMigrationTest : public testing::Test {
+ protected:
+  VhostUserMigrationTest() {
+    auto [device_end, front_end_end] = CreateSocketPair();
+    device.emplace(std::move(device_end), ExportName{"disk"},
+                   std::make_unique<FakeDeviceRecord>(flags));
+    EXPECT_TRUE(front_end->Connect(std::move(front_end_end)));
+  }
+
+  static std::pair<FileDescriptor, FileDescriptor> CreateSocketPair() {
+    std::array<int, 2> sockets{};
+    WALBD_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) == 0);
+    return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+  }
+  void StopQueue(uint64_t index) {
+    ASSERT_TRUE(front_end->Call(RequestType::kGetQueueBase, GetBytes(index)));
+  }
+  void OpenAndCloseBackendChannel() {
+    const auto [device_end, front_end_end] = CreateSocketPair();
+    ASSERT_TRUE(front_end->Call(RequestType::kSetBackendChannel, {}, std::array{device_end.Get()}));
+  }
+  bool OffersDirtyLog() {
+    const auto features = front_end->Call(RequestType::kGetFeatures, {})->GetPayload<uint64_t>();
+    return (features & kFeatureLogAll) != 0;
+  }
+
+  RecordedFlags flags;
+  std::optional<Device> device;
+  const std::unique_ptr<FrontEnd> front_end =
+      FrontEnd::Create(
+          {.queue_count = 2, .wait_for_input = [this](int) { return device->HandleMessages(); }})
+          .value();
+};
+
+TEST_F(VhostUserMigrationTest, QueuesRunUntilTheLastHasStopped) {
+  EXPECT_FALSE(flags.are_queues_running);
+  ASSERT_TRUE(front_end->StartQueues());
+  StopQueue(0);
+  EXPECT_TRUE(flags.are_queues_running);
+  StopQueue(1);
+  EXPECT_FALSE(flags.are_queues_running);
 }
 
-TEST_F(VhostUserMigrationTest, QueueDoesNotStartIfTheRingNoLongerHasTheRequest) {
-  MigrateWithOvertakenWrite(FrontEnd::Options().queue_size);
-  EXPECT_FALSE(front_end.StartQueues());
-  ASSERT_TRUE(front_end.Connect(OpenSocket()));
-  EXPECT_FALSE(front_end.StartQueues());
+TEST_F(VhostUserMigrationTest, DirtyLogFollowsTheFeatures) {
+  for (const bool is_enabled : {true, false}) {
+    const uint64_t features = FrontEnd::Options().features | (is_enabled ? kFeatureLogAll : 0);
+    ASSERT_TRUE(front_end->Call(RequestType::kSetFeatures, GetBytes(features)));
+    EXPECT_EQ(flags.is_dirty_log_enabled, is_enabled);
+  }
 }
 
-TEST_F(VhostUserMigrationTest, GuestWhoseDirtyLogWasLostStaysRefused) {
-  CompleteRequestsInPreCopy();
-  RestartGateway();
-  ExpectRefusalAtDestination(*guest, "disk");
-  RestartGateway();
-  Attach(*guest);
-  RequestStop();
-  ReceiveBase();
-  ASSERT_TRUE(front_end.StartQueues());
-  loop->RunTask(Sleep(*loop, 50ms));
-  EXPECT_EQ(guest->GetCompletions().size(), 2);
+TEST_F(VhostUserMigrationTest, FlagThatCannotBeSavedFailsItsMessage) {
+  flags.save_status = MakeError(ErrorCode::kNoSpace, "the file system is full");
+  EXPECT_FALSE(front_end->Call(RequestType::kSetFeatures, GetBytes(kFeatureLogAll)));
 }
 
-TEST_F(VhostUserMigrationTest, LostDirtyLogRefusesAnIdleDiskOfTheSameGuest) {
-  const auto idle_disk = CreateGuest();
-  Attach(*idle_disk, "disk@ro");
-  StartLogging(idle_disk->GetFrontEnd());
-  CompleteRequestsInPreCopy();
-  RestartGateway();
-  ExpectRefusalAtDestination(*idle_disk, "disk@ro");
+TEST_F(VhostUserMigrationTest, DeviceWhoseMigrationIsUncheckedOffersNoDirtyLog) {
+  EXPECT_TRUE(OffersDirtyLog());
+  flags.may_migrate = false;
+  EXPECT_FALSE(OffersDirtyLog());
 }
 
-TEST_F(VhostUserMigrationTest, GuestIsServedIfPreCopyCompletedNoRequest) {
-  Attach(*guest);
-  ExpectWorkingDisk(*guest);
-  StartLogging(front_end);
-  ExpectWorkingDiskAtDestination();
-}
-
-TEST_F(VhostUserMigrationTest, GuestIsServedIfItsQueuesHadStopped) {
-  CompleteRequestsInPreCopy();
-  RequestStop();
-  ReceiveBase();
-  ExpectWorkingDiskAtDestination();
-}
-
-TEST_F(VhostUserMigrationTest, GuestIsServedIfTheDirtyLogHadEnded) {
-  CompleteRequestsInPreCopy();
-  ASSERT_TRUE(front_end.Call(RequestType::kSetFeatures, GetBytes(FrontEnd::Options().features)));
-  ExpectWorkingDiskAtDestination();
-}
-
-TEST_F(VhostUserMigrationTest, GuestIsServedIfItHadReconnectedWithoutTheDirtyLog) {
-  CompleteRequestsInPreCopy();
-  RestartGateway();
-  Attach(*guest);
-  ExpectWorkingDiskAtDestination();
+TEST_F(VhostUserMigrationTest, ClosedChannelIsAnUnplugOnlyBetweenAHandshakeAndTheSocketsClose) {
+  OpenAndCloseBackendChannel();
+  EXPECT_FALSE(device->PollUnplug());
+  for (const bool closes_socket : {false, true}) {
+    ASSERT_TRUE(front_end->StartQueues());
+    OpenAndCloseBackendChannel();
+    EXPECT_FALSE(device->PollUnplug());
+    StopQueue(0);
+    StopQueue(1);
+    OpenAndCloseBackendChannel();
+    if (closes_socket) front_end->Disconnect();
+    EXPECT_EQ(device->PollUnplug(), !closes_socket);
+  }
 }
 
 }  // namespace
