@@ -18,8 +18,13 @@ The first attempt made reads wait for A's reply, which [stopped them on a full f
 **Tests.** `SessionTest.ReadWaitsWhileAnOverlappingWriteReadsItsPartialBlock` and
 `SessionTest.WriteIsNotReadBeforeAnEarlierOverlappingWriteWithAPartialBlockCompletes`.
 
-**What remains.** A guest that reads and rewrites bytes while its own write of them is unanswered can still read A, B, A. On NBD no fix
-exists: the resent A has the same bytes as a new write of that data, which must take effect, and the gateway cannot know which of its replies
-arrived. On vhost-user, the next gateway must know whether A committed. The in-flight table cannot be updated atomically with the commit, so
-that needs a request id in each log entry, which is a new format, or reads that wait for overlapping writes, which was the first attempt.
+**Second fix, for vhost-user.** We had thought that it needs a request id in each log entry, because the next gateway must know whether A
+committed. It need not know: a write now waits until the earlier writes that it overlaps are published (`UnpublishedWrites`), so B never
+precedes A's last execution. That alone fails if both are unpublished at the crash and B's queue starts first, so all queues share one
+counter in the in-flight region and resubmit in its order. Reads do not wait. The tests are
+`VhostUserDeviceTest.WriteWaitsUntilTheEarlierWritesThatItOverlapsArePublished` and `RestartKeepsTheOrderOfWritesAcrossQueues`.
+
+**What remains.** An NBD client with several connections, or with a write of over 256 KiB, that reads and rewrites bytes while its own write of them
+is unanswered can still read A, B, A. The resent A has the same bytes as a new write of that data, which must take effect, and the gateway
+cannot know which of its replies arrived.
 [The other options](../resubmitted-writes.md#options-for-what-remains) were rejected. The expected failure is in `tests/cluster/test_resubmission.py`.

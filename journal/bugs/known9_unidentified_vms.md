@@ -1,6 +1,6 @@
 # VMs that the gateway cannot tell apart write one volume
 
-Status: open
+Status: partly fixed
 
 Found by reading. The manual lists it as a limit of P7.
 
@@ -9,7 +9,10 @@ in their export names, if `/proc` hides them.
 
 **Cause.** A VM is the peer process of a Unix socket. Any other client is a plain one, and those share a session.
 
-**Fix.** None exists in the gateway. NBD has no field that names the client, and two VMs with the same arguments send the same bytes from the
+**Fix.** A named attachment identifies such a VM by the operator's word. A client that names a volume by its id, and whose process the
+gateway cannot identify or inspect, is refused with a message that names `walbd attachment create`.
+
+**What remains.** The gateway cannot recognize a VM that uses a plain name on TCP, or that is behind a local proxy. NBD has no field that names the client, and two VMs with the same arguments send the same bytes from the
 same address and certificate. One client's second connection, or its reconnect while the old one is half open, must be admitted, and cannot be told
 from the second VM. Allowing one connection at a time would break both, and would still admit the second VM while the first is
 disconnected. A token in the export name [was rejected](../vm-identity.md), because it is copied with the VM's definition.
