@@ -83,7 +83,7 @@ VmRegistry::ProcessPointer VmRegistry::AddProcess(ProcessState state) {
     if (process.exit_watch || process.has_exited) break;
     spdlog::warn(
         "volume {0}: cannot tell when process {1} exits, for example because it ran on another "
-        "host; if it has exited and `walbd volume show {0}` still lists it, run `walbd volume "
+        "host; if it has exited and `walbd volume info {0}` still lists it, run `walbd volume "
         "detach {0} --from {2} --force`",
         disk.name.volume_name, vm.process_id, options_.gateway_name);
   }

@@ -161,10 +161,10 @@ void Connection::UpdateSwitchover() {
 
 void Connection::FetchRequest(size_t queue_index) {
   const Device::Queue& queue = GetDevice().GetQueues()[queue_index];
-  FetchedRequest fetched{.queue_index = queue_index};
-  const bool is_recovered = queue.ring->HasRecoveredRequests();
+  FetchedRequest fetched{.queue_index = queue_index,
+                         .is_recovered = queue.ring->HasRecoveredRequests()};
   const Status status = queue.ring->Fetch(fetched.chain);
-  if (is_recovered) GetDevice().UpdateQueues();
+  if (fetched.is_recovered) GetDevice().UpdateQueues();
   if (!status) {
     if (FailIfMemoryFaulted()) return;
     GetLoop().CountEvent("vhost_user.queue_failed");

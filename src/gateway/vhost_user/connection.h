@@ -51,6 +51,7 @@ class Connection final : public ExportConnection, private PolledSource {
     uint32_t completed_size = 0;  // Of the parts that the volume has completed.
     uint32_t returned_size = 0;   // Of the data that has been copied to the guest.
     uint64_t write_id = 0;        // In `unpublished_writes_`, or 0.
+    bool is_recovered = false;    // A previous back end has fetched it too.
     bool is_split = false;        // The memory budget has reduced the size of a part.
   };
 
@@ -69,7 +70,8 @@ class Connection final : public ExportConnection, private PolledSource {
 
   bool MayFetchRequests() const {
     return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0 &&
-           unpublished_writes_.GetCount() < kMaxOutstandingCount;
+           unpublished_writes_.GetCount() < kMaxOutstandingCount &&
+           (held_writes_.empty() || !held_writes_.back().is_recovered);
   }
   void FetchRequest(size_t queue_index);
   // An invalid request waits for Volume::PollSize. `fetch_time` is absent at the first attempt.

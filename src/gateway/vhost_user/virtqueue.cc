@@ -35,6 +35,7 @@ Result<std::unique_ptr<Virtqueue>> Virtqueue::Start(GuestMemory& memory,
     return std::unexpected(std::move(mapped.error()));
   }
   queue->published_index_ = LoadShared(queue->used_->idx);
+  queue->StoreUsed(queue->used_->flags, 0);  // Release 0.3 kept its own state in the unused bits.
   if (queue->inflight_) {
     if (Status status = queue->RecoverRequests(); !status) return std::unexpected(status.error());
   }
@@ -63,7 +64,6 @@ uint16_t Virtqueue::Stop() {
   // A previous back end may have been killed between storing the index and logging it.
   StoreUsed(used_->idx, published_index_);
   SetKicksEnabled(true);
-  StoreUsed(used_->flags, 0);  // Release 0.3 kept its own state in the unused bits.
   if (inflight_) inflight_->Clear();
   return next_available_index_;
 }

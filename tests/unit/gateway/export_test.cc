@@ -365,9 +365,20 @@ TEST_F(ExportTest, DrainIsBoundedIfAConnectionClosesBeforeItStarts) {
   EXPECT_EQ(disk.writer, nullptr);
 }
 
+class UnchangingGuest final : public GuestRecord {
+ public:
+  HolderRequest GetRequest() const override { return {.vm = VmIdentity{.process_id = 1}}; }
+  Status SaveGuest(GuestState /*guest*/) override { return {}; }
+  bool HasTokenArrived() const override { return false; }
+  void RecordRefusal(RefusalReason /*reason*/) override {}
+};
+
 Task<> RetryEndAttachment(ExportRouter& router, ExportName name) {
+  const auto guest = std::make_shared<UnchangingGuest>();
+  const SessionKey session{name.volume_id, {.vm = guest->GetRequest().vm}};
   while (true) {
-    const Status status = co_await router.EndAttachment(name, {.process_id = 1}, std::nullopt);
+    const Status status =
+        co_await router.EndAttachment(name.volume_name, session, guest, std::nullopt);
     EXPECT_FALSE(status);
   }
 }

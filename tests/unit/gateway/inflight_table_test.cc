@@ -22,13 +22,11 @@ class InflightTableTest : public testing::Test {
     return {reinterpret_cast<uint8_t*>(words.data()), sizeof(words)};
   }
   Result<std::vector<uint16_t>> Recover(uint16_t used_index) {
-    return InflightTable(GetTableBytes(), 8)
-        .Recover(used_index)
-        .transform([](const auto& requests) {
-          std::vector<uint16_t> heads(requests.size());
-          std::ranges::transform(requests, heads.begin(), &InflightTable::Request::head);
-          return heads;
-        });
+    const auto requests = InflightTable(GetTableBytes(), 8).Recover(used_index);
+    if (!requests) return std::unexpected(requests.error());
+    std::vector<uint16_t> heads(requests->size());
+    std::ranges::transform(*requests, heads.begin(), &InflightTable::Request::head);
+    return heads;
   }
 
   std::array<uint64_t, 24> words{};
