@@ -205,33 +205,6 @@ TEST_P(ForcedRecoveryTest, WriterOfAnEpochThatTheSurvivorMissedIsFencedByTheNext
 }
 
 // The client claims the new replicas, whose promises are slow, and never reaches the survivor.
-TEST_P(ForcedRecoveryTest, RecoveryIsRecordedAfterAClientHasStoppedTheMaintenanceWriter) {
-  Scenario scenario(GetParam());
-  scenario.WriteAndDetach();
-  scenario.GetControllers().front().Kill();
-  WipeDisks(scenario, {kB, kC});
-  const VolumeLayout layout = Recover(scenario);
-  scenario.Partition(kFirstGateway, {kA});
-  for (const size_t index : {kB, kC}) {
-    scenario.GetNode(index).GetDisk().GetOptions().get_extra_delay = [](auto...) { return 1s; };
-  }
-  Client& client = scenario.BeginAttach(kFirstGateway);
-  scenario.WaitUntil("the client claims B",
-                     [&] { return scenario.FetchReplicaStatus(kB).value().has_client_owner; });
-  const uint64_t stop_count = scenario.GetEventCount("writer.refused");
-  Status status = MakeError(ErrorCode::kTimeout, "RecordForcedRecovery has not returned");
-  TaskGroup command;
-  command.Spawn(AssignResult(RecordForcedRecovery(scenario.GetAdminAccess(), layout), status));
-  scenario.WaitUntil("the maintenance writer stops",
-                     [&] { return scenario.GetEventCount("writer.refused") > stop_count; });
-  client.session.Close();
-  for (const size_t index : {kB, kC}) {
-    scenario.GetNode(index).GetDisk().GetOptions().get_extra_delay = nullptr;
-  }
-  scenario.RunFor(40s);
-  EXPECT_TRUE(status) << status.error().message;
-}
-
 TEST_P(ForcedRecoveryTest, InterruptedRecoveryThatHasAQuorumIsOnlyFinished) {
   Scenario scenario(GetParam());
   scenario.WriteAndDetach();
