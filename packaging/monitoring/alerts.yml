@@ -77,7 +77,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} volumes on {{ $labels.process }} wait for their replicas"
+          summary: "{{ $value }} volumes on {{ $labels.process }} wait for their replicas, or have a waiting VM"
       # The range holds two samples at a scrape interval of 1 minute. One slow request does not outlast `for`.
       - alert: WalbdRequestsStalled
         expr: rate(walbd_events_total{event="gateway.slow_request"}[3m]) > 0

@@ -173,7 +173,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: walbd, process: gateway0}
             exp_annotations:
-              summary: "2 volumes on gateway0 wait for their replicas"
+              summary: "2 volumes on gateway0 wait for their replicas, or have a waiting VM"
   - interval: 1m
     input_series:
       - series: walbd_etcd_alarms{job="walbd",process="controller0"}

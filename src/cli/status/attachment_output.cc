@@ -106,8 +106,8 @@ std::vector<Problem> ListAttachmentProblems(const ClusterStatus& cluster) {
              "by mistake or has lost its volume.",
              VmImpact::kWaitingOrDisconnected, problems);
   AddProblem("VMs that cannot migrate or be saved", std::move(unmigratable_vms),
-             "QEMU has lost its connection to the relay. Delete the VM's dbus-vmstate object with "
-             "`object_del walbd` in its monitor, and add it again.",
+             "QEMU has lost its connection to the relay. Run `walbd domain enable-vmstate DOMAIN` "
+             "on the VM's host, or `object_del walbd` and `object_add` in QEMU's monitor.",
              VmImpact::kNone, problems);
   AddProblem("VMs that have not reconnected", std::move(disconnected_vms),
              "They keep their volumes. Check the gateway; on NBD, QEMU reconnects at its next "
