@@ -185,13 +185,19 @@ Result<GatewayRecord> ClusterClient::FindGateway(std::string name, const VolumeL
 
 Result<std::string> ClusterClient::GetVolumeUri(const std::string& name,
                                                 const std::string& gateway_name, bool requires_tcp,
-                                                ExportAccess access) {
+                                                ExportAccess access,
+                                                const std::string& attachment_name) {
   Catalog catalog(*metadata_);
   const Result<VolumeLayout> layout = loop_->RunTask(catalog.LookUpVolume(name));
   if (!layout) return std::unexpected(layout.error());
   const Result<GatewayRecord> gateway = FindGateway(gateway_name, *layout);
   if (!gateway) return std::unexpected(gateway.error());
-  const std::string export_name = ExportName{name, access}.Format();
+  const std::string export_name =
+      ExportName{.volume_name = name,
+                 .access = access,
+                 .volume_id = attachment_name.empty() ? 0 : layout->volume_id,
+                 .attachment_name = attachment_name}
+          .Format();
   for (const std::string& text : gateway->nbd_addresses) {
     const Result<Address> address = ParseAddress(text);
     if (address && !(requires_tcp && address->IsUnix())) return FormatNbdUri(text, export_name);

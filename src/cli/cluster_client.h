@@ -58,7 +58,8 @@ class ClusterClient {
   // Returns the NBD URI of an existing volume on the gateway that FindGateway selects.
   Result<std::string> GetVolumeUri(const std::string& name, const std::string& gateway_name = "",
                                    bool requires_tcp = false,
-                                   ExportAccess access = ExportAccess::kReadWrite);
+                                   ExportAccess access = ExportAccess::kReadWrite,
+                                   const std::string& attachment_name = "");
 
  private:
   ClusterClient(Config config, const LayoutKey& layout_key, std::unique_ptr<UringLoop> loop,

@@ -68,7 +68,11 @@ std::vector<std::string> MakeNbdArguments(const DiskAttachment& disk) {
 }  // namespace
 
 std::string DiskAttachment::GetExportName() const {
-  return ExportName{volume_name, access, has_id_in_name ? volume_id : 0}.Format();
+  return ExportName{.volume_name = volume_name,
+                    .access = access,
+                    .volume_id = has_id_in_name ? volume_id : 0,
+                    .attachment_name = attachment_name}
+      .Format();
 }
 
 std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,

@@ -18,7 +18,8 @@ struct DiskAttachment {
   ExportAccess access = ExportAccess::kReadWrite;
   bool has_id_in_name = false;  // Whether the export's name has `volume_id`.
   FrontEnd front_end = FrontEnd::kVhostUser;
-  Address address;  // The vhost-user socket or the NBD server.
+  Address address;              // The vhost-user socket or the NBD server.
+  std::string attachment_name;  // Of a named attachment, which needs `has_id_in_name`. Or empty.
 
   bool IsReadOnly() const { return access != ExportAccess::kReadWrite; }
   std::string GetExportName() const;

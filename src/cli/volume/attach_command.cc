@@ -32,6 +32,7 @@ struct AttachArguments {
   std::string qemu_version;
   uint64_t memory_bytes = 0;
   ExportAccess access = ExportAccess::kReadWrite;
+  std::string attachment_name;
   bool prints_vmstate = false;
 };
 
@@ -94,7 +95,8 @@ Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& 
     if (address && address->IsUnix()) return address;
     if (address && address->IsLoopback() && !loopback_address) loopback_address = *address;
   }
-  if (loopback_address && !disk.has_id_in_name) return *loopback_address;
+  if (loopback_address && (!disk.has_id_in_name || !disk.attachment_name.empty()))
+    return *loopback_address;
   return MakeError(ErrorCode::kNotFound,
                    "gateway '{}' has no Unix socket for NBD, which it needs to tell VMs apart; add "
                    "\"unix:PATH\" to its `listen`",
@@ -116,10 +118,11 @@ QemuVersion ChooseQemuVersion(const AttachArguments& arguments) {
 Status RunAttachArguments(ClusterClient& client, const AttachArguments& arguments) {
   if (arguments.prints_vmstate) return PrintVmstateObject(client, arguments);
   const FrontEnd front_end = arguments.front_end == "nbd" ? FrontEnd::kNbd : FrontEnd::kVhostUser;
-  const Result<DiskAttachment> disk = PrepareAttachment(
-      client, arguments.name, arguments.gateway_name, front_end, arguments.access);
+  const Result<DiskAttachment> disk =
+      PrepareAttachment(client, arguments.name, arguments.gateway_name, front_end, arguments.access,
+                        arguments.attachment_name);
   if (!disk) return std::unexpected(disk.error());
-  if (front_end == FrontEnd::kVhostUser && disk->has_id_in_name) {
+  if (front_end == FrontEnd::kVhostUser && disk->has_id_in_name && disk->attachment_name.empty()) {
     Status linked = vhost_user::LinkSocketWithoutId(
         std::filesystem::path(disk->address.unix_path).parent_path(),
         {disk->volume_name, disk->access, disk->volume_id});
@@ -166,6 +169,7 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
   command.add_option("--gateway", arguments->gateway_name,
                      "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(command, arguments->access);
+  AddAttachmentOption(command, arguments->attachment_name);
   AddSizeOption(command, "--memory", arguments->memory_bytes,
                 "For qemu: also print this much shared memory, such as 4G, and the vmstate object");
   command
@@ -214,9 +218,18 @@ void AddAccessFlags(CLI::App& command, ExportAccess& access) {
       "Refuse writes, and read beside a VM on its gateway. A copy is then inconsistent");
 }
 
+void AddAttachmentOption(CLI::App& command, std::string& attachment_name) {
+  command.add_option("--attachment", attachment_name, "Use this name of `walbd attachment create`")
+      ->excludes("--live")
+      ->check([](const std::string& text) {
+        const Status valid = ValidateName("attachment", text);
+        return valid ? std::string() : valid.error().message;
+      });
+}
+
 Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::string& volume_name,
                                          const std::string& gateway_name, FrontEnd front_end,
-                                         ExportAccess access) {
+                                         ExportAccess access, const std::string& attachment_name) {
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(volume_name));
   if (!layout) return std::unexpected(layout.error());
@@ -230,9 +243,10 @@ Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::strin
                       .access = access,
                       // A gateway of release 0.1 knows only names.
                       .has_id_in_name = *format_version >= kExtensibleFormatVersion,
-                      .front_end = front_end};
+                      .front_end = front_end,
+                      .attachment_name = attachment_name};
   // The gateway then ties the name to the id when the VM first connects.
-  if (front_end == FrontEnd::kVhostUser &&
+  if (front_end == FrontEnd::kVhostUser && attachment_name.empty() &&
       !vhost_user::GetSocketPath(gateway->vhost_user_directory, disk.GetExportName())) {
     disk.has_id_in_name = false;
   }

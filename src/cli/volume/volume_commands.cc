@@ -32,6 +32,7 @@ struct VolumeArguments {
   SettingsOptions settings;
   ExportAccess access = ExportAccess::kReadWrite;
   bool requires_tcp = false;
+  std::string attachment_name;
   bool prints_json = false;
   bool is_confirmed = false;
   bool ignores_unreachable = false;
@@ -175,8 +176,9 @@ Status RunDelete(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 Status RunUri(ClusterClient& client, const VolumeArguments& arguments) {
-  const Result<std::string> uri = client.GetVolumeUri(arguments.name, arguments.gateway_name,
-                                                      arguments.requires_tcp, arguments.access);
+  const Result<std::string> uri =
+      client.GetVolumeUri(arguments.name, arguments.gateway_name, arguments.requires_tcp,
+                          arguments.access, arguments.attachment_name);
   if (!uri) return std::unexpected(uri.error());
   fmt::print("{}\n", *uri);
   return {};
@@ -302,6 +304,7 @@ void AddVolumeCommands(CommandLine& command_line) {
   uri.add_option("--gateway", arguments->gateway_name,
                  "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(uri, arguments->access);
+  AddAttachmentOption(uri, arguments->attachment_name);
   uri.add_flag("--tcp", arguments->requires_tcp, "Use a TCP address, not a Unix socket");
 }
 
