@@ -34,7 +34,7 @@ A test that the table lacks has kept its name, or has gained a few words, in one
 | `driver_reset_in_pre_copy` | `guest_with_its_ring_keeps_a_disk_whose_switchover_was_not_reported` | `outage_at_the_destination_defers_the_check_to_the_first_request` |
 | `driver_reset_in_pre_copy` | `restart_of_the_destination_gateway_hides_no_lost_pages` | `migration_with_lost_pages_fails_and_can_be_repeated` |
 | `driver_reset_in_pre_copy` | `resume_of_the_source_hides_no_lost_pages` | `migration_with_lost_pages_fails_and_can_be_repeated` |
-| `fence_gaps` | `correct_destination_succeeds_a_source_with_a_closed_socket` | `event_before_the_migration_fences_nothing` |
+| `fence_gaps` | `correct_destination_succeeds_a_source_with_a_closed_socket` | `closed_socket_fences_no_guest` |
 | `fence_gaps` | `destination_does_not_succeed_a_resumed_source_whose_driver_restarted` | `write_of_a_resumed_source_fences_the_destination` |
 | `fence_gaps` | `destination_does_not_succeed_a_source_that_was_resumed_twice` | `write_of_a_resumed_source_fences_the_destination` |
 | `fence_gaps` | `destination_does_not_succeed_a_source_that_resumed_after_a_restart` | `first_writer_wins_across_a_gateway_restart` |

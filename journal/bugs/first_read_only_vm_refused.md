@@ -14,4 +14,4 @@ connects when the gateway returns. If the volume was ever written, the disk is r
 
 **What remains.** A QEMU that precedes a gateway's very first start is still refused. That gateway finds the same state as one that has lost its list.
 
-**Test.** `test_read_only_vm_starts_before_its_gateway` in `tests/cluster/test_waiting_vms.py`. Its case without a list is expected to fail.
+**Test.** `test_read_only_vm_starts_before_its_gateway` in `tests/cluster/test_vm_gateway_state.py`. Its case without a list is expected to fail.

@@ -1,6 +1,6 @@
 # A VM that did not unplug its disk loses its volume
 
-Status: open
+Status: partly fixed
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 
@@ -12,5 +12,8 @@ command. The VM gets it back only if nothing else has written it.
 
 **Fix.** Three fixes were [rejected](../vm-identity.md).
 
-**Test.** `tests/reproductions/vm/paused_vm_loses_volume.py`, which is expected to fail. The result depends on
-timing, so a pass does not fail the suite.
+**What remains.** With [versions and holders](../guest-versions.md), no timeout ends an attachment, so the paused vhost-user VM keeps its
+volume. The removal of a second NBD node still looks like an unplug.
+
+**Tests.** `test_paused_vm_whose_socket_stays_closed_keeps_its_volume` in `tests/cluster/test_vm_attachments.py`, and
+`test_removal_of_a_second_node_keeps_the_attachment` in `tests/cluster/test_vm_hot_plug.py`, which is expected to fail.

@@ -19,4 +19,4 @@ during pre-copy gets the same advance.
 **What remains.** NBD does not show the gateway that the guest has stopped. Suspending the limit for a whole handover was rejected, because
 a handover can stay open for any time.
 
-**Test.** `test_switchover_does_not_wait_for_the_rate_limit` in `tests/cluster/test_rate_limited_vms.py`. Its NBD case is expected to fail.
+**Test.** `test_switchover_does_not_wait_for_the_rate_limit` in `tests/cluster/test_vm_migration.py`. Its NBD case is expected to fail.

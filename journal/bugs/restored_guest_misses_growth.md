@@ -14,4 +14,4 @@ requests. QEMU 10.0 then interrupts the guest.
 
 **What remains.** QEMU 7.2 interrupts the guest only if the size differs from the one that it has read. The gateway would have to report a wrong size first.
 
-**Test.** `test_restored_guest_sees_growth` in `tests/cluster/test_migrated_vm_new_disk.py`, which is expected to fail with QEMU 7.2.
+**Test.** `test_restored_guest_sees_growth` in `tests/cluster/test_vm_restore.py`, which is expected to fail with QEMU 7.2.

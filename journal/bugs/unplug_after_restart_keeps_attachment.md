@@ -14,5 +14,5 @@ failed handshake, after which QEMU closes both.
 
 That did not help on QEMU 7.2, which [reconnects a stopped device](qemu7_first_restart_hangs_disk.md) without a handshake. Its unplug sends nothing.
 
-**Test.** `test_unplug_ends_the_attachment_if_no_queue_has_run_since_a_restart` in `tests/cluster/test_vm_attachments.py`, which is
+**Test.** `test_unplug_ends_the_attachment_if_no_queue_has_run_since_a_restart` in `tests/cluster/test_vm_hot_plug.py`, which is
 expected to fail on QEMU 7.2.

@@ -247,6 +247,23 @@ def test_outage_at_the_destination_defers_the_check_to_the_first_request(
         assert destination.read(0) == "a"
 
 
+@on_vhost_user
+@on_qemu_10
+def test_closed_socket_fences_no_guest(hosts, qemu_version):
+    source = hosts.start_owner()
+    destination, uri = hosts.start_destination()
+    source.execute("stop")
+    source.execute("cont")
+    source.write(0, "b")
+    source.execute("yank", instances=[{"type": "chardev", "id": f"walbd-{hosts.volume.name}"}])
+    source.start_migration(uri)
+    has_migrated = source.wait_for_migration_end() == "completed"
+    survivor, other_vm = (destination, source) if has_migrated else (source, destination)
+    other_vm.kill()
+    survivor.write(1, "c")
+    assert survivor.read(0) == "b"
+
+
 def test_takeover_after_the_crash_of_the_source_host_keeps_the_destination(cluster, hosts):
     source = hosts.start_owner()
     destination = hosts.migrate_vm(source)
