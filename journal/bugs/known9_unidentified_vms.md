@@ -19,4 +19,4 @@ disconnected. A token in the export name [was rejected](../vm-identity.md), beca
 Two TCP clients may differ in address or certificate, but neither shows that a client is a VM, and plain clients on several hosts must share a volume.
 Nor does a closed TCP connection show whether its VM has exited, so the attachment could end only by a timeout, which admits the second writer again.
 
-**Test.** `test_second_vm_behind_a_proxy_is_refused` in `tests/cluster/test_vm_lost_list.py`, which is expected to fail.
+**Test.** `test_second_vm_behind_a_proxy_is_refused_without_an_attachment` in `tests/cluster/test_named_attachments.py`, which is expected to fail.

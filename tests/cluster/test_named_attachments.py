@@ -45,7 +45,7 @@ def test_commands_are_idempotent(hosts):
     for _ in range(2):
         export_name = create_attachment(hosts, "first")
     open_export(hosts, export_name).pwrite(NEW_CONTENT, 0)
-    assert run_attachment(hosts, "list").stdout.count("first") == 1
+    assert run_attachment(hosts, "list").stdout.count(export_name) == 1
     assert_fails(run_attachment(hosts, "create", "first", "--gateway", "gateway1", check=False),
                  "gateway0")
     for _ in range(2):
@@ -175,7 +175,9 @@ def run_proxy(listen_path, gateway_path):
 
 
 @on_nbd
-def test_vm_behind_a_proxy_is_refused_without_an_attachment(hosts, directory):
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/known9_unidentified_vms.md")
+def test_second_vm_behind_a_proxy_is_refused_without_an_attachment(hosts, directory):
     path, export_name = hosts.get_nbd_export()
     proxy_path = str(directory / "proxy")
     with run_proxy(proxy_path, path):

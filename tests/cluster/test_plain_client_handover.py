@@ -104,16 +104,13 @@ def test_volume_of_a_connected_destination_stays_writable(cluster, hosts, is_in_
     assert result.returncode != 0
 
 
-def test_vm_that_boots_under_a_handover_excludes_plain_clients(hosts):
+def test_vm_that_boots_under_a_handover_shares_nothing_with_plain_clients(hosts):
     with connect(hosts.get_uri("--gateway", "gateway0")) as handle:
+        hosts.run_volume("handover", "start", "--to", "gateway1")
+        hosts.assert_second_vm_is_refused("gateway1", "attached by gateway0")
         handle.pwrite(b"a" * BLOCK_SIZE, 0)
-    earlier_client = nbd.NBD()
-    earlier_client.connect_uri(hosts.get_uri("--gateway", "gateway0"))
-    hosts.run_volume("handover", "start", "--to", "gateway1")
     vm = hosts.start_vm("gateway1")
     assert vm.read(0) == "a"
-    with pytest.raises(nbd.Error):
-        earlier_client.pwrite(b"x" * BLOCK_SIZE, 0)
     assert hosts.is_plain_client_refused("--gateway", "gateway0")
     assert hosts.is_plain_client_refused("--gateway", "gateway0", "--read-only")
     hosts.run_volume("handover", "end")

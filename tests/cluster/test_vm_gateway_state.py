@@ -11,6 +11,7 @@ import pytest
 
 from harness.attachments import LOST_STATE, on_nbd, on_vhost_user
 from harness.cluster import BLOCK_SIZE
+from harness.scripted_vm import get_start_error
 from harness.volume import connect
 
 pytestmark = pytest.mark.cluster_options(gateways=2)
@@ -105,7 +106,8 @@ def test_gateway_that_cannot_save_a_process_file_refuses_the_vm(cluster, hosts):
     path = find_process_directory(cluster)
     path.rename(path.with_name("moved"))
     path.touch()
-    hosts.assert_second_vm_is_refused("gateway0", "cannot save")
+    get_start_error(hosts.get_arguments())
+    assert "cannot save the state" in cluster.read_log("gateway0")
     path.unlink()
     path.with_name("moved").rename(path)
     assert hosts.read_block(0) == "a"

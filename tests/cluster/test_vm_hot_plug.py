@@ -48,7 +48,7 @@ def test_restarted_gateway_completes_a_pending_unplug(cluster, hosts):
     vm = hosts.start_owner()
     cluster.kill(*NODES[:2])
     vm.unplug()
-    cluster.wait_until(lambda: "has unplugged the disk" in cluster.read_log("gateway0"),
+    cluster.wait_until(lambda: "cannot end the attachment" in cluster.read_log("gateway0"),
                        "the release has started")
     cluster.stop("gateway0")
     cluster.start(*NODES[:2], "gateway0")
@@ -141,17 +141,18 @@ def test_new_export_name_admits_a_new_disk_but_not_the_disconnected_one(hosts, h
     hosts.restart_gateway()
     add_and_delete_second_disk(hosts, vm)
     hosts.write_from_other_vm("b", "gateway1")
-    request = vm.submit_write(0, "x")
     assert vm.add_nbd_node("third", path, export_name) is not None
     new_export_name = export_name + "+1"
-    assert f"'{new_export_name}'" in hosts.wait_until_waiting(vm)
+    assert "+1'" in hosts.cluster.read_log("gateway0")
+    request = vm.submit_write(0, "x")
+    hosts.assert_refused(vm, request)
     for _ in range(2):
         assert vm.add_nbd_node("third", path, new_export_name) is None
         hosts.wait_for_attachment("gateway0", vm)
-        hosts.assert_refused(vm, request)
+        assert vm.run_qemu_io("third", f"read -q -P {ord('b')} 0 4k") == ""
         vm.delete_node("third")
         hosts.wait_until_free()
-        assert hosts.read_block(0) == "b"
+        assert hosts.read_block(0) == "b" and not vm.has_succeeded(request)
 
 
 @on_nbd

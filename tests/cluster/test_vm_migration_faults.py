@@ -40,7 +40,8 @@ def start_gateway(hosts, vm, gateway="gateway0"):
 def assert_source_runs_on(source, destination):
     source.set_bandwidth()
     source.wait_for_migration("failed")
-    destination.wait_for_exit()
+    destination.assert_no_guest_has_arrived()
+    destination.kill()
     wait_until(source.is_running, "the source runs")
 
 
@@ -65,7 +66,8 @@ def test_migration_with_lost_pages_fails_and_can_be_repeated(hosts, qemu_version
         actions[step]()
     source.set_bandwidth()
     source.wait_for_migration("failed")
-    destination.wait_for_exit()
+    destination.assert_no_guest_has_arrived()
+    destination.kill()
 
     source.execute("cont")
     if "reset" in steps and "driver" not in steps:
@@ -340,8 +342,20 @@ def test_outage_at_the_post_copy_switchover_loses_no_guest(cluster, hosts, qemu_
     source.write(1, "b")
     cluster.kill(*names)
     source.execute("migrate-start-postcopy")
+    if "gateway0" in names:  # QEMU's flush of the disk waits for the source's gateway.
+        cluster.start(*names)
     wait_until(destination.is_running, "the guest runs")
     complete_post_copy(source, destination)
-    cluster.start(*names)
+    if "gateway0" not in names:
+        cluster.start(*names)
     destination.write(0, "c")
     assert destination.read(1) == "b"
+
+
+@on_nbd
+def test_relay_answers_for_an_absent_gateway(cluster, hosts, qemu_version):
+    """QEMU does not flush a read-only disk, so it asks for the token during the outage."""
+    hosts.write_from_other_vm("a")
+    source = hosts.start_reader()
+    cluster.kill("gateway0")
+    assert hosts.migrate_vm(source, options=["--read-only"]).read(0) == "a"

@@ -94,6 +94,7 @@ def test_qcow2_disk_migrates_and_its_source_exits(hosts, image, qemu_version, ha
     source.terminate_process()
     destination.terminate_process()
     image.wait_until_free()
+    image.run_volume("handover", "end")
     run_command("qemu-io", "-f", "qcow2", image.get_uri(), "-c", "read -P 1 0 4k",
                 "-c", "read -P 2 64k 4k")
 

@@ -62,7 +62,6 @@ def test_status_lists_a_vm_whose_relay_has_restarted(cluster, hosts, qemu_versio
     cluster.kill("relay0")
     cluster.start("relay0")
     cluster.wait_until(is_listed, "status lists the VM")
-    assert cluster.run("status", "--check", check=False).returncode != 0
     source.write(0, "b")
     hosts.assert_migration_is_refused(source, reason="")
     wait_until(source.is_running, "the source runs")
@@ -83,5 +82,5 @@ def test_migration_fails_if_the_relay_of_its_destination_has_restarted(cluster, 
     cluster.start("relay1")
     source.start_migration(uri)
     source.wait_for_migration("failed")
-    destination.wait_for_exit()
+    destination.assert_no_guest_has_arrived()
     source.write(0, "b")

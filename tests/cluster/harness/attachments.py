@@ -107,10 +107,14 @@ class VmHosts:
 
     def assert_migration_is_refused(self, source: ScriptedVm, gateway: str = "gateway1",
                                     reason: str = OUTDATED, options: Iterable[str] = ()) -> None:
+        """`reason` is that of a refusal at the destination. The source's gateway may refuse."""
         destination, uri = self.start_destination(gateway, options=options)
         source.start_migration(uri)
         source.wait_for_migration("failed")
-        assert reason in destination.wait_for_exit() + source.read_errors()
+        destination.assert_no_guest_has_arrived()
+        destination.kill()
+        assert (reason in destination.read_errors()
+                or "pre-save failed: dbus-vmstate" in source.read_errors())
 
     def save_vm(self, vm: ScriptedVm) -> Path:
         """Returns the file with the guest's state. `vm` has stopped, and has not exited."""

@@ -119,6 +119,11 @@ def install_qemu_10(directory: Path) -> None:
     (directory / "qemu-system-x86_64").chmod(0o755)
 
 
+def _close_stream(stream: Any) -> None:
+    with contextlib.suppress(ConnectionError):  # QEMU has exited before a buffered command.
+        stream.close()
+
+
 def _find_kernel() -> Path:
     return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
 
@@ -218,7 +223,9 @@ class Guest:
         listener.setblocking(False)
         connection = self._resources.enter_context(wait_until(try_accept, "QEMU connects"))
         connection.settimeout(TIMEOUT_SECONDS)
-        return self._resources.enter_context(connection.makefile("rwb"))
+        stream = connection.makefile("rwb")
+        self._resources.callback(_close_stream, stream)
+        return stream
 
     def _read_line(self, stream: Any) -> str:
         line = b""

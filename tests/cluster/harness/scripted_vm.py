@@ -114,6 +114,15 @@ class ScriptedVm:
         wait_until(self._qemu.has_exited, "QEMU exits")
         return self.read_errors()
 
+    def assert_no_guest_has_arrived(self) -> None:
+        """After a failed migration, QEMU has exited, or still waits for a source of version 7.2."""
+        try:
+            status = self.execute("query-status")["status"]
+        except (AssertionError, OSError):
+            self.wait_for_exit()
+        else:
+            assert status == "inmigrate"
+
     def is_running(self) -> bool:
         return bool(self.execute("query-status")["running"])
 
