@@ -80,6 +80,9 @@ A test that the table lacks has kept its name, or has gained a few words, in one
 | `read_only_vm_lifecycle` | `migrated_read_only_vm_keeps_its_disk` | `one_of_two_readers_migrates` |
 | `read_only_vm_lifecycle` | `owner_restarts_beside_a_live_vm` | `live_disk_reads_beside_a_vm` |
 | `read_only_vm_takeover` | `vm_does_not_get_the_volume_back` | `forcing_command_fences_a_vm` |
+| `reader_beside_refused_writer` | `reader_stays_connected` | An open handover no longer refuses a plain writer: `open_handover_admits_plain_readers_and_writers_at_its_source` |
+| `reader_beside_refused_writer` | `reader_at_the_destination_stays_connected` | An open handover no longer refuses a plain writer: `open_handover_admits_plain_readers_and_writers_at_its_source` |
+| `reader_beside_refused_writer` | `connecting_reader_is_admitted` | An open handover no longer refuses a plain writer: `open_handover_admits_plain_readers_and_writers_at_its_source` |
 | `repair_queue_rank` | `volume_with_an_unsettled_handover_is_not_rebuilt_last` | No handover stays unsettled, so no volume is queued for that layout update |
 | `restore_after_device_reset` | `restored_guest_is_refused_after_another_writer` | `restore_after_another_writer_is_refused` |
 | `second_source_gateway_restart` | `backlog_of_a_stopped_source_fences_nothing` | `migration_fails_while_the_gateway_of_its_source_is_down` |

@@ -1,6 +1,10 @@
 # A cancelled migration makes the next one's destination refuse the guest
 
-Status: open
+Status: fixed
+
+**Resolution.** A migration or save of a guest whose memory or queues may be incomplete now fails while its source still runs
+([design](../guest-versions.md)). Tested by `test_guest_migrates_after_a_restart_in_a_cancelled_migration` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,10 @@
 # A migrated vhost-user queue never starts
 
-Status: open
+Status: fixed
+
+**Resolution.** A migration or save of a guest whose memory or queues may be incomplete now fails while its source still runs
+([design](../guest-versions.md)). Tested by `test_migration_fails_while_the_gateway_of_its_source_is_down` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested virtual machines.
 

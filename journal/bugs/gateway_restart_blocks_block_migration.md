@@ -1,6 +1,10 @@
 # The copy of a local disk waits after a restart of the destination's gateway
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_migration_copies_a_local_disk_into_a_new_volume` in
+`tests/cluster/test_vm_migration_images.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested [the fix for such a copy](memory_check_blocks_block_migration.md). The gateway did not have it before
 [the check of an incoming guest's memory](driver_reset_hides_lost_pages.md).

@@ -1,6 +1,11 @@
 # A handover excludes a vhost-user source that has not attached yet
 
-Status: open
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_handover_before_the_first_request_of_its_source` in
+`tests/cluster/test_vm_commands.py`, `test_guest_first_starts_its_driver_after_the_migration` in
+`tests/cluster/test_vm_migration.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,11 @@
 # `qemu-img info` takes a read-only disk from a VM
 
-Status: open
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_reader_continues_after_a_restart_and_an_inspection` in
+`tests/cluster/test_vm_read_only.py`, `test_clients_that_only_read_do_not_outdate_a_saved_state` in
+`tests/cluster/test_vm_restore.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,11 @@
 # A restored NBD VM returned after another writer
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_restore_after_another_writer_is_refused` in `tests/cluster/test_vm_restore.py`,
+`test_restore_checks_a_disk_that_the_monitor_has_added` in `tests/cluster/test_vm_restore.py`. The rest of this file describes the
+earlier design and its tests.
 
 Found by reading, and shown by a model that tested virtual machines (`known1_restored_nbd_vm_returns`). A saved VM was restored after
 another VM had written its volume, and wrote with outdated caches.

@@ -1,6 +1,11 @@
 # A resumed source and its destination both wrote
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_write_of_a_resumed_source_fences_the_destination` in
+`tests/cluster/test_vm_migration.py`, `test_first_writer_wins_across_a_gateway_restart` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by reading, and shown by a model that tested virtual machines (`known2_resumed_source_and_destination_write`). An NBD or
 paused VM migrated, the source was resumed and wrote, and the destination then replaced that write from its older state. A model

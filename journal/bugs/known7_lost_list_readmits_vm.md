@@ -1,6 +1,12 @@
 # A disk returned after another writer, if the gateway's list lacked it
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A VM without a process file now gets only a volume whose record names it, or an unwritten one
+([design](../guest-versions.md)). Tested by `test_fenced_vm_stays_fenced` in `tests/cluster/test_vm_gateway_state.py`,
+`test_hot_plugged_read_only_disk_does_not_return_after_a_writer` in `tests/cluster/test_vm_gateway_state.py`,
+`test_gateway_that_cannot_save_a_process_file_refuses_the_vm` in `tests/cluster/test_vm_gateway_state.py`. The rest of this file
+describes the earlier design and its tests.
 
 Found by reading. The manual listed these as limits of P7.
 

@@ -1,6 +1,11 @@
 # A handover admitted a running VM that hot-plugged the disk
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_outdated_guest_does_not_disturb_a_migration` in
+`tests/cluster/test_vm_restore.py`, `test_handover_refuses_a_booting_vm_with_another_program_name` in
+`tests/cluster/test_vm_commands.py`. The rest of this file describes the earlier design and its tests.
 
 Found by reading, and shown by a model that tested virtual machines (`known8_handover_admits_wrong_vm`). An unrelated VM that had once
 migrated to the destination's host hot-plugged the volume, wrote, and fenced the running source.

@@ -1,6 +1,10 @@
 # A live dump of the source fences a destination that has no guest yet
 
-Status: open
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_event_before_the_migration_fences_nothing` in
+`tests/cluster/test_vm_migration.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,10 @@
 # After a gateway restart, a `--live` reader waits for an idle VM
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_live_disk_continues_beside_a_read_only_vm` in `tests/cluster/test_vm_read_only.py`. The rest of this file describes the
+earlier design and its tests.
 
 Found by a model that tested clients.
 

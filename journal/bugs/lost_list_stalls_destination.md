@@ -1,6 +1,10 @@
 # A destination waits for a source on its own gateway after the list of VMs was lost
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_destination_succeeds_a_source_that_has_exited_meanwhile` in
+`tests/cluster/test_vm_gateway_state.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested [the fence of a resumed source](known2_resumed_source_and_destination_write.md), which causes it. Release 0.2 does not have it.
 

@@ -1,6 +1,11 @@
 # A correct guest loses its disks after its source's gateway stopped at the switchover
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_outage_at_the_destination_defers_the_check_to_the_first_request` in
+`tests/cluster/test_vm_migration_faults.py`, `test_destination_needs_no_command_after_the_crash_of_the_source_host` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested [the check of an incoming guest's memory](driver_reset_hides_lost_pages.md), which causes it. Release 0.2 does not have it.
 

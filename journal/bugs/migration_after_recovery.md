@@ -1,6 +1,10 @@
 # A guest that ran before `force-recover` gets the volume by a migration
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_guest_from_before_a_forced_recovery_does_not_migrate` in
+`tests/cluster/test_vm_migration.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested the store.
 

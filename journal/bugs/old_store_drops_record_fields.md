@@ -1,6 +1,10 @@
 # Stores of release 0.2 drop the newer fields of the ownership record
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_vm_without_requests_keeps_its_disk` in `tests/cluster/test_vm_upgrade.py`. The rest of this file describes the earlier
+design and its tests.
 
 Found by a model that tested the store.
 

@@ -1,6 +1,10 @@
 # A post-copy migration stalls the guest's writes on NBD
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_destination_writes_during_post_copy` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,10 @@
 # A migration deadlocks if the UEFI variable store is a qcow2 image on a volume
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_destination_resumes_with_a_qcow2_variable_store` in
+`tests/cluster/test_vm_migration_images.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested the store. Release 0.2 passes the test.
 

@@ -1,6 +1,10 @@
 # The source of a migration cannot exit if a qcow2 disk has a bitmap
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_qcow2_disk_migrates_and_its_source_exits` in
+`tests/cluster/test_vm_migration_images.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,10 @@
 # A guest with lost pages gets its disk by a driver reset and another migration
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A migration or save of a guest whose memory or queues may be incomplete now fails while its source still runs
+([design](../guest-versions.md)). Tested by `test_migration_with_lost_pages_fails_and_can_be_repeated` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested the store.
 

@@ -1,6 +1,10 @@
 # A gateway restart gives a read-only source's volume to a destination that never ran
 
-Status: open
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_reader_keeps_its_disk_after_the_volume_has_become_writable` in `tests/cluster/test_vm_read_only.py`. The rest of this
+file describes the earlier design and its tests.
 
 Found by a model that tested the store.
 

@@ -1,6 +1,10 @@
 # A VM that is saved after a gateway restart in a pause cannot be restored
 
-Status: open
+Status: fixed
+
+**Resolution.** A migration or save of a guest whose memory or queues may be incomplete now fails while its source still runs
+([design](../guest-versions.md)). Tested by `test_save_of_a_paused_vm_with_a_running_queue_is_refused` in
+`tests/cluster/test_vm_restore.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested virtual machines.
 

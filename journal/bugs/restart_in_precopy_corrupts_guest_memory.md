@@ -1,6 +1,11 @@
 # A gateway that stopped during pre-copy corrupted the guest's memory
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A migration or save of a guest whose memory or queues may be incomplete now fails while its source still runs
+([design](../guest-versions.md)). Tested by `test_migration_with_lost_pages_fails_and_can_be_repeated` in
+`tests/cluster/test_vm_migration_faults.py`, `test_migration_fails_while_the_gateway_of_its_source_is_down` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested virtual machines (`restart_in_precopy_corrupts_guest_memory`, `restart_in_precopy_linux_guest`).
 Reads that had completed during a vhost-user pre-copy had their buffers' old content on the destination, and the guest wrote

@@ -1,6 +1,10 @@
 # A vhost-user VM that is restored without a handover waits forever
 
-Status: open
+Status: fixed
+
+**Resolution.** A guest now carries its volume's version, and the replicas admit only the current one
+([design](../guest-versions.md)). Tested by `test_saved_vm_is_restored` in `tests/cluster/test_vm_restore.py`. The rest of this
+file describes the earlier design and its tests.
 
 Found by the models that built and checked walbd, and recorded in its manual or journal.
 

@@ -1,6 +1,10 @@
 # A VM that shares a read-only volume loses it by a migration
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_one_of_two_readers_migrates` in `tests/cluster/test_vm_read_only.py`. The rest of this file describes the earlier design
+and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,10 @@
 # A drain never moves a shared read-only volume after one VM's migration
 
-Status: open
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_drain_moves_a_replica_of_a_shared_read_only_volume` in `tests/cluster/test_confined_vms.py`. The rest of this file
+describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

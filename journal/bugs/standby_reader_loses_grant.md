@@ -1,6 +1,10 @@
 # A read-only VM beside another gateway's loses its grant
 
-Status: open
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_each_reader_keeps_its_grant` in `tests/cluster/test_confined_vms.py`. The rest of this file describes the earlier design
+and its tests.
 
 Found by a model that tested clients.
 

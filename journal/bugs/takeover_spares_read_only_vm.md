@@ -1,6 +1,10 @@
 # `takeover` and `detach --force` do not fence a read-only VM
 
-Status: open
+Status: fixed
+
+**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
+by `test_forcing_command_fences_a_vm` in `tests/cluster/test_vm_commands.py`. The rest of this file describes the earlier design
+and its tests.
 
 Found by a model that tested clients.
 

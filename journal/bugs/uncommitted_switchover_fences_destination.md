@@ -1,6 +1,10 @@
 # A gateway restart before the report of a switchover has committed fences a correct guest
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_outage_at_the_destination_defers_the_check_to_the_first_request` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested [the mark of an unsynced log](reset_before_close_skips_fence.md), which caused it.
 

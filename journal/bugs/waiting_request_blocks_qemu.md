@@ -1,6 +1,10 @@
 # QEMU ignores SIGTERM while a request waits for another VM
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_destination_writes_and_exits_before_its_paused_source` in
+`tests/cluster/test_vm_migration.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -1,6 +1,10 @@
 # A source that exits just after a yank of its socket fences a correct guest
 
-Status: open
+Status: fixed
+
+**Resolution.** The gateway no longer reports a switchover or holds a write: the first of the two processes to write fences the
+other ([design](../guest-versions.md)). Tested by `test_closed_socket_fences_no_guest` in
+`tests/cluster/test_vm_migration_faults.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested [the fence for a resumed source](known2_resumed_source_and_destination_write.md), which caused it.
 

@@ -104,6 +104,17 @@ def test_volume_of_a_connected_destination_stays_writable(cluster, hosts, is_in_
     assert result.returncode != 0
 
 
+def test_open_handover_admits_plain_readers_and_writers_at_its_source(hosts):
+    hosts.write_from_other_vm("a")
+    reader_uri = hosts.get_uri("--read-only", "--gateway", "gateway0")
+    with connect(reader_uri) as earlier_reader:
+        hosts.run_volume("handover", "start", "--to", "gateway1")
+        with connect(hosts.get_uri("--gateway", "gateway0")) as writer:
+            writer.pwrite(b"b", 0)
+            with connect(reader_uri) as later_reader:
+                assert earlier_reader.pread(1, 0) == later_reader.pread(1, 0) == b"b"
+
+
 def test_vm_that_boots_under_a_handover_shares_nothing_with_plain_clients(hosts):
     with connect(hosts.get_uri("--gateway", "gateway0")) as handle:
         hosts.run_volume("handover", "start", "--to", "gateway1")

@@ -25,6 +25,7 @@ def test_destination_writes_after_an_undone_resize(cluster, hosts, directory, is
     cluster.stop(*NODES)
     if is_resized:
         commit_resize(cluster, hosts.volume)
+    if is_resized and hosts.front_end == "nbd":  # An incoming vhost-user disk has no session.
         cluster.wait_until(lambda: "grown to" in cluster.read_log("gateway1"), "it has the resize")
     time.sleep(WATCH_DELAY_SECONDS)
     cluster.pause("gateway0", "gateway1")

@@ -1,5 +1,6 @@
 """Disks that are added to and removed from a running VM."""
 
+import re
 import time
 
 import nbd
@@ -142,8 +143,7 @@ def test_new_export_name_admits_a_new_disk_but_not_the_disconnected_one(hosts, h
     add_and_delete_second_disk(hosts, vm)
     hosts.write_from_other_vm("b", "gateway1")
     assert vm.add_nbd_node("third", path, export_name) is not None
-    new_export_name = export_name + "+1"
-    assert "+1'" in hosts.cluster.read_log("gateway0")
+    new_export_name = re.search("the export name '(.+)'", hosts.cluster.read_log("gateway0"))[1]
     request = vm.submit_write(0, "x")
     hosts.assert_refused(vm, request)
     for _ in range(2):
