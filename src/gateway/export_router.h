@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "gateway/attach_limiter.h"
+#include "gateway/catalog_gate.h"
 #include "gateway/export_provider.h"
 #include "gateway/export_worker.h"
 #include "metadata/batching_store.h"
@@ -37,6 +38,7 @@ class ExportRouter final : public ExportProvider {
     SessionClients session;
     ClientAccess access;  // An observer's open fails unless `session` is serving its holder.
     std::shared_ptr<GuestRecord> guest;  // Of a VM's own client.
+    bool is_resumed = false;  // The VM has had the volume on this gateway, in any process.
   };
 
   // `store` and `workers` outlive the router. If `confined_name` is not empty, the router offers
@@ -63,6 +65,8 @@ class ExportRouter final : public ExportProvider {
   // Both call the function of the session's Export, and do nothing if there is none.
   Task<Status> LoadGuest(std::string volume_name, SessionKey session);
   Task<std::optional<GuestState>> SaveGuest(std::string volume_name, SessionKey session);
+  // Makes each new attach pass `gate`, which outlives the router.
+  void SetCatalogGate(CatalogGate& gate) { gate_ = &gate; }
 
   // Closes every connection, and resumes when every session has ended or has had the time to drain.
   // No handle may exist.
@@ -108,6 +112,7 @@ class ExportRouter final : public ExportProvider {
   EventLoop& loop_;
   BatchingStore store_;  // All volumes of a host attach at once after its restart.
   Catalog catalog_;
+  CatalogGate* gate_ = nullptr;
   AttachLimiter attach_limiter_{loop_};
   std::vector<ExportWorker*> workers_;
   const std::string confined_name_;

@@ -272,7 +272,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Attach(DiskPointer disk,
       .layout = layout,
       .session = session,
       .access = {.is_read_only = session.is_read_only, .is_exclusive = is_exclusive},
-      .guest = disk->saved};
+      .guest = disk->saved,
+      .is_resumed = !disk->saved->GetRequest().guest.versions.empty()};
   Result<std::unique_ptr<ExportHandle>> handle = co_await router_.OpenSession(std::move(request));
   disk->has_lost_volume = !handle && IsVolumeLost(handle.error());
   if (!handle) co_return handle;
