@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace walbd {
@@ -231,6 +232,11 @@ void Export::CreateWriter() {
   options.on_stopped = [this](const Error& error) { OnWriterStopped(Error(error)); };
   options.on_layout_doubtful = [this] { callbacks_.on_layout_doubtful(); };
   options.on_layout_changed = [this] { UpdateLayout(writer_->GetLayout()); };
+  options.has_only_readers = [this] {
+    const auto is_reader = [](const auto& client) { return client.access.is_read_only; };
+    return std::ranges::all_of(std::views::values(handles_), is_reader) &&
+           std::ranges::all_of(connections_, is_reader);
+  };
   options.has_abandoned_request = [this] {
     return std::ranges::any_of(connections_, [](const Connection& entry) {
       // After NBD_CMD_DISC, a connection stays open although its client has closed it.

@@ -11,7 +11,7 @@
 
 namespace walbd {
 
-// A DirectWriter does not call `save_guest`, nor the three callbacks about client connections.
+// A DirectWriter does not call `save_guest`, nor the callbacks about client connections.
 struct DirectWriterOptions : WriterOptions {
   std::optional<VolumeVersion> new_version;  // For the first epoch of a VM, which has saved it.
   // The next two are optional, and must not destroy the writer.

@@ -20,7 +20,7 @@ class HandoverWriter final : public StandbyWriter {
   }
 
  private:
-  bool MustConfirmReads() const override { return false; }
+  bool MustConfirmReads() const override { return has_only_readers_; }
   bool HasHandoverEnded() const { return GetLayout().settings.handover != handover_; }
   // Whether the waiting writes needed the handover, which has ended.
   bool HasExpiredWrites() const {
@@ -31,7 +31,17 @@ class HandoverWriter final : public StandbyWriter {
     if (!HasWaitingWrites()) idle_position_ = sample.idle_position;
     ownership_ = sample.ownership;
     ScheduleUpdate();
-    return Decide().has_value();
+    return CheckNoNewWriter(ownership_.value_or(OwnershipRecord())) && Decide();
+  }
+
+  // A session in standby has no claim that would keep a writer from a reader's volume.
+  Status CheckNoNewWriter(const OwnershipRecord& record) {
+    has_only_readers_ = options_.has_only_readers && options_.has_only_readers();
+    if (!first_version_ || !has_only_readers_) first_version_ = record.GetVersion();
+    if (first_version_ == record.GetVersion()) return {};
+    return MakeError(ErrorCode::kConflict,
+                     "a writer has attached volume {} beside this read-only session",
+                     GetLayout().name);
   }
 
   OwnershipResult Decide() {
@@ -47,11 +57,13 @@ class HandoverWriter final : public StandbyWriter {
     if (HasHandoverEnded()) return LeaveStandby(AttachMode::kClient);
     if (HasWaitingWrites()) return LeaveStandby(AttachMode::kForced);
     if (!ownership_) return;
+    if (Status same = CheckNoNewWriter(ownership_.value_or(OwnershipRecord())); !same)
+      return Stop(std::move(same.error()));
     if (const OwnershipResult decision = Decide(); !decision) {
       return Stop(decision.error().error, decision.error().reason);
     }
     // No source is left to displace, so the claims decide between the gateway's sessions.
-    if (ownership_->HasCompletedHandover(GetLayout().settings)) {
+    if (ownership_.value_or(OwnershipRecord()).HasCompletedHandover(GetLayout().settings)) {
       return LeaveStandby(AttachMode::kClient);
     }
     ReportAttached();
@@ -102,6 +114,9 @@ class HandoverWriter final : public StandbyWriter {
 
   void OnSessionAttached() override {
     if (HasExpiredWrites()) return HandleExpiredWrites();
+    if (Status same = CheckNoNewWriter(GetSession()->GetDecision().record); !same) {
+      return Stop(std::move(same.error()));
+    }
     if (options_.start_client_probes) options_.start_client_probes();
     FinishAttach();
   }
@@ -121,10 +136,12 @@ class HandoverWriter final : public StandbyWriter {
     Stop(std::move(error), GetSession()->GetRefusalReason());
   }
 
-  const std::optional<Handover> handover_;    // That the session started under.
-  bool is_ordinary_client_ = false;           // The session leaves standby without force.
-  std::optional<OwnershipRecord> ownership_;  // Of the last sample.
-  std::optional<LogPosition> idle_position_;  // Of the last sample before the first write.
+  const std::optional<Handover> handover_;      // That the session started under.
+  bool is_ordinary_client_ = false;             // The session leaves standby without force.
+  std::optional<OwnershipRecord> ownership_;    // Of the last sample.
+  std::optional<LogPosition> idle_position_;    // Of the last sample before the first write.
+  std::optional<VolumeVersion> first_version_;  // Since the session has had only readers.
+  bool has_only_readers_ = false;
   Timer probe_timer_{loop_, [this] { FinishAttach(); }};
   TaskGroup expiry_task_;
 };

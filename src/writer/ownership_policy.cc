@@ -73,7 +73,7 @@ class Decider {
   }
 
  private:
-  const Holder* FindHolder(auto predicate) const {
+  const Holder* FindHolder(const auto& predicate) const {
     const auto found = std::ranges::find_if(holders_, predicate);
     return found == holders_.end() ? nullptr : &*found;
   }
@@ -99,7 +99,7 @@ class Decider {
   }
 
   // Returns whether it removed any. A successor whose predecessor is gone becomes a plain holder.
-  bool RemoveHolders(auto predicate) {
+  bool RemoveHolders(const auto& predicate) {
     if (std::erase_if(holders_, predicate) == 0) return false;
     for (Holder& successor : holders_) {
       const auto is_predecessor = [&successor](const Holder& holder) {
@@ -249,7 +249,7 @@ class Decider {
     }
     const bool is_read_only = own.is_read_only;
     decision_.contention_rule = ContentionRule::kWait;
-    AdmitRequests(own);
+    AdmitRequests(Holder(own));
     if (decision_.contention_rule == ContentionRule::kDisplace || session_.has_attached) return {};
     const bool is_recorded = !state_.may_be_uncommitted && attachments_ == record_.GetAttachments();
     if (!decision_.keeps_epoch) {
@@ -261,8 +261,8 @@ class Decider {
     return {};
   }
 
-  // `own` is a copy, because the write rule changes `holders_`.
-  void AdmitRequests(Holder own) {
+  // `own` is no element of `holders_`, because the write rule changes that.
+  void AdmitRequests(const Holder& own) {
     decision_.keeps_epoch = session_.has_attached || MayKeepEpoch(holders_, own);
     if (!own.is_read_only && !own.waits_for_predecessor) AdmitWrites(own);
   }
@@ -332,7 +332,7 @@ class Decider {
     return {};
   }
 
-  void Fence(auto is_fenced) {
+  void Fence(const auto& is_fenced) {
     const std::optional<LegacyDestination>& destination = record_.legacy.destination;
     if (RemoveHolders(is_fenced) ||
         (destination && is_fenced(Holder{.gateway_name = destination->attachment.gateway_name}))) {
@@ -370,6 +370,12 @@ class Decider {
       return Refuse(RefusalReason::kInUse,
                     "volume {} is attached by {}; once its client has stopped, `walbd attachment "
                     "delete` ends that attachment",
+                    name_, FormatHolder(holder));
+    }
+    if (!session_.holder) {
+      return Refuse(RefusalReason::kInUse,
+                    "volume {} is attached by {}; stop that VM, or read its disk on that gateway "
+                    "with `--live`",
                     name_, FormatHolder(holder));
     }
     return Refuse(RefusalReason::kInUse,

@@ -48,7 +48,7 @@ struct WriterOptions {
   //
   // The writer saves the volume's version before it serves the guest's first read, and a new
   // version before it commits it. So the saved state is current whenever the gateway crashes.
-  std::move_only_function<void(GuestState, Callback<Status> done)> save_guest;
+  std::move_only_function<void(const GuestState&, Callback<Status> done)> save_guest;
   // Optional. Whether there is proof that a VM which the record names with this session's
   // `owner_name` has exited. The session then removes that holder.
   std::move_only_function<bool(const VmIdentity&)> is_vm_gone;
@@ -57,6 +57,9 @@ struct WriterOptions {
   std::move_only_function<void()> on_layout_doubtful;
   // Optional. GetLayout has changed. It may also run inside UpdateLayout.
   std::move_only_function<void()> on_layout_changed;
+  // Optional. Whether no client of the session may write. At a handover's destination, such a plain
+  // session stops when another session starts to write.
+  std::move_only_function<bool()> has_only_readers;
   // Optional. Whether an outstanding write is from a connection that its client has closed. The
   // write may still wait above the writer, for a rate limit.
   std::move_only_function<bool()> has_abandoned_request;
