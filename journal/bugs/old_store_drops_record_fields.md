@@ -2,9 +2,8 @@
 
 Status: fixed
 
-**Resolution.** A read-only VM is now a holder in the ownership record, like any other VM ([design](../guest-versions.md)). Tested
-by `test_vm_without_requests_keeps_its_disk` in `tests/cluster/test_vm_upgrade.py`. The rest of this file describes the earlier
-design and its tests.
+The bug needed a running cluster or a serving store below format version 3, which [no longer exist](../rolling-upgrade-floor.md).
+The code and the tests that this file names were deleted with them.
 
 Found by a model that tested the store.
 
