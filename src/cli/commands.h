@@ -13,10 +13,14 @@ void AddStatusCommands(CommandLine& command_line);
 void AddNodeCommands(CommandLine& command_line);
 // `walbd gateway remove`. It follows AddServerCommands.
 void AddGatewayCommands(CommandLine& command_line);
+// `walbd vmstate-relay` and `walbd domain ...`.
+void AddHypervisorCommands(CommandLine& command_line);
 // `walbd catalog rebuild`.
 void AddCatalogCommands(CommandLine& command_line);
 // `walbd completion`, and the hidden commands that complete a word and print the man page.
 void AddHelpCommands(CommandLine& command_line);
+// `walbd attachment create`, `delete` and `list`.
+void AddAttachmentCommands(CommandLine& command_line);
 // `walbd volume ...`.
 void AddVolumeCommands(CommandLine& command_line);
 

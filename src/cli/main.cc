@@ -44,11 +44,13 @@ int main(int argument_count, char** arguments) {
   walbd::AddDevCommand(command_line);
   walbd::AddClusterCommands(command_line);
   walbd::AddVolumeCommands(command_line);
+  walbd::AddAttachmentCommands(command_line);
   walbd::AddServerCommands(command_line);
   walbd::AddStatusCommands(command_line);
   walbd::AddNodeCommands(command_line);
   walbd::AddGatewayCommands(command_line);
   walbd::AddCatalogCommands(command_line);
+  walbd::AddHypervisorCommands(command_line);
   walbd::AddTopCommand(command_line);
   walbd::AddBenchCommand(command_line);
   walbd::AddHelpCommands(command_line);

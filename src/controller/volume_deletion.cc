@@ -185,7 +185,7 @@ Task<Result<bool>> FinishDeletion(ClusterAccess cluster, CheckedRecord checked,
   DeleteReplicaRequest request{
       .generation = layout.generation,
       .force = options.is_forced,
-      .ownership_epoch = volume.ownership.FindHolder() == nullptr ? volume.ownership.epoch : 0};
+      .ownership_epoch = volume.ownership.HasHolders() ? 0 : volume.ownership.epoch};
   const PrepareDeletionRequest preparation{request};
   const MemberResults results = co_await PrepareDeletions(cluster.stores, members, preparation);
   std::set<uint64_t> remaining_replica_ids;

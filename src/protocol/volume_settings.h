@@ -26,12 +26,17 @@ struct Handover {
   std::string destination_name;
   uint64_t generation = 0;  // Of the layout that started it. It identifies the handover.
   bool adds_grant = false;  // The destination had no grant before, and loses it on cancellation.
+  // Admits one incoming VM at the destination without a check of its version. Format version 4.
+  bool is_unverified = false;
 
   bool operator==(const Handover&) const = default;
   static void VisitFields(auto& self, auto& visit) {
     visit(self.destination_name, self.generation);
   }
-  static void VisitExtensions(auto& self, auto& visit) { visit(1, self.adds_grant); }
+  static void VisitExtensions(auto& self, auto& visit) {
+    visit(1, self.adds_grant);
+    visit(160, self.is_unverified);
+  }
 };
 
 // A request to end the grant of one gateway, or all grants.
@@ -51,10 +56,11 @@ struct VolumeSettings {
   bool is_importing = false;  // Its content is incomplete, and gateways do not export it.
   std::optional<Handover> handover;
   std::vector<std::string> granted_gateways;  // The confined ones that may use the volume. Sorted.
-  // A handover that has ended, until its outcome is known and `granted_gateways` reflects it (see
-  // controller/grant_settlement.h). Absent while `handover` is present.
+  // Only release 0.3 sets it: a handover that has ended, until `granted_gateways` reflects its
+  // outcome. Absent while `handover` is present.
   std::optional<Handover> unsettled_handover;
-  // A detach without force, until it is known which of its grants are in use (the same file).
+  // A detach without force, until it is known which of its grants are in use (see
+  // controller/grant_settlement.h).
   std::optional<GrantRemoval> unsettled_detach;
 
   bool HasUnsettledGrants() const { return unsettled_handover || unsettled_detach; }

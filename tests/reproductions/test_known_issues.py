@@ -41,14 +41,10 @@ EXPECTED_FAILURES = [
     ("store/slow_replica_stays_behind", 40, RACY),
     ("stress/read_storm", 20, RACY),
     ("stress/slow_node_delays_writes", 40, RACY),
-    ("vm/full_queue_never_starts_after_migration", 40, STRICT),
     ("vm/lost_list_keeps_attachment", 40, STRICT),
-    ("vm/paused_vm_loses_volume", 40, RACY),
     ("vm/qemu7_cut_reconnect_hangs_disk", 40, STRICT),
     ("vm/qemu7_first_restart_hangs_disk", 40, STRICT),
     ("vm/qemu7_stops_reconnecting", 40, STRICT),
-    ("vm/restart_during_pause_breaks_saved_state", 40, STRICT),
-    ("vm/restore_without_handover_waits", 40, STRICT),
 ]
 FILE_SYSTEMS = Path("/proc/filesystems").read_text().split()
 HAS_KERNEL_SUPPORT = {
@@ -62,7 +58,7 @@ class BugShown(Exception):
     """The script ran to its verdict, which is that the bug exists."""
 
 
-def run_script(name, walbd_path):
+def run_script(name, walbd_path, *arguments):
     environment = dict(
         os.environ,
         PYTHONPATH=str(DIRECTORY / "helpers"),
@@ -75,7 +71,7 @@ def run_script(name, walbd_path):
     command = ["unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit $?']
     command += ["init", "timeout", str(TIMEOUT_SECONDS), sys.executable, "-B"]
     return subprocess.run(
-        [*command, DIRECTORY / f"{name}.py"],
+        [*command, DIRECTORY / f"{name}.py", *arguments],
         env=environment,
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "config/shell_quoting.h"
 #include "gateway/disk_serial.h"
+#include "hypervisor/vmstate_object.h"
 
 namespace walbd {
 namespace {
@@ -67,7 +68,11 @@ std::vector<std::string> MakeNbdArguments(const DiskAttachment& disk) {
 }  // namespace
 
 std::string DiskAttachment::GetExportName() const {
-  return ExportName{volume_name, access, has_id_in_name ? volume_id : 0}.Format();
+  return ExportName{.volume_name = volume_name,
+                    .access = access,
+                    .volume_id = has_id_in_name ? volume_id : 0,
+                    .attachment_name = attachment_name}
+      .Format();
 }
 
 std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
@@ -84,6 +89,10 @@ std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_byte
   }
   std::ranges::transform(words, words.begin(), QuoteShellWord);
   return fmt::format("{}\n", fmt::join(words, " "));
+}
+
+std::string FormatVmstateArguments(const std::string& relay_address) {
+  return "-object " + QuoteShellWord(FormatVmstateObject(relay_address));
 }
 
 std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device) {

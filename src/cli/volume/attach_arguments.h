@@ -18,7 +18,8 @@ struct DiskAttachment {
   ExportAccess access = ExportAccess::kReadWrite;
   bool has_id_in_name = false;  // Whether the export's name has `volume_id`.
   FrontEnd front_end = FrontEnd::kVhostUser;
-  Address address;  // The vhost-user socket or the NBD server.
+  Address address;              // The vhost-user socket or the NBD server.
+  std::string attachment_name;  // Of a named attachment, which needs `has_id_in_name`. Or empty.
 
   bool IsReadOnly() const { return access != ExportAccess::kReadWrite; }
   std::string GetExportName() const;
@@ -28,6 +29,9 @@ struct DiskAttachment {
 // guest that much memory, shared as vhost-user requires.
 std::string FormatQemuArguments(const DiskAttachment& disk, uint64_t memory_bytes,
                                 QemuVersion qemu_version = {});
+
+// Returns the arguments of the dbus-vmstate object, quoted for a POSIX shell.
+std::string FormatVmstateArguments(const std::string& relay_address);
 
 // Returns a <disk> element. `target_device` is its name in the domain, such as "vdb".
 std::string FormatLibvirtDisk(const DiskAttachment& disk, const std::string& target_device);

@@ -12,6 +12,8 @@
 #include "cli/volume/commands.h"
 #include "config/files.h"
 #include "gateway/vhost_user/socket_directory.h"
+#include "hypervisor/domain_xml.h"
+#include "hypervisor/vmstate_object.h"
 #include "io/clock.h"
 
 namespace walbd {
@@ -30,10 +32,12 @@ struct AttachArguments {
   std::string qemu_version;
   uint64_t memory_bytes = 0;
   ExportAccess access = ExportAccess::kReadWrite;
+  std::string attachment_name;
+  bool prints_vmstate = false;
 };
 
-Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
-                                           const std::string& export_name) {
+Result<std::string> CreateExportSocket(const GatewayRecord& gateway,
+                                       const std::string& export_name) {
   if (gateway.vhost_user_directory.empty()) {
     return MakeError(
         ErrorCode::kUnsupported,
@@ -42,25 +46,46 @@ Result<std::string> RequestVhostUserSocket(const GatewayRecord& gateway,
   }
   const auto path = vhost_user::GetSocketPath(gateway.vhost_user_directory, export_name);
   if (!path) return std::unexpected(path.error());
-  if (::mknod(path->c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST) {
-    return MakeFileError("create", *path);
-  }
-  const TimePoint deadline = ReadClock() + kSocketTimeout;
-  for (std::error_code error; !std::filesystem::is_socket(*path, error);) {
-    if (ReadClock() > deadline) {
-      return MakeError(ErrorCode::kTimeout,
-                       "'{}' has not become a socket within {} s: is gateway '{}' running on this "
-                       "host?",
-                       path->native(), kSocketTimeout / 1s, gateway.name);
-    }
-    std::this_thread::sleep_for(1ms);
-  }
+  const Status created = RequestVhostUserSocket(*path, gateway.name);
+  if (!created) return std::unexpected(created.error());
   return path->native();
+}
+
+// QEMU does not start if the object's socket is missing.
+Result<std::string> FindRelayAddress(const GatewayRecord& gateway) {
+  if (gateway.relay_directory.empty()) {
+    return MakeError(ErrorCode::kUnsupported, "gateway '{}' has no relay_directory; upgrade it",
+                     gateway.name);
+  }
+  const auto path = std::filesystem::path(gateway.relay_directory) / relay::kQemuSocketName;
+  if (std::error_code error; std::filesystem::is_socket(path, error)) {
+    return FormatRelayAddress(gateway.relay_directory);
+  }
+  return MakeError(ErrorCode::kUnavailable,
+                   "no relay has created '{}' on this host; start `walbd vmstate-relay`",
+                   path.native());
+}
+
+Result<std::string> FindRelayAddress(ClusterClient& client, const AttachArguments& arguments) {
+  Catalog catalog(client.GetAccess().metadata);
+  const auto layout = client.GetLoop().RunTask(catalog.LookUpVolume(arguments.name));
+  if (!layout) return std::unexpected(layout.error());
+  const Result<GatewayRecord> gateway = client.FindGateway(arguments.gateway_name, *layout);
+  if (!gateway) return std::unexpected(gateway.error());
+  return FindRelayAddress(*gateway);
+}
+
+Status PrintVmstateObject(ClusterClient& client, const AttachArguments& arguments) {
+  const Result<std::string> address = FindRelayAddress(client, arguments);
+  if (!address) return std::unexpected(address.error());
+  fmt::print("{}", arguments.format == "libvirt" ? FormatVmstateElement(*address)
+                                                 : FormatVmstateArguments(*address) + "\n");
+  return {};
 }
 
 Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& disk) {
   if (disk.front_end == FrontEnd::kVhostUser) {
-    const Result<std::string> path = RequestVhostUserSocket(gateway, disk.GetExportName());
+    const Result<std::string> path = CreateExportSocket(gateway, disk.GetExportName());
     if (!path) return std::unexpected(path.error());
     return Address{.unix_path = *path};
   }
@@ -70,7 +95,8 @@ Result<Address> FindAddress(const GatewayRecord& gateway, const DiskAttachment& 
     if (address && address->IsUnix()) return address;
     if (address && address->IsLoopback() && !loopback_address) loopback_address = *address;
   }
-  if (loopback_address && !disk.has_id_in_name) return *loopback_address;
+  if (loopback_address && (!disk.has_id_in_name || !disk.attachment_name.empty()))
+    return *loopback_address;
   return MakeError(ErrorCode::kNotFound,
                    "gateway '{}' has no Unix socket for NBD, which it needs to tell VMs apart; add "
                    "\"unix:PATH\" to its `listen`",
@@ -90,17 +116,26 @@ QemuVersion ChooseQemuVersion(const AttachArguments& arguments) {
 }
 
 Status RunAttachArguments(ClusterClient& client, const AttachArguments& arguments) {
+  if (arguments.prints_vmstate) return PrintVmstateObject(client, arguments);
   const FrontEnd front_end = arguments.front_end == "nbd" ? FrontEnd::kNbd : FrontEnd::kVhostUser;
-  const Result<DiskAttachment> disk = PrepareAttachment(
-      client, arguments.name, arguments.gateway_name, front_end, arguments.access);
+  const Result<DiskAttachment> disk =
+      PrepareAttachment(client, arguments.name, arguments.gateway_name, front_end, arguments.access,
+                        arguments.attachment_name);
   if (!disk) return std::unexpected(disk.error());
-  if (front_end == FrontEnd::kVhostUser && disk->has_id_in_name) {
+  if (front_end == FrontEnd::kVhostUser && disk->has_id_in_name && disk->attachment_name.empty()) {
     Status linked = vhost_user::LinkSocketWithoutId(
         std::filesystem::path(disk->address.unix_path).parent_path(),
         {disk->volume_name, disk->access, disk->volume_id});
     if (!linked) return linked;
   }
   const bool is_libvirt = arguments.format == "libvirt";
+  if (!is_libvirt && arguments.memory_bytes != 0) {
+    if (const Result<std::string> address = FindRelayAddress(client, arguments)) {
+      fmt::print("{} ", FormatVmstateArguments(*address));
+    } else {
+      fmt::print(stderr, "note: this VM cannot migrate or be saved: {}\n", address.error().message);
+    }
+  }
   fmt::print("{}", is_libvirt ? FormatLibvirtDisk(*disk, arguments.target_device)
                               : FormatQemuArguments(*disk, arguments.memory_bytes,
                                                     ChooseQemuVersion(arguments)));
@@ -134,8 +169,13 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
   command.add_option("--gateway", arguments->gateway_name,
                      "Gateway name (default: the configuration's own, or a running one)");
   AddAccessFlags(command, arguments->access);
+  AddAttachmentOption(command, arguments->attachment_name);
   AddSizeOption(command, "--memory", arguments->memory_bytes,
-                "For qemu: also give the guest this much shared memory, such as 4G");
+                "For qemu: also print this much shared memory, such as 4G, and the vmstate object");
+  command
+      .add_flag("--vmstate", arguments->prints_vmstate,
+                "Print only the object that a VM needs once, to migrate or be saved")
+      ->excludes("--memory");
   SetUsageCheck(command, [arguments]() -> Status {
     if (arguments->memory_bytes == 0 || arguments->memory_bytes >= kMinMemoryBytes) return {};
     return MakeError(ErrorCode::kInvalidArgument,
@@ -152,6 +192,23 @@ void AddAttachCommand(CommandLine& command_line, CLI::App& volume) {
       ->capture_default_str();
 }
 
+Status RequestVhostUserSocket(const std::filesystem::path& path, const std::string& gateway_name) {
+  if (::mknod(path.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0 && errno != EEXIST) {
+    return MakeFileError("create", path);
+  }
+  const TimePoint deadline = ReadClock() + kSocketTimeout;
+  for (std::error_code error; !std::filesystem::is_socket(path, error);) {
+    if (ReadClock() > deadline) {
+      return MakeError(ErrorCode::kTimeout,
+                       "'{}' has not become a socket within {} s: is gateway '{}' running on this "
+                       "host?",
+                       path.native(), kSocketTimeout / 1s, gateway_name);
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return {};
+}
+
 void AddAccessFlags(CLI::App& command, ExportAccess& access) {
   command.add_flag_callback(
       "--read-only", [&access] { access = std::max(access, ExportAccess::kReadOnly); },
@@ -161,9 +218,18 @@ void AddAccessFlags(CLI::App& command, ExportAccess& access) {
       "Refuse writes, and read beside a VM on its gateway. A copy is then inconsistent");
 }
 
+void AddAttachmentOption(CLI::App& command, std::string& attachment_name) {
+  command.add_option("--attachment", attachment_name, "Use this name of `walbd attachment create`")
+      ->excludes("--live")
+      ->check([](const std::string& text) {
+        const Status valid = ValidateName("attachment", text);
+        return valid ? std::string() : valid.error().message;
+      });
+}
+
 Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::string& volume_name,
                                          const std::string& gateway_name, FrontEnd front_end,
-                                         ExportAccess access) {
+                                         ExportAccess access, const std::string& attachment_name) {
   Catalog catalog(client.GetAccess().metadata);
   const Result<VolumeLayout> layout = client.GetLoop().RunTask(catalog.LookUpVolume(volume_name));
   if (!layout) return std::unexpected(layout.error());
@@ -177,9 +243,10 @@ Result<DiskAttachment> PrepareAttachment(ClusterClient& client, const std::strin
                       .access = access,
                       // A gateway of release 0.1 knows only names.
                       .has_id_in_name = *format_version >= kExtensibleFormatVersion,
-                      .front_end = front_end};
+                      .front_end = front_end,
+                      .attachment_name = attachment_name};
   // The gateway then ties the name to the id when the VM first connects.
-  if (front_end == FrontEnd::kVhostUser &&
+  if (front_end == FrontEnd::kVhostUser && attachment_name.empty() &&
       !vhost_user::GetSocketPath(gateway->vhost_user_directory, disk.GetExportName())) {
     disk.has_id_in_name = false;
   }

@@ -7,6 +7,7 @@
 #include "gateway/export_connection.h"
 #include "gateway/vhost_user/block_request.h"
 #include "gateway/vhost_user/device.h"
+#include "gateway/vhost_user/unpublished_writes.h"
 #include "io/polled_source.h"
 #include "io/uring_loop.h"
 
@@ -22,9 +23,8 @@ struct DeviceLease {
 };
 
 // Serves a device's queues from a volume, until the device is unplugged or must release the
-// volume. When it closes, it returns a device whose queues are stopped or whose guest has lost
-// pages, and destroys any other: the front end reconnects, and the in-flight tables name the
-// requests to submit again.
+// volume. When it closes, it returns a device whose queues are stopped, and destroys any other: the
+// front end reconnects, and the in-flight tables name the requests to submit again.
 //
 // A write's data is copied once, before anything reads it. Checksums and all replicas use that
 // copy, so a guest that changes the buffer in flight gets some mix of its versions, the same
@@ -43,14 +43,6 @@ class Connection final : public ExportConnection, private PolledSource {
   void OnSizeChanged() override;
 
  private:
-  // Under an open handover it only advances, until the dirty log starts.
-  enum class RunState : uint8_t {
-    kRunning,
-    kReconnected,  // The guest may be paused, because QEMU starts its queues at a reconnect too.
-    kResumed,      // The guest runs, and a paused migration may have preceded that.
-    kWritten,
-  };
-
   // A large request goes to the volume one part at a time, which bounds its memory.
   struct FetchedRequest {
     size_t queue_index = 0;
@@ -58,6 +50,8 @@ class Connection final : public ExportConnection, private PolledSource {
     BlockRequest request;
     uint32_t completed_size = 0;  // Of the parts that the volume has completed.
     uint32_t returned_size = 0;   // Of the data that has been copied to the guest.
+    uint64_t write_id = 0;        // In `unpublished_writes_`, or 0.
+    bool is_recovered = false;    // A previous back end has fetched it too.
     bool is_split = false;        // The memory budget has reduced the size of a part.
   };
 
@@ -72,18 +66,18 @@ class Connection final : public ExportConnection, private PolledSource {
   bool FailIfMemoryFaulted();
   void HandleMessages();
   Status WatchDescriptors();
-  // It must run between a start of the queues and their first request.
-  void CloseIfUnplugged();
-  void UpdateMigrationStep();
-  void ReportMigrationStep(MigrationStep step);
-  void UpdateRunState(bool is_running, bool is_logging);
+  void UpdateSwitchover();
 
   bool MayFetchRequests() const {
-    return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0;
+    return !IsAtLimit() && waiting_requests_.empty() && split_request_count_ == 0 &&
+           unpublished_writes_.GetCount() < kMaxOutstandingCount &&
+           (held_writes_.empty() || !held_writes_.back().is_recovered);
   }
   void FetchRequest(size_t queue_index);
   // An invalid request waits for Volume::PollSize. `fetch_time` is absent at the first attempt.
   void StartRequest(FetchedRequest&& fetched, std::optional<TimePoint> fetch_time = {});
+  // Holds a write until the earlier writes that it overlaps are published.
+  void SubmitOrHold(FetchedRequest&& fetched);
   void RestartRequestsAwaitingSize();
   void RefuseRequest(const FetchedRequest& fetched, const Error& error);
   // Shortens `part` to the memory that it has reserved. Returns false if `fetched` must wait.
@@ -102,20 +96,15 @@ class Connection final : public ExportConnection, private PolledSource {
   // Either of these delays new requests, which would otherwise overtake resubmitted ones.
   std::vector<FetchedRequest> waiting_requests_;  // For memory that an outstanding request holds.
   size_t split_request_count_ = 0;
+  UnpublishedWrites unpublished_writes_;
+  std::vector<FetchedRequest> held_writes_;
   TimePoint next_refusal_log_time_;
   size_t next_queue_index_ = 0;
-  bool is_in_pre_copy_ = false;
   bool is_in_switchover_ = false;
-  MigrationStep reported_step_ = MigrationStep::kNone;
-  RunState run_state_ = RunState::kRunning;
-  uint64_t queue_stop_count_ = GetDevice().GetQueueStopCount();  // As of the last start.
-  bool has_run_without_log_ = false;
   bool is_started_ = false;
   bool has_failed_ = false;
-  bool is_unplugged_ = false;
   std::vector<std::pair<FetchedRequest, TimePoint>> requests_awaiting_size_;
   Timer size_timer_{GetLoop(), [this] { RestartRequestsAwaitingSize(); }};
-  Timer unplug_timer_{GetLoop(), [this] { CloseIfUnplugged(); }};
   Timer message_timer_;
   Timer publish_timer_;
 };

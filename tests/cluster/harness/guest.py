@@ -119,6 +119,11 @@ def install_qemu_10(directory: Path) -> None:
     (directory / "qemu-system-x86_64").chmod(0o755)
 
 
+def _close_stream(stream: Any) -> None:
+    with contextlib.suppress(ConnectionError):  # QEMU has exited before a buffered command.
+        stream.close()
+
+
 def _find_kernel() -> Path:
     return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
 
@@ -147,13 +152,15 @@ class Guest:
         with contextlib.ExitStack() as stack:
             listeners = [stack.enter_context(socket.create_server(
                 str(self._directory / name), family=socket.AF_UNIX)) for name in ("shell", "qmp")]
+            error_file = stack.enter_context((self._directory / "errors").open("wb"))
             self._process = start_child([
                 *command_prefix, "qemu-system-x86_64", "-accel", "tcg", "-smp", 2, "-nodefaults",
                 "-no-reboot", "-display", "none", *boot_arguments,
                 "-serial", f"file:{self._directory}/console",
                 "-serial", f"unix:{self._directory}/shell",
-                "-qmp", f"unix:{self._directory}/qmp", *arguments])
+                "-qmp", f"unix:{self._directory}/qmp", *arguments], stderr=error_file)
             self.pid = self._process.pid
+            self._resources.callback(lambda: print(self.read_errors(), end=""))
             self._resources.callback(self._process.wait)
             self._resources.callback(self._process.kill)
             stack.push(lambda error_type, *_: self.close() if error_type else None)
@@ -195,6 +202,13 @@ class Guest:
         path = self._directory / "console"
         return path.read_text(errors="replace") if path.exists() else ""
 
+    def read_errors(self) -> str:
+        """Returns QEMU's standard error."""
+        return (self._directory / "errors").read_text(errors="replace")
+
+    def has_exited(self) -> bool:
+        return self._process.poll() is not None
+
     def assert_no_io_errors(self) -> None:
         log = self.run("dmesg")
         assert not re.search(r"I/O error|EXT4-fs (error|warning)|is not a head", log), log[-4000:]
@@ -209,7 +223,9 @@ class Guest:
         listener.setblocking(False)
         connection = self._resources.enter_context(wait_until(try_accept, "QEMU connects"))
         connection.settimeout(TIMEOUT_SECONDS)
-        return self._resources.enter_context(connection.makefile("rwb"))
+        stream = connection.makefile("rwb")
+        self._resources.callback(_close_stream, stream)
+        return stream
 
     def _read_line(self, stream: Any) -> str:
         line = b""

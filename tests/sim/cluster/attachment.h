@@ -21,6 +21,8 @@ class Attachment {
 
   // Valid after on_attached.
   virtual Volume& GetVolume() = 0;
+  // Null unless the attachment has a writer of its own, and has created it.
+  virtual Writer* GetWriter() { return nullptr; }
   virtual std::string DescribeState() const = 0;
   // See Writer::EndAttachment.
   virtual void EndAttachment(Callback<> done) { done(); }
@@ -28,7 +30,8 @@ class Attachment {
 
 // Looks the volume up and creates a Writer for it in the process of `gateway`.
 std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
-                                             AttachMode mode, Attachment::Callbacks callbacks);
+                                             AttachMode mode, Attachment::Callbacks callbacks,
+                                             bool expects_writes = true);
 // `options` lacks the layout and the gateway's name.
 std::unique_ptr<Attachment> AttachWithWriter(Host& gateway, std::string volume_name,
                                              WriterOptions options);
