@@ -230,7 +230,7 @@ void Export::CreateWriter() {
     update_timer_.Defer();
   };
   options.on_stopped = [this](const Error& error) { OnWriterStopped(Error(error)); };
-  options.on_layout_doubtful = [this] { callbacks_.on_layout_doubtful(); };
+  options.on_layout_refresh_needed = [this] { callbacks_.on_layout_refresh_needed(); };
   options.on_layout_changed = [this] { UpdateLayout(writer_->GetLayout()); };
   options.has_only_readers = [this] {
     const auto is_reader = [](const auto& client) { return client.access.is_read_only; };

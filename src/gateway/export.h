@@ -61,8 +61,8 @@ class Export : private ExportConnection::Owner {
   struct Callbacks {
     // The session has ended. The callback destroys the export.
     Callback<> on_finished;
-    // See WriterOptions::on_layout_doubtful.
-    std::move_only_function<void()> on_layout_doubtful;
+    // See WriterOptions::on_layout_refresh_needed.
+    std::move_only_function<void()> on_layout_refresh_needed;
   };
 
   // How long a refused attach is retried: the previous owner's release may still be in transit.

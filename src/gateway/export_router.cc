@@ -400,7 +400,7 @@ void ExportRouter::PostToRoute(const Route& route, OpenRequest request,
   table_request.on_removed = BindToRouter(worker, [this, key, request_id = route.last_request_id] {
     OnExportRemoved(key, request_id);
   });
-  table_request.on_layout_doubtful =
+  table_request.on_layout_refresh_needed =
       BindToRouter(worker, [this, &worker, key] { tasks_.Spawn(RefreshLayout(worker, key)); });
   worker.Post([table_request = std::move(table_request), function = std::move(function)](
                   ExportTable& table) mutable { function(table.Open(std::move(table_request))); });

@@ -11,13 +11,13 @@ Export& ExportTable::Open(OpenRequest request) {
   const SessionKey key{request.layout.volume_id, request.clients};
   Entry& entry = entries_[key];
   entry.on_removed = std::move(request.on_removed);
-  entry.on_layout_doubtful = std::move(request.on_layout_doubtful);
+  entry.on_layout_refresh_needed = std::move(request.on_layout_refresh_needed);
   if (entry.volume_export) {
     entry.volume_export->UpdateLayout(request.layout);
   } else {
     Export::Callbacks callbacks{
         .on_finished = [this, key] { RemoveExport(key); },
-        .on_layout_doubtful = [this, key] { entries_.at(key).on_layout_doubtful(); }};
+        .on_layout_refresh_needed = [this, key] { entries_.at(key).on_layout_refresh_needed(); }};
     entry.volume_export = std::make_unique<Export>(
         loop_, create_writer_, memory_budget_, std::move(request.rate_limits),
         std::move(request.layout), key.clients, std::move(callbacks));

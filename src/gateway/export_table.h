@@ -28,7 +28,7 @@ class ExportTable {
     std::shared_ptr<GuestRecord> guest;           // Of a VM. Null keeps the earlier one.
     // These two replace the callbacks of earlier requests for the same export.
     Callback<> on_removed;
-    std::move_only_function<void()> on_layout_doubtful;
+    std::move_only_function<void()> on_layout_refresh_needed;
   };
 
   // `memory_budget` outlives the table.
@@ -48,7 +48,7 @@ class ExportTable {
   struct Entry {
     std::unique_ptr<Export> volume_export;
     Callback<> on_removed;
-    std::move_only_function<void()> on_layout_doubtful;
+    std::move_only_function<void()> on_layout_refresh_needed;
   };
 
   void RemoveExport(const SessionKey& key);

@@ -90,7 +90,7 @@ struct AttachReply {
   // once sessions that ended before they attached have waited kUnconfirmedPromiseGrace in total.
   bool is_unconfirmed = false;
   uint64_t run_id = 0;              // Nonzero. The store draws it at random each time it starts.
-  bool can_save_ownership = false;  // The replica's store has kExtensibleFormatVersion.
+  bool can_save_ownership = false;  // Always true. A writer of release 0.3 needs it.
   OwnershipRecord ownership;
   EpochHistory earlier_epochs;  // Those immediately before `epochs`, as far as it remembers them.
   CommitWitness witness;        // The last one that a writer has sent.

@@ -40,7 +40,6 @@ Replica::Replica(StoreContext& context, ReplicaLog& log, ReplicaMetadata metadat
   if (IsDiverged()) core_.loop.CountEvent("replica.diverged");
   log.SetObserver(this);
   if (!AcceptsHolders()) tasks_.Spawn(RestartReaderAfterSwitch());
-  if (!CanSaveOwnership()) tasks_.Spawn(RestartWriterAfterUpgrade());
 }
 
 Replica::~Replica() {
@@ -159,8 +158,8 @@ std::optional<RejectionReason> Replica::FindRejectionReason(const AttachRequest&
     return RejectionReason::kOwned;
   }
   // A record is saved only with the first match, so an epoch that lacks one must be replaced.
-  const bool lacks_record = CanSaveOwnership() && metadata.matched_epoch == request.epoch &&
-                            metadata.ownership.epoch != request.epoch;
+  const bool lacks_record =
+      metadata.matched_epoch == request.epoch && metadata.ownership.epoch != request.epoch;
   const bool is_repeated = request.epoch != 0 && request.epoch == metadata.promised_epoch &&
                            request.session_id == metadata.promised_session_id && !lacks_record;
   if (request.epoch <= metadata.promised_epoch && !is_repeated) return RejectionReason::kStaleEpoch;
@@ -196,16 +195,6 @@ void Replica::RejectWriter(RejectionReason reason) {
 void Replica::RestartWriter(RejectionReason reason) {
   RejectWriter(reason);
   if (claim_) claim_->request_id = 0;
-}
-
-bool Replica::CanSaveOwnership() const {
-  return core_.context.GetStore().GetFormatVersion() >= kExtensibleFormatVersion;
-}
-
-// A VM that is running when the store's format version rises gets its record with a new epoch.
-Task<> Replica::RestartWriterAfterUpgrade() {
-  co_await core_.context.GetStore().WaitForFormatVersion(kExtensibleFormatVersion);
-  RestartWriter(RejectionReason::kStaleEpoch);
 }
 
 bool Replica::AcceptsHolders() const {
@@ -316,7 +305,7 @@ void Replica::SendPromise(const ReplyAddress& writer, uint64_t request_id) {
                           .is_resyncing = core_.IsResyncing(),
                           .is_unconfirmed = unconfirmed_grace_ > Duration::zero(),
                           .run_id = core_.context.GetRunId(),
-                          .can_save_ownership = CanSaveOwnership(),
+                          .can_save_ownership = true,
                           .ownership = core_.metadata.ownership,
                           .earlier_epochs = GetEarlierEpochs(),
                           .witness = core_.metadata.witness,
@@ -366,7 +355,7 @@ void Replica::OnFollow(Claim& claim, const FollowRequest& request) {
     return;
   }
   if (request.ownership != OwnershipRecord() &&
-      (!CanSaveOwnership() || request.ownership.epoch != epoch ||
+      (request.ownership.epoch != epoch ||
        GetEncodedSize(request.ownership) > kMaxEncodedOwnershipSize)) {
     claim.writer.Fail({ErrorCode::kCorruption, "malformed ownership record"});
     return;
@@ -403,14 +392,12 @@ bool Replica::MatchLog(Claim& claim, const FollowRequest& request) {
   TruncateLog(match.seq);
   core_.metadata.matched_epoch = request.epochs.back().epoch;
   core_.metadata.ownership = request.ownership;
-  if (CanSaveOwnership()) {
-    if (epochs.size() > kMaxSavedEpochCount) {
-      epochs.erase(epochs.begin(), epochs.end() - kMaxSavedEpochCount);
-    }
-    core_.metadata.matched_epochs = std::move(epochs);
-    core_.metadata.deferral_position =
-        std::max(core_.metadata.deferral_position, request.deferral_position);
+  if (epochs.size() > kMaxSavedEpochCount) {
+    epochs.erase(epochs.begin(), epochs.end() - kMaxSavedEpochCount);
   }
+  core_.metadata.matched_epochs = std::move(epochs);
+  core_.metadata.deferral_position =
+      std::max(core_.metadata.deferral_position, request.deferral_position);
   core_.SaveMetadata();
   return true;
 }
@@ -455,8 +442,8 @@ void Replica::HandleConflict(const FollowRequest& request) {
   // See EpochHistory. Only a volume's first epoch can be listed first without being stable.
   const uint64_t first_seq = request.epochs.front().first_seq;
   const uint64_t commit_seq = std::max(request.marks.commit_seq, first_seq > 1 ? first_seq : 0);
-  if (!CanSaveOwnership() || FindEpoch(request.epochs, commit_seq).epoch <=
-                                 FindEpoch(log.GetEpochs(), log.GetCommitSeq()).epoch) {
+  if (FindEpoch(request.epochs, commit_seq).epoch <=
+      FindEpoch(log.GetEpochs(), log.GetCommitSeq()).epoch) {
     return;
   }
   core_.metadata.is_diverged = true;
@@ -564,7 +551,7 @@ Status Replica::SetLayout(const SetLayoutRequest& request) {
     core_.log.Commit(core_.log.GetLastPosition().seq);
     OwnershipRecord& ownership = core_.metadata.ownership;
     // Without a record, the next attach would admit any running VM as the last client.
-    if (ownership.epoch == 0 && CanSaveOwnership()) {
+    if (ownership.epoch == 0) {
       ownership.epoch = GetEpochAfterForcedRecovery(request.layout.generation);
     }
     ownership.ApplyForcedRecovery(GenerateVersion(core_.loop, ownership.attachments.has_value()));

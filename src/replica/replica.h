@@ -103,10 +103,8 @@ class Replica : private ReplicaLog::Observer {
   void RejectWriter(RejectionReason reason);
   // Calls RejectWriter, and cancels the reply to a promise that is not yet durable.
   void RestartWriter(RejectionReason reason);
-  bool CanSaveOwnership() const;
   bool AcceptsHolders() const;
   Task<> RestartReaderAfterSwitch();
-  Task<> RestartWriterAfterUpgrade();
   Status AdoptLayout(const VolumeLayout& layout);
   void ReportInvalidSignature(const VolumeLayout& layout);
   void SendPromise(const ReplyAddress& writer, uint64_t request_id);

@@ -88,17 +88,17 @@ struct JournalState {
 
 // ReplicaCheckpoints follow it until the record ends. A replica may have several.
 struct Checkpoint {
-  // A snapshot lists every replica in full. Its checksum updates are still only changes.
-  bool is_snapshot = false;
+  // A full checkpoint lists every replica in full. Its checksum updates are still only changes.
+  bool is_full = false;
   JournalState journal;
   std::vector<uint64_t> deleted_replica_ids;  // Applied first.
   std::vector<ChecksumUpdate> checksum_updates;
-  // Of a snapshot: the least version of each delta page once the root is there. It needs
+  // Of a full checkpoint: the least version of each delta page once the root is there. It needs
   // kIntegrityFormatVersion.
   std::vector<uint64_t> delta_page_versions;
 
   static void VisitFields(auto& self, auto& visit) {
-    visit(self.is_snapshot, self.journal, self.deleted_replica_ids, self.checksum_updates);
+    visit(self.is_full, self.journal, self.deleted_replica_ids, self.checksum_updates);
   }
   static void VisitExtensions(auto& self, auto& visit) { visit(30, self.delta_page_versions); }
 };

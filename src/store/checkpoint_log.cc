@@ -12,10 +12,10 @@ namespace {
 // Compaction may add this fraction to the bytes that checkpoints write.
 constexpr uint64_t kLogBytesPerCompactionByte = 2;
 constexpr uint64_t kMinCompactedLogSize = 256 * kKiB;
-// Recovery reads the whole log, so it is limited to the larger of these. A snapshot has 8 bytes per
-// extent, so a compaction then finds about 70 updates for each delta page.
+// Recovery reads the whole log, so it is limited to the larger of these. A full checkpoint has 8
+// bytes per extent, so a compaction then finds about 70 updates for each delta page.
 constexpr uint64_t kMaxSmallLogSize = 16 * kMiB;
-constexpr uint64_t kLogBytesPerSnapshotByte = 4;
+constexpr uint64_t kLogBytesPerFullCheckpointByte = 4;
 constexpr uint64_t kDiscardSize = kMiB;
 constexpr uint64_t kScrubReadSize = 256 * kKiB;  // It divides the size of the log.
 
@@ -24,13 +24,13 @@ constexpr uint64_t kScrubReadSize = 256 * kKiB;  // It divides the size of the l
 Task<Status> FormatCheckpointLog(Device& device, Superblock superblock) {
   constexpr auto kDurability = Device::Durability::kOnCompletion;
   constexpr uint64_t kPosition = 0;
-  const Buffer snapshot =
-      SealRecord(kCheckpointMagic, superblock.salt, kPosition, Checkpoint{.is_snapshot = true});
+  const Buffer full_checkpoint =
+      SealRecord(kCheckpointMagic, superblock.salt, kPosition, Checkpoint{.is_full = true});
   const Buffer root = SealRecord(kRootMagic, superblock.salt, kPosition);
   Status status;
   for (size_t mirror = 0; status && mirror < kRootOffsets.size(); ++mirror) {
-    status = co_await WriteDevice(device, superblock.GetCheckpointLog(mirror).offset, snapshot,
-                                  kDurability);
+    status = co_await WriteDevice(device, superblock.GetCheckpointLog(mirror).offset,
+                                  full_checkpoint, kDurability);
     if (status) status = co_await WriteDevice(device, kRootOffsets[mirror], root, kDurability);
   }
   co_return status;
@@ -116,7 +116,7 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
         (is_mirror_unreadable(0) || StartsCheckpoint(records[0], written_position_));
     if (!first && !second && !is_at_root && !is_unreadable &&
         !StartsCheckpoint(records[1], written_position_)) {
-      // In a full ring, the next block is the snapshot at the root.
+      // In a full ring, the next block is the full checkpoint at the root.
       is_end_unreadable_ = written_position_ < stale_end_position_ &&
                            device_.HasUnreadableBlock(superblock_.GetCheckpointLog(0),
                                                       written_position_, records[0].size());
@@ -125,9 +125,8 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
     RecordStreamReader body(first.value_or(second.value_or(ByteSpan())));
     Checkpoint checkpoint;
     if (!body.Read(checkpoint) ||
-        !(is_at_root
-              ? checkpoint.is_snapshot && table_.RestoreVersions(checkpoint.delta_page_versions)
-              : table_.RestorePendingVersions(checkpoint.delta_page_versions))) {
+        !(is_at_root ? checkpoint.is_full && table_.RestoreVersions(checkpoint.delta_page_versions)
+                     : table_.RestorePendingVersions(checkpoint.delta_page_versions))) {
       co_return MakeError(ErrorCode::kCorruption,
                           "both copies of the checkpoint at position {} are damaged",
                           written_position_);
@@ -137,9 +136,9 @@ Task<Status> CheckpointLog::Recover(std::function<Status(const Checkpoint&, Byte
       repair_tasks_.Spawn(RepairMirror(first ? 1 : 0, written_position_, record));
     while (repair_tasks_.GetTaskCount() > 0 && !device_.IsWaitingForSpace())
       co_await repaired_.Wait(kNoSpacePollInterval);
-    if (checkpoint.is_snapshot) {
-      snapshot_position_ = written_position_;
-      snapshot_size_ = record.size();
+    if (checkpoint.is_full) {
+      full_checkpoint_position_ = written_position_;
+      full_checkpoint_size_ = record.size();
     }
     if (Status applied = apply(checkpoint, body.GetRemainingBytes()); !applied) co_return applied;
     written_position_ += record.size();
@@ -210,35 +209,37 @@ Task<> CheckpointLog::EraseUnreadableCheckpoint() {
 }
 
 void CheckpointLog::ResumeCompaction() {
-  if (snapshot_position_ == root_position_) return;
+  if (full_checkpoint_position_ == root_position_) return;
   loop_.CountEvent("store.compaction_resumed");
-  tasks_.Spawn(Compact(snapshot_position_));
+  tasks_.Spawn(Compact(full_checkpoint_position_));
 }
 
-bool CheckpointLog::NeedsSnapshot() const {
+bool CheckpointLog::NeedsFullCheckpoint() const {
   const uint64_t max_size =
-      std::min(std::max(kLogBytesPerSnapshotByte * snapshot_size_, kMaxSmallLogSize),
+      std::min(std::max(kLogBytesPerFullCheckpointByte * full_checkpoint_size_, kMaxSmallLogSize),
                superblock_.checkpoint_log_size / 8);
-  return snapshot_position_ == root_position_ &&
-         prepared_position_ - snapshot_position_ - snapshot_size_ >
-             std::clamp(kLogBytesPerCompactionByte * (snapshot_size_ + table_.GetCompactionSize()),
-                        kMinCompactedLogSize, max_size);
+  return full_checkpoint_position_ == root_position_ &&
+         prepared_position_ - full_checkpoint_position_ - full_checkpoint_size_ >
+             std::clamp(
+                 kLogBytesPerCompactionByte * (full_checkpoint_size_ + table_.GetCompactionSize()),
+                 kMinCompactedLogSize, max_size);
 }
 
 RecordBuilder& CheckpointLog::StartRecord(Checkpoint checkpoint) {
-  // A page's version is the log's end when its compaction starts, which is after the snapshot.
-  if (checkpoint.is_snapshot && HasPageVersions())
+  // A page's version is the log's end when its compaction starts, which is after the full
+  // checkpoint.
+  if (checkpoint.is_full && HasPageVersions())
     checkpoint.delta_page_versions = table_.ListVersions(prepared_position_ + 1);
   builder_.Append(superblock_.salt, prepared_position_);
   builder_.Append(checkpoint);
   return builder_;
 }
 
-Task<BufferList> CheckpointLog::FinishRecord(bool is_snapshot, WorkPacer& pacer) {
+Task<BufferList> CheckpointLog::FinishRecord(bool is_full, WorkPacer& pacer) {
   BufferList record = co_await builder_.Seal(kCheckpointMagic, pacer);
-  if (is_snapshot) {
-    snapshot_position_ = prepared_position_;
-    snapshot_size_ = GetTotalSize(record);
+  if (is_full) {
+    full_checkpoint_position_ = prepared_position_;
+    full_checkpoint_size_ = GetTotalSize(record);
   }
   prepared_position_ += GetTotalSize(record);
   co_return record;
@@ -280,33 +281,34 @@ Task<> CheckpointLog::Write(BufferList record) {
   const uint64_t log_size = superblock_.checkpoint_log_size;
   const uint64_t size = GetTotalSize(record);
   const uint64_t end_position = written_position_ + size;
-  // While compacting, half of the log stays free for the next snapshot.
+  // While compacting, half of the log stays free for the next full checkpoint.
   const auto must_wait = [&] {
     return end_position - root_position_ > log_size ||
-           end_position - snapshot_position_ > log_size / 2;
+           end_position - full_checkpoint_position_ > log_size / 2;
   };
   while (tasks_.GetTaskCount() > 0 && must_wait()) co_await compacted_.Wait();
   if (size > log_size / 2 || end_position - root_position_ > log_size) {
     device_.Fail(
         {ErrorCode::kNoSpace, fmt::format("a checkpoint of {} bytes does not fit its log", size)});
   }
-  // The bound also excludes a full ring, in which the next block is the snapshot at the root.
+  // The bound also excludes a full ring, in which the next block is the full checkpoint at the
+  // root.
   if (end_position < stale_end_position_) co_await EraseStaleCheckpoint(end_position);
   // One mirror at a time: if the second has any part of the record, the first has all of it.
   for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
     co_await WriteMirror(mirror, written_position_, record);
   }
-  if (std::exchange(written_position_, end_position) == snapshot_position_) {
-    tasks_.Spawn(Compact(snapshot_position_));
+  if (std::exchange(written_position_, end_position) == full_checkpoint_position_) {
+    tasks_.Spawn(Compact(full_checkpoint_position_));
   }
 }
 
 // Only a small part of a large log is in use, but a sparse file would grow to hold all of it.
-Task<> CheckpointLog::DiscardBefore(uint64_t snapshot_position) {
+Task<> CheckpointLog::DiscardBefore(uint64_t full_checkpoint_position) {
   for (uint64_t position = root_position_ - root_position_ % kDiscardSize;
-       position + kDiscardSize <= snapshot_position; position += kDiscardSize) {
-    // Write uses half of the log after the snapshot meanwhile.
-    if (snapshot_position - position > superblock_.checkpoint_log_size / 2) continue;
+       position + kDiscardSize <= full_checkpoint_position; position += kDiscardSize) {
+    // Write uses half of the log after the full checkpoint meanwhile.
+    if (full_checkpoint_position - position > superblock_.checkpoint_log_size / 2) continue;
     for (size_t mirror = 0; mirror < kRootOffsets.size(); ++mirror) {
       const RingRegion log = superblock_.GetCheckpointLog(mirror);
       const uint64_t start = position % log.size;
@@ -315,13 +317,13 @@ Task<> CheckpointLog::DiscardBefore(uint64_t snapshot_position) {
   }
 }
 
-Task<> CheckpointLog::Compact(uint64_t snapshot_position) {
+Task<> CheckpointLog::Compact(uint64_t full_checkpoint_position) {
   co_await table_.Compact(written_bytes_, HasPageVersions() ? written_position_ : 0);
   co_await device_.Sync();
   while (is_scrubbing_) co_await scrubbed_.Wait();
-  co_await WriteRoot(snapshot_position);
-  co_await DiscardBefore(snapshot_position);
-  root_position_ = snapshot_position;
+  co_await WriteRoot(full_checkpoint_position);
+  co_await DiscardBefore(full_checkpoint_position);
+  root_position_ = full_checkpoint_position;
   loop_.CountEvent("store.compaction");
   compacted_.NotifyAll();
 }

@@ -16,8 +16,8 @@ namespace walbd {
 Task<Status> FormatCheckpointLog(Device& device, Superblock superblock);
 
 // A circular log of checkpoints, kept in two mirrors so that damage to one cannot roll the store
-// back. The root names the snapshot at which it starts. After a new snapshot, a background
-// compaction writes the checksum pages home, syncs and moves the root there.
+// back. The root names the full checkpoint at which it starts. After a new full checkpoint, a
+// background compaction writes the checksum pages home, syncs and moves the root there.
 class CheckpointLog {
  public:
   CheckpointLog(EventLoop& loop, StoreDevice& device, const Superblock& superblock,
@@ -36,12 +36,12 @@ class CheckpointLog {
   // Rewrites each damaged copy of the root and of the checkpoints that a recovery would read.
   Task<> ScrubMirrors();
 
-  // Whether the next checkpoint must be a snapshot.
-  bool NeedsSnapshot() const;
+  // Whether the next checkpoint must be a full checkpoint.
+  bool NeedsFullCheckpoint() const;
   // Starts the record of the next checkpoint. The caller appends the ReplicaCheckpoints.
   RecordBuilder& StartRecord(Checkpoint checkpoint);
   // The result must be passed to Write, in the same order.
-  Task<BufferList> FinishRecord(bool is_snapshot, WorkPacer& pacer);
+  Task<BufferList> FinishRecord(bool is_full, WorkPacer& pacer);
   Task<> Write(BufferList record);
 
   uint64_t GetDurablePosition() const { return written_position_; }
@@ -63,8 +63,8 @@ class CheckpointLog {
   Task<> EraseStaleCheckpoint(uint64_t position);
   Task<> WriteMirror(size_t mirror, uint64_t position, const BufferList& record);
   Task<> WriteRoot(uint64_t position);
-  Task<> DiscardBefore(uint64_t snapshot_position);
-  Task<> Compact(uint64_t snapshot_position);
+  Task<> DiscardBefore(uint64_t full_checkpoint_position);
+  Task<> Compact(uint64_t full_checkpoint_position);
 
   EventLoop& loop_;
   StoreDevice& device_;
@@ -72,8 +72,8 @@ class CheckpointLog {
   const StoreHeader& header_;
   ChecksumTable& table_;
   uint64_t root_position_ = 0;
-  uint64_t snapshot_position_ = 0;  // Of the newest snapshot, written or prepared.
-  uint64_t snapshot_size_ = 0;
+  uint64_t full_checkpoint_position_ = 0;  // Of the newest full checkpoint, written or prepared.
+  uint64_t full_checkpoint_size_ = 0;
   uint64_t written_position_ = 0;
   uint64_t prepared_position_ = 0;
   uint64_t stale_end_position_ = 0;  // Every checkpoint of an earlier boot starts below it.

@@ -8,7 +8,7 @@
 namespace walbd {
 namespace {
 
-// A snapshot lists a replica in pieces of this many mappings or ranges.
+// A full checkpoint lists a replica in pieces of this many mappings or ranges.
 constexpr size_t kMaxPieceSize = 2048;
 constexpr uint64_t kMappingsPerWorkUnit = 4;
 
@@ -33,13 +33,13 @@ Task<> Checkpointer::Add(RoundResult round) {
   WorkPacer& pacer = core_.flush_pacer;
   Checkpoint& checkpoint = round.checkpoint;
   checkpoint.journal = core_.flushed_state;
-  const bool is_snapshot = checkpoint.is_snapshot = core_.checkpoints.NeedsSnapshot();
+  const bool is_full = checkpoint.is_full = core_.checkpoints.NeedsFullCheckpoint();
   RecordBuilder& builder =
       core_.checkpoints.StartRecord(std::exchange(checkpoint, {.journal = core_.flushed_state}));
-  if (is_snapshot) {
+  if (is_full) {
     size_t range_budget = core_.superblock.checkpoint_log_size / 16 / GetEncodedSize(BlockRange());
     for (const auto& replica : core_.replicas) {
-      if (replica->base.exists) co_await AppendSnapshot(*replica, builder, range_budget);
+      if (replica->base.exists) co_await AppendFullReplica(*replica, builder, range_budget);
     }
   } else {
     for (ReplicaRecord* replica : round.changed_replicas) {
@@ -47,15 +47,15 @@ Task<> Checkpointer::Add(RoundResult round) {
       if (pacer.CountWork(1)) co_await pacer.Yield();
     }
   }
-  BufferList record = co_await core_.checkpoints.FinishRecord(is_snapshot, pacer);
+  BufferList record = co_await core_.checkpoints.FinishRecord(is_full, pacer);
   pending_.push_back({std::move(record), std::move(round)});
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(FinishRounds());
 }
 
 // While it yields, only a release changes the base state. That empties the change record, which the
 // next piece or checkpoint records.
-Task<> Checkpointer::AppendSnapshot(ReplicaRecord& replica, RecordBuilder& builder,
-                                    size_t& range_budget) {
+Task<> Checkpointer::AppendFullReplica(ReplicaRecord& replica, RecordBuilder& builder,
+                                       size_t& range_budget) {
   WorkPacer& pacer = core_.flush_pacer;
   ReplicaRecord::Base& base = replica.base;
   base.changes = {.settings = base.settings, .spill = base.spill};

@@ -44,7 +44,7 @@ class Checkpointer {
   };
 
   // `range_budget` limits the ranges of all change records together.
-  Task<> AppendSnapshot(ReplicaRecord& replica, RecordBuilder& builder, size_t& range_budget);
+  Task<> AppendFullReplica(ReplicaRecord& replica, RecordBuilder& builder, size_t& range_budget);
   Task<> FinishRounds();
   void RunCallbacks(RoundResult& round);
 

@@ -25,8 +25,8 @@ namespace walbd {
 // only after the home page with that entry has been synced, so every mix of old and new sectors is
 // valid.
 //
-// From kIntegrityFormatVersion on, a snapshot has the version of each delta page, and a delta page
-// those of its home pages. A sector that has missed a write therefore counts as damaged.
+// From kIntegrityFormatVersion on, a full checkpoint has the version of each delta page, and a
+// delta page those of its home pages. A sector that has missed a write therefore counts as damaged.
 //
 // The result of a failed read is not cached. A compaction waits until it can read what it replaces,
 // or until the page has stayed unreadable for long on a device that reads other blocks.

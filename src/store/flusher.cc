@@ -23,7 +23,7 @@ constexpr uint64_t kMaxRoundSize = 64 * kMiB;
 // How long an unstable entry may hold up the flusher while the journal has space.
 constexpr Duration kSpillDelay = 300ms;
 constexpr size_t kMaxPendingCheckpoints = 2;
-// The pending checkpoints and the next snapshot share half of the checkpoint log.
+// The pending checkpoints and the next full checkpoint share half of the checkpoint log.
 constexpr uint64_t kMinRoundsPerCheckpointLog = 32;
 
 // A small discard adds two checksum updates and a changed range, and a block adds one update.

@@ -70,7 +70,7 @@ Status Recovery::ApplyCheckpoint(const Checkpoint& checkpoint, ByteSpan encoded_
     return MakeError(ErrorCode::kCorruption, "a checkpoint has an illegal journal position");
   }
   core_.flushed_state = checkpoint.journal;
-  if (checkpoint.is_snapshot) {
+  if (checkpoint.is_full) {
     replicas_.clear();
     core_.replicas.clear();
   }

@@ -17,7 +17,8 @@
 namespace walbd {
 namespace {
 
-// A snapshot with every replica's spill at its limit still fits in a quarter of the checkpoint log.
+// A full checkpoint with every replica's spill at its limit still fits in a quarter of the
+// checkpoint log.
 constexpr uint64_t kCheckpointLogBytesPerReplica = 512 * kKiB;
 
 constexpr Duration kCloseNoSpaceTimeout = 5s;

@@ -45,12 +45,12 @@ BufferList ExpandHoles(BlockData& data) {
 }  // namespace
 
 ReadDispatcher::ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
-                               const LogMarks& marks, CopyDeferral& deferral)
+                               const LogMarks& marks, ThirdCopyDelay& third_copy_delay)
     : loop_(loop),
       layout_(layout),
       members_(members),
       marks_(marks),
-      deferral_(deferral),
+      third_copy_delay_(third_copy_delay),
       dispatch_timer_(loop, [this] { Dispatch(); }),
       hedge_timer_(loop, [this] { Hedge(); }) {}
 
@@ -95,7 +95,7 @@ MemberSession* ReadDispatcher::SelectMember(uint64_t min_seq, MemberMask exclude
     const bool owes_confirmation = member.GetProgress().confirmation_round < load.requested_round;
     // A deferred member is due a packet anyway. The replica id spreads idle volumes over members.
     return std::tuple(now < load.avoided_until, load.unanswered_count + (owes_confirmation ? 1 : 0),
-                      !deferral_.IsDeferred(member), member.GetMember().replica_id);
+                      !third_copy_delay_.IsDeferred(member), member.GetMember().replica_id);
   };
   MemberSession* selected = nullptr;
   for (const auto& member : members_) {
@@ -146,7 +146,7 @@ void ReadDispatcher::RequestConfirmation(MemberSession& member) {
   uint64_t& requested_round = loads_[member.GetIndex()].requested_round;
   if (std::exchange(requested_round, confirmation_round_) != confirmation_round_) {
     member.SendMarks(marks_, confirmation_round_);
-    if (deferral_.IsDeferred(member)) deferral_.Expedite();
+    if (third_copy_delay_.IsDeferred(member)) third_copy_delay_.Expedite();
   }
 }
 

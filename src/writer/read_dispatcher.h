@@ -8,8 +8,8 @@
 
 #include "io/event_loop.h"
 #include "writer/block_merger.h"
-#include "writer/copy_deferral.h"
 #include "writer/member_session.h"
+#include "writer/third_copy_delay.h"
 
 namespace walbd {
 
@@ -21,7 +21,7 @@ namespace walbd {
 class ReadDispatcher {
  public:
   ReadDispatcher(EventLoop& loop, const VolumeLayout& layout, MemberSessions& members,
-                 const LogMarks& marks, CopyDeferral& deferral);
+                 const LogMarks& marks, ThirdCopyDelay& third_copy_delay);
 
   // `blocks` has at most kMaxReadBlocks blocks.
   void ReadData(BlockRange blocks, Callback<Result<BufferList>>&& done);
@@ -100,7 +100,7 @@ class ReadDispatcher {
   const VolumeLayout& layout_;
   MemberSessions& members_;
   const LogMarks& marks_;
-  CopyDeferral& deferral_;
+  ThirdCopyDelay& third_copy_delay_;
   bool is_enabled_ = false;
   ReadMap reads_;
   uint64_t first_unsent_id_ = 1;  // The reads from this id to `next_id_` have not been sent.

@@ -31,8 +31,8 @@ Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
       loop_(client.GetLoop()),
       options_(std::move(options)),
       layout_(options_.layout),
-      deferral_(loop_, layout_, members_, window_, [this] { SendEntries(); }),
-      reads_(loop_, layout_, members_, marks_, deferral_),
+      third_copy_delay_(loop_, layout_, members_, window_, [this] { SendEntries(); }),
+      reads_(loop_, layout_, members_, marks_, third_copy_delay_),
       ownership_(loop_, layout_, members_, options_),
       attacher_(loop_,
                 {.mode = options_.mode,
@@ -51,7 +51,7 @@ Replicator::Replicator(StoreClient& client, DirectWriterOptions options)
 
 void Replicator::Close() {
   for (const auto& member : members_) {
-    if (deferral_.IsDeferred(*member)) member->SendEntries(window_, marks_);
+    if (third_copy_delay_.IsDeferred(*member)) member->SendEntries(window_, marks_);
   }
   // A member that gets the final commit mark with its DetachRequest needs nothing more, so the
   // others need not retain the last entries for it.
@@ -126,7 +126,7 @@ void Replicator::OnStopped(Error error) {
 }
 
 void Replicator::OnLayoutRefreshNeeded() {
-  if (options_.on_layout_doubtful) options_.on_layout_doubtful();
+  if (options_.on_layout_refresh_needed) options_.on_layout_refresh_needed();
 }
 
 // Different `layout.members` would destroy the calling MemberSession. Only a faulty store sends
@@ -287,9 +287,9 @@ void Replicator::SendEntries() {
   if (attacher_.GetPhase() == Phase::kActive && !IsReadOnly(layout_) && ownership_.MayWrite()) {
     NumberEntries();
   }
-  deferral_.Update();
+  third_copy_delay_.Update();
   for (const auto& member : members_) {
-    if (deferral_.IsDeferred(*member)) continue;
+    if (third_copy_delay_.IsDeferred(*member)) continue;
     if (member->SendEntries(window_, marks_)) SendCatchUp(*member);
   }
   SendStaleMarks();
@@ -410,7 +410,7 @@ void Replicator::SendStaleMarks() {
       window_.GetCompletedSeq() == window_.GetLastSeq() && window_.CountUnnumbered() == 0;
   const TimePoint limit = loop_.GetTime() - (is_idle ? kIdleMarksDelay : kBusyMarksDelay);
   for (const auto& member : members_) {
-    if (!member->HasStaleMarks(marks_) || deferral_.IsDeferred(*member)) continue;
+    if (!member->HasStaleMarks(marks_) || third_copy_delay_.IsDeferred(*member)) continue;
     if (member->GetMarksTime() <= limit) {
       member->SendMarks(marks_);
     } else {

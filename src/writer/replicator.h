@@ -6,12 +6,12 @@
 
 #include "io/event_loop.h"
 #include "writer/attacher.h"
-#include "writer/copy_deferral.h"
 #include "writer/direct_writer.h"
 #include "writer/log_window.h"
 #include "writer/member_session.h"
 #include "writer/ownership_proposer.h"
 #include "writer/read_dispatcher.h"
+#include "writer/third_copy_delay.h"
 #include "writer/witness_keeper.h"
 
 namespace walbd {
@@ -94,7 +94,7 @@ class Replicator : private MemberSession::Handler, private Attacher::Handler {
   TimePoint hold_recorded_time_;
   MemberSessions members_;
   WitnessKeeper witness_{client_, members_};
-  CopyDeferral deferral_;
+  ThirdCopyDelay third_copy_delay_;
   ReadDispatcher reads_;
   OwnershipProposer ownership_;
   Attacher attacher_;

@@ -100,8 +100,8 @@ DirectWriterOptions StandbyWriter::CompleteOptions(DirectWriterOptions options) 
   options.is_vm_gone = [this](const VmIdentity& vm) {
     return options_.is_vm_gone && options_.is_vm_gone(vm);
   };
-  options.on_layout_doubtful = [this] {
-    if (options_.on_layout_doubtful) options_.on_layout_doubtful();
+  options.on_layout_refresh_needed = [this] {
+    if (options_.on_layout_refresh_needed) options_.on_layout_refresh_needed();
   };
   options.on_layout_changed = [this] {
     UpdateLayout(VolumeLayout((session_ ? session_ : maintenance_writer_)->GetLayout()));
@@ -250,7 +250,7 @@ Task<> StandbyWriter::PollReplicas() {
     }
     const bool is_urgent = HasWaitingWrites() && sample.ownership;
     co_await Sleep(loop_, is_urgent ? write_backoff.TakeDelay() : kStandbyPollInterval);
-    if (!sample.ownership && options_.on_layout_doubtful) options_.on_layout_doubtful();
+    if (!sample.ownership && options_.on_layout_refresh_needed) options_.on_layout_refresh_needed();
   }
 }
 

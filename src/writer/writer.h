@@ -54,7 +54,7 @@ struct WriterOptions {
   std::move_only_function<bool(const VmIdentity&)> is_vm_gone;
   // Optional. Members do not know their replicas, so the layout may be outdated or the volume
   // deleted. It runs at most once a second. The owner looks the volume up and calls UpdateLayout.
-  std::move_only_function<void()> on_layout_doubtful;
+  std::move_only_function<void()> on_layout_refresh_needed;
   // Optional. GetLayout has changed. It may also run inside UpdateLayout.
   std::move_only_function<void()> on_layout_changed;
   // Optional. Whether no client of the session may write. At a handover's destination, such a plain

@@ -13,7 +13,7 @@ namespace walbd {
 // `attach` and `detach`.
 void AddGrantCommands(CommandLine& command_line, CLI::App& volume);
 
-// Adds the grant, and an audit line. The cluster has kExtensibleFormatVersion.
+// Adds the grant, and an audit line.
 Result<VolumeLayout> GrantVolume(ClusterClient& client, const std::string& volume_name,
                                  const std::string& gateway_name);
 

@@ -36,7 +36,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
       changed_.NotifyAll();
     };
     options.on_stopped = [this](const Error& error) { OnRequestDone(std::unexpected(error)); };
-    options.on_layout_doubtful = [this] {
+    options.on_layout_refresh_needed = [this] {
       if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RefreshLayout());
     };
     status_ = {};

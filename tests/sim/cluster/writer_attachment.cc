@@ -16,7 +16,7 @@ class WriterAttachment final : public Attachment {
     options.owner_name = gateway.GetName();
     on_stopped_ = std::move(options.on_stopped);
     options.on_stopped = [this](Error error) { ReportStopped(std::move(error)); };
-    options.on_layout_doubtful = [this] {
+    options.on_layout_refresh_needed = [this] {
       if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RefreshLayout());
     };
     tasks_.Spawn(CreateWriter(std::move(options)));

@@ -56,7 +56,7 @@ class MemoryWriter final : public Writer {
 
   EventLoop& GetLoop() const { return loop_; }
   size_t GetPendingCount() const { return pending_.size(); }
-  void ReportDoubtfulLayout() { options_.on_layout_doubtful(); }
+  void ReportDoubtfulLayout() { options_.on_layout_refresh_needed(); }
   bool HasAbandonedRequest() { return options_.has_abandoned_request(); }
   // May destroy the writer.
   void Stop(Error error) { std::exchange(options_.on_stopped, nullptr)(std::move(error)); }

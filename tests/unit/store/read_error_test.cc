@@ -314,7 +314,7 @@ TEST_F(ReadErrorTest, LastCheckpointCorruptInOneMirrorAndUnreadableInTheOtherIsN
   EXPECT_FALSE(harness.Open());
 }
 
-// The block after the last checkpoint is then the snapshot at the root.
+// The block after the last checkpoint is then the full checkpoint at the root.
 TEST(CheckpointLogTest, CheckpointThatFillsTheRingNeitherReadsNorErasesTheNextBlock) {
   StoreHarness harness;
   harness.Kill();

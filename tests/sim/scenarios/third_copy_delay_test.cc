@@ -1,6 +1,6 @@
 // The third copy of a write, which the writer may delay.
 
-#include "writer/copy_deferral.h"
+#include "writer/third_copy_delay.h"
 
 #include "tests/sim/scenarios/scenario.h"
 
@@ -9,10 +9,10 @@ namespace {
 
 constexpr uint64_t kWriteCount = 100;
 
-class CopyDeferralTest : public ScenarioTest {
+class ThirdCopyDelayTest : public ScenarioTest {
  protected:
   // With fixed latencies, no quorum is late once the writer has measured them.
-  CopyDeferralTest()
+  ThirdCopyDelayTest()
       : scenario_(GetParam(), {.node = {.disk = {.min_latency = 100us,
                                                  .max_latency = 100us,
                                                  .long_delay_probability = 0}}}) {
@@ -28,7 +28,7 @@ class CopyDeferralTest : public ScenarioTest {
     return client_.session.GetMaxLatency();
   }
 
-  std::vector<uint64_t> FetchCounters(uint64_t StoreStatistics::* counter) {
+  std::vector<uint64_t> FetchCounters(uint64_t StoreStatistics::*counter) {
     std::vector<uint64_t> values;
     for (const size_t node : {kA, kB, kC})
       values.push_back(scenario_.FetchStatistics(node).*counter);
@@ -50,9 +50,9 @@ class CopyDeferralTest : public ScenarioTest {
   Client& client_ = scenario_.Attach(kFirstGateway);
 };
 
-INSTANTIATE_TEST_SUITE_P(, CopyDeferralTest, ScenarioTest::GetSeeds());
+INSTANTIATE_TEST_SUITE_P(, ThirdCopyDelayTest, ScenarioTest::GetSeeds());
 
-TEST_P(CopyDeferralTest, OneMemberOfABusyVolumeJournalsSeveralWritesAtOnce) {
+TEST_P(ThirdCopyDelayTest, OneMemberOfABusyVolumeJournalsSeveralWritesAtOnce) {
   std::vector<uint64_t> batch_counts = FetchCounters(&StoreStatistics::journal_batch_count);
   WriteSerially();
   std::ranges::transform(FetchCounters(&StoreStatistics::journal_batch_count), batch_counts,
@@ -62,12 +62,12 @@ TEST_P(CopyDeferralTest, OneMemberOfABusyVolumeJournalsSeveralWritesAtOnce) {
   EXPECT_GE(batch_counts[1], kWriteCount);
 }
 
-TEST_P(CopyDeferralTest, WriteAfterAPauseIsNotDeferred) {
+TEST_P(ThirdCopyDelayTest, WriteAfterAPauseIsNotDeferred) {
   scenario_.WriteBlock(client_, 0);
   ExpectAllCopies(kWriteCount + 1);
 }
 
-TEST_P(CopyDeferralTest, NothingIsDeferredOnASlowNetwork) {
+TEST_P(ThirdCopyDelayTest, NothingIsDeferredOnASlowNetwork) {
   scenario_.GetNetwork().GetOptions() = {.min_latency = 1100us, .max_latency = 1100us};
   WriteSerially();
   std::vector<uint64_t> batch_counts = FetchCounters(&StoreStatistics::journal_batch_count);
@@ -78,26 +78,26 @@ TEST_P(CopyDeferralTest, NothingIsDeferredOnASlowNetwork) {
   }
 }
 
-TEST_P(CopyDeferralTest, DeferredCopyLeavesWithinTheMaximumDelay) {
+TEST_P(ThirdCopyDelayTest, DeferredCopyLeavesWithinTheMaximumDelay) {
   StartDeferral();
-  scenario_.RunFor(CopyDeferral::kMaxDelay);
+  scenario_.RunFor(ThirdCopyDelay::kMaxDelay);
   ExpectAllCopies(kWriteCount + 3);
 }
 
-TEST_P(CopyDeferralTest, ReadCarriesTheDeferredCopy) {
+TEST_P(ThirdCopyDelayTest, ReadCarriesTheDeferredCopy) {
   StartDeferral();
   scenario_.ReadBlock(client_, 0);
   ExpectAllCopies(kWriteCount + 3);
 }
 
-TEST_P(CopyDeferralTest, CloseSendsTheDeferredCopy) {
+TEST_P(ThirdCopyDelayTest, CloseSendsTheDeferredCopy) {
   StartDeferral();
   client_.session.Close();
   scenario_.RunFor(200us);
   ExpectAllCopies(kWriteCount + 3);
 }
 
-TEST_P(CopyDeferralTest, SilentMemberDelaysOnlyOneWriteAndByLittle) {
+TEST_P(ThirdCopyDelayTest, SilentMemberDelaysOnlyOneWriteAndByLittle) {
   for (const size_t node : {kA, kB, kC}) {
     const Duration healthy_latency = WriteSerially();
     const uint64_t late_count = scenario_.GetEventCount("writer.quorum_late");

@@ -15,14 +15,14 @@ namespace walbd {
 // usual, when they fill a batch, with a read's confirmation request, or after kMaxDelay.
 //
 // It only decides when entries are sent. What commits them does not change.
-class CopyDeferral {
+class ThirdCopyDelay {
  public:
   static constexpr Duration kMaxDelay = 4ms;
   static constexpr uint64_t kBatchBlocks = 16;
 
   // `send_entries` must call Update, and send the entries of the members that are not deferred.
-  CopyDeferral(EventLoop& loop, const VolumeLayout& layout, const MemberSessions& members,
-               LogWindow& window, std::move_only_function<void()> send_entries);
+  ThirdCopyDelay(EventLoop& loop, const VolumeLayout& layout, const MemberSessions& members,
+                 LogWindow& window, std::move_only_function<void()> send_entries);
 
   void Update();
   // Whether the last Update decided that entries for `member` wait.

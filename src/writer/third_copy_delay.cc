@@ -1,13 +1,13 @@
-#include "writer/copy_deferral.h"
+#include "writer/third_copy_delay.h"
 
 #include <algorithm>
 #include <utility>
 
 namespace walbd {
 
-CopyDeferral::CopyDeferral(EventLoop& loop, const VolumeLayout& layout,
-                           const MemberSessions& members, LogWindow& window,
-                           std::move_only_function<void()> send_entries)
+ThirdCopyDelay::ThirdCopyDelay(EventLoop& loop, const VolumeLayout& layout,
+                               const MemberSessions& members, LogWindow& window,
+                               std::move_only_function<void()> send_entries)
     : loop_(loop),
       layout_(layout),
       members_(members),
@@ -15,7 +15,7 @@ CopyDeferral::CopyDeferral(EventLoop& loop, const VolumeLayout& layout,
       member_index_(layout.volume_id % kReplicaCount),
       timer_(loop, std::move(send_entries)) {}
 
-void CopyDeferral::Update() {
+void ThirdCopyDelay::Update() {
   const TimePoint now = loop_.GetTime();
   if (std::exchange(last_seq_, window_.GetLastSeq()) != window_.GetLastSeq()) {
     // Otherwise the next entry would come too late to share the packet.
@@ -34,7 +34,7 @@ void CopyDeferral::Update() {
   timer_.Stop();
 }
 
-TimePoint CopyDeferral::ComputeSendTime(TimePoint deadline) const {
+TimePoint ThirdCopyDelay::ComputeSendTime(TimePoint deadline) const {
   if (member_index_ >= members_.size()) return TimePoint::min();
   MemberSession& member = *members_[member_index_];
   // New entries may be held until it acknowledges these.
@@ -54,12 +54,12 @@ TimePoint CopyDeferral::ComputeSendTime(TimePoint deadline) const {
   return std::min(deadline, window_.GetNumberingTime(awaited_seq) + quorum_timeout);
 }
 
-void CopyDeferral::Expedite() {
+void ThirdCopyDelay::Expedite() {
   deadline_ = loop_.GetTime();
   timer_.Defer();
 }
 
-void CopyDeferral::SelectSlowestMember() {
+void ThirdCopyDelay::SelectSlowestMember() {
   const auto get_oldest_unacknowledged_seq = [](const auto& member) {
     const uint64_t durable_seq = member->GetProgress().durable_seq;
     return durable_seq < member->GetSentSeq() ? durable_seq + 1 : UINT64_MAX;
