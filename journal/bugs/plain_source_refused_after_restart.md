@@ -1,6 +1,9 @@
 # A plain source cannot reconnect during a migration
 
-Status: open
+Status: fixed
+
+**Resolution.** An incoming VM no longer keeps a plain source out, but the migration itself [is now refused](plain_source_cannot_migrate.md).
+Tested by `test_source_reconnects_after_a_gateway_restart`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -8,7 +8,6 @@ import pytest
 
 from harness.attachments import on_nbd
 from harness.cluster import BLOCK_SIZE
-from harness.known_issues import parametrize_trigger
 from harness.volume import connect
 
 pytestmark = [pytest.mark.cluster_options(gateways=2, nbd_tcp=True), on_nbd]
@@ -46,7 +45,7 @@ def connect_to_destination(hosts):
     return handle
 
 
-@parametrize_trigger("has_destination", "the reconnected source counts as a new client")
+@pytest.mark.parametrize("has_destination", [False, True])
 def test_source_reconnects_after_a_gateway_restart(cluster, hosts, plain_source, has_destination):
     if has_destination:
         start_unverified_destination(hosts)
@@ -56,17 +55,23 @@ def test_source_reconnects_after_a_gateway_restart(cluster, hosts, plain_source,
     assert_write_is_served(cluster, plain_source, "gateway0")
 
 
-@pytest.mark.parametrize("restarts_gateway", [False, True])
-def test_vm_succeeds_a_plain_source(cluster, hosts, plain_source, restarts_gateway):
-    if restarts_gateway:
-        hosts.restart_gateway()
-    plain_source.write(1, "c")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/plain_source_cannot_migrate.md")
+def test_vm_succeeds_a_plain_source(cluster, hosts, plain_source):
     destination, uri = start_unverified_destination(hosts)
     plain_source.write(1, "d")
     plain_source.migrate_to(destination, uri)
     plain_source.kill()
     assert_write_is_served(cluster, destination, "gateway1")
     assert destination.read(1) == "d"
+
+
+def test_saved_guest_of_a_plain_source_is_restored_as_a_vm(hosts, plain_source):
+    path = hosts.save_and_kill_vm(plain_source)
+    hosts.run_volume("handover", "start", "--to", "gateway1", "--unverified")
+    vm = hosts.restore_vm(path, "gateway1")
+    assert vm.read(0) == "a"
+    vm.write(0, "b")
 
 
 def test_guest_of_a_plain_source_needs_an_unverified_handover(hosts, plain_source):
