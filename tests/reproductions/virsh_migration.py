@@ -118,7 +118,7 @@ def main() -> None:
         assert_migration_fails(domain, second)  # The domain has no object yet.
         enable_vmstate(domain)
         migrate(domain, second)
-        migrate(domain, first, "--p2p")
+        migrate(domain, first)
 
         domain.run_virsh("save", SAVED_STATE)
         second.run_virsh("restore", SAVED_STATE)
