@@ -6,7 +6,6 @@ libvirt-qemu. `--front-end` selects the disk. Any failed step raises.
 import os
 import re
 import shutil
-import subprocess
 
 from harness import note, run, wait_for
 from packaged_fleet import Domain, Fleet, Host, get_disk_xml, get_option, run_main
@@ -53,11 +52,11 @@ def wait_for_commits(domain: Domain) -> None:
         "the database commits nothing")
 
 
-def migrate(domain: Domain, destination: Host, *options: str) -> None:
+def migrate(domain: Domain, destination: Host) -> None:
     source = domain.host
     # Without KVM, a busy guest may otherwise never converge on a slow machine.
     domain.run_virsh("migrate-setmaxdowntime", "5000", is_quiet=True)
-    domain.migrate(destination, *options)
+    domain.migrate(destination)
     assert source.run_virsh("list", "--name", is_quiet=True).text == ""
     wait_for_commits(domain)
 
@@ -87,7 +86,13 @@ def check_post_copy(domain: Domain, destination: Host) -> None:
     """Only root has userfaultfd by default, so the destination runs that QEMU as root."""
     destination.run_shell("""echo 'user = "root"' >>/etc/libvirt/qemu.conf
         systemctl restart libvirtd""")
-    migrate(domain, destination, "--postcopy", "--postcopy-after-precopy")
+    # At 1 MiB/s, pre-copy cannot complete before the timeout.
+    domain.run_virsh("migrate-setmaxdowntime", "300", is_quiet=True)
+    domain.migrate(destination, "--postcopy", "--bandwidth", "1", "--timeout", "1",
+                   "--timeout-postcopy")
+    statistics = domain.run_virsh("domjobinfo", "--completed").text
+    assert re.search(r"Postcopy requests: +[1-9]", statistics)
+    wait_for_commits(domain)
 
 
 def check_database_and_outdated_state(domain: Domain) -> None:
@@ -98,9 +103,8 @@ def check_database_and_outdated_state(domain: Domain) -> None:
     integrity, row_count, last_id = domain.run_script(RECOVER_DATABASE, TIMEOUT_SECONDS).split()
     assert (integrity, row_count) == ("ok", last_id) and int(row_count) >= commit_count
     domain.run_virsh("destroy")
-    result: subprocess.CompletedProcess[str] = domain.host.run_virsh("restore", SAVED_STATE,
-                                                                     check=False)
-    assert result.returncode != 0 and "volume vm1" in result.stdout + result.stderr
+    result = domain.host.run_virsh("restore", SAVED_STATE, check=False)
+    assert result.returncode != 0 and "volume vm1 has been written" in result.text
 
 
 def main() -> None:
@@ -114,6 +118,8 @@ def main() -> None:
         domain.boot(timeout=TIMEOUT_SECONDS)
         domain.run_script(START_DATABASE, TIMEOUT_SECONDS)
         wait_for_commits(domain)
+        qemu_user = first.run_shell("stat -c %U /proc/$(cat /run/libvirt/qemu/guest.pid)").text
+        assert qemu_user == "libvirt-qemu"
 
         assert_migration_fails(domain, second)  # The domain has no object yet.
         enable_vmstate(domain)

@@ -26,7 +26,7 @@ class RelayProcessTest : public testing::Test {
   }
 
   // Acts as the gateway for one request, which the future returns.
-  std::future<std::string> AnswerNextRequest(std::string reply) const {
+  std::future<std::string> AnswerNextRequest(const std::string& reply) const {
     return std::async(std::launch::async,
                       [listener = ListenOnUnixSocket(path_ / kGatewaySocketName).value(), reply] {
                         const FileDescriptor socket(::accept(listener.Get(), nullptr, nullptr));
@@ -71,15 +71,17 @@ TEST_F(RelayProcessTest, LoadFailsWithTheGatewaysReason) {
 }
 
 TEST_F(RelayProcessTest, LoadSucceedsIfTheGatewayStopsBeforeItsReply) {
-  const std::future<std::string> request = AnswerNextRequest("");
+  std::future<std::string> request = AnswerNextRequest("");
   EXPECT_TRUE(OpenProcess()->LoadToken("token"));
+  EXPECT_EQ(request.get(), fmt::format("load {}\n", id_));
 }
 
 TEST_F(RelayProcessTest, CopyOfTheTokenIsUsedOnlyWhileTheGatewayIsAbsent) {
   ASSERT_TRUE(WriteTextFile(GetSavedTokenPath(path_, id_), "copy"));
   EXPECT_EQ(OpenProcess()->FetchToken(), "copy");
-  const std::future<std::string> request = AnswerNextRequest("ok current\n");
+  std::future<std::string> request = AnswerNextRequest("ok current\n");
   EXPECT_EQ(OpenProcess()->FetchToken(), "current");
+  EXPECT_EQ(request.get(), fmt::format("save {}\n", id_));
 }
 
 }  // namespace
