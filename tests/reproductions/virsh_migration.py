@@ -86,11 +86,12 @@ def check_post_copy(domain: Domain, destination: Host) -> None:
     """Only root has userfaultfd by default, so the destination runs that QEMU as root."""
     destination.run_shell("""echo 'user = "root"' >>/etc/libvirt/qemu.conf
         systemctl restart libvirtd""")
+    source = domain.host
     # At 1 MiB/s, pre-copy cannot complete before the timeout.
     domain.run_virsh("migrate-setmaxdowntime", "300", is_quiet=True)
     domain.migrate(destination, "--postcopy", "--bandwidth", "1", "--timeout", "1",
                    "--timeout-postcopy")
-    statistics = domain.run_virsh("domjobinfo", "--completed").text
+    statistics = source.run_virsh("domjobinfo", domain.name, "--completed").text
     assert re.search(r"Postcopy requests: +[1-9]", statistics)
     wait_for_commits(domain)
 
