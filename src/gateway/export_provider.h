@@ -83,6 +83,8 @@ class ExportProvider {
   // Follows a failed Open of an NBD client. If that is the reconnect of a VM that has lost the
   // volume, returns what to serve instead.
   virtual std::optional<FencedExport> AdmitFencedVm(const ExportClient& /*client*/) { return {}; }
+  // Reports a connection of `client` that has closed before ExportHandle::Serve.
+  virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}
 
   // The remaining functions are for vhost-user clients, whose export names are valid.
 
@@ -99,8 +101,6 @@ class ExportProvider {
                                     const ExportInfo& /*info*/) const {
     return false;
   }
-  // Reports a connection of `client` that has closed before ExportHandle::Serve.
-  virtual void OnDisconnected(const ExportClient& /*client*/, Disconnection /*disconnection*/) {}
 };
 
 }  // namespace walbd

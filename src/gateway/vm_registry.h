@@ -55,7 +55,8 @@ class VmRegistry final : public ExportProvider {
   Task<Result<std::string>> SaveToken(uint32_t process_id);
   Task<Status> LoadToken(uint32_t process_id);
 
-  // Also repeats the failed writes of process files.
+  // Also repeats the failed writes of process files, and applies the tokens that the relay has
+  // stored without a request, so that an idle guest joins too.
   Report CollectReport();
   // Releases the sessions that have no client. No request may follow.
   void ReleaseHandles();

@@ -173,6 +173,7 @@ VmRegistry::Report VmRegistry::CollectReport() {
   };
   for (const ProcessPointer& process : processes_) {
     if (process->has_exited) continue;
+    std::ignore = ApplyStoredToken(process);
     report.has_failed_save |= !process->file->RetryFailedSave();
     const bool has_lost_relay =
         !UpdateRelayState(*process) && process->file->GetState().has_used_relay;

@@ -13,7 +13,7 @@ constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 }  // namespace
 
 FencedResponder::FencedResponder(Stream& stream, Features features, bool fails_requests,
-                                 Callback<> on_finished)
+                                 Callback<Disconnection> on_finished)
     : stream_(stream),
       features_(features),
       fails_requests_(fails_requests),
@@ -37,8 +37,10 @@ StreamHandler::Consumption FencedResponder::OnReceive(const Buffer& data) {
   const auto cookie = reader.Read<uint64_t>();
   reader.ReadBytes(sizeof(uint64_t));  // The offset.
   const auto size = reader.Read<uint32_t>();
-  if (magic != kRequestMagic || stream_.GetQueuedBytes() >= kMaxUnsentBytes ||
-      command == Command::kDisconnect || (command != Command::kFlush && !fails_requests_)) {
+  if (magic == kRequestMagic && command == Command::kDisconnect) {
+    Finish(Disconnection::kUnplugged);
+  } else if (magic != kRequestMagic || stream_.GetQueuedBytes() >= kMaxUnsentBytes ||
+             (command != Command::kFlush && !fails_requests_)) {
     Finish();
   } else if (command == Command::kFlush) {
     SendFields(stream_, kSimpleReplyMagic, ReplyError::kNone, cookie);
@@ -62,8 +64,8 @@ void FencedResponder::SendError(uint64_t cookie) {
              message);
 }
 
-void FencedResponder::Finish() {
-  if (on_finished_) std::exchange(on_finished_, nullptr)();
+void FencedResponder::Finish(Disconnection disconnection) {
+  if (on_finished_) std::exchange(on_finished_, nullptr)(disconnection);
 }
 
 }  // namespace walbd::nbd

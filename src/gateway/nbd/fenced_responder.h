@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/export_connection.h"
 #include "gateway/nbd/protocol.h"
 #include "io/event_loop.h"
 
@@ -14,21 +15,22 @@ namespace walbd::nbd {
 class FencedResponder final : private StreamHandler {
  public:
   // `stream` outlives the responder. `on_finished` runs at most once, and must not destroy either.
-  FencedResponder(Stream& stream, Features features, bool fails_requests, Callback<> on_finished);
+  FencedResponder(Stream& stream, Features features, bool fails_requests,
+                  Callback<Disconnection> on_finished);
 
  private:
   Consumption OnReceive(const Buffer& data) override;
   void OnSendQueueEmpty() override {}
   void OnClosed(const Error& /*error*/) override { Finish(); }
   void SendError(uint64_t cookie);
-  void Finish();
+  void Finish(Disconnection disconnection = Disconnection::kInterrupted);
 
   Stream& stream_;
   const Features features_;
   const bool fails_requests_;
   uint64_t unread_payload_size_ = 0;  // Of the write `write_cookie_`, which will fail.
   uint64_t write_cookie_ = 0;
-  Callback<> on_finished_;
+  Callback<Disconnection> on_finished_;
 };
 
 }  // namespace walbd::nbd

@@ -259,7 +259,11 @@ Task<Result<ExportInfo>> Negotiation::OpenExport(std::string name) {
     state_ = State::kFinished;
     timeout_timer_.Stop();
     fenced_responder_.emplace(*stream_, features_, fenced->fails_requests,
-                              [this] { ScheduleFinish(); });
+                              [this, client](Disconnection disconnection) {
+                                if (disconnection == Disconnection::kUnplugged)
+                                  provider_.OnDisconnected(client, disconnection);
+                                ScheduleFinish();
+                              });
     co_return fenced->info;
   }
   features_.has_allocation_context = allocation_context_export_name_ == name;

@@ -84,6 +84,14 @@ TEST_F(VmMigrationTest, TokenThatArrivedDuringAnOutageIsCheckedAtTheFirstOpen) {
   EXPECT_THAT(GetRefusal(3), HasSubstr("outdated"));
 }
 
+TEST_F(VmMigrationTest, IdleGuestJoinsAfterAnOutage) {
+  ASSERT_TRUE(Open(3));
+  StoreToken(3, Save(1).value());
+  RestartRegistry();
+  registry->CollectReport();
+  EXPECT_THAT(ListHolders(), ElementsAre(1, 3));
+}
+
 TEST_F(VmMigrationTest, ReadWaitsForAStoredTokenThatTheGatewayHasNotHandled) {
   processes.tokens[0] = 100;  // A simulated stream has the process id 0.
   processes.incoming_ids.insert(0);

@@ -203,6 +203,10 @@ TEST_F(VmRegistryTest, SupersededSourceGetsErrorsAndCanFlush) {
   EXPECT_EQ(client->Call({.size = 512}).error, ReplyError::kIo);
   EXPECT_EQ(client->Call({.command = Command::kFlush}).error, ReplyError::kNone);
   EXPECT_EQ(disk.bytes[0], 0);
+  EXPECT_EQ(registry->CollectReport().waiting_vms.size(), 1);
+  client->SendRequest({.command = Command::kDisconnect});
+  ASSERT_TRUE(client->WaitUntilClosed());
+  EXPECT_THAT(registry->CollectReport().waiting_vms, IsEmpty());
 }
 
 }  // namespace
