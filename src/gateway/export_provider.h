@@ -21,8 +21,7 @@ struct ExportInfo {
   // For the front end to advertise. The volume itself fails writes with kReadOnly.
   bool is_read_only = false;
   bool has_single_connection = false;  // A new connection of the client closes the previous one.
-  uint64_t volume_id = 0;
-  std::string unverified_destination_name;  // Of an open handover with `is_unverified`.
+  VolumeLayout layout;
 };
 
 // What a VM that has lost its volume gets instead. See nbd::FencedResponder.
@@ -39,13 +38,11 @@ struct ExportClient {
 };
 
 inline ExportInfo DescribeExport(const VolumeLayout& layout, const ExportName& name) {
-  const Handover handover = layout.settings.handover.value_or(Handover());
   return {.size_bytes = layout.size_bytes,
           .is_read_only = name.IsReadOnly() || layout.settings.is_read_only,
           .has_single_connection =
               name.is_single || (name.volume_id != 0 && name.access != ExportAccess::kLive),
-          .volume_id = layout.volume_id,
-          .unverified_destination_name = handover.is_unverified ? handover.destination_name : ""};
+          .layout = layout};
 }
 
 // Whether `error` of ExportProvider::Open is a denial of access or an ownership conflict.
@@ -97,10 +94,7 @@ class ExportProvider {
     return {};
   }
   // Whether the device should have a session although none of its queues has started.
-  virtual bool AttachesWhileStopped(const ExportClient& /*client*/,
-                                    const ExportInfo& /*info*/) const {
-    return false;
-  }
+  virtual bool AttachesWhileStopped(const ExportClient& /*client*/) const { return false; }
 };
 
 }  // namespace walbd

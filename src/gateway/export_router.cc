@@ -183,10 +183,9 @@ Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::Open(ExportClient clie
   co_return handle;
 }
 
-Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name, bool may_be_cached) {
-  Task<Result<VolumeLayout>> lookup = may_be_cached ? LookUpName(name.volume_name, std::nullopt)
-                                                    : catalog_.LookUpVolume(name.volume_name);
-  Result<VolumeLayout> layout = co_await std::move(lookup);
+Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
+                                                      std::optional<VolumeLayout> known_layout) {
+  Result<VolumeLayout> layout = co_await LookUpName(name.volume_name, std::move(known_layout));
   if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
   if (Status same = CheckVolumeId(*layout, name.volume_id); !same) {
     co_return std::unexpected(std::move(same.error()));

@@ -52,8 +52,9 @@ class ExportRouter final : public ExportProvider {
   Task<Result<std::unique_ptr<ExportHandle>>> Open(ExportClient client) override;
 
   // Fails if the volume's id differs from a nonzero `name.volume_id`, or if it is not granted.
-  // Unless `may_be_cached`, only the catalog answers.
-  Task<Result<VolumeLayout>> LookUpLayout(ExportName name, bool may_be_cached = true);
+  // `known_layout` is used while the catalog is unreachable.
+  Task<Result<VolumeLayout>> LookUpLayout(ExportName name,
+                                          std::optional<VolumeLayout> known_layout = std::nullopt);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   bool HasAttachedSession(const VolumeLayout& layout) const;
   // Makes one attempt to remove the holder of `session`, a VM that has no handle and opens none

@@ -59,7 +59,7 @@ struct VmDisk {
   std::string refusal;                          // Why its requests wait. Empty if they do not.
   bool has_lost_volume = false;                 // The last open was denied, or found no volume.
   std::optional<TimePoint> nbd_retry_deadline;  // Set by a refusal that the client has received.
-  std::optional<VolumeLayout> layout;           // Of the last attach, for a leave without etcd.
+  std::optional<VolumeLayout> layout;           // The last one seen, for use without etcd.
   std::unique_ptr<ExportHandle> join_handle;    // Keeps the session of `Load` for the first open.
 };
 

@@ -47,15 +47,14 @@ std::string DescribeReplug(const ProcessState& state, ExportName name) {
 }  // namespace
 
 Task<Result<ExportInfo>> VmRegistry::GetInfo(ExportClient client) {
-  if (const DiskPointer disk = FindVmDisk(client)) {
-    client.export_name = disk->saved->GetName().Format();
-  } else if (const Result<ExportName> name = ExportName::Parse(client.export_name);
-             name && name->volume_id == 0 && IsVm(client, *name).value_or(false)) {
-    Result<ExportInfo> info = co_await router_.GetInfo(std::move(client));
-    if (info) info->has_single_connection = true;
-    co_return info;
-  }
-  co_return co_await router_.GetInfo(std::move(client));
+  const Result<ExportName> name = ExportName::Parse(client.export_name);
+  const bool is_vm = name && IsVm(client, *name).value_or(false);
+  const DiskPointer disk = FindVmDisk(client);
+  if (disk) client.export_name = disk->saved->GetName().Format();
+  Result<ExportInfo> info = co_await router_.GetInfo(std::move(client));
+  if (info) info->has_single_connection |= is_vm;
+  if (info && disk) disk->layout = info->layout;
+  co_return info;
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::Open(ExportClient client) {
@@ -102,7 +101,7 @@ Status VmRegistry::AddDevice(const ExportClient& client, const ExportInfo& info)
   if (!HasOwnHolder(name)) return {};
   const Result<ProcessPointer> process = OpenProcess(client.process_id);
   if (!process) return std::unexpected(process.error());
-  name.volume_id = info.volume_id;
+  name.volume_id = info.layout.volume_id;
   // Open handles a disk that exists, and waits for one that conflicts.
   if (FindVmDisk(**process, name)) return {};
   const Result<DiskPointer> disk = PlugDisk(**process, client, name, info);
@@ -110,11 +109,11 @@ Status VmRegistry::AddDevice(const ExportClient& client, const ExportInfo& info)
                                                            : std::unexpected(disk.error());
 }
 
-bool VmRegistry::AttachesWhileStopped(const ExportClient& client, const ExportInfo& info) const {
+bool VmRegistry::AttachesWhileStopped(const ExportClient& client) const {
   const DiskPointer disk = FindVmDisk(client);
   if (!disk) return false;
   if (disk->saved->GetState().origin != GuestOrigin::kIncoming) return IsPresumedHolder(*disk);
-  return info.unverified_destination_name == options_.gateway_name;
+  return disk->layout && HasUnverifiedHandover(*disk->layout);
 }
 
 void VmRegistry::OnDisconnected(const ExportClient& client, Disconnection disconnection) {
@@ -155,7 +154,7 @@ VmRegistry::DiskPointer VmRegistry::FindVmDisk(const ExportClient& client) const
 Result<VmRegistry::DiskPointer> VmRegistry::PlugDisk(VmProcess& process, const ExportClient& client,
                                                      const ExportName& name,
                                                      const ExportInfo& info) {
-  const DiskPointer disk = FindVmDisk(process, name);
+  DiskPointer disk = FindVmDisk(process, name);
   if (disk && IsPlugged(*disk)) return disk;
   // The record names the process and not the disk, so only a disk without caches may take over.
   DiskPointer replaced_disk;
@@ -172,7 +171,8 @@ Result<VmRegistry::DiskPointer> VmRegistry::PlugDisk(VmProcess& process, const E
     }
     replaced_disk = other;
   }
-  if (Status verifiable = disk ? Status() : CheckTokenCanArrive(process, info); !verifiable) {
+  if (Status verifiable = disk ? Status() : CheckTokenCanArrive(process, info.layout);
+      !verifiable) {
     return std::unexpected(std::move(verifiable.error()));
   }
   const bool has_id = ExportName::Parse(client.export_name).value().volume_id != 0;
@@ -196,7 +196,9 @@ Result<VmRegistry::DiskPointer> VmRegistry::PlugDisk(VmProcess& process, const E
   });
   if (!saved) return std::unexpected(std::move(saved.error()));
   if (replaced_disk) replaced_disk->refusal.clear();
-  return disk ? disk : AddVmDisk(process, name);
+  if (!disk) disk = AddVmDisk(process, name);
+  disk->layout = info.layout;
+  return disk;
 }
 
 Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient client,
@@ -214,7 +216,8 @@ Task<Result<std::unique_ptr<ExportHandle>>> VmRegistry::OpenForVm(ExportClient c
   if (disk) use.emplace(*this, disk);
   if (disk) name = disk->saved->GetName();
   name.is_single = false;
-  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(name);
+  std::optional<VolumeLayout> known_layout = disk ? disk->layout : std::nullopt;
+  const Result<VolumeLayout> layout = co_await router_.LookUpLayout(name, std::move(known_layout));
   if (!layout) {
     if (disk) disk->has_lost_volume = IsVolumeLost(layout.error());
     if (disk) disk->refusal = layout.error().message;

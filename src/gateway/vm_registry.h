@@ -48,7 +48,7 @@ class VmRegistry final : public ExportProvider {
   std::optional<FencedExport> AdmitFencedVm(const ExportClient& client) override;
   Result<std::unique_ptr<DeviceRecord>> OpenDeviceRecord(const ExportClient& client) override;
   Status AddDevice(const ExportClient& client, const ExportInfo& info) override;
-  bool AttachesWhileStopped(const ExportClient& client, const ExportInfo& info) const override;
+  bool AttachesWhileStopped(const ExportClient& client) const override;
   void OnDisconnected(const ExportClient& client, Disconnection disconnection) override;
 
   // The two requests of relay_protocol.h.
@@ -97,7 +97,8 @@ class VmRegistry final : public ExportProvider {
   bool UpdateRelayState(const VmProcess& process) const;
   std::filesystem::path GetTokenPath(uint32_t process_id) const;
   // Fails if `process` is incoming, and neither a token nor the operator can vouch for its guest.
-  Status CheckTokenCanArrive(const VmProcess& process, const ExportInfo& info) const;
+  Status CheckTokenCanArrive(const VmProcess& process, const VolumeLayout& layout) const;
+  bool HasUnverifiedHandover(const VolumeLayout& layout) const;
   // Fails only if the token cannot be read or its content cannot be saved.
   Status ApplyStoredToken(const ProcessPointer& process);
   Task<> Join(ProcessPointer process, DiskPointer disk);

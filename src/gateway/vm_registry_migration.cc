@@ -32,9 +32,14 @@ std::filesystem::path VmRegistry::GetTokenPath(uint32_t process_id) const {
   return relay::GetTokenPath(options_.relay_directory, process_id);
 }
 
-Status VmRegistry::CheckTokenCanArrive(const VmProcess& process, const ExportInfo& info) const {
+bool VmRegistry::HasUnverifiedHandover(const VolumeLayout& layout) const {
+  const Handover handover = layout.settings.handover.value_or(Handover());
+  return handover.is_unverified && handover.destination_name == options_.gateway_name;
+}
+
+Status VmRegistry::CheckTokenCanArrive(const VmProcess& process, const VolumeLayout& layout) const {
   if (!process.file->GetState().is_incoming || UpdateRelayState(process) ||
-      info.unverified_destination_name == options_.gateway_name) {
+      HasUnverifiedHandover(layout)) {
     return {};
   }
   return MakeError(

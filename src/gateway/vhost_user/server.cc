@@ -37,7 +37,7 @@ class Server::Session {
       : server_(server),
         name_(ExportName::Parse(client.export_name).value()),
         client_(std::move(client)),
-        attaches_while_stopped_(server.provider_.AttachesWhileStopped(client_, {})),
+        attaches_while_stopped_(server.provider_.AttachesWhileStopped(client_)),
         device_(std::make_unique<Device>(std::move(socket), name_, std::move(record))),
         handshake_timer_(server.loop_, [this] { HandleMessages(); }),
         removal_timer_(server.loop_, [&server, id] { server.sessions_.erase(id); }) {
@@ -143,7 +143,7 @@ class Server::Session {
     const bool has_device = device_->HasStartedHandshake() && info.size_bytes != 0;
     if (std::exchange(has_device_, has_device) || !has_device) return {};
     Status status = server_.provider_.AddDevice(client_, info);
-    attaches_while_stopped_ = server_.provider_.AttachesWhileStopped(client_, info);
+    attaches_while_stopped_ = server_.provider_.AttachesWhileStopped(client_);
     return status;
   }
 

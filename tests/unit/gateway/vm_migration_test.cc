@@ -45,6 +45,13 @@ TEST_F(VmMigrationTest, VhostUserDiskIsServedOnlyAfterLoad) {
   EXPECT_TRUE(simulation.RunTask(registry->Open(MakeDevice(3))));
 }
 
+TEST_F(VmMigrationTest, VhostUserDestinationNeedsNoCatalogAfterItsHandshake) {
+  AddDevice(3);
+  key_value_store.SetFaults({.is_partitioned = true});
+  EXPECT_TRUE(Load(3, Save(1).value()));
+  EXPECT_TRUE(simulation.RunTask(registry->Open(MakeDevice(3))));
+}
+
 TEST_F(VmMigrationTest, OutdatedTokenFailsLoad) {
   const std::string token = Save(1).value();
   ReplaceVersion();
