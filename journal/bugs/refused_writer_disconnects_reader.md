@@ -1,6 +1,10 @@
 # A plain writer that a handover refuses disconnects the plain readers
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** An open handover no longer refuses a plain writer, because a saved guest carries its volume's version
+([design](../guest-versions.md)). Tested by `test_open_handover_admits_plain_readers_and_writers_at_its_source` in
+`tests/cluster/test_plain_client_handover.py`. The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested the store.
 
