@@ -1,6 +1,10 @@
 # A guest that has lost pages in a migration keeps its NBD disks
 
-Status: partly fixed
+Status: fixed
+
+**Resolution.** A migration or save of a guest whose memory or queues may be incomplete now fails while its source still runs
+([design](../guest-versions.md)). Tested by `test_lost_pages_reach_no_nbd_disk` in `tests/cluster/test_vm_migration_faults.py`.
+The rest of this file describes the earlier design and its tests.
 
 Found by a model that tested clients.
 

@@ -105,6 +105,7 @@ def test_lost_pages_reach_no_nbd_disk(cluster, hosts, create_volume, directory, 
     start_gateway(hosts, source)
     assert_source_runs_on(source, destination)
 
+    source.start_driver()  # Until then the gateway has not seen the queues stop.
     destination = hosts.migrate_vm(source)
     pattern = ord(destination.get_buffer_character(read))
     assert destination.run_qemu_io(node_name, f"write -q -P {pattern} 0 4k") == ""
