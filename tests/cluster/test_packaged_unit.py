@@ -23,12 +23,8 @@ exit 0
 
 FIRST_PID, SECOND_PID = 1000, 2000
 # Without fstatfs the gateway cannot recognize pidfs, as on Linux before 6.9.
-UNIT_SETTINGS = {
-    "packaged": "",
-    "hidden": "ProtectProc=invisible",
-    "no_pidfs": "SystemCallFilter=~fstatfs",
-    "hidden_no_pidfs": "ProtectProc=invisible\nSystemCallFilter=~fstatfs",
-}
+UNIT_SETTINGS = {"packaged": "", "no_pidfs": "SystemCallFilter=~fstatfs"}
+HIDDEN_VM_REASON = "cannot identify this VM"
 
 
 @pytest.fixture
@@ -139,10 +135,10 @@ class VmHost:
         self.wait_for_attachment(process_id)
         return guest
 
-    def assert_refused(self, arguments, process_id):
+    def assert_refused(self, arguments, process_id, reason=f"process {FIRST_PID}"):
         result = run_command(*self._hypervisor.get_qemu_prefix(process_id), "qemu-system-x86_64",
                              "-nodefaults", "-display", "none", *arguments, check=False)
-        assert result.returncode == 1 and f"process {FIRST_PID}" in result.stderr, result.stderr
+        assert result.returncode == 1 and reason in result.stderr, result.stderr
 
     def kill_guest(self, guest, process_id):
         guest.close()
@@ -155,6 +151,12 @@ class VmHost:
 
     def control_gateway(self, action):
         self._hypervisor.run("systemctl", action, GATEWAY_UNIT)
+
+    def set_processes_hidden(self, is_hidden):
+        """From its next start, the gateway cannot see the VMs in /proc, and refuses new ones."""
+        self._hypervisor.override_gateway_unit(
+            "hidden", "[Service]\nProtectProc=invisible" if is_hidden else "[Service]")
+        self._hypervisor.run("systemctl", "daemon-reload")
 
     def get_attached_process_id(self):
         return next((holder["process_id"] for holder in self._volume.get_info()["holders"]), None)
@@ -181,17 +183,21 @@ def read_sector(guest):
     return guest.run("dd if=/dev/vda count=1 iflag=direct status=none | head -1").strip()
 
 
-@pytest.mark.parametrize("front_end, unit_settings", [
-    ("vhost-user", "packaged"), ("vhost-user", "hidden_no_pidfs"), ("nbd", "hidden"),
-    ("nbd", "no_pidfs")])
-def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(new_cluster, hypervisor,
-                                                                      vm_host, front_end):
+@pytest.mark.parametrize("front_end, unit_settings, is_hidden", [
+    ("vhost-user", "packaged", False), ("vhost-user", "no_pidfs", True), ("nbd", "packaged", True),
+    ("nbd", "no_pidfs", False)])
+def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(
+        new_cluster, hypervisor, vm_host, front_end, is_hidden):
     arguments = hypervisor.get_attach_arguments("volume0", front_end)
     first = vm_host.boot_guest(arguments, FIRST_PID)
     write_sector(first, "before")
     hypervisor.run("sh", "-c", f"kill -STOP {FIRST_PID}")
+    vm_host.set_processes_hidden(is_hidden)
     vm_host.control_gateway("restart")
-    if front_end == "nbd":
+    if is_hidden:
+        vm_host.assert_refused(arguments, SECOND_PID, reason="")
+        assert HIDDEN_VM_REASON in new_cluster.read_log("gateway0")
+    elif front_end == "nbd":
         vm_host.assert_refused(arguments, SECOND_PID)
     else:
         second = vm_host.start_guest(arguments, SECOND_PID)
@@ -203,7 +209,7 @@ def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(new_cluste
     write_sector(first, "after")
     first.assert_no_io_errors()
 
-    if front_end == "vhost-user":
+    if front_end == "vhost-user" and not is_hidden:
         second.close()
     vm_host.kill_guest(first, FIRST_PID)
     vm_host.wait_for_attachment(None)
@@ -238,7 +244,7 @@ def test_process_with_a_reused_id_is_not_the_vm(new_cluster, hypervisor, vm_host
     vm_host.wait_for_attachment(None)
 
 
-@pytest.mark.parametrize("unit_settings", ["hidden_no_pidfs"])
+@pytest.mark.parametrize("unit_settings", ["no_pidfs"])
 def test_only_a_reboot_proves_the_exit_of_a_hidden_vm_whose_id_is_reused(new_cluster, hypervisor,
                                                                          vm_host):
     arguments = hypervisor.get_attach_arguments("volume0", "nbd")
@@ -246,14 +252,17 @@ def test_only_a_reboot_proves_the_exit_of_a_hidden_vm_whose_id_is_reused(new_clu
     vm_host.control_gateway("stop")
     vm_host.kill_guest(guest, FIRST_PID)
     vm_host.reuse_process_id(FIRST_PID)
+    vm_host.set_processes_hidden(True)
     vm_host.control_gateway("start")
-    vm_host.assert_refused(arguments, SECOND_PID)
+    vm_host.assert_refused(arguments, SECOND_PID, HIDDEN_VM_REASON)
     assert vm_host.get_attached_process_id() == FIRST_PID
 
     vm_host.control_gateway("stop")
     hypervisor.change_boot_id()
     vm_host.control_gateway("start")
     vm_host.wait_for_attachment(None)
+    vm_host.set_processes_hidden(False)
+    vm_host.control_gateway("restart")
     vm_host.boot_guest(arguments, SECOND_PID)
 
 

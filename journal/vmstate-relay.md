@@ -1,0 +1,20 @@
+# The relay between QEMU and the gateway
+
+QEMU's `dbus-vmstate` object carries a guest's [versions](guest-versions.md). It connects to its bus once and never again, and a gateway
+must be free to restart. So `walbd vmstate-relay` is the bus, and asks the gateway at each call.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The bus | An sd-bus server with one thread for each QEMU, which also answers the six calls that GDBus sends to a bus | `dbus-daemon`: one more service and policy for each host |
+| The unit's user | `walbd` with `CAP_DAC_OVERRIDE` and `CAP_CHOWN`, and empty mounts over `/etc`, `/run` and `/var`. Each file gets the directory's owner. | The gateway's user: hosts with libvirt override that to QEMU's, so their upgrade would need a second override. Root: every local user can send it messages. |
+| A restart of the relay | `status` lists the VMs, and `domain enable-vmstate` reconnects one | systemd's descriptor store: sd-bus has no call that adopts a connection after its authentication |
+| The destination's `GetAll` | Answered without the gateway if the command line has `-incoming` and the object, and the process has not called `Load` | `-incoming` alone: a VM that migrated before it got the object has that argument for life, and its next `GetAll` must be checked |
+| `GetAll` while the source's gateway is down | The gateway's copy of the token, only if its socket refuses connections before and after the read | The copy after a timeout: a paused gateway would resume, and write under the saved version |
+| A running libvirt domain | `object-add`, and a marker in its live metadata, from which the hook adds the object at a destination | A hook that always adds it: with the object at the destination only, a migration completes unchecked |
+| The XML | pugixml | Text substitution: a domain may already have a `<qemu:commandline>`, under any prefix |
+
+The first libvirt test of post-copy used `--postcopy-after-precopy` with a downtime limit of 5 s, so nothing showed that it had left pre-copy.
+It now limits the bandwidth, switches by a timeout, and checks libvirt's count of post-copy requests. That QEMU runs as root, because
+`vm.unprivileged_userfaultfd` is 0 by default.
+
+Not tried: KVM, enforcing AppArmor, SELinux, and libvirt with QEMU 10.
