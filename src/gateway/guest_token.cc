@@ -41,6 +41,26 @@ Status ApplyToBootedHolder(DiskState& disk, const DiskState* source) {
                    disk.name.volume_name);
 }
 
+// Returns a disk that the guest has used and the process has not opened, or null.
+const DiskState* FindUnopenedDisk(const ProcessState& token, const ProcessState& state) {
+  const auto disk = std::ranges::find_if(token.disks, [&](const DiskState& candidate) {
+    return candidate.plug_state == PlugState::kPlugged && candidate.HasUsedVolume() &&
+           FindSourceDisk(state, candidate.name) == nullptr;
+  });
+  return disk != token.disks.end() ? &*disk : nullptr;
+}
+
+// The token lacks `disk`, and no block migration has written it. So it does not have the content of
+// `unopened_disk`, which it may stand for.
+Status RefuseEmptyReplacement(DiskState& disk, const DiskState& unopened_disk) {
+  disk.plug_state = PlugState::kLeaving;
+  disk.origin = GuestOrigin::kLost;
+  return MakeError(ErrorCode::kPermissionDenied,
+                   "the migrated or restored guest has used '{}', but this process has another "
+                   "volume, '{}'; boot the guest again",
+                   unopened_disk.name.Format(), disk.name.Format());
+}
+
 Status ApplyToDisk(DiskState& disk, const DiskState* source, bool is_incoming) {
   if (disk.origin == GuestOrigin::kKnown && disk.HasUsedVolume()) {
     if (!is_incoming) return ApplyToBootedHolder(disk, source);
@@ -72,7 +92,8 @@ Status CheckGuestIsComplete(const ProcessState& state) {
     if (device.has_running_queues) {
       return MakeError(ErrorCode::kConflict,
                        "QEMU has not stopped the queues of the vhost-user disk {} at the gateway, "
-                       "so the guest's memory may be incomplete; resume the VM and try again. If "
+                       "so the guest's memory may be incomplete; let the guest run its driver, and "
+                       "try again. If "
                        "the disk was removed while the gateway was down, add and remove it again",
                        name);
     }
@@ -99,10 +120,15 @@ std::string MakeToken(const ProcessState& state) {
 
 Status ApplyToken(ProcessState& state, std::string_view token) {
   const ProcessState source = DecodeProcessState(token).value_or(ProcessState());
+  const DiskState* unopened_disk = state.is_incoming ? FindUnopenedDisk(source, state) : nullptr;
   Status status;
   for (DiskState& disk : state.disks) {
     if (disk.plug_state != PlugState::kPlugged) continue;
-    Status applied = ApplyToDisk(disk, FindSourceDisk(source, disk.name), state.is_incoming);
+    const DiskState* source_disk = FindSourceDisk(source, disk.name);
+    Status applied = source_disk == nullptr && unopened_disk != nullptr &&
+                             std::ranges::all_of(disk.guest.versions, &VolumeVersion::IsUnwritten)
+                         ? RefuseEmptyReplacement(disk, *unopened_disk)
+                         : ApplyToDisk(disk, source_disk, state.is_incoming);
     if (status) status = std::move(applied);
   }
   state.is_incoming = false;

@@ -160,6 +160,14 @@ Result<VmRegistry::DiskPointer> VmRegistry::PlugDisk(VmProcess& process, const E
   DiskPointer replaced_disk;
   for (const DiskPointer& other : process.disks) {
     const DiskState state = other->saved->GetState();
+    // A socket's path without the id is a link, which may lead to a new volume at a reconnect.
+    if (client.is_vhost_user && state.is_vhost_user && state.plug_state == PlugState::kPlugged &&
+        state.name.volume_name == name.volume_name) {
+      if (const Status same = CheckVolumeId(info.layout, state.name.volume_id); !same) {
+        other->refusal = same.error().message;
+        return MakeError(ErrorCode::kConflict, "{}", other->refusal);
+      }
+    }
     if (other == disk || state.name.volume_id != name.volume_id ||
         state.plug_state == PlugState::kUnplugged) {
       continue;

@@ -71,7 +71,7 @@ Status VmRegistry::ApplyStoredToken(const ProcessPointer& process) {
     update_timer_.Defer();
     for (const DiskPointer& disk : process->disks) {
       const DiskState state = disk->saved->GetState();
-      if (state.plug_state != PlugState::kPlugged) continue;
+      if (FindDisk(previous_state, state.name)->plug_state != PlugState::kPlugged) continue;
       if (previous_state.is_incoming || state != *FindDisk(previous_state, state.name)) {
         join_tasks_.Spawn(Join(process, disk));
       }
@@ -88,7 +88,8 @@ Task<> VmRegistry::Join(ProcessPointer process, DiskPointer disk) {
   ++process->running_join_count;
   Status status = co_await router_.LoadGuest(state.name.volume_name, disk->saved->GetSessionKey());
   // A guest that has never used the volume may be a second VM that waits for it.
-  const bool needs_volume = state.HasUsedVolume() || state.origin == GuestOrigin::kIncoming;
+  const bool needs_volume = state.plug_state == PlugState::kPlugged &&
+                            (state.HasUsedVolume() || state.origin == GuestOrigin::kIncoming);
   if (status && needs_volume) {
     Result<VolumeLayout> layout = disk->layout.value_or(VolumeLayout());
     if (!disk->layout) layout = co_await router_.LookUpLayout(state.name);

@@ -52,6 +52,14 @@ TEST_F(VmMigrationTest, VhostUserDestinationNeedsNoCatalogAfterItsHandshake) {
   EXPECT_TRUE(simulation.RunTask(registry->Open(MakeDevice(3))));
 }
 
+TEST_F(VmMigrationTest, TokenDoesNotReachAnEmptyVolumeInPlaceOfItsOwn) {
+  CreateVolume("other").version = {};
+  const ExportClient device{"other", 3, /*is_vhost_user=*/true};
+  ASSERT_TRUE(registry->AddDevice(device, simulation.RunTask(registry->GetInfo(device)).value()));
+  EXPECT_THAT(Load(3, Save(1).value()).error().message, HasSubstr("another volume"));
+  EXPECT_FALSE(simulation.RunTask(registry->Open(device)));
+}
+
 TEST_F(VmMigrationTest, OutdatedTokenFailsLoad) {
   const std::string token = Save(1).value();
   ReplaceVersion();
