@@ -52,9 +52,11 @@ class HandoverTest : public ScenarioTest {
     scenario.GetNetwork().Isolate(name);
     scenario.RunFor(10s);
     scenario.ReadBlock(destination, 0);
+    // Each command commits an epoch that changes nothing, also beside the maintenance writer.
     for (size_t index = 0; index < maintenance_epoch_count; ++index) {
       ASSERT_TRUE(scenario.GetSimulation().RunTask(
-          CommitOwnershipRecord(scenario.GetAdminAccess(), scenario.GetLayout(volume))));
+          RunOwnershipCommand(scenario.GetAdminAccess(), scenario.GetLayout(volume),
+                              DeleteAttachmentCommand{"absent"})));
     }
     scenario.RunFor(stabilization_time);
     scenario.GetNetwork().HealAll();
