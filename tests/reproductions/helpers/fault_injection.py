@@ -1,4 +1,5 @@
 """Labeled blocks, disk damage and per-process packet filters for a private cluster."""
+from block_search import find_block_copies
 from cluster_harness import *
 
 
@@ -38,21 +39,7 @@ def read_label(cluster, volume_name, block_index, timeout, gateway="gateway0"):
 
 def find_block_offsets(image_path, label):
     """Returns the offset of each block of the file that equals make_block(label)."""
-    offsets, expected, offset = [], make_block(label), 0
-    descriptor = os.open(image_path, os.O_RDONLY)
-    try:
-        while True:
-            offset = os.lseek(descriptor, offset, os.SEEK_DATA)
-            chunk = os.pread(descriptor, MIB, offset)
-            offsets += [
-                offset + position
-                for position in range(0, len(chunk), BLOCK_SIZE)
-                if chunk[position : position + BLOCK_SIZE] == expected
-            ]
-            offset += len(chunk)
-    except OSError:
-        os.close(descriptor)
-    return offsets
+    return find_block_copies(image_path, make_block(label))
 
 
 def damage_block(cluster, node, label):

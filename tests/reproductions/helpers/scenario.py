@@ -1,4 +1,5 @@
 """Helpers for scripted fault scenarios. An uncaught exception is a set-up failure: exit code 2."""
+from block_search import find_block_copies
 from harness import *
 import mmap
 import traceback
@@ -46,22 +47,13 @@ def fill_volume(handle, first_block, block_count, label):
 
 def damage_copies(cluster, node, label, byte_count=1):
     """Changes `byte_count` bytes of each block of `node` with `label`. Returns the block count."""
-    damaged_count, expected = 0, make_block(label)
     directory = "backing" if os.path.isdir(cluster.path(node, "backing")) else ""
-    descriptor = os.open(cluster.path(node, directory, "store0.img"), os.O_RDWR)
-    offset = 0
-    try:
-        while True:
-            offset = os.lseek(descriptor, offset, os.SEEK_DATA)
-            chunk = os.pread(descriptor, MIB, offset)
-            for position in range(0, len(chunk), BLOCK):
-                if chunk[position : position + BLOCK] == expected:
-                    os.pwrite(descriptor, b"!" * byte_count, offset + position + 100)
-                    damaged_count += 1
-            offset += len(chunk)
-    except OSError:
-        os.close(descriptor)
-    return damaged_count
+    image_path = cluster.path(node, directory, "store0.img")
+    offsets = find_block_copies(image_path, make_block(label))
+    with open(image_path, "r+b") as file:
+        for offset in offsets:
+            os.pwrite(file.fileno(), b"!" * byte_count, offset + 100)
+    return len(offsets)
 
 
 def copy_disk(cluster, node, destination):
