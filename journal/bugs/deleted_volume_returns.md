@@ -1,6 +1,6 @@
 # A deleted volume came back after etcd had lost its tombstone
 
-Status: fixed, except for a deletion that no store which answers knows
+Status: partly fixed
 
 **Found by** a model that read the code, and in a soak test with restores of etcd.
 

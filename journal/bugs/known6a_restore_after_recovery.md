@@ -1,6 +1,6 @@
 # Discarded replicas served again after a restore of etcd
 
-Status: fixed, except for a restore that no running process can see
+Status: partly fixed
 
 **Found by** a model that checked client histories.
 

@@ -286,7 +286,10 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   status.catalog = std::move(*catalog_status);
   status.kept_replicas = FindKeptReplicas(*records, topology, survey);
   if (!status.kept_replicas.empty()) status.health = std::max(status.health, Health::kDegraded);
-  if (status.nodes.empty()) status.health = Health::kUnavailable;
+  if (status.nodes.empty()) {
+    status.health = Health::kUnavailable;
+    status.warnings.emplace_back("no node is registered; start three, which a volume needs");
+  }
   status.health = std::max(status.health, GetServiceHealth(status));
   co_return status;
 }

@@ -253,4 +253,4 @@ def test_cluster_without_a_node_is_not_healthy(new_cluster):
     new_cluster.configure()
     new_cluster.start("etcd0", "controller0")
     assert new_cluster.get_status()["health"] == "unavailable"
-    assert "No node is registered" in new_cluster.run("status").stdout
+    assert "no node is registered" in new_cluster.run("status").stdout

@@ -119,10 +119,10 @@ def test_catalog_is_rebuilt_after_etcd_has_lost_its_data(cluster, create_volume)
     cluster.wait_until(lambda: get_outcomes("--dry-run") == expected_outcomes,
                        "the nodes have registered again")
     assert cluster.get_status()["volumes"] == []
-    assert get_outcomes() == expected_outcomes
+    # The other two stores have the tombstone of the deleted volume, which a dry run does not read.
+    assert get_outcomes() == ["restored", "restored"]
     cluster.start("controller0")
-    cluster.run("catalog", "rebuild", deleted_id)
-    cluster.run("volume", "delete", f"volume0.{deleted_id}", "--yes")
+    assert "a tombstone" in run_refused(cluster, "catalog", "rebuild", deleted_id).stderr
     assert "Restored 0 of 0" in cluster.run("catalog", "rebuild").stdout
     check_uninterrupted(volumes, loads)
     volumes[0].assert_undamaged()

@@ -29,9 +29,6 @@ std::string DescribeKeptReplica(const KeptReplica& replica) {
 std::vector<Problem> ListCatalogProblems(const ClusterStatus& cluster) {
   const CatalogStatus& catalog = cluster.catalog;
   std::vector<Problem> problems;
-  if (cluster.nodes.empty()) {
-    problems.push_back({"No node is registered", "Start the nodes. A volume needs three."});
-  }
   if (!catalog.is_confirmed) {
     problems.push_back(
         {fmt::format("The catalog is unconfirmed: etcd has lost data or was restored{}{}",

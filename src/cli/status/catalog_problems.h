@@ -6,7 +6,7 @@
 
 namespace walbd {
 
-// Describes `cluster.catalog` and `cluster.kept_replicas`, and a catalog without a node.
+// Describes `cluster.catalog` and `cluster.kept_replicas`.
 std::vector<Problem> ListCatalogProblems(const ClusterStatus& cluster);
 
 // Returns "ID of VOLUME on NODE", and the end of the replica's log.
