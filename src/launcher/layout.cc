@@ -270,7 +270,9 @@ Status CreateMissingDevFiles(const DevLayout& layout, std::vector<fs::path>& cre
   }
   for (uint32_t index = 0; index < layout.gateway_count; ++index) {
     const fs::path directory = layout.directory / GetRelayName(index);
-    if (fs::create_directory(directory)) created_paths.push_back(directory);
+    const Result<bool> is_created = CreatePrivateDirectory(directory);
+    if (!is_created) return std::unexpected(is_created.error());
+    if (*is_created) created_paths.push_back(directory);
   }
   return has_issued ? UpdateCertificateFiles(layout.directory) : Status();
 }
