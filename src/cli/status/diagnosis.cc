@@ -53,7 +53,7 @@ constexpr std::string_view kReplacement =
     "The controller replaces them, which needs space on a node without a replica of the volume.";
 
 // Indexed by ProblemKind.
-constexpr std::array<ProblemText, 19> kProblemTexts{{
+constexpr std::array<ProblemText, std::to_underlying(ProblemKind::kBehind) + 1> kProblemTexts{{
     {"Volumes that have lost two replicas",
      "Restart the node of a failed or unregistered store, or restore a disk. If neither helps, run "
      "`walbd volume "
@@ -71,8 +71,6 @@ constexpr std::array<ProblemText, 19> kProblemTexts{{
      "those writes instead of the later ones, stop the volume's other nodes and run `walbd volume "
      "force-recover NAME`. To discard them, drain the node."},
     {"Replicas that share a node with another of their volume", kReplacement},
-    {"Replicas on stores that have missed the format switch",
-     "They count toward no quorum until their node reaches etcd and their store has space."},
     {"Replicas on failed stores",
      "The controller replaces them if their volumes have a quorum. Otherwise restart the node. "
      "Replace the disk only when no volume is unavailable."},
