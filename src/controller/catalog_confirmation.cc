@@ -245,7 +245,7 @@ std::string DescribeAbsentStores(const CatalogState& state,
   for (const bool includes_gateways : {false, true}) {
     const CatalogEpoch lost = FindLatestLostEpoch(state, includes_gateways);
     if (lost.node_count == 0 || ReplaceEpochNodes(lost, node_names) == lost) continue;
-    causes.push_back(fmt::format("the {} registered nodes are not the {} that the cluster had",
+    causes.push_back(fmt::format("the {} registered nodes differ from the {} that the cluster had",
                                  node_names.size(), lost.node_count));
     break;
   }

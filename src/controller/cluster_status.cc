@@ -197,6 +197,7 @@ Task<Result<CatalogStatus>> ReadCatalogStatus(KeyValueStore& metadata, const Clu
                        .pending_deletions = std::move(*deletions)};
   if (!status.is_confirmed) {
     std::vector<std::string> node_names;
+    node_names.reserve(cluster.nodes.size());
     for (const NodeStatus& node : cluster.nodes) node_names.push_back(node.name);
     status.absent_stores = DescribeAbsentStores(*state, node_names, topology, survey);
   }

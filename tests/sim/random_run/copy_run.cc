@@ -5,6 +5,7 @@
 #include <array>
 #include <vector>
 
+#include "controller/catalog_confirmation.h"
 #include "metadata/registration.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/disk_copies.h"
@@ -44,10 +45,23 @@ class CopyRun {
       (this->*random_.ChooseElement(kSteps))();
     }
     copies_.KeepOnlyHolders();
+    if (cluster_.GetSimulation().GetEventCount("fault.etcd_restored") > 0) IgnoreRemovedNodes();
     CheckConvergence(cluster_);
   }
 
  private:
+  // A lost epoch may list nodes whose stores have been adopted since, which only an operator knows.
+  void IgnoreRemovedNodes() {
+    cluster_.RunFor(15s);
+    cluster_.PollUntil(
+        [this] {
+          return cluster_.GetSimulation()
+              .RunTask(ConfirmCatalog(cluster_.GetAdminAccess(), /*ignores_absent_stores=*/true))
+              .has_value();
+        },
+        kConvergenceTimeout);
+  }
+
   // A new session knows nothing of what the stores have acknowledged to the previous one.
   void AddLoad() {
     for (CheckedVolume* volume : cluster_.GetVolumes()) {

@@ -31,7 +31,8 @@ class CatalogEpochTest : public ScenarioTest {
 
   template <typename Operation, typename... Arguments>
   auto Run(Operation operation, Arguments... arguments) {
-    return scenario_.GetSimulation().RunTask(operation(scenario_.GetAdminAccess(), arguments...));
+    return scenario_.GetSimulation().RunTask(
+        operation(scenario_.GetAdminAccess(), std::move(arguments)...));
   }
 
   void Kill(const std::vector<NodeHost*>& nodes) {
@@ -158,7 +159,7 @@ TEST_P(CatalogEpochTest, LossOfEtcdWaitsForNodesThatItNoLongerLists) {
   ASSERT_TRUE(scenario_.GetSimulation().RunTask(catalog.InitializeCluster(kClusterId)));
   ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions()));
   EXPECT_EQ(FetchStatus().catalog.absent_stores,
-            "the 3 registered nodes are not the 5 that the cluster had");
+            "the 3 registered nodes differ from the 5 that the cluster had");
   Start(spares_);
   EXPECT_TRUE(IsConfirmed());
 }
