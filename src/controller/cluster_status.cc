@@ -194,6 +194,7 @@ Task<Result<CatalogStatus>> ReadCatalogStatus(KeyValueStore& metadata, const Clu
                        .pending_deletions = std::move(*deletions)};
   if (!status.is_confirmed) {
     std::vector<std::string> node_names;
+    node_names.reserve(cluster.nodes.size());
     for (const NodeStatus& node : cluster.nodes) node_names.push_back(node.name);
     status.absent_stores = DescribeAbsentStores(*state, node_names, topology, survey);
   }
@@ -283,7 +284,10 @@ Task<Result<ClusterStatus>> GetClusterStatus(ClusterAccess cluster) {
   status.catalog = std::move(*catalog_status);
   status.kept_replicas = FindKeptReplicas(*records, topology, survey);
   if (!status.kept_replicas.empty()) status.health = std::max(status.health, Health::kDegraded);
-  if (status.nodes.empty()) status.health = Health::kUnavailable;
+  if (status.nodes.empty()) {
+    status.health = Health::kUnavailable;
+    status.warnings.emplace_back("no node is registered; start three, which a volume needs");
+  }
   status.health = std::max(status.health, GetServiceHealth(status));
   co_return status;
 }

@@ -32,9 +32,14 @@ std::filesystem::path VmRegistry::GetTokenPath(uint32_t process_id) const {
   return relay::GetTokenPath(options_.relay_directory, process_id);
 }
 
-Status VmRegistry::CheckTokenCanArrive(const VmProcess& process, const ExportInfo& info) const {
+bool VmRegistry::HasUnverifiedHandover(const VolumeLayout& layout) const {
+  const Handover handover = layout.settings.handover.value_or(Handover());
+  return handover.is_unverified && handover.destination_name == options_.gateway_name;
+}
+
+Status VmRegistry::CheckTokenCanArrive(const VmProcess& process, const VolumeLayout& layout) const {
   if (!process.file->GetState().is_incoming || UpdateRelayState(process) ||
-      info.unverified_destination_name == options_.gateway_name) {
+      HasUnverifiedHandover(layout)) {
     return {};
   }
   return MakeError(
@@ -66,7 +71,7 @@ Status VmRegistry::ApplyStoredToken(const ProcessPointer& process) {
     update_timer_.Defer();
     for (const DiskPointer& disk : process->disks) {
       const DiskState state = disk->saved->GetState();
-      if (state.plug_state != PlugState::kPlugged) continue;
+      if (FindDisk(previous_state, state.name)->plug_state != PlugState::kPlugged) continue;
       if (previous_state.is_incoming || state != *FindDisk(previous_state, state.name)) {
         join_tasks_.Spawn(Join(process, disk));
       }
@@ -83,7 +88,8 @@ Task<> VmRegistry::Join(ProcessPointer process, DiskPointer disk) {
   ++process->running_join_count;
   Status status = co_await router_.LoadGuest(state.name.volume_name, disk->saved->GetSessionKey());
   // A guest that has never used the volume may be a second VM that waits for it.
-  const bool needs_volume = state.HasUsedVolume() || state.origin == GuestOrigin::kIncoming;
+  const bool needs_volume = state.plug_state == PlugState::kPlugged &&
+                            (state.HasUsedVolume() || state.origin == GuestOrigin::kIncoming);
   if (status && needs_volume) {
     Result<VolumeLayout> layout = disk->layout.value_or(VolumeLayout());
     if (!disk->layout) layout = co_await router_.LookUpLayout(state.name);

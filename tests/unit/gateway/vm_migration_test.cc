@@ -45,6 +45,21 @@ TEST_F(VmMigrationTest, VhostUserDiskIsServedOnlyAfterLoad) {
   EXPECT_TRUE(simulation.RunTask(registry->Open(MakeDevice(3))));
 }
 
+TEST_F(VmMigrationTest, VhostUserDestinationNeedsNoCatalogAfterItsHandshake) {
+  AddDevice(3);
+  key_value_store.SetFaults({.is_partitioned = true});
+  EXPECT_TRUE(Load(3, Save(1).value()));
+  EXPECT_TRUE(simulation.RunTask(registry->Open(MakeDevice(3))));
+}
+
+TEST_F(VmMigrationTest, TokenDoesNotReachAnEmptyVolumeInPlaceOfItsOwn) {
+  CreateVolume("other").version = {};
+  const ExportClient device{"other", 3, /*is_vhost_user=*/true};
+  ASSERT_TRUE(registry->AddDevice(device, simulation.RunTask(registry->GetInfo(device)).value()));
+  EXPECT_THAT(Load(3, Save(1).value()).error().message, HasSubstr("another volume"));
+  EXPECT_FALSE(simulation.RunTask(registry->Open(device)));
+}
+
 TEST_F(VmMigrationTest, OutdatedTokenFailsLoad) {
   const std::string token = Save(1).value();
   ReplaceVersion();
@@ -82,6 +97,14 @@ TEST_F(VmMigrationTest, TokenThatArrivedDuringAnOutageIsCheckedAtTheFirstOpen) {
   relay_locks.clear();
   RestartRegistry();
   EXPECT_THAT(GetRefusal(3), HasSubstr("outdated"));
+}
+
+TEST_F(VmMigrationTest, IdleGuestJoinsAfterAnOutage) {
+  ASSERT_TRUE(Open(3));
+  StoreToken(3, Save(1).value());
+  RestartRegistry();
+  registry->CollectReport();
+  EXPECT_THAT(ListHolders(), ElementsAre(1, 3));
 }
 
 TEST_F(VmMigrationTest, ReadWaitsForAStoredTokenThatTheGatewayHasNotHandled) {
