@@ -47,6 +47,9 @@ The first two only raise `AttachRequest::committed`, which a replica already com
 unverified. A witness from before a forced recovery is dropped, since that command accepts an older state. The test for it is a step of 1,000
 generations. `HasRecoveryGenerationJump` would miss a second recovery within 11 days.
 
+The first version kept the highest position that it heard of. The simulator then lost a detection: a writer that knew of a lost entry of epoch 1
+took a peer's position of epoch 2 instead, which the rolled-back replica had. A position now yields to one of a later epoch only after its replica has checked it.
+
 Rejected:
 
 - Positions in the marks of every append. That adds about 90 bytes to each, and a replica cannot save them that often.

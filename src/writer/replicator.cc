@@ -165,7 +165,7 @@ void Replicator::ReportActivity(const VolumeActivity& activity) {
 
 void Replicator::OnAttachEvent(MemberSession& member) {
   reads_.OnMemberLost(member);
-  if (witness_.AdoptWitnessOf(member) && attacher_.GetPhase() == Phase::kPromising) {
+  if (witness_.AdoptAnsweredWitnesses() && attacher_.GetPhase() == Phase::kPromising) {
     attacher_.Restart();
   }
   for (const auto& other : members_) other->InvalidateCatchUp();  // Their sources changed.

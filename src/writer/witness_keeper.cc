@@ -14,9 +14,13 @@ void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout) {
   if (slot_) Adopt(slot_->Read());
 }
 
-bool WitnessKeeper::AdoptWitnessOf(const MemberSession& member) {
-  if (const Rejection* rejection = member.GetRejection()) return Adopt(rejection->witness);
-  return member.HasPromised() && Adopt(member.GetPromise().witness);
+bool WitnessKeeper::AdoptAnsweredWitnesses() {
+  bool is_raised = false;
+  for (const auto& member : members_) {
+    if (const Rejection* rejection = member->GetRejection()) is_raised |= Adopt(rejection->witness);
+    if (member->HasPromised()) is_raised |= Adopt(member->GetPromise().witness);
+  }
+  return is_raised;
 }
 
 bool WitnessKeeper::Adopt(const CommitWitness& witness) {
@@ -27,6 +31,12 @@ bool WitnessKeeper::Adopt(const CommitWitness& witness) {
     const auto commit = std::ranges::find(witness.commits, member->GetMember().replica_id,
                                           &MemberCommit::replica_id);
     if (commit == witness.commits.end() || commit->position <= member->GetCommitted()) continue;
+    // A later epoch may have replaced the entry at the earlier position, so the replica checks
+    // that position first.
+    const uint64_t earlier_epoch = member->GetCommitted().epoch;
+    const bool is_checked = member->IsRejectedFor(RejectionReason::kStaleEpoch) ||
+                            member->GetState() == MemberSession::State::kPromised;
+    if (earlier_epoch != 0 && earlier_epoch != commit->position.epoch && !is_checked) continue;
     member->RecordCommit(commit->position);
     is_raised = true;
   }

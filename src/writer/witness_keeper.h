@@ -21,9 +21,9 @@ class WitnessKeeper {
 
   // Call it whenever the members' sessions were created for `layout`, before they attach.
   void OnSessionsCreated(const VolumeLayout& layout);
-  // Adopts the witness in the last answer of `member`. Returns true if that has raised a position,
+  // Adopts the witnesses in the members' last answers. Returns true if that has raised a position,
   // which the promises that were requested earlier do not cover.
-  bool AdoptWitnessOf(const MemberSession& member);
+  bool AdoptAnsweredWitnesses();
   // Call it after MemberSession::RecordCommit, and before the committed writes complete.
   void OnCommit();
   // Call it together with other messages, so that the witness shares their journal batch.

@@ -18,7 +18,8 @@ void WriteWithWitnesses(Scenario& scenario, Client& client) {
 }
 
 TEST_P(CommitWitnessTest, R9LaggingMemberExposesAnImageFromBeforeItsFailure) {
-  Scenario scenario(GetParam(), {.controller_count = 0});
+  Scenario scenario(GetParam());
+  scenario.GetControllers().front().Kill();
   NodeHost& node = scenario.GetNode(kA);
   Client& client = scenario.Attach(kFirstGateway);
   node.SetMetadataFaults({.is_partitioned = true});
@@ -40,8 +41,9 @@ TEST_P(CommitWitnessTest, R9LaggingMemberExposesAnImageFromBeforeItsFailure) {
   Client& reader = scenario.BeginAttach(kSecondGateway);
   scenario.RunFor(30s);
   EXPECT_EQ(scenario.FetchReplicaStatus(kA).value().state, ReplicaState::kSuspect);
+  EXPECT_FALSE(reader.session.IsAttached());
   scenario.StartNodes({kB});
-  scenario.RunFor(5s);
+  scenario.WaitUntilIdle(reader);
   EXPECT_EQ(scenario.ReadBlock(reader, 0), write_id);
 }
 
