@@ -50,6 +50,9 @@ generations. `HasRecoveryGenerationJump` would miss a second recovery within 11 
 The first version kept the highest position that it heard of. The simulator then lost a detection: a writer that knew of a lost entry of epoch 1
 took a peer's position of epoch 2 instead, which the rolled-back replica had. A position now yields to one of a later epoch only after its replica has checked it.
 
+It also made a copy suspect that `node adopt` had fenced, which is a correct lagging voter, and `test_adoption_without_record.py` hung. A witness therefore
+names a member by its replica id and its address.
+
 Rejected:
 
 - Positions in the marks of every append. That adds about 90 bytes to each, and a replica cannot save them that often.

@@ -3,9 +3,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checksum.h"
 #include "protocol/recovery_epoch.h"
 
 namespace walbd {
+namespace {
+
+// A fenced adoption accepts an older copy of a disk, at a new address. A disk that has moved in any
+// other way is unverified. So a witness applies only to the address at which it was taken.
+uint64_t ComputeMemberKey(const Member& member) {
+  const std::string& address = member.store.address;
+  return member.replica_id ^
+         ComputeCrc32c({reinterpret_cast<const uint8_t*>(address.data()), address.size()});
+}
+
+}  // namespace
 
 void WitnessKeeper::OnSessionsCreated(const VolumeLayout& layout) {
   const bool is_first_layout = std::exchange(witness_.generation, layout.generation) == 0;
@@ -28,8 +40,8 @@ bool WitnessKeeper::Adopt(const CommitWitness& witness) {
   if (witness.generation + kGenerationGap <= witness_.generation) return false;
   bool is_raised = false;
   for (const auto& member : members_) {
-    const auto commit = std::ranges::find(witness.commits, member->GetMember().replica_id,
-                                          &MemberCommit::replica_id);
+    const auto commit = std::ranges::find(witness.commits, ComputeMemberKey(member->GetMember()),
+                                          &MemberCommit::member_key);
     if (commit == witness.commits.end() || commit->position <= member->GetCommitted()) continue;
     // A later epoch may have replaced the entry at the earlier position, so the replica checks
     // that position first.
@@ -46,7 +58,7 @@ bool WitnessKeeper::Adopt(const CommitWitness& witness) {
 void WitnessKeeper::CollectCommits() {
   witness_.commits.clear();
   for (const auto& member : members_) {
-    witness_.commits.push_back({member->GetMember().replica_id, member->GetCommitted()});
+    witness_.commits.push_back({ComputeMemberKey(member->GetMember()), member->GetCommitted()});
   }
 }
 

@@ -206,7 +206,9 @@ TEST_F(ControllerTest, MemberThatCannotGrowIsReplaced) {
   AddNodes(4);
   const Member full_member = Create("vm")->members[0];
   GetStore(full_member).SetRequestHook([](const Message& message) -> Status {
-    if (!std::holds_alternative<SetLayoutRequest>(message)) return {};
+    // The store grants the reservation and loses it, as in a restart.
+    const auto* request = std::get_if<SetLayoutRequest>(&message);
+    if (request == nullptr || request->next_size_bytes != 0) return {};
     return MakeError(ErrorCode::kNoSpace, "the store is full");
   });
   ASSERT_TRUE(Await(ResizeVolume(cluster_, "vm", 2 * kGiB)));

@@ -10,7 +10,7 @@ namespace {
 
 class WitnessFileTest : public testing::Test {
  protected:
-  ~WitnessFileTest() override { std::filesystem::remove_all(path_.parent_path()); }
+  void TearDown() override { std::filesystem::remove_all(path_.parent_path()); }
 
   static CommitWitness MakeWitness(uint64_t seq) { return {7, {{11, {2, seq}}, {12, {1, 3}}}}; }
 
