@@ -94,7 +94,7 @@ class Writer : public Volume {
   // Gives an incoming VM its guest's state, which the caller has already saved with origin kKnown.
   // Later requests wait for the join. `on_joined` runs when the VM is a holder, and on_stopped if
   // it is refused. Without a quorum neither runs.
-  virtual void LoadGuest(GuestState /*guest*/, Callback<> /*on_joined*/) {}
+  virtual void LoadGuest(GuestState /*guest*/, Callback<> /*on_joined*/) {}  // NOLINT(*value-param)
   // Returns the state that goes into a migration or a saved state. The next write commits a version
   // that the result does not contain.
   virtual GuestState SaveGuest() { return {}; }

@@ -52,8 +52,8 @@ std::optional<SavedGuest> VirtualMachine::TrySave() {
     return std::nullopt;
   }
   Writer* writer = client_ != nullptr ? client_->session.GetWriter() : nullptr;
-  const SavedGuest guest{writer != nullptr ? writer->SaveGuest() : saved_request_.guest,
-                         volume_.attachments.SaveState(index_), options_.is_read_only};
+  SavedGuest guest{writer != nullptr ? writer->SaveGuest() : saved_request_.guest,
+                   volume_.attachments.SaveState(index_), options_.is_read_only};
   spdlog::info("VM {} of {} is saved as {}", index_, volume_.name, guest.index);
   cluster_.GetSimulation().CountEvent("client.vm_saved");
   return guest;

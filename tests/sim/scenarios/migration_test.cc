@@ -181,7 +181,7 @@ TEST_P(MigrationTest, UnverifiedVmSurvivesAWriteAfterTheSave) {
 
 TEST_P(MigrationTest, P7ReadOnlyVmsShareAVolumeAndKeepWritersOut) {
   StopVm(source);
-  std::vector<VirtualMachine*> readers;
+  std::deque<VirtualMachine*> readers;
   for (size_t index = 0; index < 6; ++index) {
     readers.push_back(&LaunchVm(index % 2, {.is_read_only = true}));
   }
