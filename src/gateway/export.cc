@@ -43,7 +43,7 @@ Export::Export(EventLoop& loop, const WriterFactory& create_writer, MemoryBudget
       create_writer_(create_writer),
       rate_limits_(std::move(rate_limits)),
       layout_(std::move(layout)),
-      clients_(clients),
+      clients_(std::move(clients)),
       callbacks_(std::move(callbacks)),
       meter_(loop, [this](VolumeActivity& activity) { ReportActivity(activity); }),
       memory_(memory_budget),

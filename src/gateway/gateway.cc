@@ -186,8 +186,7 @@ class ThreadedGateway final : public Gateway {
         ::unlink(relay::GetSavedTokenPath(options.relay_directory, process.vm.process_id).c_str());
       }
     }
-    registry_.emplace(loop, *router_, *processes_, std::move(registry_options),
-                      std::move(*content));
+    registry_.emplace(loop, *router_, *processes_, std::move(registry_options), *content);
     relay_server_.emplace(loop, *registry_);
     return {};
   }

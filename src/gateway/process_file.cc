@@ -29,7 +29,7 @@ bool WriteAndExchange(const std::filesystem::path& path, std::string text, bool 
   const std::string spare_path = GetSparePath(path);
   const FileDescriptor file(
       ::open(spare_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, S_IRUSR | S_IWUSR));
-  struct stat spare {};
+  struct stat spare{};
   if (!file.IsValid() || ::fstat(file.Get(), &spare) != 0) return false;
   text.resize(std::max<size_t>(text.size(), spare.st_size), ' ');
   errno = ENOSPC;  // A short write sets no error.

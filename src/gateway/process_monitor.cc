@@ -42,8 +42,8 @@ uint64_t ReadStartTicks(uint32_t process_id) {
 // Returns the inode number of `process` if the kernel gives each process its own, and otherwise
 // the start time. It is 0 if the process is hidden.
 uint64_t ReadToken(const FileDescriptor& process, uint32_t process_id) {
-  struct statfs file_system {};
-  struct stat file {};
+  struct statfs file_system{};
+  struct stat file{};
   if (::fstatfs(process.Get(), &file_system) == 0 && file_system.f_type == kPidFileSystemMagic) {
     return ::fstat(process.Get(), &file) == 0 ? file.st_ino : 0;
   }
@@ -59,7 +59,7 @@ class LinuxProcessMonitor final : public ProcessMonitor {
  public:
   explicit LinuxProcessMonitor(UringLoop& loop) : loop_(loop) {
     // A process id has a meaning only in its namespace, so each counts as a host of its own.
-    struct stat pid_namespace {};
+    struct stat pid_namespace{};
     const bool has_namespace = ::stat("/proc/self/ns/pid", &pid_namespace) == 0;
     const uint64_t boot_id = ReadBootId();
     const uint64_t host_id = ReadHostId();

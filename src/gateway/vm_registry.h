@@ -40,7 +40,7 @@ class VmRegistry final : public ExportProvider {
 
   // `router` and `monitor` outlive the registry. `content` is that of `options.directory`.
   VmRegistry(EventLoop& loop, ExportRouter& router, ProcessMonitor& monitor, Options options,
-             ProcessDirectory content);
+             const ProcessDirectory& content);
 
   Task<Result<std::vector<std::string>>> ListNames() override { return router_.ListNames(); }
   Task<Result<ExportInfo>> GetInfo(ExportClient client) override;
@@ -75,7 +75,7 @@ class VmRegistry final : public ExportProvider {
   DiskPointer FindVmDisk(const ExportClient& client) const;
   // Adds the process if it is new, and applies its stored token.
   Result<ProcessPointer> OpenProcess(uint32_t process_id);
-  ProcessPointer AddProcess(ProcessState state);
+  ProcessPointer AddProcess(const ProcessState& state);
   // Returns the disk `name`, which has a volume id, as the one kPlugged disk of its volume.
   Result<DiskPointer> PlugDisk(VmProcess& process, const ExportClient& client,
                                const ExportName& name, const ExportInfo& info);

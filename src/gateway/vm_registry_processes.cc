@@ -24,7 +24,7 @@ std::unexpected<Error> RefuseUnidentifiedVm(const Error& error) {
 }  // namespace
 
 VmRegistry::VmRegistry(EventLoop& loop, ExportRouter& router, ProcessMonitor& monitor,
-                       Options options, ProcessDirectory content)
+                       Options options, const ProcessDirectory& content)
     : loop_(loop),
       router_(router),
       monitor_(monitor),
@@ -65,7 +65,7 @@ Result<VmRegistry::ProcessPointer> VmRegistry::OpenProcess(uint32_t process_id) 
   return process;
 }
 
-VmRegistry::ProcessPointer VmRegistry::AddProcess(ProcessState state) {
+VmRegistry::ProcessPointer VmRegistry::AddProcess(const ProcessState& state) {
   const VmIdentity vm = state.vm;
   const bool has_token_copy = !options_.relay_directory.empty() && !monitor_.HasExited(vm);
   auto file = std::make_shared<ProcessFile>(

@@ -57,6 +57,7 @@ class VmRegistryFixture : public GatewayFixture {
   std::vector<uint32_t> ListHolders(Duration delay = 1s) {
     simulation.RunFor(delay);
     std::vector<uint32_t> process_ids;
+    process_ids.reserve(disk.holders.size());
     for (const auto& [process_id, attachment_id] : disk.holders) process_ids.push_back(process_id);
     return process_ids;
   }
