@@ -149,7 +149,7 @@ Task<Status> Benchmark::Open() {
   if (!file) co_return std::unexpected(file.error());
   auto device = std::make_unique<FilteredDevice>(
       loop_, std::move(*file), superblock_.GetExtentOffset(0), mode_, read_bytes_);
-  const StoreOptions store_options;
+  const StoreOptions store_options{.min_format_version = kFormatVersion};
   Result<std::unique_ptr<Store>> store =
       co_await Store::Open(loop_, std::move(device), store_options);
   if (!store) co_return std::unexpected(store.error());

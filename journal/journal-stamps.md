@@ -41,6 +41,14 @@ The sizes are computed, not measured. Only option 6 was built.
 A payload is now hashed and then copied once into the batch's buffer, which replaces the XOR. The stamps touch 8 of every 512 bytes. The copy can go when a
 payload arrives in a buffer that nothing else reads during the write.
 
+Measured with `walbd_store_bench /dev/shm/store --replicas 4 --replica-size 8M --journal-size 64M --write-size 256M --batch-entries N`, in three alternating runs on a
+32-core machine with a load average near 90, so the CPU times are rough. Format version 1 has neither parity nor stamps. Version 3 was not measured.
+
+| N | Journal bytes per byte: version 1 | Version 4 | CPU µs per block: version 1 | Version 4 |
+|--:|--:|--:|--:|--:|
+| 1 | 2.000 | 1.125 | 9.5, 9.6, 9.8 | 7.7, 8.4, 8.4 |
+| 64 | 1.016 | 1.037 | 4.7, 4.9, 4.8 | 4.8, 4.6, 5.6 |
+
 ## Sector size
 
 A 512-byte write to a drive with 4 KiB physical sectors rewrites its neighbors, which may hold an acknowledged batch, and a power cut can then destroy them. A file system
