@@ -20,8 +20,9 @@ constexpr int kMaxConfirmationRounds = 6;
 constexpr int kMaxTransitionRounds = 2;
 constexpr Duration kConfirmationBackoff = 40ms;
 
-// The highest commit seq that any replica reported, by volume id.
-using CommitSeqs = absl::flat_hash_map<uint64_t, uint64_t>;
+// The highest commit seq that any replica reported, by volume id and promised epoch. A replica that
+// a forced recovery has kept has an earlier epoch, and its seqs are those of another log.
+using CommitSeqs = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint64_t>;
 
 void VisitReplicas(Survey& survey, auto visit) {
   for (auto& [store_id, reply] : survey.replies) {
@@ -37,7 +38,7 @@ const ReplicaStatus* FindReplicaInReply(const GetStatusReply& reply, uint64_t re
 }
 
 bool IsLaggingFollower(const ReplicaStatus& replica, const CommitSeqs& commit_seqs) {
-  const auto commit_seq = commit_seqs.find(replica.volume_id);
+  const auto commit_seq = commit_seqs.find(std::pair(replica.volume_id, replica.promised_epoch));
   return replica.state == ReplicaState::kFollowing && commit_seq != commit_seqs.end() &&
          replica.last_position.seq < commit_seq->second;
 }
@@ -208,7 +209,7 @@ Task<Survey> SurveyStores(StoreClient& client, const Topology& topology, SurveyR
 Task<> ConfirmFollowers(StoreClient& client, const Topology& topology, Survey& survey) {
   CommitSeqs commit_seqs;
   VisitReplicas(survey, [&](uint64_t /*store_id*/, const ReplicaStatus& replica) {
-    uint64_t& commit_seq = commit_seqs[replica.volume_id];
+    uint64_t& commit_seq = commit_seqs[{replica.volume_id, replica.promised_epoch}];
     commit_seq = std::max(commit_seq, replica.commit_seq);
   });
   int transition_round_count = 0;  // A detach may first show in any round.

@@ -156,23 +156,24 @@ TEST(RandomRunTest, SeedsThatHaveFailedPass) {
       14695, 15792, 18623, 19340, 28112,  // Recovery went back to a checkpoint before a damaged
                                           // one.
       76433,                              // Two probing sessions each kept one claim.
-      79239,        // The last good copy of a block was replaced while its node was down.
-      102194,       // A restore of etcd left a working store marked as failed.
-      107295,       // A forced recovery reused an epoch.
-      421400,       // A handover's destination read an older version from a resent write.
-      1705721,      // A resize that a restore of etcd had undone reported success.
-      1885971,      // A release ended on its own uncommitted record.
-      7103,         // The end of a handover removed the grant of a later VM.
-      7157,         // A handover that a restore of etcd had hidden returned after its end.
-      6744, 28255,  // Replicas with a conflicting layout confirmed the end of a grant.
-      1726043,      // A restored backup had the lease of a node without its record.
-      1768475,      // The same, for every node.
-      1855799,      // A restore of etcd reopened the handover of a volume that was then lost.
-      2174271,      // The survivor of a forced recovery had a completed handover that was open.
-      2428058,      // A forced detach relied on the epoch of a client that never started it.
-      2196789,      // A session kept its claims while the replicas ignored its record.
-      2628037,      // A cancelled handover ended the grant of a VM that had just attached.
-      2719621,      // A later VM completed the handover that a forced recovery had reopened.
+      79239,           // The last good copy of a block was replaced while its node was down.
+      102194,          // A restore of etcd left a working store marked as failed.
+      107295,          // A forced recovery reused an epoch.
+      421400,          // A handover's destination read an older version from a resent write.
+      1705721,         // A resize that a restore of etcd had undone reported success.
+      1885971,         // A release ended on its own uncommitted record.
+      7103,            // The end of a handover removed the grant of a later VM.
+      7157,            // A handover that a restore of etcd had hidden returned after its end.
+      6744, 28255,     // Replicas with a conflicting layout confirmed the end of a grant.
+      1726043,         // A restored backup had the lease of a node without its record.
+      1768475,         // The same, for every node.
+      1855799,         // A restore of etcd reopened the handover of a volume that was then lost.
+      2174271,         // The survivor of a forced recovery had a completed handover that was open.
+      2428058,         // A forced detach relied on the epoch of a client that never started it.
+      2196789,         // A session kept its claims while the replicas ignored its record.
+      2628037,         // A cancelled handover ended the grant of a VM that had just attached.
+      2719621,         // A later VM completed the handover that a forced recovery had reopened.
+      644, 936, 1289,  // A kept replica made the followers of a recovered volume look behind.
   };
   EXPECT_EQ(RunSeeds(regression_seeds).size(), regression_seeds.size());
   // A store left the topology between a repair's assessment and its plan.
