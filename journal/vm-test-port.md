@@ -180,3 +180,18 @@ Four scripts in `tests/reproductions/vm` became cluster tests:
 | `restart_during_pause_breaks_saved_state` | `save_of_a_paused_vm_with_a_running_queue_is_refused` |
 | `restore_without_handover_waits` | `saved_vm_is_restored` |
 | `paused_vm_loses_volume` | `paused_vm_whose_socket_stays_closed_keeps_its_volume` |
+
+## What the ported tests found
+
+| Finding | Outcome |
+|---|---|
+| A saved guest was restored on a new, empty volume with its old volume's name. A running vhost-user VM reached such a volume through the link without an id. | Fixed. The rule that lets a migration copy a disk into an unwritten volume had admitted both. |
+| A vhost-user destination waited for etcd after the switchover. | Fixed |
+| A plain reader in standby read the data of a new writer. | Fixed |
+| A plain NBD client cannot be the source of a migration to a VM. | [Open](bugs/plain_source_cannot_migrate.md) |
+
+Two expectations about QEMU were wrong. After a refusal at the source, QEMU 7.2 does not close the migration's socket, so the destination keeps
+waiting. And QEMU flushes a writable NBD disk before it asks for the token, so an outage of the source's gateway delays that switchover.
+
+With `--migration-count 50` on QEMU 10, four runs (both front ends, trusted and confined gateways) had 156 completed, 25 cancelled and 19 failed
+migrations. None lost a write or gave two writers, and the source ran on after each one that did not complete.

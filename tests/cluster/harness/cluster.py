@@ -27,7 +27,7 @@ class Cluster:
     """Tracks the processes that should be running, and fails a wait if one of them has exited."""
 
     def __init__(self, executable: Path, directory: Path, base_port: int) -> None:
-        self.executable = executable
+        self.executable = self._executable_under_test = executable
         self.directory = directory
         self.base_port = base_port
         # Wrap the commands that start the named processes, and all other commands.
@@ -91,7 +91,9 @@ class Cluster:
                 for path in sorted(self.directory.glob(f"{prefix}[0-9]*"))]
 
     def list_relays(self) -> list[str]:
-        """relayN serves the VMs of gatewayN. An earlier release configures none."""
+        """relayN serves the VMs of gatewayN. The executable of an earlier release knows none."""
+        if self.executable != self._executable_under_test:
+            return []
         return [path.name for path in sorted(self.directory.glob("relay[0-9]*"))]
 
     def start_all(self) -> None:
