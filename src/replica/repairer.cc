@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/block_data.h"
 
@@ -13,17 +14,109 @@ namespace walbd {
 namespace {
 
 constexpr size_t kMaxDamagedBlocks = size_t{1} << 20;
+constexpr uint64_t kSearchBatchBlocks = 64;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 2s;
 
 }  // namespace
+
+Repairer::Repairer(ReplicaCore& core)
+    : core_(core), record_(core.metadata.damage.value_or(DamageRecord())) {
+  const bool may_have_unrecorded_deferral =
+      !core_.metadata.damage && core_.metadata.deferral_position.seq != 0;
+  if (may_have_unrecorded_deferral || !record_.region_indexes.empty()) StartRestore();
+}
+
+void Repairer::StartRestore() {
+  is_restoring_ = true;
+  has_overflowed_ = false;
+  record_tasks_.Spawn(RestoreDamagedBlocks());
+}
+
+Task<> Repairer::RestoreDamagedBlocks() {
+  const DamageRecord record = record_;
+  // Format version 3 has no DamageRecord, but its checksums mark the deferred blocks.
+  if (!core_.metadata.damage && core_.metadata.deferral_position.seq != 0) {
+    co_await SearchBlocks(0, core_.GetBlockCount(), SearchScope::kDeferredBlocks);
+  }
+  for (const uint64_t index : record.region_indexes) {
+    co_await SearchBlocks(index << record.region_shift,
+                          std::min((index + 1) << record.region_shift, core_.GetBlockCount()),
+                          SearchScope::kDamagedBlocks);
+  }
+  is_restoring_ = false;
+  RebuildRecord();
+}
+
+Task<> Repairer::SearchBlocks(uint64_t first_block, uint64_t end_block, SearchScope scope) {
+  while (first_block < end_block) {
+    const uint64_t read_error_count = core_.context.GetStore().GetReadErrorCount();
+    Future<BlockList> listed;
+    core_.log.ListAllocatedBlocks(first_block, end_block, listed.MakeCallback());
+    const BlockList page = co_await listed;
+    first_block = page.end_block;
+    // An unreadable checksum page may hide a deferred block.
+    const bool reads_all_blocks = scope == SearchScope::kDamagedBlocks ||
+                                  core_.context.GetStore().GetReadErrorCount() != read_error_count;
+    const std::vector<uint64_t> blocks = ExpandRanges(page.ranges);
+    for (size_t index = 0; index < blocks.size();) {
+      std::vector<BlockRange> batch;
+      for (const size_t end_index = std::min(index + kSearchBatchBlocks, blocks.size());
+           index < end_index; ++index) {
+        if (reads_all_blocks || core_.IsBlockDeferred(blocks[index])) {
+          AppendBlock(batch, blocks[index]);
+        }
+      }
+      const BlockData data = co_await core_.ReadBlocks(batch);
+      AddDamagedBlocks(batch, data);
+      co_await Sleep(core_.loop, Duration::zero());
+    }
+  }
+}
+
+void Repairer::RebuildRecord() {
+  if (is_restoring_) return;
+  if (has_overflowed_) {
+    if (damaged_blocks_.empty()) StartRestore();
+    return;
+  }
+  record_ = {};
+  for (const uint64_t block : damaged_blocks_) record_.AddBlock(block);
+  StoreRecord();
+}
+
+// The metadata changes at once, so that a resync saves no cursor without the damage below it.
+void Repairer::StoreRecord() {
+  // A first record would state that the search for deferred blocks is complete.
+  if (is_restoring_ && !core_.metadata.damage) return;
+  if (core_.metadata.damage == record_) return;
+  if (core_.context.GetStore().GetFormatVersion() >= kFeatureFormatVersion) {
+    core_.metadata.damage = record_;
+  }
+  if (!std::exchange(is_save_pending_, true)) record_tasks_.Spawn(SaveRecord());
+}
+
+Task<> Repairer::SaveRecord() {
+  co_await Sleep(core_.loop, Duration::zero());  // One journal record covers a batch of blocks.
+  co_await core_.context.GetStore().WaitForFormatVersion(kFeatureFormatVersion);
+  // On a full file system, the rest of the journal is reserved for deletions.
+  while (!core_.log.HasSpaceForAttach()) co_await Sleep(core_.loop, kMaxRetryDelay);
+  is_save_pending_ = false;
+  core_.metadata.damage = record_;
+  core_.SaveMetadata();
+}
 
 void Repairer::AddBlock(uint64_t block) {
   if (damaged_blocks_.empty()) {
     spdlog::warn("volume {}: block {} of replica {:016x} fails its checksum",
                  core_.metadata.layout.name, block, core_.GetReplicaId());
   }
-  if (damaged_blocks_.size() < kMaxDamagedBlocks) damaged_blocks_.insert(block);
+  if (damaged_blocks_.size() < kMaxDamagedBlocks) {
+    damaged_blocks_.insert(block);
+  } else if (!damaged_blocks_.contains(block)) {
+    has_overflowed_ = true;
+  }
+  if (record_.AddBlock(block)) StoreRecord();
   UpdateDeferredState(block);
   Resume();
 }
@@ -90,6 +183,7 @@ Task<std::vector<BlockRange>> Repairer::FindDamagedBlocks(std::vector<BlockRange
     }
     UpdateDeferredState(blocks[index]);
   }
+  if (damaged_blocks_.size() <= DamageRecord::kMaxRegionCount) RebuildRecord();
   co_return damaged_ranges;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -11,11 +12,11 @@
 
 namespace walbd {
 
-// Rewrites a replica's damaged blocks with copies from its peers. It needs no writer. The set of
-// damaged blocks is not persisted: the next read or scrub finds them again.
+// Rewrites a replica's damaged blocks with copies from its peers. It needs no writer. The
+// replica's metadata has a DamageRecord, from which the set of damaged blocks is restored at start.
 class Repairer {
  public:
-  explicit Repairer(ReplicaCore& core) : core_(core) {}
+  explicit Repairer(ReplicaCore& core);
 
   void AddBlock(uint64_t block);
   // Adds the damaged blocks of `data`, which was read from `ranges`.
@@ -25,11 +26,24 @@ class Repairer {
   void Suspend() { tasks_.CancelAll(); }
   void Resume();
 
-  uint64_t CountDamagedBlocks() const { return damaged_blocks_.size(); }
+  // At least 1 until the set is restored, so that the replica does not count as intact meanwhile.
+  uint64_t CountDamagedBlocks() const {
+    return std::max<uint64_t>(damaged_blocks_.size(), is_restoring_ ? 1 : 0);
+  }
   uint64_t CountDeferredBlocks() const { return deferred_blocks_.size(); }
   uint64_t GetRepairedBlockCount() const { return repaired_block_count_; }
 
  private:
+  enum class SearchScope : uint8_t { kDamagedBlocks, kDeferredBlocks };
+
+  void StartRestore();
+  Task<> RestoreDamagedBlocks();
+  // Adds the blocks of `scope` in [first_block, end_block). kDeferredBlocks reads only checksums.
+  Task<> SearchBlocks(uint64_t first_block, uint64_t end_block, SearchScope scope);
+  // Shrinks `record_` to `damaged_blocks_`, unless that set is incomplete.
+  void RebuildRecord();
+  void StoreRecord();
+  Task<> SaveRecord();
   Task<> RepairAll();
   Task<> CopyFromPeer(Member source, std::vector<BlockRange> ranges);
   // Forgets the blocks of `ranges` that are intact, and returns the others.
@@ -40,6 +54,11 @@ class Repairer {
   absl::btree_set<uint64_t> damaged_blocks_;
   absl::btree_set<uint64_t> deferred_blocks_;  // A subset of `damaged_blocks_`.
   uint64_t repaired_block_count_ = 0;
+  DamageRecord record_;
+  bool is_restoring_ = false;
+  bool has_overflowed_ = false;  // `record_` covers blocks that did not fit in `damaged_blocks_`.
+  bool is_save_pending_ = false;
+  TaskGroup record_tasks_;  // They continue during a resync.
   TaskGroup tasks_;
 };
 

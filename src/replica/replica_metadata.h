@@ -7,6 +7,7 @@
 #include "protocol/attachment.h"
 #include "protocol/layout.h"
 #include "protocol/log_entry.h"
+#include "replica/damage_record.h"
 
 namespace walbd {
 
@@ -50,6 +51,9 @@ struct ReplicaMetadata {
   // A committed position that no deferred block is newer than. Writers pass it to every member, so
   // that the one with the intact copies keeps its log up to there even if that log is unproven.
   LogPosition deferral_position;
+  // Covers every block that is known to be damaged or deferred. It is absent until the replica's
+  // first damage or search for deferred blocks at kFeatureFormatVersion.
+  std::optional<DamageRecord> damage;
 
   static void VisitFields(auto& self, auto& visit) {
     visit(self.layout, self.promised_epoch, self.promised_session_id, self.matched_epoch,
@@ -62,6 +66,7 @@ struct ReplicaMetadata {
     visit(3, self.is_diverged);
     visit(4, self.is_unverified);
     visit(20, self.deferral_position);
+    visit(120, self.damage);
   }
 };
 

@@ -333,6 +333,47 @@ TEST_P(ResyncDamageTest, S9StatusCountsADeferredBlockUntilItIsRepaired) {
   EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 0);
 }
 
+// No read and no scrub reaches the block in these tests.
+void ExpectRestartKeepsDamage(ClusterOptions options, uint64_t seed, uint64_t damaged_count_on_a) {
+  options.node.replica.scrub_bytes_per_second = 0;
+  Scenario scenario(seed, options);
+  const uint64_t write_id = DeferBlockOnB(scenario);
+  scenario.GetNode(kA).Kill();
+  scenario.GetNode(kB).Kill();
+  scenario.StartNodes({kA});
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kA).value().damaged_block_count, damaged_count_on_a);
+  scenario.StartNodes({kB});
+  scenario.RunFor(5s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().damaged_block_count, 1);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 1);
+  scenario.StartNodes({kC});
+  Client& client = scenario.Attach(kFirstGateway);  // C needs a writer to commit its last entry.
+  scenario.RunFor(10s);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().damaged_block_count, 0);
+  EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().repaired_block_count, 1);
+  scenario.GetNode(kC).Kill();
+  EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
+}
+
+TEST_P(ResyncDamageTest, S9RestartKeepsDamagedAndDeferredBlocks) {
+  ExpectRestartKeepsDamage({}, GetParam(), 1);
+}
+
+// Format version 3 records no other damage. A controller would raise the version.
+TEST_P(ResyncDamageTest, S9RestartFindsTheDeferredBlocksOfFormatVersion3) {
+  ExpectRestartKeepsDamage(
+      {.initial_format_version = kMinRunningFormatVersion, .controller_count = 0}, GetParam(), 0);
+}
+
+TEST(DamageRecordTest, CoversEveryBlockWithABoundedRegionCount) {
+  constexpr uint64_t kStride = 4'294'967;
+  DamageRecord record;
+  for (uint64_t index = 0; index <= 1000; ++index) record.AddBlock(index * kStride);
+  EXPECT_LE(record.region_indexes.size(), DamageRecord::kMaxRegionCount);
+  for (uint64_t index = 0; index <= 1000; ++index) EXPECT_FALSE(record.AddBlock(index * kStride));
+}
+
 enum class ExtraFault : uint8_t {
   kNone,
   kSecondUnreadableBlock,
