@@ -162,6 +162,11 @@ class QuorumLoss {
         return true;
       }
       error = layout.error();
+      // After an earlier restore of etcd, the command waits for the nodes that stay down.
+      if (error.message.contains("--ignore-absent-stores") &&
+          simulation_.GetEventCount("fault.etcd_restored") > 0) {
+        ConfirmRestoredCatalog(/*has_lost_epoch=*/false);
+      }
       cluster_.RunFor(GenerateLogUniformDuration(random_, 100ms, 8s));
     }
     cluster_.GetChecker().Fail(fmt::format("cannot recover {}: {}", volume.name, error.message));
