@@ -16,6 +16,15 @@ set(CMAKE_CXX_FLAGS_THREADS "-O1 -g1 -DNDEBUG -fsanitize=thread -Wno-tsan")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 # g++ 12 reports false positives for these inside the standard library and Abseil.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-restrict;-Wno-free-nonheap-object>")
+# Paths in __FILE__ and in debug information are relative, so that checkouts share ccache's objects.
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+
+# Parsing headers is half of the time for one source file (journal/test-suite-time.md). So file-local
+# names must be unique within a component.
+set(CMAKE_UNITY_BUILD ON CACHE BOOL "Compile source files in batches")
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 8)
+# g++ takes a source file that a batch includes for a header, in which file-local types would be wrong.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 
 include(CTest)
 include(cmake/components.cmake)
@@ -63,8 +72,6 @@ walbd_add_component(writer walbd_protocol)
 walbd_add_component(controller walbd_metadata walbd_writer)
 
 walbd_add_component(admin walbd_controller)
-# controller/attachment_admin.cc calls admin/settings_update.h.
-target_link_libraries(walbd_controller INTERFACE walbd_admin)
 
 walbd_add_component(node walbd_metadata walbd_replica)
 

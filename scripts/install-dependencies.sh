@@ -8,6 +8,7 @@
 set -euo pipefail
 
 build_packages=(
+  ccache
   cmake
   etcd-server
   g++
@@ -31,6 +32,7 @@ build_packages=(
   liburing-dev
   libxxhash-dev
   libzstd-dev
+  mold
   ninja-build
   nlohmann-json3-dev
   pkg-config

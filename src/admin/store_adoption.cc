@@ -16,7 +16,7 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxConcurrency = 16;
+constexpr size_t kMaxConcurrentAdoptions = 16;
 // Longer than a survey interval, and than an attach waits for a store that restarted uncleanly.
 constexpr Duration kFenceTimeout = 60s;
 constexpr Duration kPollInterval = 100ms;
@@ -149,7 +149,8 @@ Task<Result<std::optional<uint64_t>>> FenceOldHolder(ClusterAccess cluster,
   const IndexedTask fence_volume = [&](size_t index) {
     return AssignResult(FenceVolume(cluster, names[index], adoption.store), results[index]);
   };
-  co_await RunConcurrently(cluster.stores.GetLoop(), names.size(), kMaxConcurrency, fence_volume);
+  co_await RunConcurrently(cluster.stores.GetLoop(), names.size(), kMaxConcurrentAdoptions,
+                           fence_volume);
   for (const Status& result : results) {
     if (!result && !adoption.is_forced) co_return std::unexpected(result.error());
   }

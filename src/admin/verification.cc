@@ -10,9 +10,9 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxConcurrentChunks = 16;
-constexpr Duration kRequestTimeout = 15s;
-constexpr Duration kRetryInterval = 100ms;
+constexpr size_t kMaxConcurrentVerifyChunks = 16;
+constexpr Duration kVerifyRequestTimeout = 15s;
+constexpr Duration kVerifyRetryInterval = 100ms;
 
 struct PendingBlock {
   uint64_t block = 0;
@@ -102,8 +102,8 @@ class Verifier {
     }
     BlockCursor cursor(std::move(ranges), first_block, end_block);
     const IndexedTask run_worker = [&](size_t /*index*/) { return CompareChunks(cursor); };
-    co_await RunConcurrently(client_.GetLoop(), kMaxConcurrentChunks, kMaxConcurrentChunks,
-                             run_worker);
+    co_await RunConcurrently(client_.GetLoop(), kMaxConcurrentVerifyChunks,
+                             kMaxConcurrentVerifyChunks, run_worker);
     co_return end_block;
   }
 
@@ -150,7 +150,7 @@ class Verifier {
     blocks = std::move(undecided_blocks);
     if (!blocks.empty()) client_.GetLoop().CountEvent("controller.verify_reread");
     // The replica repairs a block that it has found damaged.
-    if (has_damage) co_await Sleep(client_.GetLoop(), kRetryInterval);
+    if (has_damage) co_await Sleep(client_.GetLoop(), kVerifyRetryInterval);
   }
 
   void RecordVerdict(uint64_t block, BlockVerdict verdict) {
@@ -179,7 +179,7 @@ class Verifier {
     request.replica_id = member.replica_id;
     const TimePoint deadline = loop.GetTime() + options_.replica_timeout;
     while (status_) {
-      auto reply = co_await client_.Call(member.store, request, kRequestTimeout);
+      auto reply = co_await client_.Call(member.store, request, kVerifyRequestTimeout);
       if (reply) {
         output = std::move(*reply);
         co_return;
@@ -187,7 +187,7 @@ class Verifier {
       if (!IsTransient(reply.error()) || loop.GetTime() >= deadline) {
         Fail(index, reply.error().message);
       }
-      co_await Sleep(loop, kRetryInterval);
+      co_await Sleep(loop, kVerifyRetryInterval);
     }
   }
 
@@ -259,7 +259,7 @@ Task<Result<VolumeInspection>> WaitForCompleteLogs(ClusterAccess cluster, std::s
     if (loop.GetTime() >= deadline) {
       co_return MakeError(ErrorCode::kUnavailable, "cannot verify volume {}: {}", name, problem);
     }
-    co_await Sleep(loop, kRetryInterval);
+    co_await Sleep(loop, kVerifyRetryInterval);
   }
 }
 

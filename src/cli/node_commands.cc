@@ -10,7 +10,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kNodePollInterval = 500ms;
 constexpr size_t kMaxListedBlockers = 10;
 
 struct NodeArguments {
@@ -38,7 +38,7 @@ class Poller {
   // Prints `progress` if it has changed. In a large cluster, pauses as long as an attempt took.
   Task<> Pause(std::string progress) {
     if (progress != std::exchange(progress_, progress)) fmt::print(stderr, "{}\n", progress);
-    co_await Sleep(loop_, std::max(kPollInterval, loop_.GetTime() - attempt_time_));
+    co_await Sleep(loop_, std::max(kNodePollInterval, loop_.GetTime() - attempt_time_));
     attempt_time_ = loop_.GetTime();
   }
 

@@ -108,7 +108,7 @@ class ControllerService final : public Service {
   std::optional<ControllerAccessAgent> access_agent_;
 };
 
-struct NodeArguments {
+struct NodeServerArguments {
   bool volatile_cache = false;
   std::string store_path;
   bool force = false;
@@ -119,7 +119,7 @@ std::unexpected<Error> MakeMissingSectionError(const Config& config, std::string
                    section);
 }
 
-Status RunNode(const Config& config, const NodeArguments& arguments) {
+Status RunNode(const Config& config, const NodeServerArguments& arguments) {
   if (!config.node) return MakeMissingSectionError(config, "node");
   NodeOptions options = *config.node;
   options.volatile_cache = arguments.volatile_cache;
@@ -130,7 +130,7 @@ Status RunNode(const Config& config, const NodeArguments& arguments) {
                    });
 }
 
-Status FormatNodeStore(const Config& config, const NodeArguments& arguments) {
+Status FormatNodeStore(const Config& config, const NodeServerArguments& arguments) {
   if (!config.node) return MakeMissingSectionError(config, "node");
   const auto path =
       std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.store_path));
@@ -192,7 +192,7 @@ Status RemoveController(ClusterClient& client, const RemovalArguments& arguments
 
 void AddServerCommands(CommandLine& command_line) {
   CLI::App& root = command_line.GetRoot();
-  auto arguments = std::make_shared<NodeArguments>();
+  auto arguments = std::make_shared<NodeServerArguments>();
 
   CLI::App& node = *root.add_subcommand("node", "Run a storage node, or manage nodes");
   node.add_flag("--volatile-cache", arguments->volatile_cache,

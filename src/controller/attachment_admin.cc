@@ -4,9 +4,9 @@
 #include <functional>
 #include <utility>
 
-#include "admin/settings_update.h"
 #include "controller/assessment.h"
 #include "controller/grant_settlement.h"
+#include "controller/settings_update.h"
 #include "protocol/attachment_text.h"
 #include "protocol/format_version.h"
 #include "writer/writer.h"

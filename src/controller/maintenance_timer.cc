@@ -9,7 +9,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kPollInterval = 1s;
+constexpr Duration kMaintenancePollInterval = 1s;
 constexpr Duration kRewriteInterval = std::chrono::minutes(5);
 
 struct ObservedKey {
@@ -26,7 +26,7 @@ void MaintenanceTimer::Start() {
 Task<> MaintenanceTimer::Run() {
   EventLoop& loop = metadata_.GetLoop();
   std::map<std::string, ObservedKey> observed_keys;
-  for (;; co_await Sleep(loop, kPollInterval)) {
+  for (;; co_await Sleep(loop, kMaintenancePollInterval)) {
     const Result<RangePage> page = co_await metadata_.ReadPrefix(GetMaintenanceKey(""));
     if (!page) continue;
     if (page->entries.empty()) co_return;

@@ -13,7 +13,7 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxConcurrency = 64;
+constexpr size_t kMaxConcurrentChecks = 64;
 
 struct Candidate {
   const VolumeRecord* record = nullptr;
@@ -53,7 +53,7 @@ Task<Status> DropChangedVolumes(KeyValueStore& metadata, Candidates& candidates)
   const IndexedTask read_record = [&](size_t index) {
     return AssignResult(catalog.GetVolume(listed_records[index]->layout.name), records[index]);
   };
-  co_await RunConcurrently(metadata.GetLoop(), records.size(), kMaxConcurrency, read_record);
+  co_await RunConcurrently(metadata.GetLoop(), records.size(), kMaxConcurrentChecks, read_record);
   for (size_t index = 0; index < records.size(); ++index) {
     const Result<VolumeRecord>& record = records[index];
     if (!record && record.error().code != ErrorCode::kNotFound) {
@@ -145,7 +145,7 @@ Task<std::vector<std::string>> ListUnrecordedVolumesOnStores(StoreClient& client
     const UnrecordedReplica& replica = *newest_replicas[index];
     return AssignResult(FetchLayout(client, replica.member, replica.volume_id), layouts[index]);
   };
-  co_await RunConcurrently(client.GetLoop(), layouts.size(), kMaxConcurrency, fetch_layout);
+  co_await RunConcurrently(client.GetLoop(), layouts.size(), kMaxConcurrentChecks, fetch_layout);
   std::vector<std::string> volume_names;
   for (size_t index = 0; index < layouts.size(); ++index) {
     const uint64_t volume_id = newest_replicas[index]->volume_id;

@@ -21,7 +21,7 @@
 namespace walbd {
 namespace {
 
-constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
+constexpr int kMaxDeletionAttempts = 5;  // The controller changes the record during a replacement.
 constexpr Duration kDetachPollInterval = 50ms;
 
 std::unexpected<Error> MakeChangedError(const std::string& name) {
@@ -267,7 +267,7 @@ Task<Status> DeleteVolume(ClusterAccess cluster, std::string name, DeleteOptions
   const Status is_confirmed =
       co_await RequireConfirmedCatalog(cluster.metadata, "delete volume " + name);
   if (!is_confirmed) co_return is_confirmed;
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0; attempt < kMaxDeletionAttempts; ++attempt) {
     const Result<bool> is_deleted = co_await AttemptDeletion(cluster, name, options);
     if (!is_deleted) co_return std::unexpected(is_deleted.error());
     if (*is_deleted) co_return Status{};

@@ -21,7 +21,7 @@ using vhost_user::FrontEnd;
 
 constexpr Duration kReplyTimeout = 10s;
 // The back end starts on this many requests while the client produces the next.
-constexpr size_t kSendBatchSize = 16;
+constexpr size_t kSubmitBatchSize = 16;
 constexpr uint8_t kStatusUnset = 0xff;
 
 // One slot's guest memory, apart from its data.
@@ -164,7 +164,7 @@ class VhostUserClient final : public BlockClient {
       }
       const uint64_t read_size = *std::exchange(read_sizes_[slot], std::nullopt);
       observer_.OnCompleted(slot, front_end_->GetMemory().subspan(GetDataAddress(slot), read_size));
-      if (unsent_count_ >= kSendBatchSize) SendQueued();
+      if (unsent_count_ >= kSubmitBatchSize) SendQueued();
     }
     SendQueued();
     ::eventfd_write(queue.call.Get(), 1);

@@ -8,7 +8,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kMirrorRetryInterval = 500ms;
 // A watch is silent on a connection that the network has broken. Only a request reveals that.
 constexpr Duration kProbeInterval = 5s;
 
@@ -32,7 +32,7 @@ Task<> CertificateMirror::WaitUntilRead() {
 }
 
 Task<> CertificateMirror::Run() {
-  for (;; co_await Sleep(store_.GetLoop(), kRetryInterval)) {
+  for (;; co_await Sleep(store_.GetLoop(), kMirrorRetryInterval)) {
     const Result<RecordedCertificates> recorded = co_await ReadCertificates(store_);
     if (!recorded) continue;
     Merge(recorded->list);

@@ -9,7 +9,7 @@ namespace walbd {
 namespace {
 
 constexpr Duration kRenewalInterval = kLeaseTimeToLive / 3;
-constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kRegistrationRetryInterval = 500ms;
 
 }  // namespace
 
@@ -87,7 +87,7 @@ Task<> Registration::Run() {
     is_failing = !status;
     if (is_failing) {
       if (status.error().code == ErrorCode::kNotFound) lease_id_ = 0;
-      co_await value_changed_.Wait(kRetryInterval);
+      co_await value_changed_.Wait(kRegistrationRetryInterval);
     } else if (registered_value_ == value_) {
       co_await value_changed_.Wait(kRenewalInterval);
     }

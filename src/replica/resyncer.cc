@@ -11,7 +11,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kResyncRetryDelay = 100ms;
 constexpr Duration kMaxSpaceRetryDelay = 5s;
 constexpr Duration kMaxBlockedRetryDelay = 2s;
 
@@ -93,8 +93,8 @@ Task<> Resyncer::Complete(uint64_t source_replica_id) {
       std::ranges::find(first_peers, source_replica_id, &Member::replica_id) - first_peers.begin();
   LogPosition end_position;
   bool has_lacked_space = false;
-  Backoff space_retry_delay(kRetryDelay, kMaxSpaceRetryDelay);
-  Backoff retry_delay(kRetryDelay, kMaxBlockedRetryDelay);
+  Backoff space_retry_delay(kResyncRetryDelay, kMaxSpaceRetryDelay);
+  Backoff retry_delay(kResyncRetryDelay, kMaxBlockedRetryDelay);
   for (;; ++peer_index) {
     if (core_.log.IsSuspect()) co_return;  // It will be replaced.
     const std::vector<Member> peers = core_.GetPeers();

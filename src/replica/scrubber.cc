@@ -10,7 +10,7 @@
 namespace walbd {
 namespace {
 
-constexpr uint64_t kBatchBlocks = 64;
+constexpr uint64_t kScrubBatchBlocks = 64;
 constexpr Duration kMaxFirstPassDelay = 60s;
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kMaxSaveInterval = 5min;
@@ -23,7 +23,7 @@ Scrubber::Scrubber(EventLoop& loop, Store& store, const ReplicaMap& replicas,
       store_(store),
       replicas_(replicas),
       interval_(std::max<Duration>(options.scrub_interval, 100ms)),
-      limiter_(loop, options.scrub_bytes_per_second, kBatchBlocks * kBlockSize),
+      limiter_(loop, options.scrub_bytes_per_second, kScrubBatchBlocks * kBlockSize),
       next_pass_time_(loop.GetTime() + std::min(interval_, kMaxFirstPassDelay)) {
   if (!Decode(store.GetProperty(StoreProperty::kScrubPosition), start_position_))
     start_position_ = {.replica_id = loop.GenerateRandom()};
@@ -84,7 +84,7 @@ Task<> Scrubber::ScrubReplica(Replica& replica, Position position) {
       for (uint64_t block = range.first; block < range.GetEnd(); ++block) {
         AppendBlock(batch, block);
         const bool is_last = block + 1 == page.ranges.back().GetEnd();
-        if (++batch_block_count < kBatchBlocks && !is_last) continue;
+        if (++batch_block_count < kScrubBatchBlocks && !is_last) continue;
         const BandwidthLimiter::Permit permit =
             co_await limiter_.Acquire(std::exchange(batch_block_count, 0) * kBlockSize);
         const BlockData data = co_await core.ReadBlocks(batch);

@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kMaxSentBlocks = 4096;
 constexpr Duration kMinHedgeDelay = 4ms;
 constexpr Duration kMaxHedgeDelay = 25ms;
-constexpr Duration kMaxRetryDelay = 500ms;
+constexpr Duration kMaxReadRetryDelay = 500ms;
 // How long a member that needed hedging is used only as a last resort.
 constexpr Duration kAvoidancePeriod = 200ms;
 constexpr Duration kServiceTimeLifetime = 1s;
@@ -343,7 +343,7 @@ void ReadDispatcher::Hedge() {
       // Without a quorum, the answer waits for its confirmation indefinitely.
       if (attempt.data && *attempt.data) std::ranges::for_each(**attempt.data, &Buffer::Compact);
       attempt.hedge_time =
-          now + std::clamp(now - attempt.start_time, GetHedgeDelay(), kMaxRetryDelay);
+          now + std::clamp(now - attempt.start_time, GetHedgeDelay(), kMaxReadRetryDelay);
     }
     next_time = std::min(next_time.value_or(attempt.hedge_time), attempt.hedge_time);
   }

@@ -8,7 +8,7 @@
 namespace walbd {
 namespace {
 
-constexpr size_t kMaxListedCount = 20;
+constexpr size_t kMaxListedProcessCount = 20;
 
 std::vector<std::string> ListWaitingFeatures(const FormatStatus& status) {
   if (status.cluster.format_version >= kFeatureFormatVersion) return {};
@@ -33,10 +33,10 @@ std::vector<std::string> ListOutdatedProcesses(const FormatStatus& status) {
 }
 
 std::string JoinFirst(std::vector<std::string> items, const std::string& separator) {
-  if (items.size() > kMaxListedCount) {
-    items[kMaxListedCount] =
-        fmt::format("and {} more: see `walbd status --json`", items.size() - kMaxListedCount);
-    items.resize(kMaxListedCount + 1);
+  if (items.size() > kMaxListedProcessCount) {
+    items[kMaxListedProcessCount] = fmt::format("and {} more: see `walbd status --json`",
+                                                items.size() - kMaxListedProcessCount);
+    items.resize(kMaxListedProcessCount + 1);
   }
   return absl::StrJoin(items, separator);
 }

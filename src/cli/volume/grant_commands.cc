@@ -6,13 +6,13 @@
 #include <optional>
 #include <vector>
 
-#include "admin/settings_update.h"
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
 #include "controller/attachment_admin.h"
 #include "controller/grant_settlement.h"
+#include "controller/settings_update.h"
 #include "metadata/gateway_certificates.h"
 #include "metadata/keys.h"
 

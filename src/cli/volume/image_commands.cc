@@ -1,6 +1,5 @@
 #include <chrono>
 
-#include "admin/settings_update.h"
 #include "cli/cluster_command.h"
 #include "cli/status/visible_status.h"
 #include "cli/volume/commands.h"
@@ -9,6 +8,7 @@
 #include "cli/volume/interruption.h"
 #include "cli/volume/settings_options.h"
 #include "controller/assessment.h"
+#include "controller/settings_update.h"
 #include "io/clock.h"
 #include "metadata/catalog.h"
 #include "metadata/catalog_epoch.h"

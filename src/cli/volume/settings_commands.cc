@@ -1,4 +1,3 @@
-#include "admin/settings_update.h"
 #include "cli/audit.h"
 #include "cli/cluster_command.h"
 #include "cli/confirmation.h"
@@ -10,6 +9,7 @@
 #include "controller/assessment.h"
 #include "controller/attachment_admin.h"
 #include "controller/grant_settlement.h"
+#include "controller/settings_update.h"
 
 namespace walbd {
 namespace {

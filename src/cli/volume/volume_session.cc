@@ -11,7 +11,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kPollInterval = 50ms;
+constexpr Duration kSessionPollInterval = 50ms;
 constexpr Duration kStallReportInterval = 10s;
 
 }  // namespace
@@ -46,7 +46,7 @@ Status VolumeSession::Attach(const VolumeLayout& layout, const std::string& owne
         loop.GetTime() >= retry_deadline) {
       return status;
     }
-    loop.RunTask(Sleep(loop, kPollInterval));
+    loop.RunTask(Sleep(loop, kSessionPollInterval));
   }
 }
 
@@ -65,7 +65,7 @@ Task<> VolumeSession::HandleEventsUntil(const std::function<bool()>& predicate) 
   co_await Sleep(loop, Duration::zero());
   TimePoint report_time = loop.GetTime() + kStallReportInterval;
   while (status_ && (status_ = CheckInterruption()) && !predicate()) {
-    co_await changed_.Wait(kPollInterval);
+    co_await changed_.Wait(kSessionPollInterval);
     if (loop.GetTime() < report_time) continue;
     report_time += kStallReportInterval;
     spdlog::warn("waiting for volume {}: {}", writer_->GetLayout().name, writer_->DescribeState());

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "admin/settings_update.h"
 #include "controller/attachment_admin.h"
+#include "controller/settings_update.h"
 
 namespace walbd::sim {
 namespace {

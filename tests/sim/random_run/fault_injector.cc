@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "admin/node_admin.h"
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 #include "metadata/keys.h"
 #include "tests/sim/random_run/random_options.h"
 

@@ -1,7 +1,7 @@
 // VMs on confined gateways that follow the protocol, while replicas and commands are cut off.
 
-#include "admin/settings_update.h"
 #include "controller/member_requests.h"
+#include "controller/settings_update.h"
 #include "io/concurrency.h"
 #include "tests/sim/cluster/convergence.h"
 #include "tests/sim/cluster/volume_commands.h"

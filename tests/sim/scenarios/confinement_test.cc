@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "admin/settings_update.h"
 #include "controller/attachment_admin.h"
+#include "controller/settings_update.h"
 #include "protocol/validation.h"
 #include "replica/confined_links.h"
 #include "tests/sim/scenarios/scenario.h"

@@ -4,9 +4,9 @@
 
 #include "admin/catalog_rebuild.h"
 #include "admin/node_admin.h"
-#include "admin/settings_update.h"
 #include "controller/attachment_admin.h"
 #include "controller/member_requests.h"
+#include "controller/settings_update.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
 #include "tests/sim/cluster/virtual_machine.h"

@@ -1,6 +1,6 @@
 // Guests that move between processes, read-only VMs and named attachments (P7).
 
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 #include "tests/sim/scenarios/vm_scenario.h"
 
 namespace walbd::sim {

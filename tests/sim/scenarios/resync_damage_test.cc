@@ -15,13 +15,13 @@ namespace {
 class ResyncDamageTest : public ScenarioTest {};
 INSTANTIATE_TEST_SUITE_P(Seeds, ResyncDamageTest, ScenarioTest::GetSeeds());
 
-constexpr uint64_t kBlockCount = 2 * kJournalBlocks;
+constexpr uint64_t kResyncedBlockCount = 2 * kJournalBlocks;
 // The convergence check overwrites the last block.
-constexpr uint64_t kLateBlock = kBlockCount - 2;
+constexpr uint64_t kLateBlock = kResyncedBlockCount - 2;
 
 // A resync of the whole volume takes about eight seconds.
 ClusterOptions MakeOptions() {
-  return {.volume_block_counts = {kBlockCount},
+  return {.volume_block_counts = {kResyncedBlockCount},
           .node = {.replica = {.resync_bytes_per_second = kMiB}}};
 }
 
@@ -42,7 +42,7 @@ void DamageBlock(NodeHost& node, uint64_t block) {
 }
 
 // Reads of `block` fail until Disk::CancelFailures.
-void FailBlockReads(NodeHost& node, uint64_t block) {
+void FailResyncedBlockReads(NodeHost& node, uint64_t block) {
   Disk& disk = node.GetDisk();
   for (const uint64_t offset : FindBlockOffsets(disk, block)) {
     disk.FailNextReads(offset, UINT32_MAX);
@@ -53,8 +53,8 @@ void FailBlockReads(NodeHost& node, uint64_t block) {
 // cover a resync's first requests for a block.
 constexpr uint32_t kMaxReadNumber = 20;
 
-// As FailBlockReads, except for the device read with `read_number`, counted from 1. Resetting
-// `get_extra_delay` ends the counting.
+// As FailResyncedBlockReads, except for the device read with `read_number`, counted from 1.
+// Resetting `get_extra_delay` ends the counting.
 void FailBlockReadsExceptOne(NodeHost& node, uint64_t block, uint32_t read_number) {
   Disk& disk = node.GetDisk();
   disk.GetOptions().get_extra_delay = [&disk, read_number, offsets = FindBlockOffsets(disk, block),
@@ -148,7 +148,7 @@ uint64_t InterruptResyncOfC(Scenario& scenario, Client& client) {
 
 // Damages block 0 on A and B. C then restarts its resync, whose copy set still has that block.
 void RestartResyncFromDamagedPeers(Scenario& scenario, Client& client) {
-  scenario.WriteBlocks(client, kJournalBlocks, kBlockCount, 2);
+  scenario.WriteBlocks(client, kJournalBlocks, kResyncedBlockCount, 2);
   scenario.RunFor(5s);
   for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
   scenario.StartNodes({kC});
@@ -170,7 +170,7 @@ TEST_P(ResyncDamageTest, S9ResyncWaitsUntilItsLastIntactCopyIsReadable) {
   Scenario scenario(GetParam(), MakeOptions());
   Client& client = scenario.Attach(kFirstGateway);
   const uint64_t write_id = InterruptResyncOfC(scenario, client);
-  scenario.WriteBlocks(client, kJournalBlocks, kBlockCount, 2);
+  scenario.WriteBlocks(client, kJournalBlocks, kResyncedBlockCount, 2);
   scenario.RunFor(5s);
   for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
   scenario.GetControllers().front().Kill();
@@ -405,14 +405,14 @@ void ExpectRecoveryKeepsUnreadableBlock(uint64_t seed, ExtraFault fault) {
   } else {
     scenario.GetMemberNode(members[2]).Kill();
   }
-  FailBlockReads(source_node, 0);
+  FailResyncedBlockReads(source_node, 0);
   lagging_node.Start();
   scenario.WriteBlock(client, 1);
   EXPECT_GT(scenario.GetEventCount("replica.resync_block_deferred"), 0);
   client.session.Close();
   const bool has_second_fault = fault == ExtraFault::kSecondUnreadableBlock ||
                                 fault == ExtraFault::kUnreportedUnreadableBlock;
-  if (has_second_fault) FailBlockReads(source_node, 2);
+  if (has_second_fault) FailResyncedBlockReads(source_node, 2);
   if (fault == ExtraFault::kSecondUnreadableBlock) {
     const ReadBlocksRequest request{.replica_id = members[1].replica_id,
                                     .ranges = {{.first = 2, .count = 1}}};
@@ -517,7 +517,8 @@ void ExpectRecoveryKeepsOtherBlocks(uint64_t seed, LatentFault fault, bool has_l
                                     .ranges = {{.first = 0, .count = 1}}};
     ASSERT_TRUE(scenario.CallStore(member.store, request));
   }
-  const auto inject_fault = fault == LatentFault::kRepairable ? DamageBlock : FailBlockReads;
+  const auto inject_fault =
+      fault == LatentFault::kRepairable ? DamageBlock : FailResyncedBlockReads;
   inject_fault(first_node, 1);
   if (fault != LatentFault::kUnreadableOnOne) inject_fault(second_node, 2);
   scenario.RunFor(10s);
@@ -628,7 +629,7 @@ TEST_P(ResyncDamageTest, S9WaitingResyncNamesEachBlockInTurn) {
   scenario.WriteBlocks(client, 0, kJournalBlocks, 2);
   scenario.RunFor(5s);
   for (const uint64_t block : {0, 5}) {
-    FailBlockReads(drained_node, block);
+    FailResyncedBlockReads(drained_node, block);
     for (const size_t index : {kB, kC}) DamageBlock(scenario.GetMemberNode(members[index]), block);
   }
   const WarningLog log;
@@ -649,7 +650,7 @@ TEST_P(ResyncDamageTest, S9DrainWaitsUntilTheLastIntactCopyIsReadable) {
   const uint64_t write_id = scenario.WriteBlock(client, 0);
   scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
   scenario.RunFor(5s);
-  FailBlockReads(drained_node, 0);
+  FailResyncedBlockReads(drained_node, 0);
   for (const size_t index : {kB, kC}) DamageBlock(scenario.GetMemberNode(members[index]), 0);
   ASSERT_TRUE(scenario.GetSimulation().RunTask(
       StartDrain(scenario.GetAdminAccess(), NodeNames{drained_node.GetName()}, false)));
@@ -807,7 +808,7 @@ TEST_P(ResyncDamageTest, S9DrainKeepsAnUnreadableLastCopyWithoutATimeout) {
     const uint64_t write_id = scenario.WriteBlock(client, 0);
     scenario.WriteBlocks(client, 1, kJournalBlocks, 2);
     scenario.RunFor(5s);
-    FailBlockReads(drained_node, 0);
+    FailResyncedBlockReads(drained_node, 0);
     for (const size_t index : {kB, kC}) DamageBlock(scenario.GetMemberNode(members[index]), 0);
     ASSERT_TRUE(scenario.GetSimulation().RunTask(
         StartDrain(scenario.GetAdminAccess(), NodeNames{drained_node.GetName()}, false)));
@@ -821,10 +822,10 @@ TEST_P(ResyncDamageTest, S9ResyncKeepsItsUnreadableLastCopyWithoutATimeout) {
     Scenario scenario(GetParam(), MakeOptions());
     Client& client = scenario.Attach(kFirstGateway);
     const uint64_t write_id = InterruptResyncOfC(scenario, client);
-    scenario.WriteBlocks(client, kJournalBlocks, kBlockCount, 2);
+    scenario.WriteBlocks(client, kJournalBlocks, kResyncedBlockCount, 2);
     scenario.RunFor(5s);
     for (const size_t index : {kA, kB}) DamageBlock(scenario.GetNode(index), 0);
-    FailBlockReads(scenario.GetNode(kC), 0);
+    FailResyncedBlockReads(scenario.GetNode(kC), 0);
     scenario.StartNodes({kC});
     ExpectResyncWaitsForReadError(scenario, client, scenario.GetNode(kC), write_id,
                                   overwrites_block);
@@ -863,7 +864,7 @@ TEST_P(ResyncDamageTest, S9SecondResyncKeepsABlockDeferred) {
   scenario.GetNode(kB).Kill();
   scenario.Partition(kFirstGateway, {kC});
   scenario.StartNodes({kC});
-  FailBlockReads(scenario.GetNode(kC), 0);
+  FailResyncedBlockReads(scenario.GetNode(kC), 0);
   scenario.GetNetwork().HealAll();
   OverflowChangeRecords(scenario, client);
   scenario.StartNodes({kB});
@@ -932,7 +933,7 @@ TEST_P(ResyncDamageTest, DamageScanReadsAPeerThatMissedAResize) {
   const VolumeLayout layout = scenario.CommitResize(16);
   simulation.RunTask(SendLayout(access.stores, layout.members, layout));
   Client& client = scenario.Attach(kFirstGateway);
-  scenario.WriteBlocks(client, kBlockCount - 1, kBlockCount + 1);
+  scenario.WriteBlocks(client, kResyncedBlockCount - 1, kResyncedBlockCount + 1);
   scenario.WriteBlock(client, volume.block_count - 1);
   client.session.Close();
   scenario.RunFor(5s);

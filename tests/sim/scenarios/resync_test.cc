@@ -12,7 +12,7 @@ class ResyncTest : public ScenarioTest {};
 INSTANTIATE_TEST_SUITE_P(Seeds, ResyncTest, ScenarioTest::GetSeeds());
 
 // A resync of the default volume then takes about two seconds.
-ClusterOptions MakeSlowResyncOptions() {
+ClusterOptions MakeRateLimitedResyncOptions() {
   ClusterOptions options;
   options.node.replica.resync_bytes_per_second = 2 * kMiB;
   return options;
@@ -72,7 +72,7 @@ TEST_P(ResyncTest, F2ThirtySecondPauseStallsNothingAndCopiesOnlyChanges) {
 }
 
 TEST_P(ResyncTest, R3ReplicaAndThenResyncPauseForTenJournalLengths) {
-  Scenario scenario(GetParam(), MakeSlowResyncOptions());
+  Scenario scenario(GetParam(), MakeRateLimitedResyncOptions());
   Client& client = scenario.Attach(kFirstGateway);
   for (int pause = 0; pause < 2; ++pause) {
     scenario.GetNode(kC).Pause();
@@ -103,7 +103,7 @@ TEST_P(ResyncTest, R4TargetCrashesAtEachStepAndThenOnePeerIsLost) {
 }
 
 TEST_P(ResyncTest, R4TargetNeitherServesNorCounts) {
-  Scenario scenario(GetParam(), MakeSlowResyncOptions());
+  Scenario scenario(GetParam(), MakeRateLimitedResyncOptions());
   Client& client = scenario.Attach(kFirstGateway);
   scenario.ForceResync(client, kC);
   scenario.StartNodes({kC});
@@ -122,7 +122,7 @@ TEST_P(ResyncTest, R4TargetNeitherServesNorCounts) {
 // both sides.
 TEST_P(ResyncTest, R4ResyncEndsWhenOnlyOneSideHasTheLastCommitMark) {
   for (const size_t uninformed_index : {kA, kC}) {
-    Scenario scenario(GetParam(), MakeSlowResyncOptions());
+    Scenario scenario(GetParam(), MakeRateLimitedResyncOptions());
     scenario.GetControllers().front().Kill();  // It would deliver the commit mark.
     Client& client = scenario.Attach(kFirstGateway);
     scenario.ForceResync(client, kC);
@@ -141,7 +141,7 @@ TEST_P(ResyncTest, R4ResyncEndsWhenOnlyOneSideHasTheLastCommitMark) {
 }
 
 TEST_P(ResyncTest, R4ResyncEndsAfterLosingTheOnlyReplicaWithTheLastCommitMark) {
-  Scenario scenario(GetParam(), MakeSlowResyncOptions());
+  Scenario scenario(GetParam(), MakeRateLimitedResyncOptions());
   scenario.GetControllers().front().Kill();  // It would deliver the commit mark.
   Client& client = scenario.Attach(kFirstGateway);
   scenario.ForceResync(client, kC);
@@ -162,7 +162,7 @@ TEST_P(ResyncTest, R4ResyncEndsAfterLosingTheOnlyReplicaWithTheLastCommitMark) {
 
 TEST_P(ResyncTest, R5WritesCrossTheCursorAndAnUncommittedOneIsTruncated) {
   constexpr uint64_t kUncopiedBlock = 1000;
-  Scenario scenario(GetParam(), MakeSlowResyncOptions());
+  Scenario scenario(GetParam(), MakeRateLimitedResyncOptions());
   const WorkloadOptions load{.zero_probability = 0.1,
                              .hot_block_count = 900,
                              .hot_probability = 1,
@@ -192,7 +192,7 @@ TEST_P(ResyncTest, R5WritesCrossTheCursorAndAnUncommittedOneIsTruncated) {
 TEST_P(ResyncTest, R6InterruptedResyncCopiesTheOtherHalf) {
   constexpr uint64_t kVolumeBlocks = 4 * kJournalBlocks;
   uint64_t written_bytes = 0;
-  ClusterOptions options = MakeSlowResyncOptions();
+  ClusterOptions options = MakeRateLimitedResyncOptions();
   options.volume_block_counts = {kVolumeBlocks};
   Scenario scenario(GetParam(), options);
   Client& client = scenario.Attach(kFirstGateway);

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 
 namespace walbd::sim {
 namespace {

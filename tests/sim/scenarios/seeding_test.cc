@@ -8,17 +8,17 @@ namespace {
 class SeedingTest : public ScenarioTest {};
 INSTANTIATE_TEST_SUITE_P(Seeds, SeedingTest, ScenarioTest::GetSeeds());
 
-constexpr uint64_t kBlockCount = 32768;
+constexpr uint64_t kSeededBlockCount = 32768;
 constexpr uint64_t kStrideBlocks = 256;
 
-ClusterOptions MakeOptions() {
-  return {.volume_block_counts = {kBlockCount},
+ClusterOptions MakeSeedingOptions() {
+  return {.volume_block_counts = {kSeededBlockCount},
           .node = {.disk_size = 240 * kMiB, .replica = {.resync_bytes_per_second = kMiB}}};
 }
 
 // Allocates every extent, and returns an image of node C from before further writes and discards.
 DiskImage FillAndDiverge(Scenario& scenario, Client& client) {
-  for (uint64_t block = 0; block < kBlockCount; block += kStrideBlocks) {
+  for (uint64_t block = 0; block < kSeededBlockCount; block += kStrideBlocks) {
     scenario.WriteBlocks(client, block, block + 4);
   }
   scenario.RunFor(3s);
@@ -43,7 +43,7 @@ void WaitUntilSeeded(Scenario& scenario, uint64_t count) {
 }
 
 TEST_P(SeedingTest, SuspectReplicaSeedsItsReplacementOnlyWhileBothPeersAreCurrent) {
-  Scenario scenario(GetParam(), MakeOptions());
+  Scenario scenario(GetParam(), MakeSeedingOptions());
   Client& client = scenario.Attach(kFirstGateway);
   const DiskImage old_copy = FillAndDiverge(scenario, client);
   const uint64_t old_id = scenario.FetchReplicaStatus(kC).value().replica_id;
@@ -63,7 +63,7 @@ TEST_P(SeedingTest, SuspectReplicaSeedsItsReplacementOnlyWhileBothPeersAreCurren
 }
 
 TEST_P(SeedingTest, SeedingSurvivesAPowerCutAndAnotherRollback) {
-  Scenario scenario(GetParam(), MakeOptions());
+  Scenario scenario(GetParam(), MakeSeedingOptions());
   const DiskImage old_copy = FillAndDiverge(scenario, scenario.Attach(kFirstGateway));
   RestoreDisk(scenario, old_copy);
   WaitUntilSeeded(scenario, 1);
@@ -75,7 +75,7 @@ TEST_P(SeedingTest, SeedingSurvivesAPowerCutAndAnotherRollback) {
 }
 
 TEST_P(SeedingTest, LearnerThatWasSeededFromADivergedLogIsReplaced) {
-  Scenario scenario(GetParam(), MakeOptions());
+  Scenario scenario(GetParam(), MakeSeedingOptions());
   Client& client = scenario.Attach(kFirstGateway);
   FillAndDiverge(scenario, client);
   scenario.GetNode(kB).Kill();

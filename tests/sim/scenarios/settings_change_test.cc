@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 #include "tests/sim/scenarios/scenario.h"
 #include "writer/writer.h"
 

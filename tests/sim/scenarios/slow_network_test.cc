@@ -9,9 +9,9 @@
 namespace walbd::sim {
 namespace {
 
-constexpr size_t kVolumeCount = 4;
+constexpr size_t kLoadedVolumeCount = 4;
 constexpr uint64_t kWriteBlocks = 256;
-constexpr uint64_t kQueueDepth = 4;
+constexpr uint64_t kLoadQueueDepth = 4;
 constexpr uint64_t kFastBytesPerSecond = 24 * kMiB;
 
 // Each volume rewrites its 4 MiB with writes of 1 MiB. The volumes are spread over the gateways.
@@ -19,7 +19,8 @@ class BulkWriteTest : public ::testing::Test {
  protected:
   BulkWriteTest(size_t gateway_count, uint64_t journal_size, uint64_t bytes_per_second)
       : scenario_(0, {.gateway_count = gateway_count,
-                      .volume_block_counts = std::vector(kVolumeCount, kQueueDepth * kWriteBlocks),
+                      .volume_block_counts =
+                          std::vector(kLoadedVolumeCount, kLoadQueueDepth * kWriteBlocks),
                       .node = {.journal_size = journal_size},
                       .network = {.min_latency = 1ms,
                                   .max_latency = 1ms,
@@ -27,12 +28,12 @@ class BulkWriteTest : public ::testing::Test {
                                   .max_segment_bytes = 32 * kKiB}}) {}
 
   void StartWrites() {
-    for (size_t index = 0; index < kVolumeCount; ++index) {
+    for (size_t index = 0; index < kLoadedVolumeCount; ++index) {
       const size_t gateway_index = index % scenario_.GetGateways().size();
       clients_.push_back(&scenario_.Attach(gateway_index, AttachMode::kClient, {}, index));
     }
     for (Client* client : clients_) {
-      for (uint64_t slot = 0; slot < kQueueDepth; ++slot) Rewrite(*client, slot * kWriteBlocks);
+      for (uint64_t slot = 0; slot < kLoadQueueDepth; ++slot) Rewrite(*client, slot * kWriteBlocks);
     }
   }
 
@@ -85,7 +86,7 @@ class SharedLinkTest : public BulkWriteTest {
  protected:
   static constexpr uint64_t kLinkBytesPerSecond = 48 * kMiB;
 
-  SharedLinkTest() : BulkWriteTest(kVolumeCount, 192 * kMiB, kLinkBytesPerSecond) {
+  SharedLinkTest() : BulkWriteTest(kLoadedVolumeCount, 192 * kMiB, kLinkBytesPerSecond) {
     for (const NodeHost& node : scenario_.GetNodes()) {
       scenario_.GetNetwork().SetIngressBandwidth(node.GetName(), kLinkBytesPerSecond);
     }
@@ -106,12 +107,12 @@ TEST_F(SharedLinkTest, ReplicaWithHalfTheBandwidthRejoinsAfterAPause) {
   scenario_.RunFor(200ms);
   scenario_.GetNode(kC).Pause();
   scenario_.WaitUntil("the replicas of C leave the window", [&] {
-    return scenario_.GetEventCount("writer.member_left_window") == kVolumeCount;
+    return scenario_.GetEventCount("writer.member_left_window") == kLoadedVolumeCount;
   });
   scenario_.GetNode(kC).Resume();
   scenario_.RunFor(8s);
   EXPECT_THAT(scenario_.DescribeSessions(), testing::Not(testing::HasSubstr("catching up")));
-  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kVolumeCount);
+  EXPECT_EQ(scenario_.GetEventCount("writer.member_left_window"), kLoadedVolumeCount);
   EXPECT_EQ(scenario_.GetEventCount("replica.resync_started"), 0);
 }
 
@@ -152,7 +153,7 @@ TEST_F(SaturatedLinkTest, EpochStartsBehindTheWritesOfOtherVolumes) {
   scenario_.GetNetwork().SetBandwidth(gateway_name, 8 * kMiB);
   StartWrites();
   scenario_.RunFor(1s);
-  scenario_.Attach(kFirstGateway, AttachMode::kClient, {}, kVolumeCount);
+  scenario_.Attach(kFirstGateway, AttachMode::kClient, {}, kLoadedVolumeCount);
   EXPECT_EQ(scenario_.GetEventCount("writer.start_timeout"), 0);
   scenario_.GetNetwork().SetBandwidth(gateway_name, kFastBytesPerSecond);
 }

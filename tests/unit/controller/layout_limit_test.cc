@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "admin/settings_update.h"
 #include "controller/attachment_admin.h"
+#include "controller/settings_update.h"
 #include "tests/unit/controller/stub_cluster.h"
 
 namespace walbd {

@@ -4,7 +4,7 @@
 
 #include "admin/catalog_rebuild.h"
 #include "admin/node_admin.h"
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 #include "metadata/keys.h"
 #include "tests/unit/controller/stub_cluster.h"
 

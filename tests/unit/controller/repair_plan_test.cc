@@ -10,7 +10,7 @@
 namespace walbd {
 namespace {
 
-constexpr Duration kTimeout = 600s;
+constexpr Duration kPlanTimeout = 600s;
 
 // `members` has one word per member: its role (Voter, Learner, Outgoing, Joining), its node, and
 // its state (current, behind, resyncing, suspect, missing, unreachable, timed out, overrun for
@@ -39,10 +39,10 @@ class PlanBuilder {
 
   RepairPlan Plan(bool is_cluster_rebuilding = false) const {
     const Topology topology(nodes);
-    OutageTracker outages(kTimeout);
+    OutageTracker outages(kPlanTimeout);
     outages.Update(TimePoint(), timed_out_store_ids, 1, 10);
-    outages.Update(TimePoint(kTimeout), timed_out_store_ids, 1, 10);
-    SlowNodeTracker slow_nodes(kTimeout);
+    outages.Update(TimePoint(kPlanTimeout), timed_out_store_ids, 1, 10);
+    SlowNodeTracker slow_nodes(kPlanTimeout);
     slow_nodes.Update(TimePoint(), topology, survey);
     return PlanRepair(AssessVolume(record, topology, survey), topology, outages, slow_nodes,
                       is_cluster_rebuilding);
@@ -83,7 +83,7 @@ class PlanBuilder {
                                                   .committed_generation = is_committed ? 5U : 4U,
                                                   .last_position = {1, seq},
                                                   .commit_seq = seq});
-    if (state == 'o') replica.overrun_duration_ms = (kTimeout / 1ms) + 1;
+    if (state == 'o') replica.overrun_duration_ms = (kPlanTimeout / 1ms) + 1;
     if (state == 'r' || state == 'o') replica.state = ReplicaState::kResyncing;
     if (state == 's') replica.state = ReplicaState::kSuspect;
   }
@@ -91,7 +91,7 @@ class PlanBuilder {
 
 using enum RepairAction;
 
-constexpr auto kCases = std::to_array<PlanCase>({
+constexpr auto kPlanCases = std::to_array<PlanCase>({
     {"Healthy", "V0c V1c V2c", true, kNone, "", false},
     {"UncommittedLayout", "V0c V1c V2c", false, kNone, "", true},
     {"Behind", "V0c V1c V2b", true, kNone, "", true},
@@ -145,7 +145,7 @@ TEST_P(RepairPlanTableTest, ChoosesTheExpectedStep) {
   ExpectPlan(PlanBuilder(GetParam().members, GetParam().is_committed).Plan(), GetParam());
 }
 
-INSTANTIATE_TEST_SUITE_P(Cases, RepairPlanTableTest, testing::ValuesIn(kCases),
+INSTANTIATE_TEST_SUITE_P(Cases, RepairPlanTableTest, testing::ValuesIn(kPlanCases),
                          [](const auto& parameter) { return parameter.param.name; });
 
 // The first member is being moved.
@@ -202,7 +202,7 @@ INSTANTIATE_TEST_SUITE_P(Cases, SlowReplicaPlanTableTest, testing::ValuesIn(kSlo
 
 TEST(RepairPlan, SlowVoterStaysWithoutAnEligibleNode) {
   PlanBuilder builder("V0c V1c V2o", true);
-  builder.AddNode(2 * kTimeout);
+  builder.AddNode(2 * kPlanTimeout);
   builder.AddNode().mode.is_draining = true;
   builder.AddNode().mode.is_in_maintenance = true;
   builder.AddNode().stores[0].reservable_bytes = kMiB;
@@ -235,7 +235,7 @@ TEST(RepairPlan, SlowVoterWaitsForTheTimeoutUnlessItsNodeIsDraining) {
 TEST(SlowNodeTracker, SlowNodesAndOverloadExpireAfterTheLastReport) {
   PlanBuilder builder("V0o V1o V2o", true);
   const Topology topology(builder.nodes);
-  SlowNodeTracker tracker(kTimeout);
+  SlowNodeTracker tracker(kPlanTimeout);
   tracker.Update(TimePoint(), topology, builder.survey);
   tracker.Update(TimePoint(1s), topology, Survey());
   EXPECT_TRUE(tracker.IsClusterOverloaded());
@@ -320,17 +320,17 @@ TEST(RepairPlan, FailedOrUnlistedStoreIsReplacedWithoutATimeout) {
 }
 
 TEST(OutageTracker, TimeoutRestartsWhenTheStoreAnswers) {
-  OutageTracker outages(kTimeout);
+  OutageTracker outages(kPlanTimeout);
   outages.Update(TimePoint(), {1, 2}, 2, 100);
   outages.Update(TimePoint(1s), {1}, 1, 100);
-  outages.Update(TimePoint(kTimeout), {1, 2}, 2, 100);
+  outages.Update(TimePoint(kPlanTimeout), {1, 2}, 2, 100);
   EXPECT_TRUE(outages.HasTimedOut(1));
   EXPECT_FALSE(outages.HasTimedOut(2));
 }
 
 TEST(OutageTracker, MassOutageExtendsTheTimeoutAndARecoveryRestartsIt) {
-  const Duration long_timeout = OutageTracker::kMassOutageTimeoutFactor * kTimeout;
-  OutageTracker outages(kTimeout);
+  const Duration long_timeout = OutageTracker::kMassOutageTimeoutFactor * kPlanTimeout;
+  OutageTracker outages(kPlanTimeout);
   outages.Update(TimePoint(), {1}, 50, 100);
   outages.Update(TimePoint(long_timeout - 1s), {1}, 50, 100);
   EXPECT_FALSE(outages.HasTimedOut(1));
@@ -338,7 +338,7 @@ TEST(OutageTracker, MassOutageExtendsTheTimeoutAndARecoveryRestartsIt) {
   EXPECT_TRUE(outages.HasTimedOut(1));
   outages.Update(TimePoint(long_timeout + 1s), {1}, 1, 100);
   EXPECT_FALSE(outages.HasTimedOut(1));
-  outages.Update(TimePoint(long_timeout + 1s + kTimeout), {1}, 1, 100);
+  outages.Update(TimePoint(long_timeout + 1s + kPlanTimeout), {1}, 1, 100);
   EXPECT_TRUE(outages.HasTimedOut(1));
 }
 

@@ -33,7 +33,7 @@ using Durability = Device::Durability;
 using std::filesystem::perms;
 using testing::HasSubstr;
 
-constexpr uint64_t kDeviceSize = 64 * kMiB;
+constexpr uint64_t kFileDeviceSize = 64 * kMiB;
 
 // The parameter is the directory that holds the file. /var/tmp is on a disk where /tmp may not be.
 class FileDeviceTest : public LoopFixture, public testing::WithParamInterface<const char*> {
@@ -52,7 +52,7 @@ class FileDeviceTest : public LoopFixture, public testing::WithParamInterface<co
 
   TemporaryDirectory device_directory_{GetParam()};
   const std::string path_ = device_directory_.GetPath("device");
-  std::unique_ptr<Device> device_ = OpenFileDevice(*loop_, path_, kDeviceSize).value();
+  std::unique_ptr<Device> device_ = OpenFileDevice(*loop_, path_, kFileDeviceSize).value();
 };
 
 INSTANTIATE_TEST_SUITE_P(, FileDeviceTest, testing::Values("/var/tmp", "/dev/shm"),
@@ -61,10 +61,10 @@ INSTANTIATE_TEST_SUITE_P(, FileDeviceTest, testing::Values("/var/tmp", "/dev/shm
                          });
 
 TEST_P(FileDeviceTest, CreatesPrivateSparseFile) {
-  EXPECT_EQ(device_->GetSize(), kDeviceSize);
+  EXPECT_EQ(device_->GetSize(), kFileDeviceSize);
   EXPECT_EQ(std::filesystem::status(path_).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_LT(GetAllocatedBytes(), kMiB);
-  EXPECT_THAT(ReadBytes(kDeviceSize - kBlockSize, kBlockSize), testing::Each(0));
+  EXPECT_THAT(ReadBytes(kFileDeviceSize - kBlockSize, kBlockSize), testing::Each(0));
 }
 
 TEST_P(FileDeviceTest, ReopeningKeepsSizeAndContent) {
@@ -72,7 +72,7 @@ TEST_P(FileDeviceTest, ReopeningKeepsSizeAndContent) {
   ASSERT_TRUE(loop_->RunTask(WriteDevice(*device_, kMiB, {data}, Durability::kOnCompletion)));
   device_.reset();
   device_ = OpenFileDevice(*loop_, path_, kMiB).value();
-  EXPECT_EQ(device_->GetSize(), kDeviceSize);
+  EXPECT_EQ(device_->GetSize(), kFileDeviceSize);
   EXPECT_EQ(ReadBytes(kMiB, data.size()), CopyToVector(data));
 }
 
@@ -138,13 +138,14 @@ TEST_P(FileDeviceTest, DiscardReleasesSpace) {
   EXPECT_GE(GetAllocatedBytes(), 4 * kMiB);
   ASSERT_TRUE(loop_->RunTask(DiscardDevice(*device_, 0, 4 * kMiB)));
   EXPECT_LT(GetAllocatedBytes(), kMiB);
-  EXPECT_EQ(std::filesystem::file_size(path_), kDeviceSize);
+  EXPECT_EQ(std::filesystem::file_size(path_), kFileDeviceSize);
 }
 
 TEST_P(FileDeviceTest, FailsBeyondTheEndAndAfterTruncation) {
   const Buffer data = MakePattern(2 * kBlockSize, 4);
-  EXPECT_EQ(loop_->RunTask(WriteDevice(*device_, kDeviceSize - kBlockSize, {data})).error().code,
-            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(
+      loop_->RunTask(WriteDevice(*device_, kFileDeviceSize - kBlockSize, {data})).error().code,
+      ErrorCode::kInvalidArgument);
   std::filesystem::resize_file(path_, kBlockSize);
   const Status status = loop_->RunTask(ReadDevice(*device_, 0, data));
   ASSERT_FALSE(status);

@@ -13,12 +13,12 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr AuthenticationOptions kClientOptions = {
+constexpr AuthenticationOptions kStreamClientOptions = {
     .accepted_roles = {Role::kNode}, .protocol = "test", .allows_local_plaintext = true};
-constexpr AuthenticationOptions kServerOptions = {.is_server = true,
-                                                  .accepted_roles = {Role::kGateway},
-                                                  .protocol = "test",
-                                                  .allows_local_plaintext = true};
+constexpr AuthenticationOptions kStreamServerOptions = {.is_server = true,
+                                                        .accepted_roles = {Role::kGateway},
+                                                        .protocol = "test",
+                                                        .allows_local_plaintext = true};
 
 class TlsStreamTest : public LoopFixture {
  protected:
@@ -33,13 +33,13 @@ class TlsStreamTest : public LoopFixture {
 
   void AuthenticateClient(Role role, bool encrypts = false) {
     authority_.AssumeRole(role, encrypts);
-    client_.stream->Authenticate(kClientOptions);
+    client_.stream->Authenticate(kStreamClientOptions);
     client_.stream->Send(MakePattern(100, 1));
   }
 
   void AuthenticateServer(Role role, bool encrypts = false) {
     authority_.AssumeRole(role, encrypts);
-    server_.stream->Authenticate(kServerOptions);
+    server_.stream->Authenticate(kStreamServerOptions);
     server_.stream->Send(MakePattern(100, 2));
   }
 
@@ -118,7 +118,7 @@ TEST_F(TlsStreamTest, ServerRefusesAClientOfAnotherRoleAndTellsIt) {
 
 TEST_F(TlsStreamTest, CertificateOfAnotherAuthorityIsRefused) {
   TestAuthority().AssumeRole(Role::kNode);
-  server_.stream->Authenticate(kServerOptions);
+  server_.stream->Authenticate(kStreamServerOptions);
   AuthenticateClient(Role::kGateway);
   ExpectRefusal(client_, "not valid");
 }
@@ -146,7 +146,8 @@ TEST_F(TlsStreamTest, OldestHandshakeEndsAtTheLimit) {
     clients.push_back(loop_->Connect(address_));
   ASSERT_TRUE(RunUntil([&] { return other_servers_.size() == clients.size(); }));
   AuthenticateServer(Role::kNode);
-  for (const RecordingHandler& other : other_servers_) other.stream->Authenticate(kServerOptions);
+  for (const RecordingHandler& other : other_servers_)
+    other.stream->Authenticate(kStreamServerOptions);
   ASSERT_TRUE(RunUntil([this] { return server_.error.has_value(); }));
   EXPECT_THAT(server_.error->message, HasSubstr("handshakes are in progress"));
 }

@@ -10,7 +10,7 @@ namespace walbd {
 namespace {
 
 template <typename Record>
-Result<Record> DecodeValue(const std::string& value) {
+Result<Record> DecodeRecordValue(const std::string& value) {
   return DecodeRecord<Record>({.key = "the-key", .value = value});
 }
 
@@ -39,29 +39,31 @@ TEST(Records, RoundTrip) {
   volume.layout.members.push_back({4, {14, "d:1"}, MemberRole::kJoining});
   volume.layout.signature = {1, UINT64_MAX};
   volume.state = VolumeState::kRecovering;
-  EXPECT_EQ(DecodeValue<VolumeRecord>(EncodeRecord(volume)).value(), volume);
+  EXPECT_EQ(DecodeRecordValue<VolumeRecord>(EncodeRecord(volume)).value(), volume);
 
   NodeRecord node = MakeNodeRecord("node0", UINT64_MAX);
   node.stores.push_back({.failure = "sync failed"});
-  EXPECT_EQ(DecodeValue<NodeRecord>(EncodeRecord(node)).value(), node);
+  EXPECT_EQ(DecodeRecordValue<NodeRecord>(EncodeRecord(node)).value(), node);
 
   const GatewayRecord gateway{"gateway0", {"unix:/run/nbd.sock", "127.0.0.1:22000"}};
-  EXPECT_EQ(DecodeValue<GatewayRecord>(EncodeRecord(gateway)).value(), gateway);
+  EXPECT_EQ(DecodeRecordValue<GatewayRecord>(EncodeRecord(gateway)).value(), gateway);
 
   const ProgressRecord progress{{{7, {1, UINT64_MAX}}}};
-  EXPECT_EQ(DecodeValue<ProgressRecord>(EncodeRecord(progress))->stores, progress.stores);
+  EXPECT_EQ(DecodeRecordValue<ProgressRecord>(EncodeRecord(progress))->stores, progress.stores);
 }
 
 TEST(Records, InvalidUtf8InAFailureTextIsEncodable) {
   NodeRecord node = MakeNodeRecord("node0", 1);
   node.stores.front().failure = "cannot open /dev/\xff";
-  EXPECT_THAT(DecodeValue<NodeRecord>(EncodeRecord(node))->stores.front().failure,
+  EXPECT_THAT(DecodeRecordValue<NodeRecord>(EncodeRecord(node))->stores.front().failure,
               testing::StartsWith("cannot open"));
 }
 
 TEST(Records, NewerVersionIsUnsupportedAndUnknownFieldIsIgnored) {
-  EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 5})").error().code, ErrorCode::kUnsupported);
-  EXPECT_EQ(DecodeValue<ClusterRecord>(R"({"version": 1, "id": "ff", "x": 0})")->cluster_id, 255);
+  EXPECT_EQ(DecodeRecordValue<ClusterRecord>(R"({"version": 5})").error().code,
+            ErrorCode::kUnsupported);
+  EXPECT_EQ(DecodeRecordValue<ClusterRecord>(R"({"version": 1, "id": "ff", "x": 0})")->cluster_id,
+            255);
 }
 
 TEST(Records, UnsettledHandoverNeedsVersion2) {
@@ -69,7 +71,7 @@ TEST(Records, UnsettledHandoverNeedsVersion2) {
   record.layout.settings.unsettled_handover = Handover{"gateway1", 8};
   const std::string value = EncodeRecord(record);
   EXPECT_THAT(value, testing::HasSubstr("\"version\":2"));
-  EXPECT_EQ(DecodeValue<VolumeRecord>(value).value().layout, record.layout);
+  EXPECT_EQ(DecodeRecordValue<VolumeRecord>(value).value().layout, record.layout);
 }
 
 TEST(Records, UnsettledDetachOfAllGatewaysSurvivesBothEncodings) {
@@ -77,7 +79,7 @@ TEST(Records, UnsettledDetachOfAllGatewaysSurvivesBothEncodings) {
   record.layout.settings.unsettled_detach = GrantRemoval();
   const std::string value = EncodeRecord(record);
   EXPECT_THAT(value, testing::HasSubstr("\"version\":2"));
-  EXPECT_EQ(DecodeValue<VolumeRecord>(value).value().layout, record.layout);
+  EXPECT_EQ(DecodeRecordValue<VolumeRecord>(value).value().layout, record.layout);
   VolumeLayout decoded;
   ASSERT_TRUE(Decode(Encode(record.layout), decoded));
   EXPECT_EQ(decoded, record.layout);
@@ -93,7 +95,7 @@ TEST(Records, MalformedVolumeNamesItsKey) {
       {",\"voter\"", ""},    {"0000000000000002", "0000000000000001"},
       {"members", "member"}, {"\"generation\":1", "\"generation\":1.5"}};
   for (const auto& [from, to] : edits) {
-    const auto record = DecodeValue<VolumeRecord>(absl::StrReplaceAll(valid, {{from, to}}));
+    const auto record = DecodeRecordValue<VolumeRecord>(absl::StrReplaceAll(valid, {{from, to}}));
     ASSERT_FALSE(record) << from << " -> " << to;
     EXPECT_EQ(record.error().code, ErrorCode::kCorruption);
     EXPECT_THAT(record.error().message, testing::HasSubstr("the-key"));

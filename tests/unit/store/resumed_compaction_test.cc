@@ -9,7 +9,7 @@
 namespace walbd {
 namespace {
 
-constexpr uint32_t kExtentCount = 3 * kGroupExtents;
+constexpr uint32_t kCompactedExtentCount = 3 * kGroupExtents;
 // Only the first blocks of each extent are written. They exceed the entries of a delta sector.
 constexpr uint32_t kUsedBlockCount = 100;
 constexpr uint64_t kDataReplicaId = 1;
@@ -21,8 +21,8 @@ constexpr uint32_t kLoadBlockCount = 512;
 class CompactionRun {
  public:
   explicit CompactionRun(const HarnessOptions& options) : harness(options) {
-    harness.CreateReplica(kDataReplicaId, uint64_t{kExtentCount} * kExtentBlocks);
-    for (uint32_t index = 0; index < kExtentCount; ++index) Write(index, {0, 1});
+    harness.CreateReplica(kDataReplicaId, uint64_t{kCompactedExtentCount} * kExtentBlocks);
+    for (uint32_t index = 0; index < kCompactedExtentCount; ++index) Write(index, {0, 1});
     harness.AppendStable(harness.CreateReplica(kLoadReplicaId, kLoadBlockCount),
                          MakeWrite({0, 1}, 1));
   }
@@ -90,7 +90,7 @@ class CompactionRun {
   }
 
   void VerifyData() {
-    for (uint32_t index = 0; index < kExtentCount; ++index) {
+    for (uint32_t index = 0; index < kCompactedExtentCount; ++index) {
       ASSERT_EQ(harness.Read(GetDataLog(), {GetFirstBlock(index), kUsedBlockCount}),
                 expected_tags_[index])
           << "extent index " << index;
@@ -100,7 +100,8 @@ class CompactionRun {
 
   void VerifyPages() {
     bool is_done = false;
-    GetDataLog().VerifyChecksumPages(0, GetFirstBlock(kExtentCount), [&] { is_done = true; });
+    GetDataLog().VerifyChecksumPages(0, GetFirstBlock(kCompactedExtentCount),
+                                     [&] { is_done = true; });
     harness.WaitUntil([&] { return is_done; });
     EXPECT_EQ(harness.simulation.GetEventCount("store.checksum_page_rewritten"), 0U);
   }
@@ -122,7 +123,7 @@ class CompactionRun {
     }
   }
 
-  std::vector<Tags> expected_tags_{kExtentCount, Tags(kUsedBlockCount, kHoleTag)};
+  std::vector<Tags> expected_tags_{kCompactedExtentCount, Tags(kUsedBlockCount, kHoleTag)};
   Tag next_tag_ = 10;
 };
 

@@ -1,4 +1,4 @@
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 
 #include <algorithm>
 #include <utility>
