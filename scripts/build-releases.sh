@@ -14,7 +14,8 @@ build_release() {
   fi
   mkdir -p "$directory/source"
   git archive "$release_commit" | tar --extract --directory "$directory/source"
-  (cd "$directory/source" && BUILD_TESTING=OFF build_preset release --target walbd)
+  (cd "$directory/source" &&
+    CMAKE_CXX_COMPILER_LAUNCHER=ccache BUILD_TESTING=OFF build_preset release --target walbd)
   mv "$directory/source/build/walbd" "$directory/walbd"
   rm -r "$directory/source"
 }

@@ -15,6 +15,7 @@ get_job_count() {
 build_preset() {
   local preset=$1
   shift
+  local -x CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
   cmake --preset "$preset" --log-level=WARNING -DBUILD_TESTING="${BUILD_TESTING:-ON}" &&
     cmake --build --preset "$preset" --parallel "$(get_job_count 1 1536)" "$@"
 }

@@ -2,7 +2,7 @@
 # Builds the libFuzzer targets and runs them side by side, one core each. See docs/fuzzing.md.
 #   fuzz.sh SECONDS [TARGET...]   targets: nbd, vhost, request, reply, disk (default: all)
 # Corpora, logs and failing inputs stay in build-fuzz/fuzz/TARGET/. $WALBD_FUZZ_RSS_MIB caps the
-# memory of each fuzzer (default: 2048).
+# memory of each fuzzer (default: 2048). $WALBD_FUZZ_SEED fixes the random seed.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source scripts/common.sh
@@ -26,7 +26,7 @@ run_fuzzer() {
   mkdir -p "$directory/corpus"
   if "build-fuzz/$1_fuzzer" "$directory/corpus" -max_total_time="$duration_seconds" \
     -rss_limit_mb="${WALBD_FUZZ_RSS_MIB:-2048}" -timeout=60 -max_len=512 -len_control=0 -print_funcs=0 \
-    -artifact_prefix="$directory/" >"$directory/log" 2>&1; then
+    -seed="${WALBD_FUZZ_SEED:-0}" -artifact_prefix="$directory/" >"$directory/log" 2>&1; then
     echo "$1: $(tail -n 1 "$directory/log")"
   else
     tail -n 80 "$directory/log"

@@ -55,6 +55,7 @@ test_packages=(
   fuse3
   git
   iproute2
+  jq
   libclang-rt-19-dev
   libfuse3-dev
   libgmock-dev

@@ -14,9 +14,10 @@ done
 cd "$repository_root"
 source scripts/common.sh
 
-tidy_pattern='\.(cc|h)$'
+# A whole run checks the batches of the unity build, which parse each header less often.
+uses_batches=OFF
 if (($# == 0)); then
-  tidy_pattern='\.cc$'
+  uses_batches=ON
   while IFS= read -r -d '' file; do
     if [[ -f $file ]]; then files+=("$file"); fi
   done < <(git ls-files -z --cached --others --exclude-standard)
@@ -26,9 +27,8 @@ if (($# == 0)); then
   fi
 fi
 
-cpp_files=() tidy_files=() shell_files=() python_files=() typed_python_files=()
+cpp_files=() shell_files=() python_files=() typed_python_files=()
 for file in "${files[@]}"; do
-  if [[ $file =~ $tidy_pattern ]]; then tidy_files+=("$file"); fi
   first_line=$(head -c 64 "$file" | tr -d '\0' | sed -n 1p)
   if [[ $file == *.cc || $file == *.h ]]; then
     cpp_files+=("$file")
@@ -71,18 +71,22 @@ run_mypy() {
 }
 
 run_clang_tidy() {
-  cmake --preset release --log-level=WARNING >/dev/null || return
+  cmake --preset release -B build-lint -DCMAKE_UNITY_BUILD=$uses_batches >/dev/null || return
+  local units=("$@")
+  if [[ $uses_batches == ON ]]; then
+    mapfile -t units < <(jq --raw-output '[.[].file] | unique[]' build-lint/compile_commands.json)
+  fi
   # The inner shell prints one file's diagnostics at once, so parallel jobs do not interleave.
   # shellcheck disable=SC2016
-  printf '%s\0' "$@" | xargs -0 -n 1 -P "$(get_job_count 1 1536)" bash -c \
-    'output=$(clang-tidy-19 --quiet -p build "$0" 2>&1) || { echo "$output"; exit 1; }'
+  printf '%s\0' "${units[@]}" | xargs -0 -n 1 -P "$(get_job_count 1 1536)" bash -c \
+    'output=$(clang-tidy-19 --quiet -p build-lint "$0" 2>&1) || { echo "$output"; exit 1; }'
 }
 
 run_linter run_clang_format "${cpp_files[@]}"
 run_linter run_shellcheck "${shell_files[@]}"
 run_linter run_flake8 "${python_files[@]}"
 run_linter run_mypy "${typed_python_files[@]}"
-run_linter run_clang_tidy "${tidy_files[@]}"
+run_linter run_clang_tidy "${cpp_files[@]}"
 
 if ((${#failed_linters[@]} > 0)); then
   echo "Lint failed: ${failed_linters[*]}" >&2

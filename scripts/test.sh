@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs the dependencies, builds, and runs the tests and linters. See docs/testing.md.
 #   test.sh [STAGE...]   stages: unit, sanitize, threads, cluster, known-issues, fuzz, lint
-#                        (default: all)
+#                        (default: all), or quick: a sample of them, before a merge
 # Every stage runs even if an earlier one fails. $WALBD_CORES limits the number of cores used.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
@@ -9,59 +9,87 @@ source scripts/common.sh
 
 # The summary names the failed tests, because later stages print thousands of lines.
 run_ctest() {
-  local log_file=$log_directory/ctest-$1
-  build_preset "$1" || return
-  ctest --preset "$1" --parallel "$(get_job_count 1 1024)" --no-tests=error --timeout 1200 \
-    --output-log "$log_file" && return
+  local preset=$1 log_file=$log_directory/ctest-$1
+  shift
+  build_preset "$preset" || return
+  ctest --preset "$preset" --parallel "$(get_job_count 1 1024)" --no-tests=error --timeout 1200 \
+    --output-log "$log_file" "$@" && return
   sed --quiet '/^The following tests FAILED/,$p' "$log_file" >>"$log_directory/summary"
   return 1
 }
 
-# The extra worker uses the time that the others spend waiting for timeouts.
+# Runs the black-box tests on $1 workers. The remaining arguments go to pytest.
+run_black_box_tests() {
+  local worker_count=$1 log_file
+  shift
+  log_file=$(mktemp --tmpdir="$log_directory")
+  "${as_root[@]}" /usr/bin/python3 -B -m pytest tests/cluster --numprocesses "$worker_count" \
+    --durations 10 "$@" | tee "$log_file" && return
+  grep -E '^(FAILED|ERROR) ' "$log_file" >>"$log_directory/summary"
+  return 1
+}
+
+# A test uses half of a core on average, and waits for the rest of its time.
 run_cluster_tests() {
-  local pytest=(/usr/bin/python3 -B -m pytest tests/cluster
-    --numprocesses $(($(get_job_count 3 4096) + 1)))
-  "${pytest[@]}" --walbd=build-sanitize/walbd -m sanitize || return
+  local as_root=() worker_count=$(($(get_job_count 2 4096) + 1))
   if ((EUID == 0)); then
-    "${pytest[@]}"
+    run_black_box_tests "$worker_count"
   else
-    "${pytest[@]}" -m 'not root' &&
-      sudo --preserve-env=WALBD_TEST_TIMEOUT_SECONDS "${pytest[@]}" -m root
+    run_black_box_tests "$worker_count" -m 'not root' || return
+    as_root=(sudo --preserve-env=WALBD_TEST_TIMEOUT_SECONDS)
+    run_black_box_tests "$worker_count" -m root
   fi
 }
+
+run_sanitizer_tests() {
+  local exit_code=0
+  run_ctest sanitize || exit_code=1
+  run_black_box_tests $(($(get_job_count 3 4096) + 1)) --walbd=build-sanitize/walbd -m sanitize &&
+    return "$exit_code"
+}
+
+build_thread_tests() { build_preset threads --target io_test walbd nbd_history; }
 
 # The cluster harness finds a report in the server's log. The server continues after it, because a
 # client would wait for a stopped one without a timeout.
 run_thread_tests() {
-  build_preset threads --target io_test walbd nbd_history &&
+  build_thread_tests &&
     ctest --preset threads --parallel "$(get_job_count 2 1024)" --no-tests=error --timeout 1200 &&
-    /usr/bin/python3 -B -m pytest tests/cluster --walbd=build-threads/walbd -m threads \
-      --numprocesses "$(get_job_count 4 8192)"
+    run_black_box_tests "$(get_job_count 4 8192)" --walbd=build-threads/walbd -m threads
 }
 
 # The scripts mostly wait for a timeout, and need root for their namespaces.
 run_known_issue_tests() {
   local pytest=(/usr/bin/python3 -B -m pytest tests/reproductions
     --jobs $(($(get_job_count 2 5120) + 1)))
-  build_preset release --target walbd && scripts/build-releases.sh || return
   if ((EUID == 0)); then "${pytest[@]}"; else sudo "${pytest[@]}"; fi
 }
 
+# The black-box tests with the marker `sanitize` are a sample of every subject.
+run_quick_tests() {
+  local changed_files
+  mapfile -t changed_files < <(git diff --name-only --diff-filter=d --merge-base main)
+  run_ctest release --exclude-regex RandomRunTest &&
+    build/walbd_sim --seeds 1..300 &&
+    run_black_box_tests $(($(get_job_count 2 4096) + 1)) -m sanitize &&
+    { ((${#changed_files[@]} == 0)) || scripts/lint.sh "${changed_files[@]}"; }
+}
+
+build_executables() { build_preset release && scripts/build-releases.sh; }
+
 run_stage() {
   case $1 in
+    quick) run_quick_tests ;;
     unit) run_ctest release ;;
-    sanitize) run_ctest sanitize ;;
+    sanitize) run_sanitizer_tests ;;
     threads) run_thread_tests ;;
-    cluster)
-      build_preset release && build_preset sanitize && scripts/build-releases.sh &&
-        run_cluster_tests
-      ;;
-    known-issues) run_known_issue_tests ;;
-    fuzz) scripts/fuzz.sh 20 ;;
+    cluster) build_executables && run_cluster_tests ;;
+    known-issues) build_executables && run_known_issue_tests ;;
+    fuzz) WALBD_FUZZ_SEED=1 scripts/fuzz.sh 20 ;;
     lint) scripts/lint.sh ;;
     *)
-      echo "error: unknown stage '$1'; expected unit, sanitize, threads, cluster, known-issues," \
-        "fuzz or lint" >&2
+      echo "error: unknown stage '$1'; expected quick, unit, sanitize, threads, cluster," \
+        "known-issues, fuzz or lint" >&2
       exit 2
       ;;
   esac
@@ -78,15 +106,26 @@ run_stages() {
   done
 }
 
-# The stages on real processes mostly wait, so the linters and fuzzers run beside them.
-run_all_stages() {
-  run_stages unit sanitize
-  (renice --priority 19 "$BASHPID" && run_stages lint fuzz) >"$log_directory/background" 2>&1 &
-  run_stages threads cluster known-issues
-  wait $!
-  cat "$log_directory/background"
+# A build that fails here fails again in its stage.
+run_background_work() {
+  renice --priority 19 "$BASHPID"
+  build_preset sanitize || true
+  build_thread_tests || true
+  run_stages lint fuzz
 }
 
+# The stages on real processes mostly wait, so the other builds, the linters and the fuzzers run
+# beside them.
+run_all_stages() {
+  run_stages unit
+  run_background_work >"$log_directory/background" 2>&1 &
+  run_stages cluster known-issues
+  wait $!
+  cat "$log_directory/background"
+  run_stages sanitize threads
+}
+
+as_root=()
 scripts/install-dependencies.sh test
 log_directory=$(mktemp --directory)
 trap 'rm -r "$log_directory"' EXIT

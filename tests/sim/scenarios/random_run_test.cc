@@ -126,7 +126,7 @@ TEST(RandomRunTest, FixedSeedsPassAndReachTheRarePaths) {
       "writer.unusable_read_reply",
   });
   // About a minute on a machine with several cores.
-  const size_t seed_count = kIsSanitized ? 60 : std::max<size_t>(1500, 250 * GetUsableCoreCount());
+  const size_t seed_count = kIsSanitized ? 60 : 4000;
   std::set<std::string, std::less<>> event_names;
   for (const auto& [seed, result] : RunSeeds(ListSeeds(seed_count))) {
     for (const EventCount& event : result.events) event_names.insert(event.name);
