@@ -1,0 +1,29 @@
+# The test suite's time
+
+## Problem
+
+`scripts/test.sh` took 32 to 40 minutes on 32 cores at cac8521. It compiled six configurations in turn, ran clang-tidy on 548 files
+one by one, and ran the black-box suite on 11 workers that mostly waited.
+
+## Options
+
+| Option | Result | Chosen |
+|---|---|---|
+| Unity builds of eight files | The optimized build with all tests takes about 2,300 CPU-seconds. The `walbd` executable alone took 2,000 before, on the same machine. 32 file-local names collided. | Yes |
+| The same batches for clang-tidy | A design review measured 39 CPU-seconds against 163 for eight files of `controller/`. | Yes. Named files are still checked alone. |
+| A precompiled header | The same review measured 7% to 30% on large files. | No |
+| ccache, with relative paths | A second checkout or build directory reuses the objects. A new machine gains nothing. | Yes |
+| One earlier release in place of two | Fixtures stand in for the executables of 0.1 and 0.2 ([rolling-upgrade-floor.md](rolling-upgrade-floor.md)). | Yes |
+| The sanitizer builds, linters and fuzzers at nice 19 beside the black-box suite | They use the cores that its tests leave idle. | Yes |
+| 17 black-box workers in place of 11 | A test uses about half of a core. | Yes. 28 were not tried, because the background builds need the other cores. |
+| The sanitizer tests beside the black-box suite too | Not tried: their simulator runs use every core, and would decide the timing of fault tests. | No |
+
+The simulator ran 250 seeds per core, so a large machine ran seeds that a small one never did. It now runs 4,000 everywhere. That is
+half of what 32 cores ran, and about eight minutes of two cores. The fuzzers have a fixed seed in the suite for the same reason.
+
+## What failed
+
+- g++ 12 takes an included `.cc` file for a header, and reports `-Wsubobject-linkage` for every coroutine frame that holds a lambda.
+  The warning is off.
+- A batch pulls its whole object into a link. That exposed a cycle between `controller/` and `admin/` which single objects had hidden,
+  so `settings_update` stays in `controller/`.
