@@ -9,7 +9,7 @@
 namespace walbd {
 namespace {
 
-constexpr int kMaxAttempts = 5;  // The controller changes the record during a replacement.
+constexpr int kMaxSettingsAttempts = 5;  // The controller changes the record during a replacement.
 constexpr size_t kMaxGrantCount = 32;
 
 // Returns the recorded layout, and its members with their current addresses in `resolved_members`.
@@ -35,7 +35,7 @@ Task<Result<VolumeLayout>> RecordSettings(ClusterAccess cluster, const std::stri
     record.layout.AdvanceSettings();
     const Result<VolumeRecord> updated = co_await CommitVolumeRecord(cluster, record);
     if (updated) co_return updated->layout;
-    if (updated.error().code != ErrorCode::kConflict || attempt == kMaxAttempts) {
+    if (updated.error().code != ErrorCode::kConflict || attempt == kMaxSettingsAttempts) {
       co_return std::unexpected(updated.error());
     }
   }
@@ -47,7 +47,7 @@ bool HasSettingsOf(const VolumeLayout& current, const VolumeLayout& changed) {
 
 Task<Result<VolumeLayout>> RecordAndSendSettings(ClusterAccess cluster, std::string name,
                                                  SettingsEditor edit, bool writes_if_unchanged) {
-  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+  for (int attempt = 0; attempt < kMaxSettingsAttempts; ++attempt) {
     std::vector<Member> members;
     Result<VolumeLayout> layout =
         co_await RecordSettings(cluster, name, edit, writes_if_unchanged && attempt == 0, members);
