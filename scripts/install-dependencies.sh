@@ -8,6 +8,7 @@
 set -euo pipefail
 
 build_packages=(
+  ccache
   cmake
   etcd-server
   g++
@@ -31,6 +32,7 @@ build_packages=(
   liburing-dev
   libxxhash-dev
   libzstd-dev
+  mold
   ninja-build
   nlohmann-json3-dev
   pkg-config
@@ -53,6 +55,7 @@ test_packages=(
   fuse3
   git
   iproute2
+  jq
   libclang-rt-19-dev
   libfuse3-dev
   libgmock-dev

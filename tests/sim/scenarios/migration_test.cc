@@ -1,6 +1,6 @@
 // Guests that move between processes, read-only VMs and named attachments (P7).
 
-#include "admin/settings_update.h"
+#include "controller/settings_update.h"
 #include "tests/sim/scenarios/vm_scenario.h"
 
 namespace walbd::sim {
@@ -181,7 +181,7 @@ TEST_P(MigrationTest, UnverifiedVmSurvivesAWriteAfterTheSave) {
 
 TEST_P(MigrationTest, P7ReadOnlyVmsShareAVolumeAndKeepWritersOut) {
   StopVm(source);
-  std::vector<VirtualMachine*> readers;
+  std::deque<VirtualMachine*> readers;
   for (size_t index = 0; index < 6; ++index) {
     readers.push_back(&LaunchVm(index % 2, {.is_read_only = true}));
   }
