@@ -65,7 +65,7 @@ uint64_t HashFileContent(const std::string& path) {
 
 std::string ReadFileId(const std::string& path) {
   const uint64_t boot_id = ReadBootId();
-  struct stat file {};
+  struct stat file{};
   if (boot_id == 0 || ::stat(path.c_str(), &file) != 0) return "";
   if (S_ISBLK(file.st_mode)) return fmt::format("{:x}/{:x}", boot_id, file.st_rdev);
   return fmt::format("{:x}/{:x}/{:x}", boot_id, file.st_dev, file.st_ino);
@@ -73,7 +73,7 @@ std::string ReadFileId(const std::string& path) {
 
 // A file's st_dev is left out, because it may change whenever its file system is mounted.
 FileIdentity ReadFileIdentity(const std::string& path) {
-  struct statx file {};
+  struct statx file{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE | STATX_INO | STATX_BTIME, &file) != 0)
     return {};
   if (S_ISBLK(file.stx_mode)) {

@@ -13,7 +13,7 @@ namespace walbd {
 
 struct MemberCommit {
   uint64_t member_key = 0;  // The replica id XOR the CRC32C of its store's address.
-  LogPosition position;  // See AttachRequest::committed.
+  LogPosition position;     // See AttachRequest::committed.
 
   bool operator==(const MemberCommit&) const = default;
   static void VisitFields(auto& self, auto& visit) { visit(self.member_key, self.position); }

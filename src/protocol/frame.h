@@ -28,9 +28,7 @@ inline constexpr size_t kMaxFrameFieldsSize = 16 * kMiB;
 inline constexpr size_t kMaxFramePayloadSize = 2 * kMiB;
 
 template <typename T>
-concept MessageWithPayload = requires(T& message) {
-  T::GetPayload(message);
-};
+concept MessageWithPayload = requires(T& message) { T::GetPayload(message); };
 
 template <typename T, uint32_t kIndex = 0>
 consteval uint32_t GetMessageType() {

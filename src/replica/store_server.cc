@@ -48,9 +48,7 @@ class ClientConnection : private Channel::Handler {
         stream_(*stream),
         channel_(loop, std::move(stream), *this),
         client_{.link = std::make_shared<ClientLink>()},
-        hello_timer_(loop, [this] {
-          channel_.Fail({ErrorCode::kTimeout, "no hello arrived"});
-        }) {
+        hello_timer_(loop, [this] { channel_.Fail({ErrorCode::kTimeout, "no hello arrived"}); }) {
     hello_timer_.Start(kHelloTimeout);
     channel_.SetMaxFrameSize(ConfinedLinks::kMaxFrameSize);
     client_.link->channel = &channel_;

@@ -28,7 +28,7 @@ class ThirdCopyDelayTest : public ScenarioTest {
     return client_.session.GetMaxLatency();
   }
 
-  std::vector<uint64_t> FetchCounters(uint64_t StoreStatistics::*counter) {
+  std::vector<uint64_t> FetchCounters(uint64_t StoreStatistics::* counter) {
     std::vector<uint64_t> values;
     for (const size_t node : {kA, kB, kC})
       values.push_back(scenario_.FetchStatistics(node).*counter);
