@@ -7,11 +7,13 @@ import pytest
 from harness.cluster import MIB, NODES
 from harness.disks import copy_store, fill_file_system, mount_tmpfs, read_nonzero_blocks
 from harness.etcd import read_persistent_keys
-from harness.fixtures import check_fixture_volumes, load_fixture_cluster
+from harness.fixtures import check_fixture_volumes, load_fixture_cluster, make_block
 from harness.processes import assert_fails
 from harness.upgrade import RELEASE_0_3, Upgrade
 
 ADVICE = "Upgrade the running cluster to release 0.3 first, or stop every server and VM"
+# A block keeps its CRC32C if these bytes are added to it with XOR.
+CRC32C_POLYNOMIAL = bytes.fromhex("f176ec0501")
 needs_release_0_3 = pytest.mark.skipif(not RELEASE_0_3.executable.exists(),
                                        reason="needs scripts/build-releases.sh")
 
@@ -98,3 +100,21 @@ def test_store_on_a_full_file_system_serves_only_after_its_conversion(cluster, d
 
     (mount_point / "filler").unlink()
     check_fixture_volumes(cluster)
+
+
+def test_scrub_gives_the_blocks_of_a_converted_store_their_hashes(cluster):
+    with cluster.edit_config("node0") as config:
+        config["node"].update(scrub_bytes_per_second="200M", scrub_interval_seconds=1)
+    # Without a gateway, only the scrub reads the block. The second pass follows a complete one.
+    cluster.start("controller0", "node0")
+    cluster.wait_until(lambda: cluster.get_statistic("node0", "read_blocks") > 3000,
+                       "the scrub has read the store twice")
+    cluster.stop("node0")
+    path = cluster.get_store_path("node0")
+    offset = max(offset for offset, block in read_nonzero_blocks(path) if block == make_block(5, 1))
+    with path.open("r+b") as store:
+        store.seek(offset)
+        store.write(bytes(a ^ b for a, b in zip(make_block(5, 1), CRC32C_POLYNOMIAL)))
+    cluster.start("node0")
+    cluster.wait_until(lambda: cluster.get_statistic("node0", "checksum_error_count") > 0,
+                       "the scrub has found the damage")
