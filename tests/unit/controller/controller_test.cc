@@ -208,7 +208,7 @@ TEST_F(ControllerTest, MemberThatCannotGrowIsReplaced) {
   GetStore(full_member).SetRequestHook([](const Message& message) -> Status {
     // The store grants the reservation and loses it, as in a restart.
     const auto* request = std::get_if<SetLayoutRequest>(&message);
-    if (request == nullptr || request->next_size_bytes != 0) return {};
+    if (request == nullptr || request->next_size_bytes.has_value()) return {};
     return MakeError(ErrorCode::kNoSpace, "the store is full");
   });
   ASSERT_TRUE(Await(ResizeVolume(cluster_, "vm", 2 * kGiB)));

@@ -78,7 +78,7 @@ Message StubStore::Answer(const GetStatusRequest& request) {
     ++reply.statistics.replica_count;
     if (!request.replica_ids || std::ranges::count(*request.replica_ids, replica_id) > 0) {
       reply.replicas.emplace_back(replica.status).layout_hash = replica.layout.ComputeHash();
-      reply.replicas.back().size_bytes = replica.size_bytes;
+      if (replica.status.size_bytes == 0) reply.replicas.back().size_bytes = replica.size_bytes;
     }
   }
   reported_replica_count_ += reply.replicas.size();

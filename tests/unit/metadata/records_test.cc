@@ -67,12 +67,13 @@ TEST(Records, NewerVersionIsUnsupportedAndUnknownFieldIsIgnored) {
 }
 
 TEST(Records, UnknownRequiredFeatureIsRefusedByName) {
-  const Result<ClusterRecord> record =
-      DecodeValue<ClusterRecord>(R"({"version": 4, "id": "ff", "required_features": ["later"]})");
+  const Result<ClusterRecord> record = DecodeRecordValue<ClusterRecord>(
+      R"({"version": 4, "id": "ff", "required_features": ["later"]})");
   ASSERT_FALSE(record);
   EXPECT_EQ(record.error().code, ErrorCode::kUnsupported);
   EXPECT_THAT(record.error().message, testing::HasSubstr("the feature 'later'"));
-  EXPECT_TRUE(DecodeValue<ClusterRecord>(R"({"version": 4, "id": "ff", "required_features": []})"));
+  EXPECT_TRUE(
+      DecodeRecordValue<ClusterRecord>(R"({"version": 4, "id": "ff", "required_features": []})"));
 }
 
 TEST(Records, UnsettledHandoverNeedsVersion2) {
