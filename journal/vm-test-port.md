@@ -110,7 +110,6 @@ A test that the table lacks has kept its name, or has gained a few words, in one
 | `unverified_guests` | `libvirt_vm_hot_plugs_a_disk_right_after_its_start` | The gateway no longer looks for libvirt's monitor, or at a process's age |
 | `unverified_guests` | `handover_of_a_saved_vm_admits_no_plain_writer` | `restore_after_another_writer_is_refused` |
 | `vm_attachments` | `paused_vm_that_was_taken_for_unplugged_does_not_return_after_another` | `paused_vm_whose_socket_stays_closed_keeps_its_volume` |
-| `vm_attachments` | `attachment_ends_only_with_the_last_of_two_disks_of_one_volume` | A disk has one connection: `new_connection_ends_the_one_that_a_proxy_has_stalled` |
 | `vm_attachments` | `loss_of_the_gateways_list_admits_no_other_vm` | `holder_keeps_its_volume` |
 | `vm_attachments` | `read_only_vm_does_not_return_after_a_writer` | `readers_exclude_a_writer_while_their_gateway_is_down` and `reader_does_not_return_after_a_takeover_and_a_writer` |
 | `vm_commands` | `vm_stays_fenced_after_a_takeover_although_its_gateway_forgets_it` | `fenced_vm_stays_fenced` |

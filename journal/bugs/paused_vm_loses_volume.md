@@ -13,7 +13,10 @@ command. The VM gets it back only if nothing else has written it.
 **Fix.** Three fixes were [rejected](../vm-identity.md).
 
 **What remains.** With [versions and holders](../guest-versions.md), no timeout ends an attachment, so the paused vhost-user VM keeps its
-volume. The removal of a second NBD node still looks like an unplug.
+volume. The removal of a second NBD node still looks like an unplug. Release 0.3 counted the nodes that it had seen connected together, and kept
+the attachment until the last one was removed. A disk now has one connection, so that case is a regression. The remaining node never writes
+after another writer.
 
 **Tests.** `test_paused_vm_whose_socket_stays_closed_keeps_its_volume` in `tests/cluster/test_vm_attachments.py`, and
-`test_removal_of_a_second_node_keeps_the_attachment` in `tests/cluster/test_vm_hot_plug.py`, which is expected to fail.
+`test_removal_of_a_second_node_keeps_the_attachment` and `test_attachment_ends_only_with_the_last_of_two_disks_of_one_volume` in
+`tests/cluster/test_vm_hot_plug.py`, which are expected to fail.

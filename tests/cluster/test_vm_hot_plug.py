@@ -61,6 +61,9 @@ def test_restarted_gateway_completes_a_pending_unplug(cluster, hosts):
 def test_repeated_plug_of_a_detached_volume_is_refused(hosts, qemu_version, attempt_count):
     vm = hosts.start_owner()
     hosts.run_volume("detach", "--force")
+    # A disk that is unplugged before the gateway has closed it may return as a new one.
+    hosts.cluster.wait_until(lambda: "ending the session" in hosts.cluster.read_log("gateway0"),
+                             "the gateway has closed the disk")
     vm.unplug()
     errors = [vm.add_nbd_node(f"disk{index}", *hosts.get_nbd_export())
               for index in range(attempt_count)]
@@ -185,6 +188,20 @@ def test_removal_of_a_second_node_keeps_the_attachment(cluster, hosts):
     hosts.restart_gateway()
     add_and_delete_second_disk(hosts, vm)
     assert hosts.volume.get_info()["holders"]
+
+
+@on_nbd
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/paused_vm_loses_volume.md")
+def test_attachment_ends_only_with_the_last_of_two_disks_of_one_volume(hosts):
+    vm = hosts.start_owner()
+    assert vm.add_nbd_node("second", *hosts.get_nbd_export()) is None
+    hosts.restart_gateway()  # QEMU reconnects a node only for a request.
+    vm.run_qemu_io("second", "read 0 512")
+    hosts.wait_for_attachment("gateway0", vm)
+    vm.delete_node("second")
+    hosts.assert_second_vm_is_refused("gateway1", f"VM process {vm.pid}")
+    vm.write(0, "b")
 
 
 def plug_vhost_user_disk(hosts, vm):

@@ -145,6 +145,20 @@ def test_migration_fails_while_the_gateway_of_its_source_is_down(cluster, hosts,
 
 
 @on_vhost_user
+@on_qemu_10
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/reset_in_outage_blocks_migration.md")
+def test_guest_without_a_driver_migrates_after_an_outage(hosts, qemu_version):
+    source = hosts.start_owner()
+    kill_gateway(hosts, source)
+    source.reset_device()
+    start_gateway(hosts, source)
+    destination = hosts.migrate_vm(source)
+    destination.start_driver()
+    assert destination.read(0) == "a"
+
+
+@on_vhost_user
 @pytest.mark.parametrize("is_cancelled_first", [False, True])
 def test_guest_migrates_after_a_restart_in_a_cancelled_migration(hosts, qemu_version,
                                                                  is_cancelled_first):
