@@ -108,6 +108,17 @@ def test_disk_format_is_refused_by_name_and_converted_on_request(cluster, disk):
         assert b"3 MiB of data" in result.stdout
 
 
+def test_size_option_is_compared_with_the_disk_in_the_image(cluster, directory):
+    disk_path = directory / "disk.raw"
+    disk_path.write_bytes(b"data".ljust(8 * MIB, b"\0"))
+    path = convert(disk_path, "qcow2")
+    file_size = path.stat().st_size
+    result = run_import(cluster, path, "--format", "qcow2", "--size", file_size)
+    assert_refused(cluster, result, f"has {8 * MIB} bytes, but --size is {file_size}")
+    result = run_import(cluster, path, "--format", "qcow2", "--size", "8M")
+    assert_imported(cluster, result, disk_path)
+
+
 def make_tar(member_name, content):
     output = io.BytesIO()
     with tarfile.open(fileobj=output, mode="w") as archive:

@@ -66,6 +66,18 @@ Result<uint64_t> FillVolume(ClusterClient& client, ImageSource& image, VolumeLay
   return data_bytes;
 }
 
+// `--size` is the size of the disk in the image, which differs from the file's length.
+Result<std::unique_ptr<ImageSource>> OpenConvertedImage(const ImageArguments& arguments) {
+  const Result<std::unique_ptr<ImageReader>> file = ImageReader::Open(arguments.path, std::nullopt);
+  if (!file) return std::unexpected(file.error());
+  Result<std::unique_ptr<ImageSource>> image = ConvertImage(**file, arguments.conversion);
+  if (image && arguments.size_bytes && *arguments.size_bytes != (*image)->GetSize()) {
+    return MakeError(ErrorCode::kInvalidArgument, "the disk in '{}' has {} bytes, but --size is {}",
+                     arguments.path, (*image)->GetSize(), *arguments.size_bytes);
+  }
+  return image;
+}
+
 Result<std::unique_ptr<ImageSource>> OpenImage(const ImageArguments& arguments) {
   const bool converts =
       !arguments.conversion.qemu_driver.empty() && arguments.conversion.qemu_driver != kRawFormat;
@@ -75,10 +87,10 @@ Result<std::unique_ptr<ImageSource>> OpenImage(const ImageArguments& arguments) 
                      "to a file first",
                      arguments.path);
   }
+  if (converts) return OpenConvertedImage(arguments);
   Result<std::unique_ptr<ImageReader>> file =
       ImageReader::Open(arguments.path, arguments.size_bytes);
   if (!file) return file;
-  if (converts) return ConvertImage(**file, arguments.conversion);
   if (arguments.is_raw || arguments.conversion.qemu_driver == kRawFormat) return file;
   if (Status is_raw = (*file)->RequireRawFormat(); !is_raw) return std::unexpected(is_raw.error());
   return file;
@@ -177,7 +189,7 @@ void AddImageCommands(CommandLine& command_line, CLI::App& volume) {
     AddJsonFlag(*command, arguments->prints_json);
   }
   AddSizeOption(import_command, "--size", arguments->size_bytes,
-                "The file's exact size. Required for a pipe");
+                "The disk's exact size. Required for a pipe");
   AddFormatOptions(import_command, *arguments);
   arguments->settings.AddTo(import_command);
   SetUsageCheck(import_command, [arguments] { return arguments->settings.ValidateForNewVolume(); });
