@@ -1,6 +1,6 @@
 # A damaged byte in the last journal batch lost an acknowledged write
 
-Status: fixed in format version 4
+Status: partly fixed
 
 The limit was in the manual; a model that tested histories showed it on real processes.
 
@@ -16,7 +16,8 @@ No later header shows that the last batch was durable, so recovery cut it as tor
 
 From format version 4 on, [every journal sector has a stamp](../journal-stamps.md), which tells an unwritten sector from a damaged one. A torn batch is cut at
 once. A damaged one is cut too, but the store's replicas become unverified and wait for both peers. What remains is a sector that returns exactly to its
-earlier content, which is a [rollback](known3_old_disk_votes.md).
+earlier content, which is a [rollback](known3_old_disk_votes.md), and the [narrower cases](../journal-stamps.md#what-remains-undetectable) around the switch to
+version 4. The expected failure is the case `reverted_payload` in `test_rollback.py`.
 
 ## Earlier fix, for format version 3
 

@@ -76,10 +76,13 @@ def test_r9_rollback_in_place_does_not_lose_a_write(cluster, volume):
     check_read_while_node1_is_away(cluster, volume)
 
 
-@pytest.mark.parametrize("sector_indexes", [
-    pytest.param([0], id="header"), pytest.param([1], id="payload"),
-    pytest.param(range(9), id="whole_batch")])
-def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volume, sector_indexes):
+@pytest.mark.parametrize("sector_indexes,is_reverted", [
+    pytest.param([0], False, id="header"), pytest.param([1], False, id="payload"),
+    pytest.param(range(9), False, id="whole_batch"),
+    pytest.param([1], True, id="reverted_payload", marks=pytest.mark.xfail(
+        raises=StaleReadError, reason="journal/bugs/known4_damaged_last_batch.md"))])
+def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(
+        cluster, volume, sector_indexes, is_reverted):
     path = cluster.get_store_path("node0")
     image_path = path.with_suffix(".old")
     write_to_two_replicas_and_crash(cluster, volume, image_path)
@@ -102,5 +105,10 @@ def test_r9_erased_sector_in_the_last_batch_does_not_lose_a_write(cluster, volum
     with path.open("r+b") as store:
         store.seek(first_offset)
         for offset in range(first_offset, payload_offset + BLOCK_SIZE, SECTOR_SIZE):
-            store.write(bytes(SECTOR_SIZE) if offset in damaged_offsets else sectors[offset])
+            if offset not in damaged_offsets:
+                store.write(sectors[offset])
+            elif is_reverted:
+                store.seek(offset + SECTOR_SIZE)
+            else:
+                store.write(bytes(SECTOR_SIZE))
     check_read_while_node1_is_away(cluster, volume)
