@@ -44,16 +44,22 @@ bool AttachmentHistory::IsUnknown(VmIndex vm, const Write& write) const {
 
 bool AttachmentHistory::MayBeOutdated(VmIndex vm, bool counts_other_guests) const {
   if (vms_[vm].displaced_time != kNever) return true;
-  if (counts_other_guests && IsUnknown(vm, {.begin_time = last_plain_write_time_})) return true;
+  if (counts_other_guests &&
+      (writing_attach_count_ > 0 || IsUnknown(vm, {.begin_time = last_plain_write_time_}))) {
+    return true;
+  }
   for (VmIndex other = 0; other < vms_.size(); ++other) {
     const Vm& writer = vms_[other];
     const bool is_same_guest = writer.guest == vms_[vm].guest;
     if (other == vm || writer.last_write_time == 0 || writer.displaced_time != kNever) continue;
     // The write of another process of the guest may have waited since before the first use.
-    const LogicalTime time = is_same_guest && !vms_[vm].ancestors.contains(other)
-                                 ? std::max(writer.last_write_time, vms_[vm].first_use_time)
-                                 : writer.last_write_time;
-    if ((is_same_guest || counts_other_guests) && IsUnknown(vm, {other, time})) return true;
+    const auto ancestor = vms_[vm].ancestors.find(other);
+    const bool is_loaded =
+        ancestor != vms_[vm].ancestors.end() && writer.last_write_time <= ancestor->second;
+    if (is_same_guest ? !is_loaded
+                      : counts_other_guests && IsUnknown(vm, {other, writer.last_write_time})) {
+      return true;
+    }
   }
   return false;
 }
@@ -71,7 +77,10 @@ bool AttachmentHistory::MayShareVolume(VmIndex vm) const {
 
 Status AttachmentHistory::RecordAttach(std::optional<VmIndex> vm, LogicalTime begin_time) {
   ++now_;
-  if (vm) ConfirmUse(vms_[*vm], begin_time);
+  if (!vm) return {};
+  // A VM beside another one may attach without an epoch, which leaves a failed command undecided.
+  const bool is_confirmed = !has_revocation_failed_ || !MayShareVolume(*vm);
+  ConfirmUse(vms_[*vm], begin_time, is_confirmed);
   return CheckNotDisplaced(vm, begin_time, "attached");
 }
 
@@ -131,10 +140,10 @@ void AttachmentHistory::RollBackTo(uint64_t write_id) {
   }
 }
 
-void AttachmentHistory::ConfirmUse(Vm& vm, LogicalTime begin_time) {
+void AttachmentHistory::ConfirmUse(Vm& vm, LogicalTime begin_time, bool proves_possession) {
   if (begin_time < vm.load_time) return;
   vm.first_use_time = std::min(vm.first_use_time, now_);
-  if (vm.is_read_only && begin_time < reader_records_time_) return;
+  if (!proves_possession || (vm.is_read_only && begin_time < reader_records_time_)) return;
   vm.confirmed_time = std::max(vm.confirmed_time, begin_time);
   vm.current_time = std::max(vm.current_time, begin_time);
 }

@@ -64,7 +64,17 @@ class AttachmentHistory {
   // These enclose a takeover, a forced detach or a forced recovery, whether it succeeds or not. One
   // runs at a time.
   void BeginRevocation() { revocation_end_time_ = kNever; }
-  void EndRevocation() { revocation_end_time_ = ++now_; }
+  void EndRevocation(bool has_succeeded = true) {
+    revocation_end_time_ = ++now_;
+    has_revocation_failed_ = !has_succeeded;
+  }
+  // These enclose the attach of a plain client with WriterOptions::expects_writes, which may
+  // outdate a saved state as a write does.
+  void BeginWritingAttach() { ++writing_attach_count_; }
+  void EndWritingAttach() {
+    --writing_attach_count_;
+    last_plain_write_time_ = ++now_;
+  }
   // A forced recovery continues from a replica whose newest write is `write_id`, or 0 for none. Its
   // record may lack each attach and each displacement since that write began, but no earlier one.
   void RollBackTo(uint64_t write_id);
@@ -92,14 +102,16 @@ class AttachmentHistory {
   bool IsUnknown(VmIndex vm, const Write& write) const;
   // Whether a write that `vm` does not know may have begun to take the volume.
   bool MayBeOutdated(VmIndex vm, bool counts_other_guests) const;
-  void ConfirmUse(Vm& vm, LogicalTime begin_time);
+  void ConfirmUse(Vm& vm, LogicalTime begin_time, bool proves_possession = true);
   Status CheckNotDisplaced(std::optional<VmIndex> vm, LogicalTime begin_time,
                            std::string_view action) const;
 
   LogicalTime now_ = 0;
   LogicalTime reader_records_time_ = 0;
   LogicalTime revocation_end_time_ = 0;
+  bool has_revocation_failed_ = false;
   LogicalTime last_plain_write_time_ = 0;
+  size_t writing_attach_count_ = 0;
   std::map<uint64_t, Write> writes_;  // By write id.
   std::vector<Vm> vms_;
 };

@@ -54,6 +54,7 @@ Client& GatewayHost::AddWriterClient(CheckedVolume& volume, AttachMode mode,
   Client& client = clients_.emplace_back(GetProcess(), checker_, volume, options);
   spdlog::info("opening {}{}", client.session.GetName(),
                mode == AttachMode::kForced ? " by force" : "");
+  if (expects_writes) client.session.ExpectWrites();
   client.session.Open([&](Attachment::Callbacks callbacks) {
     return AttachWithWriter(*this, volume.name, mode, std::move(callbacks), expects_writes);
   });

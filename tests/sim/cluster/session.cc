@@ -31,6 +31,11 @@ Session::Session(Process& process, Checker& checker, CheckedVolume& volume)
       name_(fmt::format("session {} of {} on {}", session_index_, volume.name, process.GetHost())) {
 }
 
+void Session::ExpectWrites() {
+  is_in_writing_attach_ = true;
+  volume_.attachments.BeginWritingAttach();
+}
+
 void Session::Open(
     const std::function<std::unique_ptr<Attachment>(Attachment::Callbacks)>& attach) {
   Attachment::Callbacks callbacks;
@@ -47,6 +52,7 @@ void Session::Open(
     } else {
       volume_.history.RecordAttach(session_index_);
     }
+    if (std::exchange(is_in_writing_attach_, false)) volume_.attachments.EndWritingAttach();
     is_attached_ = true;
     if (on_attached_) on_attached_();
   };
@@ -95,6 +101,7 @@ void Session::Close() {
   spdlog::info("closing {}", name_);
   is_attached_ = false;
   attachment_.reset();
+  if (std::exchange(is_in_writing_attach_, false)) volume_.attachments.EndWritingAttach();
   for (const auto& [request_id, request] : pending_requests_) {
     if (request.read) volume_.history.AbandonRead(*request.read);
   }

@@ -29,6 +29,8 @@ class Session {
 
   // Precedes Open. A session is otherwise a plain client.
   void SetVm(AttachmentHistory::VmIndex vm) { vm_ = vm; }
+  // Precedes Open, for a plain client with WriterOptions::expects_writes.
+  void ExpectWrites();
   void Open(const std::function<std::unique_ptr<Attachment>(Attachment::Callbacks)>& attach);
 
   const std::string& GetName() const { return name_; }
@@ -77,6 +79,7 @@ class Session {
   size_t session_index_;
   std::string name_;
   std::optional<AttachmentHistory::VmIndex> vm_;
+  bool is_in_writing_attach_ = false;
   bool is_attached_ = false;
   bool has_ended_ = false;
   uint64_t next_request_id_ = 0;

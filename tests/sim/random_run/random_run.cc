@@ -105,8 +105,7 @@ class RandomRun {
     if (volume.handover_destinations.contains(gateway.GetName())) {
       options.initial_read_count = random_.GenerateLogUniform(1, 255) - 1;
     }
-    // The P7 checker assumes that only a write outdates a saved guest.
-    const bool expects_writes = !vm_operator_ && random_.GenerateBool();
+    const bool expects_writes = random_.GenerateBool();
     Client& client = uses_nbd ? gateway.AddNbdClient(volume, options)
                               : gateway.AddWriterClient(volume, mode, options, expects_writes);
     client.workload.AddRequests(random_.GenerateLogUniform(1, 63));

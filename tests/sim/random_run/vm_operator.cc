@@ -293,16 +293,18 @@ Task<> VmOperator::DetachByForce(CheckedVolume& volume) {
                          [&] { return DetachVolumeByForce(cluster_, volume, gateway_name); });
 }
 
-// A command that has failed may end a grant or fence a VM at any later time, so the operator
-// repeats it.
+// A command that has failed may end a grant at any later time, and leave the record of a VM that
+// its gateway can no longer release. So with confined gateways the operator repeats it.
 Task<> VmOperator::RunRevocation(CheckedVolume& volume, std::function<Task<Status>()> run_command) {
   volume.attachments.BeginRevocation();
   while (true) {
     const Status status = co_await run_command();
-    if (status) break;
+    if (status || !cluster_.GetGateways().front().IsConfined()) {
+      volume.attachments.EndRevocation(status.has_value());
+      co_return;
+    }
     co_await Sleep(cluster_.GetAdmin().GetProcess(), 1s);
   }
-  volume.attachments.EndRevocation();
 }
 
 Task<> VmOperator::DeleteAttachedVolume(CheckedVolume& volume) {

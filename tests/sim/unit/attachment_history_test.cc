@@ -99,6 +99,22 @@ TEST_F(AttachmentHistoryTest, RejectsTheRefusalOfACurrentSavedState) {
   EXPECT_TRUE(history_.RecordFinalRefusal(restored_vm, /*is_called_outdated=*/true));
 }
 
+TEST_F(AttachmentHistoryTest, WaitingWriteOfAResumedSourceMayTakeTheVolume) {
+  const size_t state = history_.SaveState(second_vm_);
+  ASSERT_TRUE(Attach(second_vm_));
+  history_.BeginWrite(second_vm_);
+  const size_t destination = Restore(state);
+  ASSERT_TRUE(Attach(destination));
+  EXPECT_TRUE(history_.RecordFinalRefusal(destination, /*is_called_outdated=*/true));
+}
+
+TEST_F(AttachmentHistoryTest, AttachAfterAFailedCommandEntitlesALoneVm) {
+  history_.BeginRevocation();
+  history_.EndRevocation(/*has_succeeded=*/false);
+  ASSERT_TRUE(Attach(first_vm_));
+  EXPECT_FALSE(history_.RecordFinalRefusal(first_vm_));
+}
+
 TEST_F(AttachmentHistoryTest, PredecessorNeverWritesAfterItsSuccessor) {
   const size_t successor = history_.StartSuccessor(first_vm_);
   ASSERT_TRUE(Attach(successor) && Write(first_vm_, 7) && Read(successor, 7) && Write(successor));
