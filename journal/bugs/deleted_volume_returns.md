@@ -12,9 +12,15 @@ etcd, a volume that was deleted since the backup is listed again.
 **First fix.** `catalog rebuild` skipped a volume if a voter's store answered without it. That did nothing for a restored record, and also skipped a
 volume with one old disk image. A list of tombstones on the stores was rejected then, because acting on it could delete later writes.
 
-**Fix.** Stores of three nodes save the tombstone, with the end of the volume's log. A store that misses its latest tombstone in etcd makes the
+**Fix.** Stores of three nodes save the tombstone, with the volume's commit seq. A store that misses its latest tombstone in etcd makes the
 [catalog unconfirmed](../catalog-epoch.md), and the confirmation deletes the volume again. A volume with a later write is kept and reported.
 A deletion that fewer than two nodes have saved is reported as pending.
+
+**A loss in that fix.** The confirmation repeated a deletion although no member with the later write answered, and the collector, which compared only generations,
+then deleted those members' replicas. The confirmation now waits while the silent members are a quorum. A repeated tombstone also records its seq in etcd, so the
+collector keeps written replicas that an operator had written off. An original tombstone has no seq: `--force` and `--ignore-unreachable` delete writes that the command
+has not seen. The commit seq of the deletion is compared with the end of a replica's log, because a later write can reuse the seq of an uncommitted entry, and can be
+acknowledged before the replica knows that it is committed.
 
 **What remains.**
 

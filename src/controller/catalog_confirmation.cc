@@ -11,6 +11,7 @@
 #include "controller/member_requests.h"
 #include "controller/newer_layouts.h"
 #include "controller/record_check.h"
+#include "controller/tombstone_copies.h"
 #include "io/concurrency.h"
 #include "metadata/keys.h"
 
@@ -40,12 +41,11 @@ struct VolumeEvidence {
 };
 
 // Whether the volume may hold a write that was acknowledged after its deletion.
-bool WasUsedAfterDeletion(const VolumeEvidence& volume, const StoredTombstone& tombstone) {
+bool WasVolumeUsedAfterDeletion(const VolumeEvidence& volume, const StoredTombstone& tombstone) {
   return (volume.record != nullptr &&
           volume.record->layout.generation > tombstone.max_generation) ||
          std::ranges::any_of(volume.replicas, [&](const ReplicaStatus* replica) {
-           return replica->generation > tombstone.max_generation ||
-                  replica->commit_seq > tombstone.last_seq || replica->has_client_owner;
+           return WasUsedAfterDeletion(*replica, tombstone);
          });
 }
 
@@ -56,14 +56,16 @@ class CatalogConfirmer {
 
   Task<Result<ConfirmationReport>> Run(bool ignores_absent_stores) {
     Status status = co_await CollectEvidence();
-    if (status) status = co_await MergeTombstones();
+    std::string absent_stores;
+    if (!ignores_absent_stores) {
+      absent_stores = DescribeAbsentStores(state_, node_names_, topology_, survey_);
+    }
+    if (status) status = co_await MergeTombstones(/*awaits_stores=*/!absent_stores.empty());
     if (status && report_.was_unconfirmed) status = co_await RewriteOutdatedRecords();
     if (!status) co_return std::unexpected(status.error());
     if (!report_.was_unconfirmed) co_return std::move(report_);
     report_.silent_node_names = ListSilentNodes(topology_, survey_);
-    if (!ignores_absent_stores) {
-      report_.absent_stores = DescribeAbsentStores(state_, node_names_, topology_, survey_);
-    }
+    report_.absent_stores = std::move(absent_stores);
     if (report_.absent_stores.empty()) status = co_await RemoveReports();
     if (!status) co_return std::unexpected(status.error());
     co_return std::move(report_);
@@ -128,13 +130,23 @@ class CatalogConfirmer {
     co_return Status();
   }
 
-  Task<Status> MergeTombstones() {
+  // Whether the members that do not answer could have acknowledged a write by themselves.
+  bool HasSilentQuorum(const VolumeLayout& layout) const {
+    return layout.HasQuorum([&](size_t index) {
+      return survey_.FindReply(layout.members[index].store.store_id) == nullptr;
+    });
+  }
+
+  Task<Status> MergeTombstones(bool awaits_stores) {
     const Result<std::map<uint64_t, Tombstone>> recorded = co_await catalog_.ListTombstones();
     if (!recorded) co_return std::unexpected(recorded.error());
     const Result<std::map<uint64_t, bool>> voided = co_await catalog_.ListVoidedTombstones();
     if (!voided) co_return std::unexpected(voided.error());
     for (auto& [volume_id, volume] : volumes_) {
       if (!volume.tombstone || recorded->contains(volume_id) || voided->contains(volume_id)) {
+        continue;
+      }
+      if (awaits_stores && volume.record != nullptr && HasSilentQuorum(volume.record->layout)) {
         continue;
       }
       const Status merged = co_await MergeTombstone(volume, *volume.tombstone);
@@ -145,7 +157,7 @@ class CatalogConfirmer {
 
   Task<Status> MergeTombstone(VolumeEvidence& volume, StoredTombstone tombstone) {
     EventLoop& loop = cluster_.stores.GetLoop();
-    if (WasUsedAfterDeletion(volume, tombstone)) {
+    if (WasVolumeUsedAfterDeletion(volume, tombstone)) {
       loop.CountEvent("controller.tombstone_voided");
       spdlog::warn("volume id {:016x} is kept, because it may have been written after its deletion",
                    tombstone.volume_id);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "controller/assessment.h"
@@ -82,7 +83,7 @@ void GarbageCollector::FindOrphans(const Survey& survey,
         if (next_lookup_times_.contains(replica.volume_id)) continue;
         UnknownVolume& volume = garbage.unknown_volumes[replica.volume_id];
         volume.orphans.push_back({location.record.store, {replica.replica_id}});
-        volume.generation = std::max(volume.generation, replica.generation);
+        volume.replicas.push_back(replica);
         continue;
       }
       const VolumeRecord& record = *entry->second;
@@ -174,7 +175,12 @@ Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume vo
   const Result<std::optional<Tombstone>> result = co_await catalog.FindTombstone(volume_id);
   if (!result) co_return;
   const std::optional<Tombstone>& tombstone = *result;
-  if (tombstone && volume.generation <= tombstone->max_generation) {
+  const auto is_deleted = [&](const ReplicaStatus& replica) {
+    if (!tombstone->last_seq) return replica.generation <= tombstone->max_generation;
+    return !WasUsedAfterDeletion(replica,
+                                 {volume_id, tombstone->max_generation, *tombstone->last_seq});
+  };
+  if (tombstone && std::ranges::all_of(volume.replicas, is_deleted)) {
     for (Orphan& orphan : volume.orphans) {
       orphan.request.generation = tombstone->max_generation;
       orphan.request.force = true;
@@ -189,9 +195,9 @@ Task<> GarbageCollector::DeleteIfTombstoned(uint64_t volume_id, UnknownVolume vo
     if (!removed) co_return;
     loop.CountEvent("controller.outdated_tombstone_removed");
     spdlog::warn(
-        "volume id {:016x} was deleted by an outdated record, and its replicas of "
-        "generation {} are kept; run `walbd catalog rebuild`",
-        volume_id, volume.generation);
+        "volume id {:016x} has a later layout or write than its tombstone, so its replicas are "
+        "kept; run `walbd catalog rebuild`",
+        volume_id);
   }
   loop.CountEvent("controller.unknown_volume_kept");
   next_lookup_times_[volume_id] = loop.GetTime() + kTombstoneLookupInterval;

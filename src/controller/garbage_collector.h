@@ -16,7 +16,8 @@ namespace walbd {
 
 // Deletes replicas that belong to no layout, and cleans up after interrupted creations and
 // deletions. A replica is deleted on positive evidence only:
-//   - its volume id has a tombstone, and no replica has a later generation than that, or
+//   - its volume id has a tombstone, and no replica has a later generation than that or, if etcd
+//     had lost the tombstone, a later write, or
 //   - its volume's record does not list it, and that layout is committed and has three current
 //     replicas, or two intact ones and a repair that lacks space. See also
 //     controller/kept_replicas.h.
@@ -42,7 +43,7 @@ class GarbageCollector {
 
   struct UnknownVolume {
     std::vector<Orphan> orphans;
-    uint64_t generation = 0;  // The highest of its replicas.
+    std::vector<ReplicaStatus> replicas;
   };
 
   struct Garbage {

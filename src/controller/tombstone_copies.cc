@@ -15,6 +15,11 @@ constexpr size_t kMaxTombstoneCandidateCount = 3 * kReplicaCount;
 
 }  // namespace
 
+bool WasUsedAfterDeletion(const ReplicaStatus& replica, const StoredTombstone& tombstone) {
+  return replica.generation > tombstone.max_generation ||
+         replica.last_position.seq > tombstone.last_seq || replica.has_client_owner;
+}
+
 // The other stores follow from a position that `volume_id` selects, which spreads the copies.
 std::vector<StoreAddress> ListTombstoneStores(const Topology& topology, uint64_t volume_id,
                                               const std::vector<Member>& members) {

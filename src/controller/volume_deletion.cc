@@ -155,7 +155,7 @@ Task<Status> CommitDeletion(ClusterAccess cluster, const VolumeInspection& inspe
                             record.layout.generation + later_generation_count};
   for (const MemberStatus& member : inspection.status.members) {
     if (!member.replica) continue;
-    tombstone.last_seq = std::max(tombstone.last_seq, member.replica->last_position.seq);
+    tombstone.last_seq = std::max(tombstone.last_seq, member.replica->commit_seq);
   }
   const Status removed =
       co_await catalog.RemoveVolume(record, later_generation_count, tombstone.last_seq);

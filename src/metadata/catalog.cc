@@ -75,24 +75,25 @@ std::unexpected<Error> DescribeFailedUpdate(const std::string& name, const Error
   return MakeError(ErrorCode::kConflict, "volume {} was changed by a concurrent operation", name);
 }
 
-// The value is "NAME GENERATION" or "NAME". A malformed generation permits no deletion.
+// The value is "NAME [GENERATION [LAST_SEQ]]". A malformed number permits no deletion.
 Tombstone DecodeTombstone(const KeyValue& entry) {
   Tombstone tombstone{.revision = entry.revision};
-  const size_t index = entry.value.find(' ');
-  if (index != std::string::npos &&
-      !absl::SimpleAtoi(entry.value.substr(index + 1), &tombstone.max_generation)) {
+  const std::vector<std::string> words = absl::StrSplit(entry.value, absl::MaxSplits(' ', 2));
+  if ((words.size() > 1 && !absl::SimpleAtoi(words[1], &tombstone.max_generation)) ||
+      (words.size() > 2 && !absl::SimpleAtoi(words[2], &tombstone.last_seq.emplace()))) {
     tombstone.max_generation = 0;
   }
   return tombstone;
 }
 
 // Deletes `record` unless it is null.
-Transaction MakeRemoval(const StoredTombstone& tombstone, const VolumeRecord* record) {
+Transaction MakeRemoval(const StoredTombstone& tombstone, const VolumeRecord* record,
+                        bool includes_last_seq) {
+  std::string value =
+      fmt::format("{} {}", record != nullptr ? record->layout.name : "-", tombstone.max_generation);
+  if (includes_last_seq) value += fmt::format(" {}", tombstone.last_seq);
   Transaction transaction;
-  transaction.mutations.push_back(
-      {keys::GetTombstoneKey(tombstone.volume_id),
-       fmt::format("{} {}", record != nullptr ? record->layout.name : "-",
-                   tombstone.max_generation)});
+  transaction.mutations.push_back({keys::GetTombstoneKey(tombstone.volume_id), std::move(value)});
   if (record == nullptr) return transaction;
   const std::string key = keys::GetVolumeKey(record->layout.name);
   transaction.comparisons.push_back({key, record->revision});
@@ -263,7 +264,7 @@ Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generatio
                                    std::optional<uint64_t> last_seq) {
   const VolumeLayout& layout = record.layout;
   const StoredTombstone tombstone{layout.volume_id, layout.generation + later_generation_count};
-  Transaction transaction = MakeRemoval(tombstone, &record);
+  Transaction transaction = MakeRemoval(tombstone, &record, /*includes_last_seq=*/false);
   if (last_seq) {
     transaction.mutations.push_back({keys::GetPendingDeletionKey(layout.volume_id),
                                      fmt::format("{} {:016x} {} {}", layout.name, layout.volume_id,
@@ -276,7 +277,7 @@ Task<Status> Catalog::RemoveVolume(VolumeRecord record, uint64_t later_generatio
 }
 
 Task<Status> Catalog::RestoreTombstone(StoredTombstone tombstone, const VolumeRecord* record) {
-  Transaction transaction = MakeRemoval(tombstone, record);
+  Transaction transaction = MakeRemoval(tombstone, record, /*includes_last_seq=*/true);
   transaction.comparisons.push_back({keys::GetVoidedTombstoneKey(tombstone.volume_id), 0});
   return CommitForStatus(store_, std::move(transaction));
 }

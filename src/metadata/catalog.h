@@ -27,6 +27,8 @@ struct Tombstone {
   // 0.1 and 0.2 record no generation.
   uint64_t max_generation = UINT64_MAX;
   Revision revision = 0;  // Of its key.
+  // Set by RestoreTombstone: the volume could be written while etcd lacked its tombstone.
+  std::optional<uint64_t> last_seq;
 };
 
 // A deletion whose tombstone too few stores have. A loss of etcd would undo it.

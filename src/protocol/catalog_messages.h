@@ -30,7 +30,7 @@ struct CatalogEpoch {
 struct StoredTombstone {
   uint64_t volume_id = 0;
   uint64_t max_generation = 0;  // See Tombstone in metadata/catalog.h.
-  uint64_t last_seq = 0;        // The end of the longest log that the deletion has seen.
+  uint64_t last_seq = 0;        // The highest commit seq that the deletion has seen.
 
   bool operator==(const StoredTombstone&) const = default;
   static void VisitFields(auto& self, auto& visit) {

@@ -68,6 +68,21 @@ class CatalogEpochTest : public ScenarioTest {
     ASSERT_TRUE(Run(DeleteVolume, volume_.name, DeleteOptions{.ignores_unreachable = true}));
   }
 
+  // Deletes the volume without two members, undoes that in etcd, and writes to those two. Only the
+  // stores with the tombstone run afterwards. Returns the id of the write.
+  uint64_t WriteAfterDeletionAndStopMembers() {
+    Kill({members_[1], members_[2]});
+    Delete();
+    Kill({members_[0], spares_[0], spares_[1]});
+    RestoreSnapshot();
+    Start({members_[1], members_[2]});
+    scenario_.GetVolumes().push_back(&volume_);
+    const uint64_t write_id = scenario_.WriteAndDetach();
+    Kill({members_[1], members_[2]});
+    Start({members_[0], spares_[0], spares_[1]});
+    return write_id;
+  }
+
   void IgnoreAbsentStores() {
     ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions{.ignores_absent_stores = true}));
   }
@@ -222,6 +237,28 @@ TEST_P(CatalogEpochTest, VolumeThatIsWrittenAfterItsTombstoneIsKeptAndReported) 
   EXPECT_EQ(scenario_.ReadBlock(scenario_.Attach(kSecondGateway), 0), write_id);
   ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions{.volume_ids = {undeleted[0].volume_id}}));
   EXPECT_THAT(FetchStatus().catalog.undeleted_volumes, testing::IsEmpty());
+}
+
+TEST_P(CatalogEpochTest, DeletionIsNotRepeatedWhileAQuorumOfMembersIsAbsent) {
+  const uint64_t write_id = WriteAfterDeletionAndStopMembers();
+  EXPECT_EQ(FetchStatus().volumes.size(), 1);
+  Start({members_[1], members_[2]});
+  EXPECT_TRUE(IsConfirmed());
+  ASSERT_EQ(FetchStatus().catalog.undeleted_volumes.size(), 1);
+  EXPECT_EQ(scenario_.ReadBlock(scenario_.Attach(kSecondGateway), 0), write_id);
+}
+
+TEST_P(CatalogEpochTest, WrittenReplicasSurviveADeletionThatWasRepeatedWithoutThem) {
+  const uint64_t write_id = WriteAfterDeletionAndStopMembers();
+  IgnoreAbsentStores();
+  ASSERT_THAT(FetchStatus().volumes, testing::IsEmpty());
+  Start({members_[1], members_[2]});
+  scenario_.RunFor(5min);
+  ASSERT_EQ(CountReplicas(), 2);
+  EXPECT_EQ(FetchStatus().health, Health::kDegraded);
+  ASSERT_TRUE(Run(RebuildCatalog, RebuildOptions()));
+  ASSERT_EQ(FetchStatus().catalog.undeleted_volumes.size(), 1);
+  EXPECT_EQ(scenario_.ReadBlock(scenario_.Attach(kSecondGateway), 0), write_id);
 }
 
 TEST_P(CatalogEpochTest, DeletionIsPendingUntilTwoNodesHaveItsTombstone) {
