@@ -21,7 +21,15 @@ not seen it either. Or an operator gives those stores up. The discarded replicas
 what it was before, and etcd's content is too. Take the history in which the recovery never happened, and all processes outside S failed at the time of the backup.
 S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
-No write is destroyed. When a witness returns, the record gets the recovered layout, and the replicas that served meanwhile are kept. `force-recover
+**Detectable, but open.** Both cases were found by reading, and have no test.
+
+- `VmRegistry::Attach` bypasses the `CatalogGate` for every guest that has a version of the volume, so that a VM survives its gateway's restart. That
+  includes a guest from before the recovery that reconnects, or that is restored or migrated with a vhost-user disk. It can write to the discarded replicas
+  while the catalog is unconfirmed. Holding every guest whose state came from a token would also fail the disk of a running VM at the end of its live migration.
+- A gateway's report stops only its own attaches (`CatalogWitness::CheckCatalog`), because a confined gateway must not be able to stop the cluster's. While no
+  store has noticed the restore, a gateway that has not seen the recovery attaches the discarded replicas.
+
+No write is destroyed in any of these cases. When a witness returns, the record gets the recovered layout, and the replicas that served meanwhile are kept. `force-recover
 --from` chooses between the two sides.
 
 **Tests.** `CatalogEpochTest.RestoreFromBeforeARecoveryHoldsAttachesUntilEveryStoreHasAnswered`, `test_restore_of_etcd_from_before_the_recovery` and
