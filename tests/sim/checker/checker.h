@@ -30,6 +30,8 @@ class Checker {
   uint64_t AllocateWriteId() { return ++last_write_id_; }
   uint64_t GetLastWriteId() const { return last_write_id_; }
   DurabilityChecker& GetDurabilityChecker() { return durability_checker_; }
+  // The replicas that the plans of committed forced recoveries have listed.
+  std::set<uint64_t>& GetDiscardedReplicaIds() { return discarded_replica_ids_; }
 
   // Records a violation unless `status` is ok. `subject` names a volume or a host.
   void Expect(const Status& status, std::string_view subject) {
@@ -43,6 +45,7 @@ class Checker {
  private:
   uint64_t last_write_id_ = kZeroContent;
   DurabilityChecker durability_checker_;
+  std::set<uint64_t> discarded_replica_ids_;
   std::optional<std::string> violation_;
 };
 

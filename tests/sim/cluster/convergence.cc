@@ -47,6 +47,14 @@ Status GetHealthProblem(Cluster& cluster) {
   return {};
 }
 
+// Only a forced recovery keeps a replica. One that its plan lists is kept only if etcd is restored.
+bool MayBeKept(Cluster& cluster, const KeptReplica& replica) {
+  const Simulation& simulation = cluster.GetSimulation();
+  return simulation.GetEventCount("controller.forced_recovery") > 0 &&
+         (simulation.GetEventCount("fault.etcd_restored") > 0 ||
+          !cluster.GetChecker().GetDiscardedReplicaIds().contains(replica.replica_id));
+}
+
 Status GetStoreProblem(Cluster& cluster) {
   const Result<ClusterStatus> status = cluster.FetchClusterStatus();
   if (!status) return std::unexpected(status.error());
@@ -57,6 +65,10 @@ Status GetStoreProblem(Cluster& cluster) {
   }
   // The operator's decision. The content of each volume has been checked.
   for (const KeptReplica& replica : status->kept_replicas) {
+    if (!MayBeKept(cluster, replica)) {
+      return MakeError(ErrorCode::kConflict, "replica {:016x} on {} is kept without a cause",
+                       replica.replica_id, replica.node_name);
+    }
     const Status discarded =
         cluster.GetSimulation().RunTask(DiscardKeptReplicas(cluster.GetAdminAccess(), {replica}));
     if (discarded) cluster.GetSimulation().CountEvent("client.kept_replica_discarded");

@@ -174,6 +174,16 @@ class QuorumLoss {
   }
 
   Result<VolumeLayout> ExecutePlan(const RecoveryPlan& plan) {
+    const uint64_t recovery_count = simulation_.GetEventCount("controller.forced_recovery");
+    Result<VolumeLayout> layout = RunRecoveryCommand(plan);
+    if (simulation_.GetEventCount("controller.forced_recovery") > recovery_count) {
+      cluster_.GetChecker().GetDiscardedReplicaIds().insert(plan.listed_replica_ids.begin(),
+                                                            plan.listed_replica_ids.end());
+    }
+    return layout;
+  }
+
+  Result<VolumeLayout> RunRecoveryCommand(const RecoveryPlan& plan) {
     spdlog::info("forcing a recovery: {}", plan.description);
     // The gateways are paused, and are killed before a node that is down returns.
     const RecoveryOptions options{.is_client_stopped = true, .unix_time = cluster_.GetUnixTime()};
