@@ -24,8 +24,9 @@ S and etcd have the same state in both. In that history the volume has two curre
 **Detectable, but open.** Both cases were found by reading, and have no test.
 
 - `VmRegistry::Attach` bypasses the `CatalogGate` for every guest that has a version of the volume, so that a VM survives its gateway's restart. That
-  includes a guest from before the recovery that reconnects, or that is restored or migrated with a vhost-user disk. It can write to the discarded replicas
-  while the catalog is unconfirmed. Holding every guest whose state came from a token would also fail the disk of a running VM at the end of its live migration.
+  includes a guest from before the recovery that reconnects, or that is restored into a QEMU whose handshake preceded the loss. It can write to the discarded replicas
+  while the catalog is unconfirmed. Any restored guest with a vhost-user disk could, until the handshake of a QEMU with `-incoming` had to pass the gate
+  (`test_saved_vm_is_restored_only_once_the_catalog_is_confirmed`). A gate at the token's arrival would stall a running VM at the end of its live migration.
 - A gateway's report stops only its own attaches (`CatalogWitness::CheckCatalog`), because a confined gateway must not be able to stop the cluster's. While no
   store has noticed the restore, a gateway that has not seen the recovery attaches the discarded replicas.
 

@@ -197,15 +197,24 @@ Task<Result<VolumeLayout>> ExportRouter::LookUpLayout(ExportName name,
       name.volume_name, confined_name_);
 }
 
+Task<Result<VolumeLayout>> ExportRouter::PassCatalogGate(VolumeLayout layout) {
+  const VolumeLayout* cached_layout = FindCachedLayout(layout.name);
+  if (gate_ == nullptr ||
+      (cached_layout != nullptr && cached_layout->volume_id == layout.volume_id)) {
+    co_return layout;
+  }
+  Result<VolumeLayout> confirmed = co_await gate_->LookUpForNewAttach(layout.name);
+  if (!confirmed) co_return std::unexpected(ExplainCatalogError(std::move(confirmed.error())));
+  if (Status same = CheckVolumeId(*confirmed, layout.volume_id); !same) {
+    co_return std::unexpected(std::move(same.error()));
+  }
+  co_return confirmed;
+}
+
 Task<Result<std::unique_ptr<ExportHandle>>> ExportRouter::OpenSession(OpenRequest request) {
-  const VolumeLayout* cached_layout = FindCachedLayout(request.layout.name);
-  if (gate_ != nullptr && !request.is_resumed &&
-      (cached_layout == nullptr || cached_layout->volume_id != request.layout.volume_id)) {
-    Result<VolumeLayout> layout = co_await gate_->LookUpForNewAttach(request.layout.name);
-    if (!layout) co_return std::unexpected(ExplainCatalogError(std::move(layout.error())));
-    if (Status same = CheckVolumeId(*layout, request.layout.volume_id); !same) {
-      co_return std::unexpected(std::move(same.error()));
-    }
+  if (!request.is_resumed) {
+    Result<VolumeLayout> layout = co_await PassCatalogGate(std::move(request.layout));
+    if (!layout) co_return std::unexpected(std::move(layout.error()));
     request.layout = std::move(*layout);
   }
   const RouteKey key{request.layout.name, {request.layout.volume_id, request.session}};

@@ -38,7 +38,7 @@ class ExportRouter final : public ExportProvider {
     SessionClients session;
     ClientAccess access;  // An observer's open fails unless `session` is serving its holder.
     std::shared_ptr<GuestRecord> guest;  // Of a VM's own client.
-    bool is_resumed = false;  // The VM has had the volume on this gateway, in any process.
+    bool is_resumed = false;             // The guest has a version of the volume.
   };
 
   // `store` and `workers` outlive the router. If `confined_name` is not empty, the router offers
@@ -55,6 +55,8 @@ class ExportRouter final : public ExportProvider {
   // `known_layout` is used while the catalog is unreachable.
   Task<Result<VolumeLayout>> LookUpLayout(ExportName name,
                                           std::optional<VolumeLayout> known_layout = std::nullopt);
+  // Waits for a confirmed catalog and returns its layout. Returns `layout` if that has a route.
+  Task<Result<VolumeLayout>> PassCatalogGate(VolumeLayout layout);
   Task<Result<std::unique_ptr<ExportHandle>>> OpenSession(OpenRequest request);
   bool HasAttachedSession(const VolumeLayout& layout) const;
   // Makes one attempt to remove the holder of `session`, a VM that has no handle and opens none

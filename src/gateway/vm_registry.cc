@@ -51,7 +51,17 @@ Task<Result<ExportInfo>> VmRegistry::GetInfo(ExportClient client) {
   const bool is_vm = name && IsVm(client, *name).value_or(false);
   const DiskPointer disk = FindVmDisk(client);
   if (disk) client.export_name = disk->saved->GetName().Format();
+  // The first Attach of such a disk has the token's versions, so it bypasses the catalog gate. The
+  // handshake passes the gate instead, while a migration's source still runs.
+  const bool is_new_incoming_device =
+      is_vm && client.is_vhost_user && !disk &&
+      monitor_.ReadCommandLine(client.process_id).value_or(CommandLine()).is_incoming;
   Result<ExportInfo> info = co_await router_.GetInfo(std::move(client));
+  if (info && is_new_incoming_device) {
+    Result<VolumeLayout> layout = co_await router_.PassCatalogGate(info->layout);
+    if (!layout) co_return std::unexpected(std::move(layout.error()));
+    info->layout = std::move(*layout);
+  }
   if (info) info->has_single_connection |= is_vm;
   if (info && disk) disk->layout = info->layout;
   co_return info;

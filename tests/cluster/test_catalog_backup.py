@@ -6,8 +6,10 @@ import shutil
 import nbd
 import pytest
 
+from harness.attachments import on_vhost_user
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.etcd import read_persistent_keys
+from harness.scripted_vm import get_start_error
 from harness.volume import connect
 from test_conflicting_layouts import back_up_etcd, restore_etcd
 
@@ -157,6 +159,25 @@ def test_vm_reconnects_while_the_catalog_is_unconfirmed(cluster, hosts, director
         assert "unconfirmed" in cluster.run(*command, check=False).stderr, command
     cluster.start(absent_node)
     cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+
+
+@on_vhost_user
+@pytest.mark.cluster_options(nodes=4, gateways=2)
+def test_saved_vm_is_restored_only_once_the_catalog_is_confirmed(cluster, hosts, directory):
+    state = hosts.save_and_kill_vm(hosts.start_owner())
+    hosts.wait_until_free()
+    [absent_node] = {f"node{index}" for index in range(4)} - set(list_member_nodes(hosts.volume))
+    arguments = hosts.get_arguments("gateway1")
+    cluster.run("catalog", "backup", directory / "backup")
+    cluster.stop(absent_node)
+    cluster.run("catalog", "restore", directory / "backup", check=False)
+    assert not get_catalog(cluster)["confirmed"]
+    get_start_error([*arguments, "-incoming", "defer"])
+    assert "or the catalog is unconfirmed" in cluster.read_log("gateway1")
+
+    cluster.start(absent_node)
+    cluster.wait_until(lambda: get_catalog(cluster)["confirmed"], "the catalog is confirmed")
+    assert hosts.restore_vm(state, "gateway1").read(0) == "a"
 
 
 @pytest.mark.cluster_options(nodes=5)

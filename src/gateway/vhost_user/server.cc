@@ -150,7 +150,9 @@ class Server::Session {
   void FailIfWaitingForSize() {
     if (!device_ || !device_->IsWaitingForSize()) return;
     Fail({ErrorCode::kTimeout,
-          fmt::format("etcd did not report the volume's size within {} s", kSizeTimeout / 1s)});
+          fmt::format("etcd did not report the volume's size within {} s, or the catalog is "
+                      "unconfirmed",
+                      kSizeTimeout / 1s)});
   }
 
   bool IsUsedByOtherDevice() const {
