@@ -144,9 +144,12 @@ class VmHost:
         guest.close()
         self._cluster.wait_until(lambda: not self._hypervisor.has_process(process_id), "QEMU exits")
 
-    def reuse_process_id(self, process_id):
-        child = start_child([*self._hypervisor.get_qemu_prefix(process_id), "sleep", "infinity"])
+    def start_process(self, process_id, *command):
+        child = start_child([*self._hypervisor.get_qemu_prefix(process_id), *command])
         self._stack.callback(stop_child, child)
+
+    def reuse_process_id(self, process_id):
+        self.start_process(process_id, "sleep", "infinity")
         self._cluster.wait_until(lambda: self._hypervisor.has_process(process_id), "sleep runs")
 
     def control_gateway(self, action):
@@ -195,8 +198,15 @@ def test_second_qemu_that_connects_first_after_a_restart_gets_nothing(
     vm_host.set_processes_hidden(is_hidden)
     vm_host.control_gateway("restart")
     if is_hidden:
-        vm_host.assert_refused(arguments, SECOND_PID, reason="")
-        assert HIDDEN_VM_REASON in new_cluster.read_log("gateway0")
+        if front_end == "nbd":
+            vm_host.assert_refused(arguments, SECOND_PID, reason="")
+        else:
+            # QEMU 7.2 exits or hangs after a closed handshake
+            # (journal/bugs/qemu7_cut_reconnect_hangs_disk.md).
+            vm_host.start_process(
+                SECOND_PID, "qemu-system-x86_64", "-nodefaults", "-display", "none", *arguments)
+        new_cluster.wait_until(lambda: HIDDEN_VM_REASON in new_cluster.read_log("gateway0"),
+                               "the gateway refuses the second VM")
     elif front_end == "nbd":
         vm_host.assert_refused(arguments, SECOND_PID)
     else:
