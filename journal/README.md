@@ -1,0 +1,104 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. A file
+describes the code of its time, and [the manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file for
+each bug, and [known issues](../docs/known-issues.md) lists the open ones.
+
+## Foundations
+
+- [Who orders the log](who-orders-the-log.md)
+- [What other journaling stores do, and what we took from them](other-journaling-stores.md)
+- [The baseline](baseline.md)
+- [The roofline of a write](roofline.md)
+
+## Store
+
+- [The journal's format](journal-format.md)
+- [Telling a torn journal batch from a damaged one](journal-stamps.md)
+- [Where block checksums are kept](checksums.md)
+- [The order of flushing](flush-order.md)
+- [Why uncommitted entries are spilled](spill.md)
+- [The throttle](throttle.md)
+- [Sparse store files](sparse-files.md)
+- [Device I/O: io_uring for disks, system calls for tmpfs](device-io.md)
+- [The store's thread: cost per write, long steps and restart](store-latency.md)
+- [Erasing foreign signatures](foreign-signatures.md)
+- [Rebuilding a store that cannot be opened](damaged-store-rebuild.md)
+
+## Replication and repair
+
+- [When commit marks leave](commit-marks.md)
+- [Delaying the third copy](third-copy.md)
+- [What to do about a slow third replica](slow-replica.md)
+- [A resync whose source has damaged blocks](resync-from-damaged-source.md)
+- [How the controller replaces and deletes replicas](repair-and-deletion.md)
+- [Moving intact replicas: drains, rebalancing and maintenance](moving-replicas.md)
+- [One holder for a store id](store-holders.md)
+- [Which replica a forced recovery keeps](forced-recovery.md)
+
+## Attachments and front ends
+
+- [A guest carries its volume's version](guest-versions.md)
+- [Process files and the relay's protocol](process-files.md)
+- [The relay between QEMU and the gateway](vmstate-relay.md)
+- [Porting the tests of VMs to versions and holders](vm-test-port.md)
+- [The vhost-user back end](vhost-user.md)
+- [Keeping an old NBD connection's writes from landing after a reconnect](nbd-reconnect.md)
+- [Writes that are executed twice](resubmitted-writes.md)
+- [Guests on current QEMU, under UEFI and across a host's shutdown](qemu-versions.md)
+- [Importing images that are not raw](image-conversion.md)
+
+## Replaced designs of attachments
+
+- [Where a VM's attachment is recorded](ownership-record.md)
+- [Telling VMs apart, and knowing when one is gone](vm-identity.md)
+- [Handing a volume over between gateways, and telling gateways of changes](handover.md)
+
+## Control plane
+
+- [Noticing that etcd has gone back](catalog-epoch.md)
+- [Rebuilding volume records from the stores](catalog-rebuild.md)
+- [A restore of etcd can give a layout two successors](layout-forks.md)
+- [A change of settings starts no epoch](settings-and-membership.md)
+- [Keeping the control plane cheap at 600 nodes and 40,000 volumes](control-plane-scale.md)
+- [Attaching 40,000 volumes at once](attach-storms.md)
+- [The CPU time of an idle fleet](idle-cost.md)
+- [What `status` cannot see in one sample](status-accuracy.md)
+- [Metrics and the live view](observability.md)
+- [Tracking the processes of a local cluster](local-cluster-processes.md)
+
+## Formats and upgrades
+
+- [Records that can grow](extensible-records.md)
+- [Raising the format version of a running cluster](format-switch.md)
+- [A cluster runs only from format version 3 on](rolling-upgrade-floor.md)
+
+## Security
+
+- [Identities, handshakes and etcd's access control](tls-authentication.md)
+- [Encrypting the write path](tls-data-path.md)
+- [Signed layouts](layout-signatures.md)
+- [Confined gateways and revocation](gateway-confinement.md)
+
+## Speed
+
+- [The first measurement of the fleet load](fleet-load.md)
+- [Tuning the write path](write-path-tuning.md)
+- [Polling before sleeping](adaptive-polling.md)
+- [Socket I/O: epoll and direct system calls](socket-io.md)
+- [Replies before background work](iteration-order.md)
+- [How connections reach a volume's thread](gateway-threads.md)
+- [Several threads for one device](device-threads.md)
+- [When loops share a thread](thread-pool.md)
+- [What limits a store on tmpfs](copy-limit.md)
+- [What the correctness fixes after release 0.2 cost](cost-of-fixes.md)
+- [The first runs on separate machines](separate-machines.md)
+- [The load generator](load-generator.md)
+
+## Testing
+
+- [A seeded simulator for the whole cluster](simulator.md)
+- [The black-box fault suite](black-box-fault-suite.md)
+- [Fuzzing past checksums and handshakes](fuzzing.md)
+- [Unit tests that failed now and then](unit-test-races.md)
+- [The test suite's time](test-suite-time.md)
