@@ -110,7 +110,7 @@ void MemberSession::Detach(const LogMarks& marks) {
   state_ = State::kIdle;
 }
 
-void MemberSession::Follow(FollowRequest request) {
+void MemberSession::Follow(const FollowRequest& request) {
   WALBD_CHECK(state_ == State::kPromised);
   state_ = State::kMatching;
   RecordSentMarks(request.marks);

@@ -104,7 +104,7 @@ class MemberSession : private Exchange::Handler {
   // Treats the member as unreachable, because of `error`.
   void Disconnect(const Error& error);
   // Requires kPromised.
-  void Follow(FollowRequest request);
+  void Follow(const FollowRequest& request);
 
   // Sends the entries that the member's window allows. Returns true if the member needs a
   // SendCatchUp instead.

@@ -8,7 +8,8 @@ from harness.access import is_admitted_by_store, run_as
 @pytest.mark.parametrize("is_offline,is_unpublished", [
     (False, False), (False, True), (True, False),
     pytest.param(True, True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="journal/bugs/revoke_misses_reissued_name.md"))])
+        raises=AssertionError, strict=False,
+        reason="journal/bugs/revoke_misses_reissued_name.md"))])
 def test_reported_revocation_ends_the_new_certificate(cluster, is_offline, is_unpublished):
     cluster.run("cluster", "issue", "admin", "alice", "bob", "--dir", cluster.directory)
     cluster.run("cluster", "revoke", "bob", check=False)
