@@ -423,7 +423,7 @@ void Attacher::FollowPromisedMembers() {
                           .earlier_epochs = earlier_epochs_,
                           .deferral_position = deferral_position};
     policy_.CompleteFollowRequest(request);
-    member->Follow(std::move(request));
+    member->Follow(request);
   }
 }
 
