@@ -21,7 +21,8 @@ not seen it either. Or an operator gives those stores up. The discarded replicas
 what it was before, and etcd's content is too. Take the history in which the recovery never happened, and all processes outside S failed at the time of the backup.
 S and etcd have the same state in both. In that history the volume has two current replicas, and must serve without an operator. So it serves in both.
 
-**Detectable, but open.** Both cases were found by reading, and have no test.
+**Detectable, but open.** `test_vm_that_a_recovery_fenced_stays_fenced_after_a_restore` is the expected failure of the first case, in which
+`catalog restore` does not help. The second was found by reading, and has no test.
 
 - `VmRegistry::Attach` bypasses the `CatalogGate` for every guest that has a version of the volume, so that a VM survives its gateway's restart. That
   includes a guest from before the recovery that reconnects, or that is restored into a QEMU whose handshake preceded the loss. It can write to the discarded replicas

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import nbd
 import pytest
@@ -233,6 +234,37 @@ def test_restore_that_no_running_process_can_see(cluster, create_volume, directo
     assert read_character(volume) == b"c"
     if first_character != b"b":
         raise OutdatedReadError(first_character)
+
+
+@pytest.mark.xfail(raises=OutdatedReadError, strict=False,
+                   reason="journal/bugs/known6a_restore_after_recovery.md")
+@pytest.mark.cluster_options(nodes=5, gateways=2)
+@pytest.mark.parametrize("front_end", ["nbd"])
+def test_vm_that_a_recovery_fenced_stays_fenced_after_a_restore(cluster, hosts, directory):
+    fenced_vm = hosts.start_owner("gateway1")
+    hosts.volume.wait_until_healthy()
+    discarded_nodes = list_member_nodes(hosts.volume)[1:]
+    witnesses = [f"node{index}" for index in range(5) if f"node{index}" not in discarded_nodes]
+    cluster.run("catalog", "backup", directory / "backup")
+    fenced_vm.execute("stop")
+    cluster.stop("gateway1", *discarded_nodes)
+    hosts.run_volume("force-recover", "--client-stopped", "--yes")
+    hosts.start_vm("gateway0").write(0, "b")
+    hosts.volume.wait_until_healthy()
+    cluster.stop(*witnesses)
+    erase_etcd(cluster)
+    cluster.run("catalog", "restore", directory / "backup", check=False)
+    cluster.start(*discarded_nodes, "gateway1")
+    assert not get_catalog(cluster)["confirmed"]
+
+    fenced_vm.execute("cont")
+    request = fenced_vm.submit_read(0)
+    # A correct refusal may leave the request waiting, so nothing reports its end.
+    deadline = time.monotonic() + 25
+    while time.monotonic() < deadline:
+        if fenced_vm.has_succeeded(request):
+            raise OutdatedReadError(fenced_vm.get_buffer_character(request))
+        time.sleep(0.1)
 
 
 @pytest.mark.cluster_options(nodes=6)
