@@ -1,6 +1,6 @@
 # A resync without a record of changes destroyed the last intact copy of a block
 
-Status: partly fixed
+Status: fixed from format version 4
 
 Found by a model that read the [fix for unproven logs](unproven_resync_destroys_last_copy.md), and shown by one that tested it.
 
@@ -25,8 +25,18 @@ opposite mistake.
 **Why the rest has no automatic fix.** The peers' data may be intact beneath their lost checksums, but equality with it proves nothing. A discard
 changes only a block's checksum. So suppose that the block was discarded while the node was away, and both peers then lost that checksum and their
 records of changes. The data and checksums on all three disks are as in the reproduction, and serving the copy would undo an acknowledged discard.
-Likewise, an equal CRC32C fits an overwrite of a block that embeds its own. Only an operator can state that the block has not changed. That needs a
-command and a message, which are not built. The resync replaces only the checksum, so the bytes stay on the disk until the block is written.
+Likewise, an equal CRC32C fits an overwrite of a block that embeds its own. Only an operator can state that the block has not changed.
 
-**Still open.** The copy is still destroyed if both peers have lost the block's checksum, or have the block damaged with only a CRC32C.
-`tests/reproductions/history/full_resync_destroys_last_copy.py` shows the first case, and is expected to fail.
+**Fix of the rest.**
+
+- `CoarsenChangeRecord` rounds an oversized record outward, instead of dropping it. An unchanged block outside it is not copied at all. Bitmaps in the
+  checkpoint would be exact, but need a new format and 32 MiB per TiB, which a store with overcommitted volumes cannot bound. The coarse record needs neither.
+- A copy that is still undecided becomes *doubtful*: its checksum is replaced by its hash under a second salt. Reads treat it as damaged, a write replaces
+  the mark, and the number of such blocks is unbounded. A list of hashes in the metadata was rejected: one lost sector affects 1,024 blocks.
+- A learner waits while a voter has a doubtful copy, because the end of its resync would let the controller delete that voter.
+
+**Limits.** Before the switch to version 4, an undecided copy is still stored as damaged. If a doubtful copy is itself damaged later, its mark looks
+like the checksum of other content, and a third replica's copy then counts as outdated. Two operators who accept different copies of one block at the
+same moment can make the replicas differ, which `volume verify` reports.
+
+**Tests.** `tests/cluster/test_doubtful_blocks.py`.

@@ -416,6 +416,10 @@ std::string DescribeMember(const MemberStatus& member) {
   if (replica.damaged_block_count > 0) {
     text += fmt::format(" and has {} damaged blocks", replica.damaged_block_count);
   }
+  if (replica.doubtful_block_count > 0) {
+    text += fmt::format(" and keeps a doubtful copy of {} of them (see `volume export-doubtful`)",
+                        replica.doubtful_block_count);
+  }
   return text;
 }
 

@@ -199,12 +199,15 @@ struct HashBlocksReply {
   uint64_t unchanged_after_seq = 0;
   // The block of `candidate_block` is damaged, and a device read failed while it was read.
   bool has_read_error = false;
+  // The block of `candidate_block` is doubtful, so its stored checksum proves nothing.
+  bool is_doubtful = false;
 
   static void VisitFields(auto& self, auto& visit) { visit(self.commit_seq, self.hashes); }
   static void VisitExtensions(auto& self, auto& visit) {
     visit(20, self.is_candidate_different);
     visit(21, self.unchanged_after_seq);
     visit(22, self.has_read_error);
+    visit(120, self.is_doubtful);
   }
 };
 
@@ -216,6 +219,35 @@ struct HashBlocksRequest : ReadBlocksRequest {
   std::vector<uint8_t> candidate_block;
 
   static void VisitExtensions(auto& self, auto& visit) { visit(20, self.candidate_block); }
+};
+
+struct ReadDoubtfulBlockReply {
+  std::optional<uint64_t> block;  // Absent if there is no further doubtful block.
+  std::vector<uint8_t> content;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.block, self.content); }
+};
+
+// Returns the first doubtful block at or after `first_block`. Needs kFeatureFormatVersion.
+struct ReadDoubtfulBlockRequest {
+  using Reply = ReadDoubtfulBlockReply;
+  uint64_t replica_id = 0;
+  uint64_t first_block = 0;
+
+  static void VisitFields(auto& self, auto& visit) { visit(self.replica_id, self.first_block); }
+};
+
+// Makes a doubtful copy the block's content. Fails unless the copy has `content_hash`, and every
+// other voter reports the block as damaged. Needs kFeatureFormatVersion.
+struct AcceptDoubtfulBlockRequest {
+  using Reply = DoneReply;
+  uint64_t replica_id = 0;
+  uint64_t block = 0;
+  Hash128 content_hash;
+
+  static void VisitFields(auto& self, auto& visit) {
+    visit(self.replica_id, self.block, self.content_hash);
+  }
 };
 
 struct FetchEntriesReply {

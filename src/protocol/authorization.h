@@ -43,12 +43,14 @@ consteval RoleSet GetSenderRoles() {
                              GetActivityRequest, PrepareDeletionRequest, MergeCertificatesRequest,
                              GetWitnessRequest, SaveTombstoneRequest>) {
     return {Role::kAdmin, Role::kController};
+  } else if constexpr (AnyOf<T, ReadDoubtfulBlockRequest, AcceptDoubtfulBlockRequest>) {
+    return {Role::kAdmin};
   } else {
-    static_assert(
-        AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
-              AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply, ReadBlocksReply,
-              HashBlocksReply, FetchEntriesReply, StoreActivity, ProgressReceipt, GetWitnessReply>,
-        "list the message with the roles that may send it, or here if only stores do");
+    static_assert(AnyOf<T, ErrorReply, DoneReply, AttachReply, Rejection, Progress, DataReply,
+                        AllocationReply, GetLayoutReply, GetStatusReply, ListBlocksReply,
+                        ReadBlocksReply, HashBlocksReply, ReadDoubtfulBlockReply, FetchEntriesReply,
+                        StoreActivity, ProgressReceipt, GetWitnessReply>,
+                  "list the message with the roles that may send it, or here if only stores do");
     return {};
   }
 }

@@ -108,11 +108,24 @@ inline bool HasReplacedEntry(const EpochHistory& epochs, LogPosition position) {
   });
 }
 
+// An intact copy that a resync could prove neither current nor outdated. It counts as damaged.
+struct DoubtfulContent {
+  uint32_t index = 0;  // Into BlockData::checksums.
+  Buffer content;
+};
+
 // The content of a list of blocks.
 struct BlockData {
   BlockChecksums checksums;  // One per block. kHoleChecksum for a hole or a damaged block.
   std::vector<uint32_t> damaged_indexes;  // Ascending indexes into `checksums`.
   Buffer payload;  // The blocks whose checksum is not kHoleChecksum, in order.
+  // A subset of the damaged blocks, in order. Only a local read sets it, and it is not encoded.
+  std::vector<DoubtfulContent> doubtful_blocks;
+
+  const Buffer* FindDoubtfulContent(uint32_t index) const {
+    const auto position = std::ranges::find(doubtful_blocks, index, &DoubtfulContent::index);
+    return position == doubtful_blocks.end() ? nullptr : &position->content;
+  }
 
   static void VisitFields(auto& self, auto& visit) { visit(self.checksums, self.damaged_indexes); }
 };

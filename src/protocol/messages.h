@@ -41,6 +41,7 @@ using Message =
                  ReadBlocksRequest, ReadBlocksReply, HashBlocksRequest, HashBlocksReply,
                  FetchEntriesRequest, FetchEntriesReply, VolumeActivity, GetActivityRequest,
                  StoreActivity, ProgressReceipt, PrepareDeletionRequest, MergeCertificatesRequest,
-                 GetWitnessRequest, GetWitnessReply, SaveTombstoneRequest>;
+                 GetWitnessRequest, GetWitnessReply, SaveTombstoneRequest, ReadDoubtfulBlockRequest,
+                 ReadDoubtfulBlockReply, AcceptDoubtfulBlockRequest>;
 
 }  // namespace walbd

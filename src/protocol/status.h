@@ -125,6 +125,8 @@ struct ReplicaStatus {
   // An uncommitted entry of its log that fails its checksum, and that a peer has asked for.
   std::optional<LogPosition> damaged_entry_position;
   uint64_t deferred_block_count = 0;  // The part of `damaged_block_count` that a resync deferred.
+  // The part of `damaged_block_count` of which it keeps a copy for an operator to decide on.
+  uint64_t doubtful_block_count = 0;
 
   // See VolumeLayout::ConflictsWith.
   bool ConflictsWith(uint64_t other_generation, uint64_t other_layout_hash) const {
@@ -152,6 +154,7 @@ struct ReplicaStatus {
     visit(23, self.damaged_entry_position);
     visit(24, self.deferred_block_count);
     visit(60, self.is_reserved);
+    visit(120, self.doubtful_block_count);
   }
 };
 

@@ -10,8 +10,10 @@
 #include <string_view>
 #include <utility>
 
+#include "protocol/format_version.h"
 #include "protocol/validation.h"
 #include "replica/block_data.h"
+#include "replica/damaged_block_decision.h"
 #include "replica/log_matching.h"
 #include "store/block_set.h"
 
@@ -69,6 +71,7 @@ Task<Status> ConfirmDamage(ReplicaCore& core, std::vector<Member> peers,
       if (!reply) co_return std::unexpected(reply.error());
       std::string_view state;
       if (omits_voter && reply->unchanged_after_seq != 0) state = "deferred";
+      if (reply->is_doubtful) state = "doubtful";
       if (reply->has_read_error) state = "unreadable";
       if (reply->hashes.size() == 1 && reply->hashes.front()) state = "intact again";
       if (state.empty()) continue;
@@ -364,8 +367,42 @@ Task<Status> BlockCopy::CopyDamagedBlocks(std::vector<BlockRange> ranges) {
     co_return status;
   }
   if (comparison.may_have_intact_peer_copy) is_deferred = true;
-  co_await WriteDamagedBlocks(std::move(ranges), is_deferred);
+  Result<std::vector<BlockRange>> lost = co_await KeepDoubtfulBlocks(std::move(ranges), comparison);
+  if (!lost) co_return std::unexpected(std::move(lost.error()));
+  if (!lost->empty()) co_await WriteDamagedBlocks(std::move(*lost), is_deferred);
   co_return Status();
+}
+
+Task<Result<std::vector<BlockRange>>> BlockCopy::KeepDoubtfulBlocks(
+    std::vector<BlockRange> ranges, const CopyComparison& comparison) {
+  if (core_.context.GetStore().GetFormatVersion() < kFeatureFormatVersion) co_return ranges;
+  std::vector<BlockRange> kept_ranges;
+  std::vector<BlockRange> marked_ranges;
+  std::vector<BlockRange> lost_ranges;
+  for (const uint64_t block : ExpandRanges(ranges)) {
+    const bool needs_mark =
+        comparison.intact_blocks.contains(block) && !comparison.outdated_blocks.contains(block);
+    if (needs_mark) AppendBlock(marked_ranges, block);
+    const bool is_kept = needs_mark || comparison.doubtful_blocks.contains(block);
+    AppendBlock(is_kept ? kept_ranges : lost_ranges, block);
+  }
+  if (kept_ranges.empty()) co_return lost_ranges;
+  BlockData data = co_await core_.ReadBlocks(marked_ranges);
+  if (std::ranges::count(data.checksums, kHoleChecksum) > 0) {
+    co_return MakeError(ErrorCode::kUnavailable, "the own copy of a block from {} on has changed",
+                        marked_ranges.front().first);
+  }
+  core_.loop.CountEvent("replica.resync_block_doubtful");
+  // The DamageRecord is durable before the marks are.
+  for (const uint64_t block : ExpandRanges(kept_ranges)) repairer_.AddBlock(block);
+  core_.SaveMetadata();
+  co_await core_.WaitUntilDurable();
+  Future<> written;
+  copier_->WriteDoubtful(std::move(marked_ranges), std::move(data), written.MakeCallback());
+  co_await written;
+  const BlockData kept_data = co_await core_.ReadBlocks(kept_ranges);
+  repairer_.AddDamagedBlocks(kept_ranges, kept_data);
+  co_return lost_ranges;
 }
 
 // The voter with the intact copies must stay a member. Only a learner can replace it, so a learner
@@ -431,27 +468,34 @@ Task<Result<std::vector<BlockRange>>> BlockCopy::KeepMatchingBlocks(Member peer,
     HashBlocksRequest request = MakeCandidateRequest(peer, min_commit_seq_, blocks[index], content);
     const Result<HashBlocksReply> reply = co_await core_.CallPeer(peer, std::move(request));
     if (!reply) co_return std::unexpected(reply.error());
-    const bool is_equal =
-        reply->hashes.size() == 1 && reply->hashes.front() == ComputeHash128(content);
-    const bool is_unchanged =
-        reply->unchanged_after_seq != 0 && reply->unchanged_after_seq <= record_.base.seq;
-    if ((has_data && is_equal) || ((has_data || is_damaged) && is_unchanged)) {
+    const bool has_hash = reply->hashes.size() == 1 && reply->hashes.front();
+    const bool is_equal = has_hash && reply->hashes.front() == ComputeHash128(content);
+    const PeerBlockReport report{
+        .is_equal = is_equal,
+        .is_different = reply->is_candidate_different || (has_data && has_hash && !is_equal),
+        .is_unchanged =
+            reply->unchanged_after_seq != 0 && reply->unchanged_after_seq <= record_.base.seq,
+        .may_be_intact = reply->has_read_error || (has_hash && !is_equal)};
+    OwnCopyState own_copy = has_data ? OwnCopyState::kIntact : OwnCopyState::kHole;
+    if (is_damaged) own_copy = has_read_error ? OwnCopyState::kUnreadable : OwnCopyState::kDamaged;
+    if (is_damaged && core_.IsBlockDeferred(blocks[index])) own_copy = OwnCopyState::kDeferred;
+    const DamagedBlockDecision decision = DecideDamagedBlock(own_copy, report);
+    if (decision == DamagedBlockDecision::kKeep) {
       matched_commit_seq = std::max(matched_commit_seq, reply->commit_seq);
       continue;
     }
     AppendBlock(unmatched, blocks[index]);
-    const bool is_deferred = is_damaged && core_.IsBlockDeferred(blocks[index]);
-    // The peer's read fails, or has succeeded since it reported the damage.
-    const bool may_be_intact_on_peer =
-        reply->has_read_error || (!is_equal && reply->hashes.size() == 1 && reply->hashes.front());
-    if (is_deferred || may_be_intact_on_peer) comparison.may_have_intact_peer_copy = true;
-    // A hole is outdated too if the peer's block was written with zeros.
-    const bool has_peer_checksum = is_equal || reply->is_candidate_different;
-    if (is_damaged ? is_deferred : has_peer_checksum) {
-      comparison.outdated_blocks.insert(blocks[index]);
-    } else if (is_damaged && has_read_error && (has_peer_checksum || may_be_intact_on_peer)) {
-      comparison.unreadable_blocks.insert(blocks[index]);
+    if (own_copy == OwnCopyState::kDeferred || report.may_be_intact) {
+      comparison.may_have_intact_peer_copy = true;
     }
+    if (has_data) comparison.intact_blocks.insert(blocks[index]);
+    if (own_data.FindDoubtfulContent(static_cast<uint32_t>(index)) != nullptr) {
+      comparison.doubtful_blocks.insert(blocks[index]);
+    }
+    if (decision == DamagedBlockDecision::kOutdated)
+      comparison.outdated_blocks.insert(blocks[index]);
+    if (decision == DamagedBlockDecision::kUnreadable)
+      comparison.unreadable_blocks.insert(blocks[index]);
   }
   if (CountBlocks(unmatched) == blocks.size()) co_return unmatched;
   core_.loop.CountEvent("replica.resync_stored_hash_matched");

@@ -41,11 +41,11 @@ class BlockCopy {
   // Returns a committed position that no copied block is newer than. The copies are durable. A
   // block that is damaged on the source is read from another voter. It is copied as damaged only if
   // every voter has just reported that block as damaged or has no copy, and the own copy matches
-  // none of their stored hashes. The attempt fails if that would give up an unreadable copy. If a
-  // voter does not answer, the block is deferred if the own copy is provably outdated, and
-  // otherwise the attempt fails. It fails with kNoSpace instead of waiting for a free extent.
-  // `has_lacked_space` says that an earlier attempt did, and makes this one discard every hole
-  // before it copies.
+  // none of their stored hashes. An own copy that they cannot compare is kept as doubtful. The
+  // attempt fails if that would give up an unreadable copy. If a voter does not answer, the block
+  // is deferred if the own copy is provably outdated, and otherwise the attempt fails. It fails
+  // with kNoSpace instead of waiting for a free extent. `has_lacked_space` says that an earlier
+  // attempt did, and makes this one discard every hole before it copies.
   Task<Result<LogPosition>> Run(bool has_lacked_space);
 
  private:
@@ -58,6 +58,8 @@ class BlockCopy {
     bool may_have_intact_peer_copy = false;
     std::set<uint64_t> outdated_blocks;
     std::set<uint64_t> unreadable_blocks;  // A peer may prove them current once they are readable.
+    std::set<uint64_t> intact_blocks;
+    std::set<uint64_t> doubtful_blocks;  // An earlier resync or attempt has kept them.
   };
 
   Task<Status> ListBlocks();
@@ -80,6 +82,10 @@ class BlockCopy {
                                                            std::vector<BlockRange> ranges,
                                                            CopyComparison& comparison);
   Task<bool> CanDeferBlocks();
+  // Marks the intact own copies in `ranges` that no peer has proven outdated as doubtful. Returns
+  // the blocks that have no such copy.
+  Task<Result<std::vector<BlockRange>>> KeepDoubtfulBlocks(std::vector<BlockRange> ranges,
+                                                           const CopyComparison& comparison);
   // A deferred block is a damaged one that is known to be unchanged since the deferral position.
   Task<> WriteDamagedBlocks(std::vector<BlockRange> ranges, bool is_deferred);
   // Returns the blocks of `ranges` that the source may have changed since the base.

@@ -138,6 +138,8 @@ Task<Result<HashBlocksReply>> PeerService::Answer(HashBlocksRequest request) {
   if (!read) co_return std::unexpected(read.error());
   HashBlocksReply reply{.commit_seq = read->commit_seq, .hashes = HashBlocks(read->data)};
   if (candidate.empty() || reply.hashes.front()) co_return reply;
+  reply.is_doubtful = !read->data.doubtful_blocks.empty();
+  if (reply.is_doubtful) co_return reply;
   reply.has_read_error = core_.context.GetStore().GetReadErrorCount() != read_error_count;
   const StoredHashMatch match = core_.log.CompareStoredHash(first_block, candidate);
   if (match == StoredHashMatch::kEqual) reply.hashes.front() = ComputeHash128(candidate);

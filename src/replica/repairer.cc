@@ -124,7 +124,11 @@ void Repairer::AddBlock(uint64_t block) {
 void Repairer::AddDamagedBlocks(std::span<const BlockRange> ranges, const BlockData& data) {
   if (data.damaged_indexes.empty()) return;
   const std::vector<uint64_t> blocks = ExpandRanges(ranges);
-  for (const uint32_t index : data.damaged_indexes) AddBlock(blocks[index]);
+  for (const uint32_t index : data.damaged_indexes) {
+    AddBlock(blocks[index]);
+    doubtful_blocks_.UpdateBlock(blocks[index], damaged_blocks_.contains(blocks[index]) &&
+                                                    data.FindDoubtfulContent(index) != nullptr);
+  }
 }
 
 void Repairer::Resume() {
@@ -182,6 +186,7 @@ Task<std::vector<BlockRange>> Repairer::FindDamagedBlocks(std::vector<BlockRange
       repaired_block_count_ += damaged_blocks_.erase(blocks[index]);
     }
     UpdateDeferredState(blocks[index]);
+    doubtful_blocks_.UpdateBlock(blocks[index], data.FindDoubtfulContent(index) != nullptr);
   }
   if (damaged_blocks_.size() <= DamageRecord::kMaxRegionCount) RebuildRecord();
   co_return damaged_ranges;

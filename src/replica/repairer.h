@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "replica/doubtful_block_service.h"
 #include "replica/replica_core.h"
 
 namespace walbd {
@@ -23,7 +24,10 @@ class Repairer {
   void AddDamagedBlocks(std::span<const BlockRange> ranges, const BlockData& data);
 
   // A resync needs the store's copier for itself, so repair is suspended until it ends.
-  void Suspend() { tasks_.CancelAll(); }
+  void Suspend() {
+    tasks_.CancelAll();
+    doubtful_blocks_.CancelRequests();
+  }
   void Resume();
 
   // At least 1 until the set is restored, so that the replica does not count as intact meanwhile.
@@ -31,6 +35,8 @@ class Repairer {
     return std::max<uint64_t>(damaged_blocks_.size(), is_restoring_ ? 1 : 0);
   }
   uint64_t CountDeferredBlocks() const { return deferred_blocks_.size(); }
+  uint64_t CountDoubtfulBlocks() const { return doubtful_blocks_.CountBlocks(); }
+  DoubtfulBlockService& GetDoubtfulBlockService() { return doubtful_blocks_; }
   uint64_t GetRepairedBlockCount() const { return repaired_block_count_; }
 
  private:
@@ -52,7 +58,8 @@ class Repairer {
 
   ReplicaCore& core_;
   absl::btree_set<uint64_t> damaged_blocks_;
-  absl::btree_set<uint64_t> deferred_blocks_;  // A subset of `damaged_blocks_`.
+  absl::btree_set<uint64_t> deferred_blocks_;    // A subset of `damaged_blocks_`.
+  DoubtfulBlockService doubtful_blocks_{core_};  // Likewise.
   uint64_t repaired_block_count_ = 0;
   DamageRecord record_;
   bool is_restoring_ = false;

@@ -77,7 +77,8 @@ ReplicaStatus Replica::GetStatus() const {
       .is_reserved = core_.loop.GetTime() < reservation_deadline_,
       .is_resync_blocked = resyncer_.GetProgress().unavailable_block.has_value(),
       .damaged_entry_position = peer_service_.FindDamagedEntry(),
-      .deferred_block_count = repairer_.CountDeferredBlocks()};
+      .deferred_block_count = repairer_.CountDeferredBlocks(),
+      .doubtful_block_count = repairer_.CountDoubtfulBlocks()};
   if (log.IsSuspect()) {
     status.state = ReplicaState::kSuspect;
   } else if (core_.IsResyncing()) {

@@ -111,6 +111,10 @@ void ReplicaSet::OnRequest(Message& message, const ReplyAddress& client) {
           if (Replica* replica = RequireReplica(request.replica_id, client)) {
             replica->GetPeerService().Serve(std::move(request), client);
           }
+        } else if constexpr (AnyOf<T, ReadDoubtfulBlockRequest, AcceptDoubtfulBlockRequest>) {
+          if (Replica* replica = RequireReplica(request.replica_id, client)) {
+            replica->GetRepairer().GetDoubtfulBlockService().Serve(request, client);
+          }
         } else if constexpr (requires { this->Handle(request, client); }) {
           Handle(request, client);
         } else {

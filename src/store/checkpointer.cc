@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "store/change_record.h"
 
 namespace walbd {
 namespace {
@@ -58,6 +59,8 @@ Task<> Checkpointer::AppendFullReplica(ReplicaRecord& replica, RecordBuilder& bu
                                        size_t& range_budget) {
   WorkPacer& pacer = core_.flush_pacer;
   ReplicaRecord::Base& base = replica.base;
+  const bool is_coarsened = co_await CoarsenChangeRecord(base, range_budget, pacer);
+  if (is_coarsened) core_.loop.CountEvent("store.change_record_coarsened");
   base.changes = {.settings = base.settings, .spill = base.spill};
   std::optional<uint32_t> index = replica.extents.FindNextIndex(0);
   for (uint64_t block = 0; index || block < base.settings.block_count;) {
@@ -71,13 +74,8 @@ Task<> Checkpointer::AppendFullReplica(ReplicaRecord& replica, RecordBuilder& bu
         ListRanges(base.changed_blocks, block, base.settings.block_count, kMaxPieceSize);
     block = changed.end_block;
     const uint64_t work = 1 + mappings.size() / kMappingsPerWorkUnit + changed.ranges.size();
-    if (changed.ranges.size() > range_budget) {
-      core_.loop.CountEvent("store.change_record_dropped");  // A resync then compares hashes.
-      replica.ClearChangeRecord(base.flushed_seq);
-    } else {
-      range_budget -= changed.ranges.size();
-      base.changes.changed_blocks = std::move(changed.ranges);
-    }
+    range_budget -= std::min(range_budget, changed.ranges.size());
+    base.changes.changed_blocks = std::move(changed.ranges);
     AppendChanges(replica, builder);
     if (pacer.CountWork(work)) co_await pacer.Yield();
   }

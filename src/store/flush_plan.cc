@@ -80,6 +80,10 @@ void ReplicaPlanner::PlanCopy(const BlockCopyRequest& copy) {
       } else if (*checksum == kHoleChecksum) {
         if (holes.GetEnd() != block) PlanDiscard(std::exchange(holes, {.first = block}));
         ++holes.count;
+      } else if (copy.is_doubtful) {
+        const Buffer& payload = copy.data.payload;
+        PlanWrite(block, ComputeBlockHash(payload.data() + offset, superblock_.GetDoubtfulSalt()),
+                  &payload, offset);
       } else {
         PlanCopiedBlock(block, *checksum, copy.data.payload, offset);
       }

@@ -60,6 +60,9 @@ class ReplicaLog {
     // block that fails its checksum is stored as damaged. A hole discards its block. `done` runs
     // when the writes are durable and checkpointed. Many calls may be outstanding.
     virtual void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) = 0;
+    // Like Write, but Read reports the blocks as damaged, and returns their content in
+    // BlockData::doubtful_blocks. `data` has no holes. Needs kFeatureFormatVersion.
+    virtual void WriteDoubtful(std::vector<BlockRange> ranges, BlockData data, Callback<> done) = 0;
   };
 
   virtual ~ReplicaLog() = default;

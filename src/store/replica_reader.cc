@@ -144,8 +144,13 @@ void ReplicaReader::FinishRead(StoreCore& core, PendingRead& read) {
       if (output != input) std::copy_n(input, kBlockSize, output);
       output += kBlockSize;
     } else {
-      core.loop.CountEvent("store.checksum_error");
-      ++core.statistics.checksum_error_count;
+      if (!read.unreadable_blocks.contains(input) &&
+          stored == ComputeBlockHash(input, core.superblock.GetDoubtfulSalt())) {
+        data.doubtful_blocks.push_back({index, Buffer::CopyFrom(ByteSpan(input, kBlockSize))});
+      } else {
+        core.loop.CountEvent("store.checksum_error");
+        ++core.statistics.checksum_error_count;
+      }
       data.checksums[index] = kHoleChecksum;
       data.damaged_indexes.push_back(index);
     }

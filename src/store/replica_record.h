@@ -63,6 +63,7 @@ struct BlockCopyRequest {
   std::vector<BlockRange> ranges;
   BlockData data;
   Callback<> done;
+  bool is_doubtful = false;
 
   // The ranges whose extents have to be mapped.
   std::span<const BlockRange> GetWrittenRanges() const {

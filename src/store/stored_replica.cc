@@ -31,12 +31,21 @@ class StoredCopier final : public ReplicaLog::Copier {
   }
 
   void Write(std::vector<BlockRange> ranges, BlockData data, Callback<> done) override {
-    if (!data.payload.IsAlignedForDirectIo()) data.payload = Buffer::CopyFrom(data.payload.span());
-    record_.copy_requests.push_back({state_, std::move(ranges), std::move(data), std::move(done)});
-    flusher_.OnRequest();
+    AddRequest({state_, std::move(ranges), std::move(data), std::move(done)});
+  }
+
+  void WriteDoubtful(std::vector<BlockRange> ranges, BlockData data, Callback<> done) override {
+    AddRequest({state_, std::move(ranges), std::move(data), std::move(done), /*is_doubtful=*/true});
   }
 
  private:
+  void AddRequest(BlockCopyRequest request) {
+    Buffer& payload = request.data.payload;
+    if (!payload.IsAlignedForDirectIo()) payload = Buffer::CopyFrom(payload.span());
+    record_.copy_requests.push_back(std::move(request));
+    flusher_.OnRequest();
+  }
+
   const StoreCore& core_;
   ReplicaRecord& record_;
   Flusher& flusher_;

@@ -47,6 +47,8 @@ struct Superblock {
   uint32_t GetUnknownChecksum() const { return static_cast<uint32_t>(salt >> 32) | 2; }
   // Likewise, for a block whose copy a resync has deferred.
   uint32_t GetDeferredChecksum() const { return GetUnknownChecksum() ^ 1; }
+  // The salt of a doubtful block's hash, which therefore fails the ordinary check.
+  uint64_t GetDoubtfulSalt() const { return ~salt; }
 
   RingRegion GetJournal() const { return {kHeaderRegionSize, journal_size}; }
   RingRegion GetCheckpointLog(size_t mirror) const {

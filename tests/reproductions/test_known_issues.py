@@ -22,7 +22,6 @@ EXPECTED_FAILURES = [
     ("field/revoked_role_keeps_etcd", 40, STRICT),
     ("history/damaged_tail_blocks_attach", 20, RACY),
     ("history/forced_detach_spares_silent_client", 15, STRICT),
-    ("history/full_resync_destroys_last_copy", 20, RACY),
     ("history/known31_resync_waits", 20, STRICT),
     ("history/known32_joint_layout", 65, RACY),
     ("history/moved_disk_beside_replaced_disk", 35, STRICT),

@@ -23,13 +23,13 @@ void AppendMember(const MemberStatus& member, std::string& text) {
       FMT_COMPILE(R"({{"id":"{:016x}","node":"{}","store_id":"{:016x}","role":"{}","state":"{}",)"
                   R"("condition":"{}","current":{},"commit_seq":{},"resync_total_blocks":{},)"
                   R"("resync_remaining_blocks":{},"damaged_block_count":{},)"
-                  R"("repaired_block_count":{}}})"),
+                  R"("repaired_block_count":{},"doubtful_block_count":{}}})"),
       member.member.replica_id, member.node_name, member.member.store.store_id,
       GetMemberRoleName(member.member.role), GetReplicaStateName(member),
       GetMemberConditionName(member.condition),
       member.condition == MemberCondition::kCurrent && !member.is_write_only, replica.commit_seq,
       replica.resync_total_blocks, replica.resync_remaining_blocks, replica.damaged_block_count,
-      replica.repaired_block_count);
+      replica.repaired_block_count, replica.doubtful_block_count);
 }
 
 void AppendVolume(const VolumeStatus& volume, std::string& text) {

@@ -18,6 +18,8 @@ void AddVolumeName(CLI::App& command, auto& names) {
 
 // `attach`, `detach`, `set`, `handover start`, `handover end` and `takeover`.
 void AddSettingsCommands(CommandLine& command_line, CLI::App& volume);
+// `export-doubtful` and `accept-doubtful`.
+void AddDoubtfulCommands(CommandLine& command_line, CLI::App& volume);
 // `import` and `export`.
 void AddImageCommands(CommandLine& command_line, CLI::App& volume);
 

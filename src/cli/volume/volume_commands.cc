@@ -310,6 +310,7 @@ void AddVolumeCommands(CommandLine& command_line) {
 
   AddSettingsCommands(command_line, volume);
   AddImageCommands(command_line, volume);
+  AddDoubtfulCommands(command_line, volume);
   AddAttachCommand(command_line, volume);
 
   for (CLI::App* command : {&create, &resize}) {

@@ -103,17 +103,6 @@ def start_with_group(cluster, name, group_id):
     run_command(WALBD, "dev", "start", name, "--dir", cluster.directory, check=True, group=group_id)
 
 
-def discard_scattered_blocks(handle, start_offset, end_offset, pass_count=6):
-    """Discards every second block, which overflows the replicas' record of changed blocks."""
-    for _ in range(pass_count):
-        for offset in range(start_offset, end_offset, 2 * BLOCK_SIZE):
-            handle.aio_trim(BLOCK_SIZE, offset, lambda error: 1)
-            while handle.aio_in_flight() > 256:
-                handle.poll(-1)
-    while handle.aio_in_flight():
-        handle.poll(-1)
-
-
 def get_record_state(cluster):
     """Returns the `state` field of the cluster's only volume record in etcd."""
     result = cluster.run_etcdctl(

@@ -684,11 +684,12 @@ TEST_P(ResyncDamageTest, S9UnprovenLogKeepsTheEntryOfADeferredBlock) {
 
 constexpr uint64_t kLargeBlockCount = 128 * kJournalBlocks;
 
-// Discards every second block, until A and B have dropped their records of changes.
-void OverflowChangeRecords(Scenario& scenario, Client& client) {
-  const uint64_t end_count = scenario.GetEventCount("store.change_record_dropped") + 2;
+// Discards every second block, until A and B have coarsened their change records. These then
+// cover block 0, which is unchanged.
+void CoarsenChangeRecords(Scenario& scenario, Client& client) {
+  const uint64_t end_count = scenario.GetEventCount("store.change_record_coarsened") + 2;
   for (uint64_t index = 0; !scenario.HasViolation() &&
-                           scenario.GetEventCount("store.change_record_dropped") < end_count;) {
+                           scenario.GetEventCount("store.change_record_coarsened") < end_count;) {
     for (const uint64_t end_index = index + 256; index < end_index; ++index) {
       const uint64_t block = (2 * index + 1) % kLargeBlockCount;
       client.session.Submit(
@@ -698,22 +699,23 @@ void OverflowChangeRecords(Scenario& scenario, Client& client) {
   }
 }
 
-TEST_P(ResyncDamageTest, S9FullResyncKeepsABlockThatItsOnlySourceHasDeferred) {
+TEST_P(ResyncDamageTest, S9ResyncKeepsABlockThatItsOnlySourceHasDeferred) {
   Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
   const uint64_t write_id = DeferBlockOnB(scenario);
   Client& client = scenario.Attach(kFirstGateway);
-  OverflowChangeRecords(scenario, client);
+  CoarsenChangeRecords(scenario, client);
   scenario.GetNode(kA).Kill();
   scenario.StartNodes({kC});
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
-  EXPECT_GT(scenario.GetEventCount("replica.resync_full"), 0);
+  EXPECT_EQ(scenario.GetEventCount("replica.resync_full"), 0);
+  EXPECT_GT(scenario.GetEventCount("replica.resync_stored_hash_matched"), 0);
 }
 
 TEST_P(ResyncDamageTest, S9ResyncKeepsItsUnreadableCopyOfADeferredBlock) {
   Scenario scenario(GetParam(), {.volume_block_counts = {kLargeBlockCount}});
   const uint64_t write_id = DeferBlockOnB(scenario);
   Client& client = scenario.Attach(kFirstGateway);
-  OverflowChangeRecords(scenario, client);
+  CoarsenChangeRecords(scenario, client);
   scenario.Partition(kFirstGateway, {kC});
   scenario.StartNodes({kC});
   scenario.RunFor(1s);
@@ -866,14 +868,14 @@ TEST_P(ResyncDamageTest, S9SecondResyncKeepsABlockDeferred) {
   scenario.StartNodes({kC});
   FailResyncedBlockReads(scenario.GetNode(kC), 0);
   scenario.GetNetwork().HealAll();
-  OverflowChangeRecords(scenario, client);
+  CoarsenChangeRecords(scenario, client);
   scenario.StartNodes({kB});
   scenario.RunFor(30s);
   EXPECT_EQ(scenario.GetEventCount("replica.block_repaired"), 0);
   EXPECT_EQ(scenario.FetchReplicaStatus(kB).value().deferred_block_count, 1);
   scenario.GetNode(kC).Kill();
   scenario.GetNode(kC).GetDisk().CancelFailures();
-  OverflowChangeRecords(scenario, client);
+  CoarsenChangeRecords(scenario, client);
   scenario.GetNode(kA).Kill();
   scenario.StartNodes({kC});
   EXPECT_EQ(scenario.ReadBlock(client, 0), write_id);
@@ -893,7 +895,7 @@ TEST_P(ResyncDamageTest, S9SecondDeferralKeepsTheProofOfTheFirst) {
   scenario.StartNodes({kB});
   scenario.WriteBlock(client, 0);
   ASSERT_EQ(scenario.GetEventCount("replica.resync_block_deferred"), 1);
-  OverflowChangeRecords(scenario, client);
+  CoarsenChangeRecords(scenario, client);
   scenario.WriteBlocks(client, 1, kLateBlock);
   scenario.RunFor(5s);
   scenario.GetNode(kA).Kill();
