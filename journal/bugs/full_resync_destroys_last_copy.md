@@ -1,6 +1,6 @@
 # A resync without a record of changes destroyed the last intact copy of a block
 
-Status: fixed from format version 4
+Status: partly fixed
 
 Found by a model that read the [fix for unproven logs](unproven_resync_destroys_last_copy.md), and shown by one that tested it.
 
@@ -37,6 +37,6 @@ Likewise, an equal CRC32C fits an overwrite of a block that embeds its own. Only
 
 **Limits.** Before the switch to version 4, an undecided copy is still stored as damaged. If a doubtful copy is itself damaged later, its mark looks
 like the checksum of other content, and a third replica's copy then counts as outdated. Two operators who accept different copies of one block at the
-same moment can make the replicas differ, which `volume verify` reports.
+same moment can make the replicas differ, which `volume verify` reports. These limits were found by reading, and have no expected failure.
 
 **Tests.** `tests/cluster/test_doubtful_blocks.py`.
