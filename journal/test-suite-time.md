@@ -21,6 +21,21 @@ one by one, and ran the black-box suite on 11 workers that mostly waited.
 The simulator ran 250 seeds per core, so a large machine ran seeds that a small one never did. It now runs 4,000 everywhere. That is
 half of what 32 cores ran, and about eight minutes of two cores. The fuzzers have a fixed seed in the suite for the same reason.
 
+## Result
+
+One run at 7027e71 took 24.5 minutes, with the optimized build mostly in ccache and other builds on the same machine. The target of 20 is missed.
+
+| Stage | Seconds |
+|---|--:|
+| `unit` | 142 |
+| `cluster`, with the build of release 0.3 | 570 |
+| `known-issues` | 295 |
+| `sanitize` | 402 |
+| `threads` | 65 |
+| `lint` and `fuzz`, beside `cluster` and `known-issues` | 233 and 122 |
+
+Most cores are idle in the second half of `known-issues`, whose two `virsh` tests run one after the other.
+
 ## What failed
 
 - g++ 12 takes an included `.cc` file for a header, and reports `-Wsubobject-linkage` for every coroutine frame that holds a lambda.
