@@ -4,7 +4,7 @@ import json
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -14,7 +14,7 @@ import tomllib
 
 from .machine import attach_loop_device
 from .model import GIB, MIB, BenchmarkError, Context, Json, Load, Topology
-from .processes import run_cleanup, run_command, wait_until
+from .processes import restrict_cores, run_cleanup, run_command, wait_until
 
 NODE_NAMES = ("node0", "node1", "node2")
 # A status request costs etcd CPU time, which counts as the servers'. Only plots need the fast rate.
@@ -47,6 +47,10 @@ class Cluster:
         self.topology = topology
         self.config_path = directory / "walbd.toml"
         self.volume_names: list[str] = []
+        self.node_names: tuple[str, ...] = NODE_NAMES  # Those that receive the load.
+
+    def is_single_node(self) -> bool:
+        return len(self.node_names) == 1
 
     def run_dev_command(self, *arguments: object) -> None:
         run_command([self.binary, "dev", *arguments, "--dir", self.directory])
@@ -56,7 +60,8 @@ class Cluster:
 
     def get_process_ids(self) -> dict[str, int]:
         return {path.parent.name: int(path.read_text())
-                for path in sorted(self.directory.glob("*/pid"))}
+                for path in sorted(self.directory.glob("*/pid"))
+                if not self.is_single_node() or path.parent.name in self.node_names}
 
     def send_signal(self, process_name: str, signal_number: int) -> None:
         os.kill(self.get_process_ids()[process_name], signal_number)
@@ -92,7 +97,10 @@ class Cluster:
         status = json.loads(self.run_admin_command("status", "--json"))
         stores = {f"{node['name']}/{index}": store["statistics"]
                   for node in status["nodes"] for index, store in enumerate(node["stores"])
-                  if store["statistics"]}
+                  if store["statistics"] and node["name"] in self.node_names}
+        if self.is_single_node():  # The other replicas fall behind by design.
+            return StatusSample(request_time, "ok" if stores else "unreachable", stores, None,
+                                time.monotonic() - request_time)
         unhealthy_volumes = (volume for volume in status["volumes"] if volume["health"] != "ok")
         return StatusSample(request_time, status["health"], stores, next(unhealthy_volumes, None),
                             time.monotonic() - request_time)
@@ -153,8 +161,21 @@ def move_store_to_loop_device(node_directory: Path) -> Iterator[None]:
         yield
 
 
+def start_single_node_cluster(cluster: Cluster, cores: Sequence[int]) -> None:
+    """The other nodes only hold idle replicas. The controller would try to repair those."""
+    cluster.node_names = NODE_NAMES[:1]
+    for name in ("etcd0", "controller0"):
+        cluster.run_dev_command("start", name)
+    with restrict_cores(cores):
+        cluster.run_dev_command("start", NODE_NAMES[0])
+    cluster.run_dev_command("up")
+    cluster.run_dev_command("stop", "controller0")
+
+
 @contextmanager
-def start_cluster(context: Context, topology: Topology) -> Iterator[Cluster]:
+def start_cluster(context: Context, topology: Topology,
+                  single_node_cores: Sequence[int] = ()) -> Iterator[Cluster]:
+    """With `single_node_cores`, the first node runs on those cores, and only it is measured."""
     directory = context.directories[topology.medium] / "cluster"
     cluster = Cluster(context.server_binary, directory, topology)
     configure_cluster(cluster, context.base_port)
@@ -163,5 +184,8 @@ def start_cluster(context: Context, topology: Topology) -> Iterator[Cluster]:
             for name in NODE_NAMES:
                 exit_stack.enter_context(move_store_to_loop_device(directory / name))
         exit_stack.callback(run_cleanup, lambda: cluster.run_dev_command("down"))
-        cluster.run_dev_command("up")
+        if single_node_cores:
+            start_single_node_cluster(cluster, single_node_cores)
+        else:
+            cluster.run_dev_command("up")
         yield cluster

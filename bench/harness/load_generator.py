@@ -79,11 +79,12 @@ class LoadGenerator:
 
 @contextmanager
 def start_load(context: Context, load: Load, options: Command,
-               has_steps: bool = False) -> Iterator[LoadGenerator]:
+               has_steps: bool = False, cores: Sequence[int] = ()) -> Iterator[LoadGenerator]:
     """Starts the load. `options` holds the targets and whatever `load` does not specify."""
     pacing: Command = (["--steps"] if has_steps
                        else ["--rate", load.rate, "--rate-limit", load.rate_limit])
     command = [
+        *(["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []),
         context.client_binary, "bench", "--json", "--overwrite", "--depth", load.depth,
         "--pattern", load.pattern, "--block-size", load.block_size,
         "--read-percent", load.read_percent, *pacing,
@@ -132,6 +133,7 @@ def extract_metrics(report: Json) -> dict[str, float]:
         if statistics["count"] > 0:
             metrics[f"{operation}s_per_second"] = statistics["per_second"]
             metrics[f"{operation}_mib_per_second"] = statistics["bytes_per_second"] / MIB
-            for name in ("mean", "p50", "p99", "p99.9", "max"):
-                metrics[f"{operation}_{name}_ms"] = statistics["latency_ms"][name]
+            for name in ("mean", "p50", "p99", "p99.5", "p99.9", "max"):
+                if name in statistics["latency_ms"]:  # Release 0.3 reports no p99.5.
+                    metrics[f"{operation}_{name}_ms"] = statistics["latency_ms"][name]
     return metrics

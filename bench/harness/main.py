@@ -37,7 +37,11 @@ def build_parser() -> argparse.ArgumentParser:
     add("--shrink", type=int, metavar="N",
         help="use at most N volumes and a 32nd of each size; such a run does not count")
     add("--rate", type=float, metavar="WRITES",
-        help="fixed writes/s for the rows *hosts-p99 and hosts-25k, instead of their own")
+        help="fixed writes/s for the rows *-p99 and hosts-25k, instead of their own")
+    add("--node-cores", type=int, default=6, metavar="N",
+        help="cores of the node in the rows *node-* (default: 6)")
+    add("--client-cores", type=int, metavar="N",
+        help="cores and threads of their load generator (default: the others, at most 12)")
     add("--during", metavar="COMMAND",
         help="shell command, such as perf, to start with each measurement; it gets $NODE_PIDS, "
              "$GATEWAY_PIDS and $CLIENT_PIDS")
@@ -78,8 +82,9 @@ def parse_binaries(values: list[str] | None) -> dict[str, Path]:
 def check_requirements(arguments: argparse.Namespace, binaries: list[Path]) -> None:
     if arguments.repeats < 1 or not arguments.duration >= 1 or not arguments.warmup >= 0:
         raise BenchmarkError("--repeats and --duration must be at least 1, --warmup at least 0")
-    if any(value is not None and not value >= 1 for value in (arguments.rate, arguments.shrink)):
-        raise BenchmarkError("--rate and --shrink must be at least 1")
+    if any(value is not None and not value >= 1 for value in (
+            arguments.rate, arguments.shrink, arguments.node_cores, arguments.client_cores)):
+        raise BenchmarkError("--rate, --shrink, --node-cores and --client-cores must be at least 1")
     for binary in binaries:
         if not (binary.is_file() and os.access(binary, os.X_OK)):
             raise BenchmarkError(f"{binary} is not an executable; scripts/build.sh builds walbd")
@@ -99,7 +104,8 @@ def run_scenario(arguments: argparse.Namespace, scenario: Scenario, row: Row, se
                           {"tmpfs": tmpfs_directory, "loop": tmpfs_directory,
                            "disk": disk_directory},
                           arguments.duration, arguments.warmup, arguments.base_port,
-                          arguments.quick, arguments.rate, arguments.during)
+                          arguments.quick, arguments.rate, arguments.during,
+                          arguments.node_cores, arguments.client_cores)
         try:
             measurement = scenario(context, row)
         except (BenchmarkError, OSError) as error:

@@ -78,7 +78,8 @@ class SteppedLoad:
         result.conditions["reads_verified"] = (
             were_all_reads_verified(self.generator.wait_for_report())
             and all(step.conditions.get("reads_verified", True) for step in self.steps))
-        verify_replicas(self.cluster, result)
+        if not self.cluster.is_single_node():
+            verify_replicas(self.cluster, result)
         result.details["steps"] = [dict(step.metrics) for step in self.steps]
 
 
@@ -96,13 +97,14 @@ def is_overloaded(step: Measurement) -> bool:
     return step.metrics["unsent_fraction"] > MAX_UNSENT_FRACTION
 
 
-def meets_latency_limit(step: Measurement) -> bool:
+def meets_latency_limit(step: Measurement, metric: str = "write_p99_ms") -> bool:
     return (not is_overloaded(step) and step.conditions["replicas_current"]
-            and step.metrics.get("write_p99_ms", math.inf) <= P99_LIMIT_MS)
+            and step.metrics.get(metric, math.inf) <= P99_LIMIT_MS)
 
 
 def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
-                measure: Callable[[float], Measurement]) -> Measurement:
+                measure: Callable[[float], Measurement],
+                metric: str = "write_p99_ms") -> Measurement:
     """Returns a result of `measure` at the highest rate within the limit, or else its last one.
 
     Noise only raises latency. A probe that misses the limit without a backlog is therefore
@@ -111,8 +113,8 @@ def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
     """
     def is_within_limit(rate: float) -> bool:
         step = probe(rate)
-        return meets_latency_limit(step) or (not is_overloaded(step)
-                                             and meets_latency_limit(probe(rate)))
+        return meets_latency_limit(step, metric) or (
+            not is_overloaded(step) and meets_latency_limit(probe(rate), metric))
 
     low_rate, high_rate = peak_rate / SEARCH_RANGE, peak_rate
     for _ in range(BISECTION_COUNT):
@@ -122,7 +124,7 @@ def search_rate(peak_rate: float, probe: Callable[[float], Measurement],
         low_rate *= RATE_STEP
     for fraction in CONFIRMATION_FRACTIONS:
         step = measure(low_rate * fraction)
-        if meets_latency_limit(step):
+        if meets_latency_limit(step, metric):
             break
     return step
 

@@ -29,7 +29,7 @@ class Load:
     depth: int = 32
     pattern: str = "uniform"
     block_size: int = BLOCK_SIZE
-    read_percent: int = 0
+    read_percent: float = 0
     rate: float = 0
     rate_limit: float = 0
     volume_zipf: float = 0
@@ -97,6 +97,8 @@ class Context:
     is_quick: bool = False  # One prefill pass, so the journals do not wrap often enough.
     write_rate: float | None = None  # Replaces the search or the rate of a many_hosts row.
     concurrent_command: str | None = None  # A shell command that starts with the measurement.
+    node_core_count: int = 6  # In the single_node rows.
+    client_core_count: int | None = None
 
 
 Scenario = Callable[[Context, "Row"], Measurement]

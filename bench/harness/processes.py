@@ -52,6 +52,17 @@ def run_cleanup(cleanup: Callable[[], object]) -> None:
 
 
 @contextmanager
+def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
+    """Restricts this thread, and the threads and processes that it starts, to `cores`."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cores)
+
+
+@contextmanager
 def start_process(command: Command, log_path: Path | None = None,
                   environment: Mapping[str, str] | None = None,
                   stdin: int = subprocess.DEVNULL) -> Iterator["subprocess.Popen[str]"]:

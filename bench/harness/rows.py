@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from . import ceph, faults, many_hosts, scenarios
+from . import ceph, faults, many_hosts, scenarios, single_node
 from .model import KIB, MIB, Load, Row, Target, Topology
 
 DISK = Topology(medium="disk")
@@ -24,6 +24,19 @@ CLOSED_LOOP = Load(volume_count=200, volume_mib=32, depth=1)
 OPEN_LOOP_LATENCY = (Target("write_p99_ms", maximum=many_hosts.P99_LIMIT_MS),
                      Target("write_p99.9_ms", maximum=3), Target("floor_write_p99_ms"))
 CPU_PER_WRITE = (Target("node_us_per_replica_write"), Target("gateway_us_per_write"))
+
+SINGLE_NODE = Topology(gateway_count=0, is_encrypted=True)
+# A node serves a third of the fleet load's reads: 10 for every 70 writes.
+NODE_LOAD = replace(FLEET_LOAD, read_percent=12.5)
+
+
+def build_node_row(name: str, title: str, load: Load = CLOSED_LOOP, medium: str = "tmpfs") -> Row:
+    return Row(name, title, single_node.measure_closed_loop,
+               (Target("node_us_per_replica_write",
+                       maximum=13 if (load, medium) == (CLOSED_LOOP, "tmpfs") else None),
+                Target("writes_per_second"), Target("server_cores"), Target("client_cores"),
+                Target("device_bytes_per_replica_byte")),
+               load, replace(SINGLE_NODE, medium=medium), size_divisor=1)
 
 
 def build_closed_loop_row(name: str, title: str, minimum_rate: float | None, block_kib: int,
@@ -69,6 +82,19 @@ ROWS = (
                           GATEWAY_PROCESSES),
     build_closed_loop_row("processes-closed-16k", "The same with 16 KiB writes", 86_000, 16,
                           GATEWAY_PROCESSES),
+    Row("node-p99", "One node's share of the fleet load: the highest rate at a p99.5 of 1 ms",
+        single_node.measure_rate_at_latency_limit,
+        (Target("writes_per_second_at_1_ms", minimum=150_000), Target("write_p50_ms"),
+         Target(single_node.LATENCY_METRIC, maximum=many_hosts.P99_LIMIT_MS),
+         Target("write_p99.9_ms"), Target("node_us_per_replica_write"), Target("server_cores"),
+         Target("client_cores"), Target("device_bytes_per_replica_byte", maximum=2.2)),
+        NODE_LOAD, SINGLE_NODE, size_divisor=1),
+    build_node_row("node-closed", "One node with 200 hosts in a closed loop"),
+    build_node_row("node-closed-16k", "The same with 16 KiB writes",
+                   replace(CLOSED_LOOP, block_size=16 * KIB)),
+    build_node_row("node-sequential", "One node with 1 MiB sequential writes", SEQUENTIAL),
+    build_node_row("loop-node-closed", "One node with 200 hosts in a closed loop", medium="loop"),
+    build_node_row("disk-node-closed", "One node with 200 hosts in a closed loop", medium="disk"),
     *build_device_rows("loop"),
     *build_device_rows("disk"),
 

@@ -60,7 +60,8 @@ def was_machine_idle(measurement: Measurement) -> bool:
 
 
 def add_cpu_metrics(measurement: Measurement, cores: Mapping[str, float],
-                    process_ids: Mapping[str, int], kernel_cores: float = 0) -> None:
+                    process_ids: Mapping[str, int], kernel_cores: float = 0,
+                    replica_count: int = REPLICA_COUNT) -> None:
     """`cores` is the CPU use of the servers in `process_ids` during the measurement.
 
     `kernel_cores` is divided among the servers in proportion to it.
@@ -74,7 +75,7 @@ def add_cpu_metrics(measurement: Measurement, cores: Mapping[str, float],
         for role in ("node", "gateway"))
     if node_cores and (write_rate := metrics.get("writes_per_second")):
         metrics["node_and_gateway_cores"] = node_cores + gateway_cores
-        metrics["node_us_per_replica_write"] = 1e6 * node_cores / (REPLICA_COUNT * write_rate)
+        metrics["node_us_per_replica_write"] = 1e6 * node_cores / (replica_count * write_rate)
         metrics["gateway_us_per_write"] = 1e6 * gateway_cores / write_rate
     for operation in ("writes", "reads"):
         if f"{operation}_per_second" in metrics and metrics["server_cores"] > 0:
@@ -115,9 +116,9 @@ def compute_store_metrics(first: StatusSample, last: StatusSample) -> dict[str, 
 def compute_memory_metrics(cluster: Cluster, status: StatusSample) -> dict[str, float]:
     budget_bytes = sum(store["allocated_bytes"] * MEMORY_PER_ALLOCATED_BYTE
                        + store["journal_size_bytes"] + MEMORY_PER_STORE_BYTES
-                       for store in status.stores.values()) / len(NODE_NAMES)
+                       for store in status.stores.values()) / len(cluster.node_names)
     process_ids = cluster.get_process_ids()
-    peak_bytes = max(read_peak_memory_bytes(process_ids[name]) for name in NODE_NAMES)
+    peak_bytes = max(read_peak_memory_bytes(process_ids[name]) for name in cluster.node_names)
     return {"node_memory_gib": peak_bytes / GIB, "memory_over_budget": peak_bytes / budget_bytes}
 
 
@@ -189,7 +190,7 @@ def observe_measurement(context: Context, cluster: Cluster, load: Load, generato
     if "client" in cores:
         measurement.metrics["client_cores"] = cores.pop("client")
     kernel_cores = max(0, busy_cores - process_cores) if was_machine_idle(measurement) else 0
-    add_cpu_metrics(measurement, cores, process_ids, kernel_cores)
+    add_cpu_metrics(measurement, cores, process_ids, kernel_cores, len(cluster.node_names))
     # A sample that ends after the measurement may show the client's disconnection.
     end_time = report["start_monotonic_seconds"] + report["duration_seconds"]
     add_cluster_conditions(measurement, first_status, [

@@ -33,7 +33,7 @@ std::string FormatOperationRow(std::string_view name, const OperationStatistics&
 Json ConvertOperation(const OperationStatistics& operation, Duration duration) {
   const LatencyHistogram& latency = operation.latency;
   Json latency_ms = {{"mean", ToMilliseconds(latency.GetMean())}};
-  for (const double percent : {50.0, 90.0, 99.0, 99.9, 99.99}) {
+  for (const double percent : {50.0, 90.0, 99.0, 99.5, 99.9, 99.99}) {
     latency_ms[fmt::format("p{:g}", percent)] = ToMilliseconds(latency.GetPercentile(percent));
   }
   latency_ms["max"] = ToMilliseconds(latency.GetMaximum());

@@ -1,6 +1,7 @@
 """Small runs of bench/run's rows with many hosts. They check function, and no speed."""
 
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -28,9 +29,9 @@ def run_row(executable, directory):
         [result] = json.loads((directory / "results.json").read_text())["rows"][name]["runs"]["new"]
         assert result["error"] is None
         assert not result["conditions"]["defined_size"]
-        for condition in ("reads_verified", "replicas_identical", "connection_per_volume",
-                          "all_processes_counted"):
+        for condition in ("reads_verified", "connection_per_volume", "all_processes_counted"):
             assert result["conditions"][condition], condition
+        assert name.startswith("node-") or result["conditions"]["replicas_identical"]
         assert not list(directory.glob("walbd-bench-*"))
         return result, process.stdout.splitlines()[-1]
 
@@ -56,6 +57,18 @@ def test_fixed_rate_runs_a_command_beside_the_measurement(run_row, directory):
     assert step["offered_writes_per_second"] == 700
     assert 0 < step["reads_per_second"] < step["writes_per_second"] < 1400
     assert result["metrics"]["floor_write_p99_ms"] > 0
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_single_node_is_pinned_and_serves_checked_reads(run_row, directory):
+    result, _ = run_row("node-p99", "--rate", 700, "--node-cores", 1, "--client-cores", 1,
+                        "--during", f"taskset -cp $NODE_PIDS > {directory}/cores")
+    assert (directory / "cores").read_text().split()[-1] == str(min(os.sched_getaffinity(0)))
+    assert result["details"]["cores_by_process"].keys() == {"node0"}
+    metrics = result["metrics"]
+    assert 0 < metrics["reads_per_second"] < metrics["writes_per_second"] < 1400
+    assert metrics["write_p99.5_ms"] >= metrics["write_p99_ms"] > 0
+    assert metrics["device_bytes_per_replica_byte"] > 1
 
 
 @pytest.mark.parametrize("name", [

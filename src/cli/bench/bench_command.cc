@@ -71,6 +71,11 @@ void AddTargetOptions(CLI::App& command, BenchOptions& options) {
                                 ->excludes("--uri");
   AddNumberOption(command, "--queues", targets.queue_count, 1, 256, "Virtqueues per volume")
       ->needs(vhost_user);
+  command
+      .add_option("--only-node", targets.only_node_name,
+                  "Drive only this node's replicas of the created volumes, without a gateway")
+      ->needs(create)
+      ->excludes("volumes", "--uri", "--gateway", "--vhost-user");
 }
 
 void AddLoadOptions(CLI::App& command, Workload& workload) {
@@ -144,6 +149,13 @@ Status ValidateOptions(const BenchOptions& options) {
     return MakeError(ErrorCode::kInvalidArgument,
                      "this workload destroys the data of its targets: pass --overwrite to allow "
                      "that, or --create COUNT to use new volumes");
+  }
+  const uint64_t block_size = options.workload.block_size;
+  if (!targets.only_node_name.empty() &&
+      (block_size % kBlockSize != 0 || block_size > kMaxReadBlocks * kBlockSize)) {
+    return MakeError(ErrorCode::kInvalidArgument,
+                     "--only-node needs a --block-size that is a multiple of {} and at most {}",
+                     kBlockSize, kMaxReadBlocks * kBlockSize);
   }
   if (Status valid = VolumeSpec{targets.name_prefix, targets.size_bytes}.Validate(); !valid) {
     return valid;

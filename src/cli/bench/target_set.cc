@@ -8,8 +8,10 @@
 #include "cli/volume/attach_command.h"
 #include "io/clock.h"
 #include "load_generator/nbd_client.h"
+#include "load_generator/replica_client.h"
 #include "load_generator/vhost_user_client.h"
 #include "load_generator/workload.h"
+#include "metadata/catalog.h"
 
 namespace walbd::bench {
 namespace {
@@ -33,6 +35,7 @@ Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& co
   Result<std::unique_ptr<ClusterClient>> cluster = ClusterClient::Connect(*config);
   if (!cluster) return std::unexpected(cluster.error());
   cluster_ = std::move(*cluster);
+  if (!options.only_node_name.empty()) return AddReplicaTargets(options, config->cluster_id);
 
   for (const std::string& name : options.volume_names) {
     Status added = AddTarget(CreateVolumeTarget(options, name), /*is_zeroed=*/false);
@@ -47,6 +50,47 @@ Status TargetSet::AddTargets(const TargetOptions& options, const CommandLine& co
     created_volumes_.push_back(*layout);
     Status added = AddTarget(CreateVolumeTarget(options, name), /*is_zeroed=*/true);
     if (!added) return added;
+  }
+  return {};
+}
+
+Status TargetSet::AddReplicaTargets(const TargetOptions& options, uint64_t cluster_id) {
+  Catalog catalog(cluster_->GetAccess().metadata);
+  const auto nodes = cluster_->GetLoop().RunTask(catalog.ListNodes());
+  if (!nodes) return std::unexpected(nodes.error());
+  const auto node = std::ranges::find(*nodes, options.only_node_name,
+                                      [](const auto& entry) { return entry.record.name; });
+  if (node == nodes->end()) {
+    return MakeError(ErrorCode::kNotFound, "node '{}' is not registered", options.only_node_name);
+  }
+  std::vector<VolumeSpec> specs;
+  specs.reserve(options.create_count);
+  for (uint32_t index = 0; index < options.create_count; ++index) {
+    specs.push_back({fmt::format("{}-{}", options.name_prefix, index), options.size_bytes});
+  }
+  Status status;
+  for (const Result<VolumeLayout>& layout : cluster_->Run(CreateVolumes, std::move(specs))) {
+    if (layout) created_volumes_.push_back(*layout);
+    if (!layout && status) status = std::unexpected(layout.error());
+  }
+  if (!status) return status;
+
+  const auto is_on_node = [&node](const Member& member) {
+    return std::ranges::any_of(node->record.stores, [&member](const StoreRecord& record) {
+      return record.store.store_id == member.store.store_id;
+    });
+  };
+  const std::shared_ptr<ReplicaLoops> loops = CreateReplicaLoops();
+  for (const VolumeLayout& layout : created_volumes_) {
+    const auto member = std::ranges::find_if(layout.members, is_on_node);
+    if (member == layout.members.end()) {
+      return MakeError(ErrorCode::kInvalidArgument,
+                       "volume {} has no replica on node '{}': --only-node needs a cluster of "
+                       "three nodes",
+                       layout.name, options.only_node_name);
+    }
+    status = AddTarget(CreateReplicaTarget(loops, cluster_id, layout, *member), /*is_zeroed=*/true);
+    if (!status) return status;
   }
   return {};
 }

@@ -22,6 +22,8 @@ struct TargetOptions {
   std::vector<std::string> gateway_names;  // Volumes use them in turn. Empty for the first gateway.
   bool uses_vhost_user = false;            // For the cluster's volumes.
   uint32_t queue_count = 1;
+  // If not empty, the created volumes' replicas on this node are driven without a gateway.
+  std::string only_node_name;
 };
 
 // The targets that the command line selects, and the volumes that were created for them.
@@ -39,6 +41,7 @@ class TargetSet {
   Status DeleteCreatedVolumes();
 
  private:
+  Status AddReplicaTargets(const TargetOptions& options, uint64_t cluster_id);
   Status AddTarget(Result<Target> target, bool is_zeroed);
   Result<Target> CreateVolumeTarget(const TargetOptions& options, const std::string& name);
 

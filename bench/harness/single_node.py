@@ -1,0 +1,63 @@
+"""The rows in which one node, on cores of its own, gets its share of the fleet load."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+
+from .cluster import start_cluster
+from .load_generator import start_load
+from .many_hosts import SteppedLoad, is_overloaded, meets_latency_limit, search_rate
+from .model import MIB, BenchmarkError, Context, Measurement, Row
+from .processes import restrict_cores
+from .steady_state import compute_prefill_passes
+
+LATENCY_METRIC = "write_p99.5_ms"  # A write waits for two nodes.
+MAX_DEFAULT_CLIENT_CORES = 12
+
+
+def divide_cores(context: Context) -> tuple[list[int], list[int], list[int]]:
+    """Returns the cores of the node, of the load generator, and of all other processes."""
+    cores = sorted(os.sched_getaffinity(0))
+    node_cores, free_cores = cores[:context.node_core_count], cores[context.node_core_count:]
+    client_core_count = context.client_core_count or min(len(free_cores), MAX_DEFAULT_CLIENT_CORES)
+    if not 0 < client_core_count <= len(free_cores):
+        raise BenchmarkError(f"--node-cores {context.node_core_count} leaves {len(free_cores)} of "
+                             f"{len(cores)} cores, too few for the load generator")
+    return node_cores, free_cores[:client_core_count], free_cores[client_core_count:] or free_cores
+
+
+@contextmanager
+def start_node_load(context: Context, row: Row) -> Iterator[SteppedLoad]:
+    node_cores, client_cores, other_cores = divide_cores(context)
+    load = replace(row.load, threads=len(client_cores))
+    with restrict_cores(other_cores), start_cluster(context, row.topology, node_cores) as cluster:
+        options = ["--config", cluster.config_path, "--only-node", cluster.node_names[0],
+                   "--create", load.volume_count, "--size", load.volume_mib * MIB, "--keep",
+                   "--read-back",
+                   "--prefill-passes", compute_prefill_passes(context, cluster, load)]
+        with start_load(context, load, options, has_steps=True, cores=client_cores) as generator:
+            generator.wait_for_stage("idle")
+            yield SteppedLoad(context, cluster, load, generator)
+
+
+def measure_rate_at_latency_limit(context: Context, row: Row) -> Measurement:
+    with start_node_load(context, row) as load:
+        peak_rate = load.replace_journal_contents()
+        if context.write_rate:
+            result = load.measure(context.write_rate)
+            result.conditions["rate_sustained"] = not is_overloaded(result)
+        else:
+            result = search_rate(peak_rate, load.probe, load.measure, LATENCY_METRIC)
+        load.finish(result)
+    result.metrics["writes_per_second_at_1_ms"] = (
+        result.metrics["writes_per_second"] if meets_latency_limit(result, LATENCY_METRIC) else 0)
+    return result
+
+
+def measure_closed_loop(context: Context, row: Row) -> Measurement:
+    with start_node_load(context, row) as load:
+        load.replace_journal_contents()
+        result = load.measure(0)
+        load.finish(result)
+    return result
